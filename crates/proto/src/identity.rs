@@ -1,0 +1,127 @@
+//! Long-term keys: one secret seed gives an Ed25519 signing key and an X25519 exchange key.
+
+use std::fmt;
+use std::sync::Arc;
+
+use aws_lc_rs::hkdf;
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use zeroize::Zeroizing;
+
+use crate::entropy::Entropy;
+use crate::id::{define_byte_array, hash_parts, truncate};
+use crate::noise::ExchangeSecret;
+
+define_byte_array!(
+    /// An Ed25519 public key.
+    VerifyingKey, 32
+);
+define_byte_array!(
+    /// An X25519 public key.
+    ExchangeKey, 32
+);
+
+/// An Ed25519 signature, as its halves R and S.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Signature(pub [[u8; 32]; 2]);
+
+impl VerifyingKey {
+    /// Returns whether `signature` is the result of [`Identity::sign`] for this key, `context` and `parts`.
+    #[must_use]
+    pub fn verify(&self, context: &str, parts: &[&[u8]], signature: &Signature) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.0)
+            .verify(&hash_parts(context, parts), signature.0.as_flattened())
+            .is_ok()
+    }
+}
+
+/// The public half of an [`Identity`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicIdentity {
+    /// Verifies signatures.
+    pub signing: VerifyingKey,
+    /// The static key in Noise handshakes.
+    pub exchange: ExchangeKey,
+}
+
+/// A secret identity. Clones share one copy of the secrets, which is erased with the last clone.
+///
+/// It serializes as its 32-byte seed.
+#[derive(Clone)]
+pub struct Identity(Arc<Secrets>);
+
+struct Secrets {
+    seed: Zeroizing<[u8; 32]>,
+    signing: Ed25519KeyPair,
+    exchange: ExchangeSecret,
+    public: PublicIdentity,
+}
+
+impl Identity {
+    /// Returns a new random identity.
+    pub fn generate(entropy: &mut Entropy) -> Self {
+        Self::from_seed(Zeroizing::new(entropy.generate_array()))
+    }
+
+    /// Returns the identity that `seed` determines.
+    pub fn from_seed(seed: Zeroizing<[u8; 32]>) -> Self {
+        let signing = Ed25519KeyPair::from_seed_unchecked(&*derive_secret::<32>(&*seed, "blindrelay signing key"))
+            .expect("any 32 bytes are an Ed25519 seed");
+        let exchange = ExchangeSecret::from_bytes(&derive_secret(&*seed, "blindrelay exchange key"));
+        let public = PublicIdentity {
+            signing: VerifyingKey(truncate(signing.public_key().as_ref())),
+            exchange: exchange.public_key(),
+        };
+        Self(Arc::new(Secrets { seed, signing, exchange, public }))
+    }
+
+    /// Returns the public keys.
+    pub fn public(&self) -> &PublicIdentity {
+        &self.0.public
+    }
+
+    /// Signs the hash of `context` and `parts` (see [`hash_parts`]).
+    pub fn sign(&self, context: &str, parts: &[&[u8]]) -> Signature {
+        let signature = self.0.signing.sign(&hash_parts(context, parts));
+        Signature([truncate(signature.as_ref()), truncate(&signature.as_ref()[32..])])
+    }
+
+    pub(crate) fn exchange_secret(&self) -> &ExchangeSecret {
+        &self.0.exchange
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Identity").field(&self.public().signing).finish()
+    }
+}
+
+impl Serialize for Identity {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.seed.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Identity {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Zeroizing::deserialize(deserializer).map(Self::from_seed)
+    }
+}
+
+/// Derives `N` bytes from `secret` with HKDF-SHA-256, an empty salt and `label` as the info.
+pub fn derive_secret<const N: usize>(secret: &[u8], label: &str) -> Zeroizing<[u8; N]> {
+    struct Length(usize);
+    impl hkdf::KeyType for Length {
+        fn len(&self) -> usize {
+            self.0
+        }
+    }
+    let mut output = Zeroizing::new([0; N]);
+    hkdf::Salt::new(hkdf::HKDF_SHA256, &[])
+        .extract(secret)
+        .expand(&[label.as_bytes()], Length(N))
+        .and_then(|material| material.fill(&mut *output))
+        .expect("N is below the HKDF output limit");
+    output
+}

@@ -1,0 +1,32 @@
+//! Identifiers, credentials and wire formats that all roles share, and the [`Node`] calling convention.
+//!
+//! Nothing in this crate can decrypt a frame, so relays and roster nodes may depend on it.
+
+pub mod access;
+pub mod bundle;
+pub mod codec;
+pub mod counters;
+pub mod credential;
+pub mod entropy;
+pub mod id;
+pub mod identity;
+pub mod manifest;
+pub mod node;
+pub mod noise;
+pub mod signed;
+pub mod stream;
+pub mod time;
+
+pub use access::{Invite, ViewerAccess};
+pub use bundle::{Bundle, Track};
+pub use codec::DecodeError;
+pub use counters::Counters;
+pub use credential::{Credential, Delegated, Pass, Role, Signer, Ticket, TrustError};
+pub use entropy::Entropy;
+pub use id::{InviteId, Serial, StreamId, SubscriberId};
+pub use identity::{ExchangeKey, Identity, PublicIdentity, Signature, VerifyingKey};
+pub use manifest::{Contact, Manifest, RelayEntry, RosterEntry, Trust};
+pub use node::{Node, Outbox, Transmit};
+pub use signed::{Signable, Signed};
+pub use stream::{Incarnation, Route, StreamHeader};
+pub use time::{Instant, Now, UnixTime};

@@ -1,0 +1,120 @@
+//! The calling convention between state machines and their drivers (event loops and the simulator).
+
+use std::net::SocketAddr;
+
+use crate::time::{Instant, Now};
+
+/// The largest UDP payload that any node sends or accepts.
+pub const MAX_DATAGRAM_LENGTH: usize = 1200;
+/// The most datagrams in one [`Transmit`]. Linux limits a segmented send to 64 segments and 65,507 bytes.
+pub const MAX_SEGMENT_COUNT: usize = 54;
+/// An outbox reports that it is full at this size, so that its buffer stays in the CPU cache.
+const FULL_LENGTH: usize = 128 * 1024;
+
+/// A state machine behind one UDP socket. It reads no clock and does no I/O.
+///
+/// A driver repeats these steps:
+///
+/// 1. Call [`handle_datagram`](Self::handle_datagram) for each received datagram, and any of the node's own methods.
+/// 2. Call [`advance`](Self::advance), send the outbox, and drain the node's own event queues.
+/// 3. Wait for a datagram or for [`poll_timeout`](Self::poll_timeout), which may be in the past.
+pub trait Node {
+    /// Processes one datagram from `source`. The node may overwrite it.
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]);
+
+    /// Runs the timers that are due and appends datagrams to `outbox`. It may stop once the outbox is full.
+    fn advance(&mut self, now: Now, outbox: &mut Outbox);
+
+    /// Returns when `advance` must run next if no datagram arrives.
+    fn poll_timeout(&self) -> Option<Instant>;
+}
+
+/// Consecutive datagrams for one destination, in the layout of UDP segmentation offload.
+#[derive(Clone, Copy, Debug)]
+pub struct Transmit<'a> {
+    /// Where all the datagrams go.
+    pub destination: SocketAddr,
+    /// The length of every datagram but the last, which may be shorter.
+    pub segment_length: usize,
+    /// The concatenated datagrams.
+    pub contents: &'a [u8],
+}
+
+impl<'a> Transmit<'a> {
+    /// Iterates over the individual datagrams.
+    pub fn datagrams(&self) -> std::slice::Chunks<'a, u8> {
+        self.contents.chunks(self.segment_length)
+    }
+}
+
+#[derive(Debug)]
+struct Entry {
+    destination: SocketAddr,
+    segment_length: usize,
+    start: usize,
+    length: usize,
+}
+
+/// A reusable buffer of outgoing datagrams, which groups them into as few [`Transmit`]s as their order allows.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// Initialized storage, of which `length` bytes are in use.
+    buffer: Vec<u8>,
+    length: usize,
+    entries: Vec<Entry>,
+}
+
+impl Outbox {
+    /// Appends a datagram of `length` bytes (1 to [`MAX_DATAGRAM_LENGTH`]) and returns it for the caller to fill.
+    /// The slice holds stale bytes, so the caller must overwrite all of it.
+    pub fn append(&mut self, destination: SocketAddr, length: usize) -> &mut [u8] {
+        assert!((1..=MAX_DATAGRAM_LENGTH).contains(&length), "datagram length {length} is out of range");
+        let start = self.length;
+        match self.entries.last_mut() {
+            Some(entry)
+                if entry.destination == destination
+                    && length <= entry.segment_length
+                    && entry.length.is_multiple_of(entry.segment_length)
+                    && entry.length < entry.segment_length * MAX_SEGMENT_COUNT =>
+            {
+                entry.length += length;
+            }
+            _ => self.entries.push(Entry { destination, segment_length: length, start, length }),
+        }
+        self.length += length;
+        if self.buffer.len() < self.length {
+            self.buffer.resize(self.length, 0);
+        }
+        &mut self.buffer[start..self.length]
+    }
+
+    /// Appends a copy of `datagram`.
+    pub fn push(&mut self, destination: SocketAddr, datagram: &[u8]) {
+        self.append(destination, datagram.len()).copy_from_slice(datagram);
+    }
+
+    /// Iterates over the transmits in order.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Transmit<'_>> {
+        self.entries.iter().map(|entry| Transmit {
+            destination: entry.destination,
+            segment_length: entry.segment_length,
+            contents: &self.buffer[entry.start..entry.start + entry.length],
+        })
+    }
+
+    /// Returns whether there is nothing to send.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Returns whether the driver should send the contents before more is appended.
+    pub fn is_full(&self) -> bool {
+        self.length >= FULL_LENGTH
+    }
+
+    /// Removes all datagrams and keeps the storage.
+    pub fn clear(&mut self) {
+        self.length = 0;
+        self.entries.clear();
+    }
+}

@@ -1,0 +1,311 @@
+//! Noise handshakes: `snow` with the primitives of `aws-lc-rs` and the caller's [`Entropy`].
+
+use std::sync::Mutex;
+
+use aws_lc_rs::{aead, agreement, digest};
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::CryptoResolver;
+use snow::types::{Cipher, Dh, Hash, Random};
+use zeroize::Zeroizing;
+
+use crate::entropy::Entropy;
+use crate::id::truncate;
+use crate::identity::{ExchangeKey, Identity};
+
+const TAG_LENGTH: usize = 16;
+/// The longest fixed part of a handshake message: an ephemeral key, an encrypted static key and the payload's tag.
+const MAX_MESSAGE_OVERHEAD: usize = 32 + 32 + 2 * TAG_LENGTH;
+
+/// A handshake message is malformed, unauthentic or out of turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the handshake message is malformed or unauthentic")]
+pub struct HandshakeError;
+
+/// An X25519 private key.
+pub struct ExchangeSecret {
+    key: agreement::PrivateKey,
+    public: ExchangeKey,
+}
+
+impl ExchangeSecret {
+    /// Returns a new random key.
+    pub fn generate(entropy: &mut Entropy) -> Self {
+        Self::from_bytes(&Zeroizing::new(entropy.generate_array()))
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8; 32]) -> Self {
+        let key = agreement::PrivateKey::from_private_key(&agreement::X25519, bytes).expect("any 32 bytes are a key");
+        let public = ExchangeKey(truncate(key.compute_public_key().expect("X25519 keys have a public key").as_ref()));
+        Self { key, public }
+    }
+
+    /// Returns the public key.
+    pub fn public_key(&self) -> ExchangeKey {
+        self.public
+    }
+
+    /// Returns the shared secret with `peer`. Fails if `peer` has low order.
+    pub fn agree(&self, peer: &ExchangeKey) -> Result<Zeroizing<[u8; 32]>, HandshakeError> {
+        let peer = agreement::UnparsedPublicKey::new(&agreement::X25519, &peer.0);
+        agreement::agree(&self.key, peer, HandshakeError, |secret| Ok(Zeroizing::new(truncate(secret))))
+    }
+}
+
+/// The handshake pattern, with the keys that one side knows in advance.
+pub enum Pattern<'a> {
+    /// `NK`, or `NKpsk0` with a `psk`: an anonymous initiator that knows the `responder`'s key.
+    #[allow(missing_docs)]
+    NkInitiator { responder: &'a ExchangeKey, psk: Option<&'a [u8; 32]> },
+    /// The responder of `NK` or `NKpsk0`.
+    #[allow(missing_docs)]
+    NkResponder { identity: &'a Identity, psk: Option<&'a [u8; 32]> },
+    /// `IK`: an initiator that sends its `identity` to a known `responder`.
+    #[allow(missing_docs)]
+    IkInitiator { identity: &'a Identity, responder: &'a ExchangeKey },
+    /// The responder of `IK`.
+    #[allow(missing_docs)]
+    IkResponder { identity: &'a Identity },
+}
+
+/// The output of a finished handshake.
+pub struct SessionSecrets {
+    /// Secret for what this side sends. It equals the peer's `receiving`.
+    pub sending: Zeroizing<[u8; 32]>,
+    /// Secret for what this side receives.
+    pub receiving: Zeroizing<[u8; 32]>,
+    /// The handshake hash, for channel binding. It is not secret.
+    pub transcript_hash: [u8; 32],
+}
+
+/// One side of a two-message `Noise_*_25519_AESGCM_SHA256` handshake.
+pub struct Handshake(Box<snow::HandshakeState>);
+
+impl Handshake {
+    /// Starts a handshake. Both sides must pass the same `prologue`.
+    pub fn new(pattern: Pattern<'_>, prologue: &[u8], entropy: &mut Entropy) -> Self {
+        let (name, identity, responder, psk) = match pattern {
+            Pattern::NkInitiator { responder, psk } => ("NK", None, Some(responder), psk),
+            Pattern::NkResponder { identity, psk } => ("NK", Some(identity), None, psk),
+            Pattern::IkInitiator { identity, responder } => ("IK", Some(identity), Some(responder), None),
+            Pattern::IkResponder { identity } => ("IK", Some(identity), None, None),
+        };
+        let modifier = if psk.is_some() { "psk0" } else { "" };
+        let resolver = Resolver { identity: identity.cloned(), entropy: Mutex::new(entropy.fork()) };
+        let build_state = || {
+            let parameters = format!("Noise_{name}{modifier}_25519_AESGCM_SHA256").parse()?;
+            let mut builder = snow::Builder::with_resolver(parameters, Box::new(resolver)).prologue(prologue)?;
+            if identity.is_some() {
+                // `X25519::set` ignores these bytes and takes the key from the resolver, which avoids a copy.
+                builder = builder.local_private_key(&[0; 32])?;
+            }
+            if let Some(psk) = psk {
+                builder = builder.psk(0, psk)?;
+            }
+            match responder {
+                Some(responder) => builder.remote_public_key(&responder.0)?.build_initiator(),
+                None => builder.build_responder(),
+            }
+        };
+        Self(Box::new(build_state().expect("every Pattern holds the keys that its Noise pattern requires")))
+    }
+
+    /// Returns this side's message, with `payload` encrypted in it.
+    pub fn write_message(&mut self, payload: &[u8]) -> Result<Vec<u8>, HandshakeError> {
+        let mut message = vec![0; payload.len() + MAX_MESSAGE_OVERHEAD];
+        let length = self.0.write_message(payload, &mut message).map_err(|_| HandshakeError)?;
+        message.truncate(length);
+        Ok(message)
+    }
+
+    /// Reads the peer's `message` and returns its payload. After an error, a genuine message is still accepted.
+    pub fn read_message(&mut self, message: &[u8]) -> Result<Zeroizing<Vec<u8>>, HandshakeError> {
+        let mut payload = Zeroizing::new(vec![0; message.len()]);
+        let length = self.0.read_message(message, &mut payload).map_err(|_| HandshakeError)?;
+        payload.truncate(length);
+        Ok(payload)
+    }
+
+    /// Returns the peer's static key, once it is known.
+    pub fn get_peer_key(&self) -> Option<ExchangeKey> {
+        self.0.get_remote_static().map(|key| ExchangeKey(truncate(key)))
+    }
+
+    /// Returns the session's secrets. Call it once, after both messages.
+    pub fn split(&mut self) -> SessionSecrets {
+        assert!(self.0.is_handshake_finished(), "split requires both handshake messages");
+        let (first, second) = self.0.dangerously_get_raw_split();
+        let (sending, receiving) = if self.0.is_initiator() { (first, second) } else { (second, first) };
+        SessionSecrets {
+            sending: Zeroizing::new(sending),
+            receiving: Zeroizing::new(receiving),
+            transcript_hash: truncate(self.0.get_handshake_hash()),
+        }
+    }
+}
+
+/// Returns the 96-bit AES-GCM nonce that Noise assigns to `counter`.
+pub fn encode_nonce(counter: u64) -> aead::Nonce {
+    let mut nonce = [0; aead::NONCE_LEN];
+    nonce[4..].copy_from_slice(&counter.to_be_bytes());
+    aead::Nonce::assume_unique_for_key(nonce)
+}
+
+struct Resolver {
+    identity: Option<Identity>,
+    entropy: Mutex<Entropy>,
+}
+
+impl CryptoResolver for Resolver {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(self.entropy.lock().ok()?.fork()))
+    }
+
+    fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
+        Some(Box::new(X25519 { identity: self.identity.clone(), ephemeral: None, public: ExchangeKey([0; 32]) }))
+    }
+
+    fn resolve_hash(&self, _: &HashChoice) -> Option<Box<dyn Hash>> {
+        Some(Box::new(Sha256::new()))
+    }
+
+    fn resolve_cipher(&self, _: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        Some(Box::new(AesGcm(Zeroizing::new([0; 32]))))
+    }
+}
+
+impl Random for Entropy {
+    fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), snow::Error> {
+        self.fill(destination);
+        Ok(())
+    }
+}
+
+/// The static key after `set`, an ephemeral key after `generate`.
+struct X25519 {
+    identity: Option<Identity>,
+    ephemeral: Option<ExchangeSecret>,
+    public: ExchangeKey,
+}
+
+impl Dh for X25519 {
+    fn name(&self) -> &'static str {
+        "25519"
+    }
+
+    fn pub_len(&self) -> usize {
+        32
+    }
+
+    fn priv_len(&self) -> usize {
+        32
+    }
+
+    fn set(&mut self, _: &[u8]) {
+        self.public = self.identity.as_ref().expect("a static key requires an identity").public().exchange;
+    }
+
+    fn generate(&mut self, random: &mut dyn Random) -> Result<(), snow::Error> {
+        let mut bytes = Zeroizing::new([0; 32]);
+        random.try_fill_bytes(&mut *bytes)?;
+        self.public = self.ephemeral.insert(ExchangeSecret::from_bytes(&bytes)).public;
+        Ok(())
+    }
+
+    fn pubkey(&self) -> &[u8] {
+        &self.public.0
+    }
+
+    /// Only `snow::Builder::generate_keypair` reads the private key, and this module never calls it.
+    fn privkey(&self) -> &[u8] {
+        &[]
+    }
+
+    fn dh(&self, peer: &[u8], output: &mut [u8]) -> Result<(), snow::Error> {
+        let secret = self.ephemeral.as_ref().or(self.identity.as_ref().map(Identity::exchange_secret));
+        let shared = secret.ok_or(snow::Error::Dh)?.agree(&ExchangeKey(truncate(peer))).map_err(|_| snow::Error::Dh)?;
+        output[..32].copy_from_slice(&*shared);
+        Ok(())
+    }
+}
+
+struct Sha256(digest::Context);
+
+impl Sha256 {
+    fn new() -> Self {
+        Self(digest::Context::new(&digest::SHA256))
+    }
+}
+
+impl Hash for Sha256 {
+    fn name(&self) -> &'static str {
+        "SHA256"
+    }
+
+    fn block_len(&self) -> usize {
+        64
+    }
+
+    fn hash_len(&self) -> usize {
+        32
+    }
+
+    fn reset(&mut self) {
+        *self = Self::new();
+    }
+
+    fn input(&mut self, data: &[u8]) {
+        self.0.update(data);
+    }
+
+    fn result(&mut self, output: &mut [u8]) {
+        output[..32].copy_from_slice(std::mem::replace(self, Self::new()).0.finish().as_ref());
+    }
+}
+
+struct AesGcm(Zeroizing<[u8; 32]>);
+
+impl AesGcm {
+    fn expand_key(&self) -> aead::LessSafeKey {
+        aead::LessSafeKey::new(aead::UnboundKey::new(&aead::AES_256_GCM, &*self.0).expect("the key has 32 bytes"))
+    }
+}
+
+impl Cipher for AesGcm {
+    fn name(&self) -> &'static str {
+        "AESGCM"
+    }
+
+    fn set(&mut self, key: &[u8; 32]) {
+        *self.0 = *key;
+    }
+
+    fn encrypt(&self, counter: u64, associated_data: &[u8], plaintext: &[u8], output: &mut [u8]) -> usize {
+        let (ciphertext, tag) = output[..plaintext.len() + TAG_LENGTH].split_at_mut(plaintext.len());
+        self.expand_key()
+            .seal_out_of_place_scatter(
+                encode_nonce(counter),
+                aead::Aad::from(associated_data),
+                plaintext,
+                ciphertext,
+                &[],
+                tag,
+            )
+            .expect("the output buffers have the required lengths");
+        plaintext.len() + TAG_LENGTH
+    }
+
+    fn decrypt(
+        &self,
+        counter: u64,
+        associated_data: &[u8],
+        input: &[u8],
+        output: &mut [u8],
+    ) -> Result<usize, snow::Error> {
+        let (ciphertext, tag) = input.split_last_chunk::<TAG_LENGTH>().ok_or(snow::Error::Decrypt)?;
+        let plaintext = output.get_mut(..ciphertext.len()).ok_or(snow::Error::Decrypt)?;
+        self.expand_key()
+            .open_separate_gather(encode_nonce(counter), aead::Aad::from(associated_data), ciphertext, tag, plaintext)
+            .map_err(|_| snow::Error::Decrypt)?;
+        Ok(ciphertext.len())
+    }
+}
