@@ -10,6 +10,7 @@ pub mod credential;
 pub mod entropy;
 pub mod id;
 pub mod identity;
+pub mod key_update;
 pub mod manifest;
 pub mod node;
 pub mod noise;
@@ -25,6 +26,7 @@ pub use credential::{Credential, Delegated, Pass, Role, Signer, Ticket, TrustErr
 pub use entropy::Entropy;
 pub use id::{InviteId, Serial, StreamId, SubscriberId};
 pub use identity::{ExchangeKey, Identity, PublicIdentity, Signature, VerifyingKey};
+pub use key_update::{KeyCursor, KeyUpdate};
 pub use manifest::{Contact, Manifest, RelayEntry, RosterEntry, Trust};
 pub use node::{Node, Outbox, Transmit};
 pub use signed::{Signable, Signed};
