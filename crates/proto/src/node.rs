@@ -55,6 +55,13 @@ struct Entry {
     length: usize,
 }
 
+impl Entry {
+    fn to_transmit<'a>(&self, buffer: &'a [u8]) -> Transmit<'a> {
+        let contents = &buffer[self.start..self.start + self.length];
+        Transmit { destination: self.destination, segment_length: self.segment_length, contents }
+    }
+}
+
 /// A reusable buffer of outgoing datagrams, which groups them into as few [`Transmit`]s as their order allows.
 #[derive(Debug, Default)]
 pub struct Outbox {
@@ -95,11 +102,13 @@ impl Outbox {
 
     /// Iterates over the transmits in order.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Transmit<'_>> {
-        self.entries.iter().map(|entry| Transmit {
-            destination: entry.destination,
-            segment_length: entry.segment_length,
-            contents: &self.buffer[entry.start..entry.start + entry.length],
-        })
+        self.entries.iter().map(|entry| entry.to_transmit(&self.buffer))
+    }
+
+    /// Visits the transmits in order and removes those for which `is_kept` returns false. Copies no datagram.
+    pub fn retain(&mut self, mut is_kept: impl FnMut(Transmit<'_>) -> bool) {
+        self.entries.retain(|entry| is_kept(entry.to_transmit(&self.buffer)));
+        self.length = self.entries.last().map_or(0, |entry| entry.start + entry.length);
     }
 
     /// Returns whether there is nothing to send.

@@ -1,0 +1,173 @@
+//! Drives one [`Node`] on one [`Socket`], a turn at a time.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixDatagram;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Instant, Node, Now, Outbox};
+
+use crate::clock::{get_instant, get_now};
+use crate::socket::{ReceiveBuffer, Socket};
+use crate::system::poll_descriptors;
+
+/// How long one turn may receive, and how long it may send, so that neither starves the other or the loop's owner.
+const PHASE_DURATION: Duration = Duration::from_millis(2);
+
+#[derive(Debug)]
+struct WakeChannel {
+    sender: UnixDatagram,
+    receiver: UnixDatagram,
+    /// Set from the first `wake` until the loop notices it, so that further calls need no system call.
+    is_pending: AtomicBool,
+}
+
+/// Ends the current or next wait of an [`EventLoop`] from any thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<WakeChannel>);
+
+impl Waker {
+    /// Makes the loop run a turn that observes everything this thread did before the call.
+    pub fn wake(&self) {
+        if !self.0.is_pending.swap(true, Ordering::AcqRel) {
+            // The channel holds at most this one datagram, and both ends live as long as `self`.
+            let _ = self.0.sender.send(&[0]);
+        }
+    }
+
+    fn reset(&self) {
+        let _ = self.0.receiver.recv(&mut [0]);
+        self.0.is_pending.swap(false, Ordering::AcqRel);
+    }
+}
+
+/// An event loop whose owner keeps the node and runs the turns.
+///
+/// A turn waits, receives, advances the node and sends. Between turns the owner drains the node's events. It calls the
+/// node's own methods either in the closure of [`run_once_with`](Self::run_once_with), or between turns followed by
+/// [`flush`](Self::flush).
+pub struct EventLoop {
+    socket: Socket,
+    waker: Waker,
+    buffer: ReceiveBuffer,
+    outbox: Outbox,
+    quantum: Duration,
+    /// When the latest turn stopped waiting.
+    turn_start: Instant,
+    /// Whether the latest two turns were close enough for coalescing to save wakeups.
+    is_loaded: bool,
+    /// Whether the next turn must not wait: it is the first, or the latest one left work undone.
+    has_backlog: bool,
+}
+
+impl EventLoop {
+    /// Creates a loop on `socket`, without coalescing.
+    pub fn new(socket: Socket) -> io::Result<Self> {
+        let (sender, receiver) = UnixDatagram::pair()?;
+        sender.set_nonblocking(true)?;
+        receiver.set_nonblocking(true)?;
+        Ok(Self {
+            socket,
+            waker: Waker(Arc::new(WakeChannel { sender, receiver, is_pending: AtomicBool::new(false) })),
+            buffer: ReceiveBuffer::default(),
+            outbox: Outbox::default(),
+            quantum: Duration::ZERO,
+            turn_start: Instant::ZERO,
+            is_loaded: false,
+            has_backlog: true,
+        })
+    }
+
+    /// Under load, starts turns at least `quantum` apart, so that one wakeup serves many datagrams and timers.
+    /// Each is then delayed by up to `quantum`. A [`Waker`] is never delayed, and neither is a lightly loaded node.
+    pub fn set_coalescing_quantum(&mut self, quantum: Duration) {
+        self.quantum = quantum;
+    }
+
+    /// Returns a handle that interrupts this loop's wait.
+    pub fn create_waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Returns the socket.
+    pub fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    /// Switches to `socket`, as after a change of network, and returns the previous one.
+    pub fn replace_socket(&mut self, socket: Socket) -> Socket {
+        std::mem::replace(&mut self.socket, socket)
+    }
+
+    /// Runs one turn, which waits for a datagram, the node's timeout, the waker or `deadline`. Returns the time that
+    /// the node saw last.
+    pub fn run_once<N: Node + ?Sized>(&mut self, node: &mut N, deadline: Option<Instant>) -> Now {
+        self.run_once_with(node, deadline, |_| {})
+    }
+
+    /// Like [`run_once`](Self::run_once), and calls `update_node` after receiving and before advancing.
+    pub fn run_once_with<N: Node + ?Sized>(
+        &mut self,
+        node: &mut N,
+        deadline: Option<Instant>,
+        update_node: impl FnOnce(&mut N),
+    ) -> Now {
+        let is_readable = self.wait_for_work(find_earliest([node.poll_timeout(), deadline]));
+        let now = get_instant();
+        self.is_loaded = now - self.turn_start < 2 * self.quantum;
+        self.turn_start = now;
+        self.has_backlog = is_readable && self.receive_datagrams(node);
+        update_node(node);
+        self.flush(node)
+    }
+
+    /// Advances `node` and sends its datagrams, without waiting or receiving. Returns the time that the node saw last.
+    pub fn flush<N: Node + ?Sized>(&mut self, node: &mut N) -> Now {
+        let mut now = get_now();
+        let phase_end = now.instant + PHASE_DURATION;
+        loop {
+            node.advance(now, &mut self.outbox);
+            let is_full = self.outbox.is_full();
+            self.socket.send(&mut self.outbox);
+            if !is_full || now.instant >= phase_end {
+                self.has_backlog |= is_full || node.poll_timeout().is_some_and(|timeout| timeout <= now.instant);
+                return now;
+            }
+            now = get_now();
+        }
+    }
+
+    /// Returns whether the socket is readable.
+    fn wait_for_work(&self, mut deadline: Option<Instant>) -> bool {
+        let wake_descriptor = self.waker.0.receiver.as_fd();
+        if self.has_backlog {
+            deadline = Some(Instant::ZERO);
+        } else if self.is_loaded {
+            let remaining = (self.turn_start + self.quantum) - get_instant();
+            poll_descriptors([wake_descriptor], libc::POLLIN, Some(remaining));
+        }
+        let timeout = deadline.map(|deadline| deadline - get_instant());
+        let [is_readable, is_woken] = poll_descriptors([self.socket.as_fd(), wake_descriptor], libc::POLLIN, timeout);
+        if is_woken {
+            self.waker.reset();
+        }
+        is_readable
+    }
+
+    /// Returns whether datagrams may remain queued.
+    fn receive_datagrams<N: Node + ?Sized>(&mut self, node: &mut N) -> bool {
+        loop {
+            // The clock is read after the system call, so that a pause of the process cannot make a late datagram look fresh.
+            let mut now = None;
+            let has_more = self.socket.receive(&mut self.buffer, |source, datagram| {
+                node.handle_datagram(*now.get_or_insert_with(get_now), source, datagram);
+            });
+            if !has_more || get_instant() >= self.turn_start + PHASE_DURATION {
+                return has_more;
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! A node behind emulated links.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Instant, Node, Now, Outbox};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use rustc_hash::FxHashMap;
+
+use super::delay_queue::DelayQueue;
+use super::model::{Fate, LinkModel, LinkProfile};
+
+const DEFAULT_GRANULARITY: Duration = Duration::from_millis(2);
+
+/// A direction of traffic, as seen from the wrapped node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// What the node receives.
+    Inbound,
+    /// What the node sends.
+    Outbound,
+}
+
+impl Direction {
+    /// Both directions.
+    pub const BOTH: [Self; 2] = [Self::Inbound, Self::Outbound];
+}
+
+/// How a link treats datagrams.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Impairment {
+    /// All pass unchanged, without a copy.
+    #[default]
+    Clean,
+    /// They pass through a [`LinkModel`].
+    Profile(LinkProfile),
+    /// All are dropped, as in a partition.
+    Blocked,
+}
+
+impl From<LinkProfile> for Impairment {
+    fn from(profile: LinkProfile) -> Self {
+        if profile.is_clean() { Self::Clean } else { Self::Profile(profile) }
+    }
+}
+
+/// Totals of one direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TrafficStats {
+    /// UDP payload bytes, before any loss or duplication.
+    pub byte_count: u64,
+    /// Datagrams, before any loss or duplication.
+    pub datagram_count: u64,
+    /// Datagrams that the loss model dropped.
+    pub lost_count: u64,
+    /// Datagrams that a full queue dropped.
+    pub overflow_count: u64,
+    /// Datagrams that a blocked link dropped.
+    pub blocked_count: u64,
+}
+
+struct Link {
+    impairment: Impairment,
+    model: LinkModel,
+}
+
+impl Link {
+    fn new(generator: &mut Xoshiro256PlusPlus) -> Self {
+        Self { impairment: Impairment::Clean, model: LinkModel::new(LinkProfile::default(), generator.random()) }
+    }
+
+    fn set_impairment(&mut self, impairment: Impairment) {
+        self.impairment = impairment;
+        if let Impairment::Profile(profile) = impairment {
+            self.model.set_profile(profile);
+        }
+    }
+}
+
+/// The links and the datagrams in flight of one direction.
+struct LinkSet {
+    default_link: Link,
+    peer_links: FxHashMap<SocketAddr, Link>,
+    queue: DelayQueue,
+    granularity_us: u64,
+    stats: TrafficStats,
+}
+
+impl LinkSet {
+    fn new(generator: &mut Xoshiro256PlusPlus) -> Self {
+        Self {
+            default_link: Link::new(generator),
+            peer_links: FxHashMap::default(),
+            queue: DelayQueue::default(),
+            granularity_us: DEFAULT_GRANULARITY.as_micros() as u64,
+            stats: TrafficStats::default(),
+        }
+    }
+
+    /// Returns true if the link to `peer` is clean, so that the caller forwards `datagrams` itself.
+    /// Otherwise queues those that survive.
+    fn submit(&mut self, now: Instant, peer: SocketAddr, datagrams: std::slice::Chunks<'_, u8>, length: usize) -> bool {
+        let datagram_count = datagrams.len() as u64;
+        self.stats.byte_count += length as u64;
+        self.stats.datagram_count += datagram_count;
+        let link = self.peer_links.get_mut(&peer).unwrap_or(&mut self.default_link);
+        match link.impairment {
+            Impairment::Clean => return true,
+            Impairment::Blocked => self.stats.blocked_count += datagram_count,
+            Impairment::Profile(_) => {
+                datagrams.for_each(|datagram| match link.model.decide_fate(now, datagram.len()) {
+                    Fate::Overflowed => self.stats.overflow_count += 1,
+                    Fate::Lost => self.stats.lost_count += 1,
+                    Fate::Delivered { arrival, copy_count } => {
+                        let release_time = round_arrival(now, arrival, self.granularity_us);
+                        for _ in 0..copy_count {
+                            self.stats.overflow_count += u64::from(!self.queue.push(release_time, peer, datagram));
+                        }
+                    }
+                })
+            }
+        }
+        false
+    }
+}
+
+/// Rounds a future `arrival` up to a multiple of `granularity_us`.
+fn round_arrival(now: Instant, arrival: Instant, granularity_us: u64) -> Instant {
+    if arrival <= now {
+        return arrival;
+    }
+    Instant::from_micros(arrival.as_micros().div_ceil(granularity_us).saturating_mul(granularity_us))
+}
+
+/// Wraps a node and impairs what it sends and receives. All links start clean.
+///
+/// In each direction, a peer with its own setting has its own link, like a pair of servers. All other peers share the
+/// default link, with one bottleneck queue and one loss process, like a client's access network. A change of settings
+/// does not affect datagrams that are in flight.
+pub struct Impaired<N> {
+    node: N,
+    /// Indexed by [`Direction`].
+    links: [LinkSet; 2],
+    generator: Xoshiro256PlusPlus,
+}
+
+impl<N> Impaired<N> {
+    /// Wraps `node`. The `seed` determines every random decision.
+    pub fn new(node: N, seed: u64) -> Self {
+        let mut generator = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self { node, links: Direction::BOTH.map(|_| LinkSet::new(&mut generator)), generator }
+    }
+
+    /// Returns the wrapped node.
+    pub fn node(&self) -> &N {
+        &self.node
+    }
+
+    /// Returns the wrapped node.
+    pub fn node_mut(&mut self) -> &mut N {
+        &mut self.node
+    }
+
+    /// Rounds release times up to multiples of `granularity` (2 ms by default), so that a batch needs few wakeups.
+    /// This adds half of `granularity` to the mean delay of each direction. Zero gives exact times.
+    pub fn set_granularity(&mut self, granularity: Duration) {
+        let granularity_us = (Instant::ZERO + granularity).as_micros().max(1);
+        self.links.iter_mut().for_each(|links| links.granularity_us = granularity_us);
+    }
+
+    /// Sets the impairment of the link that peers without their own setting share.
+    pub fn set_default(&mut self, direction: Direction, impairment: impl Into<Impairment>) {
+        self.links[direction as usize].default_link.set_impairment(impairment.into());
+    }
+
+    /// Gives `peer` its own link, or changes that link's impairment.
+    pub fn set_peer(&mut self, peer: SocketAddr, direction: Direction, impairment: impl Into<Impairment>) {
+        let link = self.links[direction as usize].peer_links.entry(peer);
+        link.or_insert_with(|| Link::new(&mut self.generator)).set_impairment(impairment.into());
+    }
+
+    /// Returns `peer` to the default link.
+    pub fn clear_peer(&mut self, peer: SocketAddr, direction: Direction) {
+        self.links[direction as usize].peer_links.remove(&peer);
+    }
+
+    /// Returns all peers to the default link.
+    pub fn clear_peers(&mut self, direction: Direction) {
+        self.links[direction as usize].peer_links.clear();
+    }
+
+    /// Returns the totals of `direction`.
+    pub fn get_stats(&self, direction: Direction) -> TrafficStats {
+        self.links[direction as usize].stats
+    }
+
+    /// Returns whether datagrams that the node sent are still in flight. Dropping the wrapper loses them.
+    pub fn is_sending(&self) -> bool {
+        self.links[Direction::Outbound as usize].queue.get_next_release_time().is_some()
+    }
+}
+
+impl<N: Node> Node for Impaired<N> {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        let length = datagram.len();
+        if self.links[Direction::Inbound as usize].submit(now.instant, source, datagram.chunks(length.max(1)), length) {
+            self.node.handle_datagram(now, source, datagram);
+        }
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        if !outbox.is_empty() {
+            // The filter below works in place, and must not see datagrams of other nodes.
+            let mut own_outbox = Outbox::default();
+            self.advance(now, &mut own_outbox);
+            for transmit in own_outbox.iter() {
+                transmit.datagrams().for_each(|datagram| outbox.push(transmit.destination, datagram));
+            }
+            return;
+        }
+        let [inbound, outbound] = &mut self.links;
+        while inbound
+            .queue
+            .release_next(now.instant, |source, datagram| self.node.handle_datagram(now, source, datagram))
+        {}
+        self.node.advance(now, outbox);
+        outbox.retain(|transmit| {
+            outbound.submit(now.instant, transmit.destination, transmit.datagrams(), transmit.contents.len())
+        });
+        while outbound.queue.release_next(now.instant, |destination, datagram| outbox.push(destination, datagram)) {}
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let [inbound, outbound] = self.links.each_ref().map(|links| links.queue.get_next_release_time());
+        find_earliest([self.node.poll_timeout(), inbound, outbound])
+    }
+}

@@ -1,0 +1,268 @@
+//! `sendmmsg` with segmentation offload, `recvmmsg` with receive offload, and steered `SO_REUSEPORT` groups.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::mem::zeroed;
+use std::net::{SocketAddr, SocketAddrV6, UdpSocket};
+use std::os::fd::AsRawFd;
+
+use blindrelay_proto::{Outbox, Transmit};
+use libc::c_int;
+use smallvec::SmallVec;
+use socket2::{SockAddr, SockRef};
+
+use super::{MAX_DATAGRAM_LENGTH, MAX_MESSAGE_LENGTH, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket};
+use crate::system::check_result;
+
+/// The most messages in one `sendmmsg` call.
+const SEND_BATCH_SIZE: usize = 64;
+/// The index of the payload byte that selects a socket of a group.
+const STEERING_INDEX: usize = 1;
+
+/// Which offloads a socket uses.
+#[derive(Debug)]
+pub(super) struct Offload {
+    has_segmentation: bool,
+    has_receive: bool,
+}
+
+/// A control message with one value. `cmsghdr` has the alignment of `CMSG_ALIGN`, so this matches the C macros.
+#[repr(C)]
+struct ControlMessage<T> {
+    header: libc::cmsghdr,
+    value: T,
+}
+
+/// What the header of an outgoing message points to.
+struct OutgoingMessage<'a> {
+    transmit: Transmit<'a>,
+    address: SockAddr,
+    vector: libc::iovec,
+    control: ControlMessage<u16>,
+}
+
+/// What the header of an incoming message points to.
+struct IncomingMessage {
+    address: RawAddress,
+    vector: libc::iovec,
+    control: ControlMessage<c_int>,
+}
+
+#[repr(C)]
+union RawAddress {
+    v4: libc::sockaddr_in,
+    v6: libc::sockaddr_in6,
+}
+
+impl RawAddress {
+    fn to_socket_address(&self) -> SocketAddr {
+        // SAFETY: both variants consist of integers, and the union is fully initialized.
+        let (v4, v6) = unsafe { (&self.v4, &self.v6) };
+        if c_int::from(v4.sin_family) == libc::AF_INET {
+            (v4.sin_addr.s_addr.to_ne_bytes(), u16::from_be(v4.sin_port)).into()
+        } else {
+            SocketAddrV6::new(v6.sin6_addr.s6_addr.into(), u16::from_be(v6.sin6_port), 0, v6.sin6_scope_id).into()
+        }
+    }
+}
+
+/// Sets the options that every socket has, and detects segmentation offload.
+pub(super) fn configure_socket(socket: &UdpSocket) -> Offload {
+    // This mode sets "don't fragment", for which the kernel generates no IP ID, and ignores ICMP reports of a lower
+    // path MTU, which anyone can forge. A failure costs only speed.
+    let _ = set_option(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE);
+    // Kernels before 4.18 ignore the control message and would send a whole batch as one datagram.
+    let has_segmentation = set_option::<c_int>(socket, libc::SOL_UDP, libc::UDP_SEGMENT, &0).is_ok();
+    Offload { has_segmentation, has_receive: false }
+}
+
+impl Socket {
+    pub(super) fn bind_steered_group(address: SocketAddr, socket_count: u8) -> io::Result<Vec<Self>> {
+        // The first socket sets SO_REUSEPORT only after binding. Otherwise it would join another process's group.
+        let first = Self::bind_with(address, |_| Ok(()))?;
+        SockRef::from(&first.socket).set_reuse_port(true)?;
+        let address = first.local_address;
+        let mut sockets = vec![first];
+        // Receive offload stays off: it merges datagrams of one source regardless of their steering bytes.
+        for _ in 1..socket_count {
+            sockets.push(Self::bind_with(address, |socket| socket.set_reuse_port(true))?);
+        }
+        let mut instructions = [
+            (libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, STEERING_INDEX as u32),
+            (libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, u32::from(socket_count)),
+            (libc::BPF_RET | libc::BPF_A, 0),
+        ]
+        .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+        let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+        set_option(&sockets[0].socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)?;
+        Ok(sockets)
+    }
+
+    /// Sets whether the kernel may merge received datagrams (`UDP_GRO`). [`Socket::bind`] enables it where available.
+    /// Change it only before traffic arrives, and never on a socket of a group.
+    pub fn set_receive_offload(&mut self, is_enabled: bool) {
+        if set_option(&self.socket, libc::SOL_UDP, libc::UDP_GRO, &c_int::from(is_enabled)).is_ok() {
+            self.offload.has_receive = is_enabled;
+        }
+    }
+
+    /// Sends each datagram separately from now on. The socket does so by itself if a device rejects `UDP_SEGMENT`.
+    pub fn disable_segmentation_offload(&mut self) {
+        self.offload.has_segmentation = false;
+    }
+
+    pub(super) fn get_kernel_drop_count(&self) -> Option<u32> {
+        let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+        let mut length = size_of_val(&values) as libc::socklen_t;
+        // SAFETY: the pointer and `length` describe `values`.
+        let result = unsafe {
+            libc::getsockopt(
+                self.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_MEMINFO,
+                values.as_mut_ptr().cast(),
+                &mut length,
+            )
+        };
+        check_result(result).ok().map(|_| values[libc::SK_MEMINFO_DROPS as usize])
+    }
+
+    pub(super) fn send_batches(&mut self, outbox: &Outbox, wait: &mut SendWait) {
+        let mut messages = SmallVec::<[OutgoingMessage<'_>; SEND_BATCH_SIZE]>::new();
+        for mut remainder in outbox.iter() {
+            while !remainder.contents.is_empty() {
+                let transmit = split_message(&mut remainder, self.offload.has_segmentation);
+                messages.push(self.prepare_message(transmit));
+                if messages.len() == SEND_BATCH_SIZE {
+                    self.send_messages(&messages, wait);
+                    messages.clear();
+                }
+            }
+        }
+        self.send_messages(&messages, wait);
+    }
+
+    fn prepare_message<'a>(&self, transmit: Transmit<'a>) -> OutgoingMessage<'a> {
+        // SAFETY: the structure consists of integers.
+        let mut control: ControlMessage<u16> = unsafe { zeroed() };
+        control.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
+        control.header.cmsg_level = libc::SOL_UDP;
+        control.header.cmsg_type = libc::UDP_SEGMENT;
+        control.value = transmit.segment_length as u16;
+        let contents = transmit.contents;
+        let vector = libc::iovec { iov_base: contents.as_ptr().cast_mut().cast(), iov_len: contents.len() };
+        OutgoingMessage { transmit, address: self.map_destination(transmit.destination).into(), vector, control }
+    }
+
+    fn send_messages(&mut self, messages: &[OutgoingMessage<'_>], wait: &mut SendWait) {
+        let mut headers = SmallVec::<[libc::mmsghdr; SEND_BATCH_SIZE]>::new();
+        headers.extend(messages.iter().map(build_send_header));
+        let mut index = 0;
+        while index < headers.len() {
+            let pending = &mut headers[index..];
+            // SAFETY: the headers point into `messages` and the outbox, which outlive the call. The kernel writes only
+            // to the headers themselves.
+            let result = unsafe { libc::sendmmsg(self.as_raw_fd(), pending.as_mut_ptr(), pending.len() as _, 0) };
+            // The call stops at the first message that fails, and reports the error only if that is the first of all.
+            match check_result(result) {
+                Ok(sent_count) => index += sent_count.max(1),
+                Err(error) if wait.prepare_retry(&self.socket, &error) => {}
+                Err(error) => {
+                    self.handle_send_error(messages[index].transmit, &error, wait);
+                    index += 1;
+                }
+            }
+        }
+    }
+
+    fn handle_send_error(&mut self, transmit: Transmit<'_>, error: &io::Error, wait: &mut SendWait) {
+        let datagram_count = transmit.datagrams().len();
+        if datagram_count == 1 || !matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL)) {
+            return self.count_send_error(error, datagram_count);
+        }
+        // A bad destination, such as port 0, also gives EINVAL. Offload is the cause only if a plain send succeeds.
+        if self.send_individually(transmit, wait) && self.offload.has_segmentation {
+            self.disable_segmentation_offload();
+            self.counters.increment("socket_segmentation_disabled");
+        }
+    }
+
+    pub(super) fn receive_batch(
+        &mut self,
+        buffer: &mut ReceiveBuffer,
+        handle_datagram: &mut impl FnMut(SocketAddr, &mut [u8]),
+    ) -> io::Result<usize> {
+        // Without offload, small slots keep a batch in few pages.
+        let slot_length = if self.offload.has_receive { MAX_MESSAGE_LENGTH } else { MAX_DATAGRAM_LENGTH };
+        // SAFETY: both structures consist of integers and raw pointers.
+        let (mut messages, mut headers): ([IncomingMessage; RECEIVE_BATCH_SIZE], [libc::mmsghdr; RECEIVE_BATCH_SIZE]) =
+            unsafe { zeroed() };
+        for ((message, header), slot) in messages.iter_mut().zip(&mut headers).zip(buffer.0.chunks_mut(slot_length)) {
+            message.vector = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
+            header.msg_hdr.msg_name = (&raw mut message.address).cast();
+            header.msg_hdr.msg_namelen = size_of::<RawAddress>() as _;
+            header.msg_hdr.msg_iov = &raw mut message.vector;
+            header.msg_hdr.msg_iovlen = 1;
+            header.msg_hdr.msg_control = (&raw mut message.control).cast();
+            header.msg_hdr.msg_controllen = size_of_val(&message.control) as _;
+        }
+        // SAFETY: each header points to its own element of `messages` and its own slot of `buffer`, with their lengths.
+        let message_count = check_result(unsafe {
+            libc::recvmmsg(self.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0, std::ptr::null_mut())
+        })?;
+        for ((message, header), slot) in
+            messages.iter().zip(&headers[..message_count]).zip(buffer.0.chunks_mut(slot_length))
+        {
+            if header.msg_hdr.msg_flags & (libc::MSG_TRUNC | libc::MSG_CTRUNC) != 0 {
+                self.counters.increment("socket_bad_length");
+                continue;
+            }
+            let length = header.msg_len as usize;
+            let control = &message.control;
+            let is_merged = (control.header.cmsg_level, control.header.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
+            let segment_length = if is_merged { control.value as usize } else { length };
+            self.deliver_message(
+                message.address.to_socket_address(),
+                &mut slot[..length],
+                segment_length,
+                handle_datagram,
+            );
+        }
+        Ok(message_count)
+    }
+}
+
+/// Removes and returns the leading datagrams of `remainder` that can share one message.
+///
+/// Over loopback and virtual devices a message reaches the receiver unsegmented, and its first datagram selects the
+/// socket of a group for all. So a message ends where the steering byte changes.
+fn split_message<'a>(remainder: &mut Transmit<'a>, has_segmentation: bool) -> Transmit<'a> {
+    let steering = remainder.contents.get(STEERING_INDEX);
+    let is_compatible = |datagram: &&[u8]| has_segmentation && datagram.get(STEERING_INDEX) == steering;
+    let datagram_count = 1 + remainder.datagrams().skip(1).take_while(is_compatible).count();
+    let length = remainder.contents.len().min(datagram_count * remainder.segment_length);
+    let (contents, rest) = remainder.contents.split_at(length);
+    remainder.contents = rest;
+    Transmit { contents, ..*remainder }
+}
+
+fn build_send_header(message: &OutgoingMessage<'_>) -> libc::mmsghdr {
+    // SAFETY: the structure consists of integers and raw pointers.
+    let mut header: libc::mmsghdr = unsafe { zeroed() };
+    header.msg_hdr.msg_name = message.address.as_ptr().cast_mut().cast();
+    header.msg_hdr.msg_namelen = message.address.len();
+    header.msg_hdr.msg_iov = (&raw const message.vector).cast_mut();
+    header.msg_hdr.msg_iovlen = 1;
+    if message.transmit.contents.len() > message.transmit.segment_length {
+        header.msg_hdr.msg_control = (&raw const message.control).cast_mut().cast();
+        header.msg_hdr.msg_controllen = size_of_val(&message.control) as _;
+    }
+    header
+}
+
+fn set_option<T>(socket: &UdpSocket, level: c_int, name: c_int, value: &T) -> io::Result<()> {
+    let pointer = std::ptr::from_ref(value).cast();
+    // SAFETY: the pointer and length describe `value`, which the kernel only reads.
+    check_result(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, size_of::<T>() as _) }).map(drop)
+}

@@ -1,0 +1,214 @@
+//! A non-blocking UDP socket that sends and receives in batches.
+
+#[cfg(target_os = "linux")]
+mod linux;
+mod portable;
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::time::Duration;
+
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+use blindrelay_proto::{Counters, Outbox};
+use socket2::{Domain, Type};
+
+use crate::system::poll_descriptors;
+
+/// The size requested for each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
+const KERNEL_BUFFER_LENGTH: usize = 16 << 20;
+/// The most messages that one call of [`Socket::receive`] reads. With receive offload a message has many datagrams.
+const RECEIVE_BATCH_SIZE: usize = 32;
+/// The largest message that receive offload produces.
+const MAX_MESSAGE_LENGTH: usize = 1 << 16;
+/// How long one call of [`Socket::send`] waits for a full send buffer before it drops datagrams.
+const SEND_TIMEOUT: Duration = Duration::from_millis(2);
+
+/// Storage for [`Socket::receive`]. All sockets of a thread can share one.
+pub struct ReceiveBuffer(Box<[u8]>);
+
+impl Default for ReceiveBuffer {
+    fn default() -> Self {
+        Self(vec![0; RECEIVE_BATCH_SIZE * MAX_MESSAGE_LENGTH].into())
+    }
+}
+
+/// A non-blocking, unconnected UDP socket. Errors that concern single datagrams are counted, not returned.
+///
+/// IPv4 peers always appear as IPv4 addresses, also on a dual-stack socket.
+#[derive(Debug)]
+pub struct Socket {
+    socket: UdpSocket,
+    local_address: SocketAddr,
+    #[cfg(target_os = "linux")]
+    offload: linux::Offload,
+    counters: Counters,
+}
+
+impl Socket {
+    /// Binds to `address`. The address `[::]` serves both IPv6 and IPv4.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let mut socket = Self::bind_with(address, |_| Ok(()))?;
+        socket.set_receive_offload(true);
+        Ok(socket)
+    }
+
+    /// Binds a client's socket to an ephemeral port: dual-stack, or IPv4 if the system lacks IPv6.
+    pub fn bind_ephemeral() -> io::Result<Self> {
+        Self::bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| Self::bind((Ipv4Addr::UNSPECIFIED, 0).into()))
+    }
+
+    /// Binds `socket_count` sockets to `address`. A datagram arrives at the socket whose index is its byte 1 modulo
+    /// `socket_count`. Closing one socket renumbers the others, so keep all open for as long as any is in use.
+    ///
+    /// Fails if the address is in use, also by another group. More than one socket needs Linux.
+    pub fn bind_group(address: SocketAddr, socket_count: u8) -> io::Result<Vec<Self>> {
+        match socket_count {
+            1 => Ok(vec![Self::bind(address)?]),
+            #[cfg(target_os = "linux")]
+            2.. => Self::bind_steered_group(address, socket_count),
+            _ => {
+                Err(io::Error::new(io::ErrorKind::InvalidInput, format!("socket_count {socket_count} is unsupported")))
+            }
+        }
+    }
+
+    fn bind_with(address: SocketAddr, configure: impl FnOnce(&socket2::Socket) -> io::Result<()>) -> io::Result<Self> {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_nonblocking(true)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        // Linux caps an excessive size, while other systems refuse it.
+        let lengths = [KERNEL_BUFFER_LENGTH, KERNEL_BUFFER_LENGTH / 4, KERNEL_BUFFER_LENGTH / 16];
+        lengths.iter().any(|&length| socket.set_recv_buffer_size(length).is_ok());
+        lengths.iter().any(|&length| socket.set_send_buffer_size(length).is_ok());
+        configure(&socket)?;
+        socket.bind(&address.into())?;
+        let socket = UdpSocket::from(socket);
+        Ok(Self {
+            local_address: socket.local_addr()?,
+            #[cfg(target_os = "linux")]
+            offload: linux::configure_socket(&socket),
+            socket,
+            counters: Counters::default(),
+        })
+    }
+
+    /// Returns the bound address.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Returns the size of the kernel's receive buffer in bytes.
+    pub fn get_receive_buffer_length(&self) -> io::Result<usize> {
+        socket2::SockRef::from(&self.socket).recv_buffer_size()
+    }
+
+    /// Returns the counts of dropped datagrams, including those that the kernel dropped from a full receive buffer.
+    pub fn get_counters(&self) -> Counters {
+        let mut counters = self.counters.clone();
+        if let Some(drop_count @ 1..) = self.get_kernel_drop_count() {
+            counters.add("socket_receive_buffer_full", drop_count.into());
+        }
+        counters
+    }
+
+    /// Sends all of `outbox` and clears it. A datagram that the kernel refuses is dropped and does not affect the rest.
+    pub fn send(&mut self, outbox: &mut Outbox) {
+        if !outbox.is_empty() {
+            self.send_batches(outbox, &mut SendWait::default());
+            outbox.clear();
+        }
+    }
+
+    /// Reads one batch without blocking and passes each datagram and its source to `handle_datagram`.
+    /// Returns whether more may be queued. With edge-triggered readiness, repeat the call until it returns false.
+    pub fn receive(
+        &mut self,
+        buffer: &mut ReceiveBuffer,
+        mut handle_datagram: impl FnMut(SocketAddr, &mut [u8]),
+    ) -> bool {
+        match self.receive_batch(buffer, &mut handle_datagram) {
+            Ok(message_count) => message_count == RECEIVE_BATCH_SIZE,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => false,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => true,
+            Err(_) => {
+                self.counters.increment("socket_receive_failed");
+                false
+            }
+        }
+    }
+
+    /// Converts `destination` to this socket's address family where that is possible.
+    fn map_destination(&self, destination: SocketAddr) -> SocketAddr {
+        match (self.local_address, destination) {
+            (SocketAddr::V6(_), SocketAddr::V4(address)) => (address.ip().to_ipv6_mapped(), address.port()).into(),
+            (SocketAddr::V4(_), SocketAddr::V6(_)) => normalize_address(destination),
+            _ => destination,
+        }
+    }
+
+    /// Splits a received `message` into datagrams of `segment_length` bytes and passes them on.
+    fn deliver_message(
+        &mut self,
+        source: SocketAddr,
+        message: &mut [u8],
+        segment_length: usize,
+        handle_datagram: &mut impl FnMut(SocketAddr, &mut [u8]),
+    ) {
+        if message.is_empty() || !(1..=MAX_DATAGRAM_LENGTH).contains(&segment_length) {
+            return self.counters.increment("socket_bad_length");
+        }
+        let source = normalize_address(source);
+        message.chunks_mut(segment_length).for_each(|datagram| handle_datagram(source, datagram));
+    }
+
+    fn count_send_error(&mut self, error: &io::Error, datagram_count: usize) {
+        let is_full = error.kind() == io::ErrorKind::WouldBlock;
+        self.counters
+            .add(if is_full { "socket_send_buffer_full" } else { "socket_send_failed" }, datagram_count as u64);
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl AsRawFd for Socket {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+}
+
+/// Limits one call of [`Socket::send`] to a single wait for buffer space.
+#[derive(Default)]
+struct SendWait {
+    has_waited: bool,
+}
+
+impl SendWait {
+    /// Returns whether to repeat the system call that failed with `error`, after waiting for `socket` if that can help.
+    fn prepare_retry(&mut self, socket: &UdpSocket, error: &io::Error) -> bool {
+        match error.kind() {
+            io::ErrorKind::Interrupted => true,
+            io::ErrorKind::WouldBlock if !self.has_waited => {
+                self.has_waited = true;
+                poll_descriptors([socket.as_fd()], libc::POLLOUT, Some(SEND_TIMEOUT));
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Turns an IPv4-mapped address into an IPv4 address, and clears the flow label, so that a peer has one representation.
+fn normalize_address(mut address: SocketAddr) -> SocketAddr {
+    if let SocketAddr::V6(address) = &mut address {
+        address.set_flowinfo(0);
+    }
+    address.set_ip(address.ip().to_canonical());
+    address
+}

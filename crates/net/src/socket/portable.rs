@@ -1,0 +1,69 @@
+//! One system call for each datagram: the only path outside Linux, and the fallback from segmentation offload.
+
+use std::io;
+use std::net::SocketAddr;
+
+use blindrelay_proto::Transmit;
+
+use super::{MAX_DATAGRAM_LENGTH, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket};
+
+impl Socket {
+    /// Sends the datagrams of `transmit` one by one. Returns whether the kernel accepted any.
+    pub(super) fn send_individually(&mut self, transmit: Transmit<'_>, wait: &mut SendWait) -> bool {
+        let destination = self.map_destination(transmit.destination);
+        let mut is_any_sent = false;
+        for datagram in transmit.datagrams() {
+            loop {
+                match self.socket.send_to(datagram, destination) {
+                    Ok(_) => is_any_sent = true,
+                    Err(error) if wait.prepare_retry(&self.socket, &error) => continue,
+                    Err(error) => self.count_send_error(&error, 1),
+                }
+                break;
+            }
+        }
+        is_any_sent
+    }
+
+    #[cfg_attr(target_os = "linux", allow(dead_code))]
+    fn receive_individually(
+        &mut self,
+        buffer: &mut ReceiveBuffer,
+        handle_datagram: &mut impl FnMut(SocketAddr, &mut [u8]),
+    ) -> io::Result<usize> {
+        // The extra byte reveals an oversized datagram.
+        let storage = &mut buffer.0[..=MAX_DATAGRAM_LENGTH];
+        for _ in 0..RECEIVE_BATCH_SIZE {
+            let (length, source) = self.socket.recv_from(storage)?;
+            self.deliver_message(source, &mut storage[..length], length, handle_datagram);
+        }
+        Ok(RECEIVE_BATCH_SIZE)
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+impl Socket {
+    /// Has no effect: receive offload needs Linux.
+    pub fn set_receive_offload(&mut self, _is_enabled: bool) {}
+
+    /// Has no effect: segmentation offload needs Linux.
+    pub fn disable_segmentation_offload(&mut self) {}
+
+    pub(super) fn get_kernel_drop_count(&self) -> Option<u32> {
+        None
+    }
+
+    pub(super) fn send_batches(&mut self, outbox: &blindrelay_proto::Outbox, wait: &mut SendWait) {
+        for transmit in outbox.iter() {
+            self.send_individually(transmit, wait);
+        }
+    }
+
+    pub(super) fn receive_batch(
+        &mut self,
+        buffer: &mut ReceiveBuffer,
+        handle_datagram: &mut impl FnMut(SocketAddr, &mut [u8]),
+    ) -> io::Result<usize> {
+        self.receive_individually(buffer, handle_datagram)
+    }
+}

@@ -1,0 +1,52 @@
+//! Safe wrappers of the system calls that several modules share.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
+
+/// Converts the C convention (negative result, cause in `errno`) into a `Result`.
+pub fn check_result(result: libc::c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+/// Returns the value of `clock`.
+pub fn read_clock(clock: libc::clockid_t) -> io::Result<Duration> {
+    // SAFETY: `timespec` consists of integers, so all zeros is a valid value.
+    let mut time: libc::timespec = unsafe { std::mem::zeroed() };
+    // SAFETY: `time` is valid for writes.
+    check_result(unsafe { libc::clock_gettime(clock, &mut time) })?;
+    Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// Blocks until a descriptor has one of `events`, `timeout` passes or a signal arrives. Returns which are ready.
+///
+/// Unlike an epoll registration, this leaves no entry in a socket's wait queue between calls, so the kernel runs no
+/// callback for each datagram that is sent or received meanwhile.
+pub fn poll_descriptors<const N: usize>(
+    descriptors: [BorrowedFd<'_>; N],
+    events: libc::c_short,
+    timeout: Option<Duration>,
+) -> [bool; N] {
+    let mut entries = descriptors.map(|descriptor| libc::pollfd { fd: descriptor.as_raw_fd(), events, revents: 0 });
+    // A failure (EINTR, ENOMEM) leaves `revents` zero, which callers treat as a spurious wakeup.
+    call_poll(&mut entries, timeout.map(|timeout| timeout.min(Duration::from_secs(3600))));
+    entries.map(|entry| entry.revents != 0)
+}
+
+#[cfg(target_os = "linux")]
+fn call_poll(entries: &mut [libc::pollfd], timeout: Option<Duration>) {
+    let timeout =
+        timeout.map(|timeout| libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos() as _ });
+    let timeout = timeout.as_ref().map_or(std::ptr::null(), std::ptr::from_ref);
+    // SAFETY: the pointer and length describe `entries`, and `timeout` is null or points to a live value.
+    unsafe { libc::ppoll(entries.as_mut_ptr(), entries.len() as _, timeout, std::ptr::null()) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn call_poll(entries: &mut [libc::pollfd], timeout: Option<Duration>) {
+    let timeout_ms = timeout.map_or(-1, |timeout| timeout.as_micros().div_ceil(1000) as libc::c_int);
+    // SAFETY: the pointer and length describe `entries`.
+    unsafe { libc::poll(entries.as_mut_ptr(), entries.len() as _, timeout_ms) };
+}
