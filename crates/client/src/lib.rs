@@ -1,0 +1,3 @@
+//! The blindrelay SDK: end-to-end encrypted broadcasts and calls over relays that see only ciphertext.
+
+pub mod store;

@@ -1,0 +1,114 @@
+//! Keys, credentials and the manifest, as they are stored.
+
+use blindrelay_proto::{
+    Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signed, Signer, StreamId, Trust, TrustError,
+    UnixTime, VerifyingKey,
+};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{Kind, Record};
+
+/// The secrets of an organization.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OrganizationKey {
+    /// Signs manifests and credentials.
+    pub identity: Identity,
+    /// Maps subscribers' names to pseudonyms. Every administrator's credential file has a copy.
+    pub name_key: Zeroizing<[u8; 32]>,
+}
+
+impl Record for OrganizationKey {
+    const KIND: Kind = Kind::OrganizationKey;
+}
+
+impl OrganizationKey {
+    /// Returns the secrets of a new organization.
+    pub fn generate(entropy: &mut Entropy) -> Self {
+        Self { identity: Identity::generate(entropy), name_key: Zeroizing::new(entropy.generate_array()) }
+    }
+
+    /// Returns the key that identifies the organization.
+    pub fn public_key(&self) -> VerifyingKey {
+        self.identity.public().signing
+    }
+
+    /// Returns the role of a publisher of the channel `channel_name`.
+    pub fn get_publisher_role(&self, channel_name: &str) -> Role {
+        Role::Publisher(StreamId::for_channel(&self.public_key(), channel_name))
+    }
+
+    /// Issues a credential for a new identity.
+    pub fn issue_credential(&self, role: Role, expiry: UnixTime, entropy: &mut Entropy) -> CredentialFile {
+        CredentialFile {
+            organization: self.public_key(),
+            signer: Signer::issue(&self.identity, Identity::generate(entropy), role, expiry),
+            name_key: (role == Role::Administrator).then(|| self.name_key.clone()),
+        }
+    }
+
+    /// Signs `manifest`.
+    pub fn sign_manifest(&self, manifest: Manifest) -> ManifestFile {
+        ManifestFile { organization: self.public_key(), manifest: Signed::new(manifest, &self.identity) }
+    }
+}
+
+/// The key of a relay, of a roster node, or of a subscriber who brings their own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrivateKey(pub Identity);
+
+impl Record for PrivateKey {
+    const KIND: Kind = Kind::Key;
+}
+
+impl Record for PublicIdentity {
+    const KIND: Kind = Kind::PublicKey;
+}
+
+/// The credential and secrets of an administrator, a publisher or a reporter.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CredentialFile {
+    /// The organization that signed the credential.
+    pub organization: VerifyingKey,
+    /// The credential and its secret identity.
+    pub signer: Signer,
+    /// [`OrganizationKey::name_key`], for administrators only.
+    pub name_key: Option<Zeroizing<[u8; 32]>>,
+}
+
+impl Record for CredentialFile {
+    const KIND: Kind = Kind::Credential;
+}
+
+impl CredentialFile {
+    /// Returns the credential without checking its signature.
+    pub fn credential(&self) -> &Credential {
+        self.signer.credential.get_unverified()
+    }
+}
+
+/// A signed manifest with the key of its organization. It holds no secret, but it is the trust anchor of whoever
+/// loads it, so it must come from the operator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManifestFile {
+    /// The organization's key.
+    pub organization: VerifyingKey,
+    /// The manifest.
+    pub manifest: Signed<Manifest>,
+}
+
+impl Record for ManifestFile {
+    const KIND: Kind = Kind::Manifest;
+}
+
+impl ManifestFile {
+    /// Returns the manifest of `trust`, if it has one.
+    pub fn from_trust(trust: &Trust) -> Option<Self> {
+        Some(Self { organization: *trust.organization(), manifest: trust.signed_manifest()?.clone() })
+    }
+
+    /// Verifies the manifest's signature and its expiry at `wall`.
+    pub fn to_trust(&self, wall: UnixTime) -> Result<Trust, TrustError> {
+        Trust::with_manifest(self.organization, self.manifest.clone(), wall)
+    }
+}
