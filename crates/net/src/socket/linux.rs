@@ -266,3 +266,24 @@ fn set_option<T>(socket: &UdpSocket, level: c_int, name: c_int, value: &T) -> io
     // SAFETY: the pointer and length describe `value`, which the kernel only reads.
     check_result(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, size_of::<T>() as _) }).map(drop)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rejected_segmentation_falls_back_without_loss() {
+        let [mut sender, receiver] = [(); 2].map(|()| Socket::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        // The kernel rejects segmentation without checksums, as it does on devices that cannot compute them.
+        set_option::<c_int>(&sender.socket, libc::SOL_SOCKET, libc::SO_NO_CHECK, &1).unwrap();
+        let mut outbox = Outbox::default();
+        for length in [100, 100, 200, 200] {
+            outbox.push(receiver.local_address(), &vec![5; length]);
+        }
+        sender.send(&mut outbox);
+        receiver.socket.set_nonblocking(false).unwrap();
+        receiver.socket.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+        assert_eq!([(); 4].map(|()| receiver.socket.recv(&mut [0; 1000]).unwrap()), [100, 100, 200, 200]);
+        assert_eq!(sender.get_counters().iter().collect::<Vec<_>>(), [("socket_segmentation_disabled", 1)]);
+    }
+}

@@ -1,0 +1,135 @@
+//! Sockets on loopback.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use blindrelay_net::{ReceiveBuffer, Socket};
+use blindrelay_proto::Outbox;
+
+fn parse_address(text: &str) -> SocketAddr {
+    text.parse().unwrap()
+}
+
+fn bind_loopback() -> Socket {
+    Socket::bind(parse_address("127.0.0.1:0")).unwrap()
+}
+
+fn send_datagrams(socket: &mut Socket, destination: SocketAddr, datagrams: &[Vec<u8>]) {
+    let mut outbox = Outbox::default();
+    datagrams.iter().for_each(|datagram| outbox.push(destination, datagram));
+    socket.send(&mut outbox);
+    assert!(outbox.is_empty());
+}
+
+/// Receives until `expected_count` datagrams have arrived, and returns their sources and contents.
+fn receive_datagrams(socket: &mut Socket, expected_count: usize) -> (Vec<SocketAddr>, Vec<Vec<u8>>) {
+    let deadline = Instant::now() + Duration::from_secs(10);
+    let mut buffer = ReceiveBuffer::default();
+    let mut received = Vec::new();
+    while received.len() < expected_count {
+        assert!(Instant::now() < deadline, "received {} of {expected_count} datagrams", received.len());
+        socket.receive(&mut buffer, |source, datagram| received.push((source, datagram.to_vec())));
+    }
+    received.into_iter().unzip()
+}
+
+/// Returns a datagram with steering byte 0 that is otherwise filled with `index`.
+fn build_datagram(index: usize, length: usize) -> Vec<u8> {
+    (0..length).map(|offset| if offset == 1 { 0 } else { index as u8 }).collect()
+}
+
+#[test]
+fn datagram_boundaries_survive_every_offload_combination() {
+    // Runs longer than one message, a short last segment, and more messages than one system call takes.
+    let lengths = [1200; 60].into_iter().chain([700, 1200, 1200, 1]).chain(2..80);
+    let datagrams: Vec<_> = lengths.enumerate().map(|(index, length)| build_datagram(index, length)).collect();
+    for (has_segmentation, has_receive_offload) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut sender, mut receiver) = (bind_loopback(), bind_loopback());
+        receiver.set_receive_offload(has_receive_offload);
+        if !has_segmentation {
+            sender.disable_segmentation_offload();
+        }
+        send_datagrams(&mut sender, receiver.local_address(), &datagrams);
+        let (sources, received) = receive_datagrams(&mut receiver, datagrams.len());
+        assert_eq!(received, datagrams);
+        assert!(sources.iter().all(|source| *source == sender.local_address()));
+        assert_eq!(sender.get_counters().iter().count(), 0);
+    }
+}
+
+#[test]
+fn refused_destinations_affect_neither_other_datagrams_nor_offload() {
+    let (mut sender, mut receiver) = (bind_loopback(), bind_loopback());
+    let destination = receiver.local_address();
+    // The kernel refuses both before anything is sent: port 0, and the wrong address family.
+    let (port_zero, wrong_family) = (parse_address("127.0.0.1:0"), parse_address("[::1]:0"));
+    let mut outbox = Outbox::default();
+    for address in [port_zero, destination, port_zero, wrong_family, destination, wrong_family] {
+        (0..3).for_each(|_| outbox.push(address, &[7; 100]));
+    }
+    sender.send(&mut outbox);
+    assert_eq!(receive_datagrams(&mut receiver, 6).1, vec![vec![7; 100]; 6]);
+    assert_eq!(sender.get_counters().iter().collect::<Vec<_>>(), [("socket_send_failed", 12)]);
+}
+
+#[test]
+fn empty_and_oversized_datagrams_are_dropped_and_counted() {
+    for has_receive_offload in [true, false] {
+        let mut receiver = bind_loopback();
+        receiver.set_receive_offload(has_receive_offload);
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for length in [0, 1201, 9000, 1200] {
+            sender.send_to(&vec![1; length], receiver.local_address()).unwrap();
+        }
+        assert_eq!(receive_datagrams(&mut receiver, 1).1, [vec![1; 1200]]);
+        assert_eq!(receiver.get_counters().get("socket_bad_length"), 3);
+    }
+}
+
+#[test]
+fn ephemeral_socket_reports_each_peer_in_its_own_address_family() {
+    let mut client = Socket::bind_ephemeral().unwrap();
+    let datagrams = [build_datagram(1, 900), build_datagram(2, 900)];
+    // Some containers have no IPv6 loopback address.
+    for mut server in [bind_loopback()].into_iter().chain(Socket::bind(parse_address("[::1]:0"))) {
+        send_datagrams(&mut client, server.local_address(), &datagrams);
+        let client_address = receive_datagrams(&mut server, 2).0[0];
+        send_datagrams(&mut server, client_address, &datagrams);
+        assert_eq!(receive_datagrams(&mut client, 2), (vec![server.local_address(); 2], datagrams.to_vec()));
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use super::*;
+
+    #[test]
+    fn group_steers_by_byte_1_also_within_one_transmit() {
+        let mut group = Socket::bind_group(parse_address("127.0.0.1:0"), 3).unwrap();
+        let datagrams: Vec<_> = [0, 0, 1, 2, 2, 3, 4, 255, 254].map(|steering| vec![9, steering, 9]).into();
+        send_datagrams(&mut bind_loopback(), group[0].local_address(), &datagrams);
+        for (index, socket) in group.iter_mut().enumerate() {
+            let expected: Vec<_> =
+                datagrams.iter().filter(|bytes| usize::from(bytes[1]) % 3 == index).cloned().collect();
+            assert_eq!(receive_datagrams(socket, expected.len()).1, expected);
+        }
+    }
+
+    #[test]
+    fn second_group_cannot_share_the_address() {
+        for (first_count, second_count) in [(1, 2), (2, 1), (2, 2)] {
+            let group = Socket::bind_group(parse_address("127.0.0.1:0"), first_count).unwrap();
+            let error = Socket::bind_group(group[0].local_address(), second_count).unwrap_err();
+            assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse);
+        }
+    }
+
+    #[test]
+    fn receive_buffer_overflow_is_counted() {
+        let (mut sender, mut receiver) = (bind_loopback(), bind_loopback());
+        receiver.set_receive_offload(false);
+        socket2::SockRef::from(&receiver).set_recv_buffer_size(8192).unwrap();
+        send_datagrams(&mut sender, receiver.local_address(), &vec![vec![0; 1200]; 100]);
+        assert!((1..100).contains(&receiver.get_counters().get("socket_receive_buffer_full")));
+    }
+}
