@@ -1,0 +1,5 @@
+//! Runs scenarios against the product's own state machines, and judges what the clients sent and received.
+//!
+//! A [`scenario`] file describes one run.
+
+pub mod scenario;
