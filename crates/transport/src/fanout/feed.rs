@@ -1,0 +1,124 @@
+//! One subscription: its position, its send interval, and the choice between all tracks and no video.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+use super::cache::Cache;
+use crate::{Endpoint, LinkId, LinkStatus};
+
+/// A peer that has been silent for this long has probably vanished, and gets no more until it speaks.
+const SILENCE_LIMIT: Duration = Duration::from_secs(2);
+/// Video is dropped when a link that is too thin for the stream is this far behind.
+const THIN_LINK_LAG: Duration = Duration::from_millis(300);
+/// Video is dropped when any link is this far behind after its time to catch up.
+const MAX_LAG: Duration = Duration::from_millis(1500);
+const CATCH_UP_DURATION: Duration = Duration::from_secs(3);
+/// Video returns when the link's rate exceeds the stream's by this factor.
+const RESUME_HEADROOM: f64 = 1.08;
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// A rate probe occupies the bottleneck for this long.
+const PROBE_DURATION_S: f64 = 0.07;
+/// A batch, or the queue ahead of it, occupies the bottleneck for at most this long.
+const MAX_BATCH_DURATION_S: f64 = 0.2;
+const MAX_BATCH_LENGTH: f64 = 90_000.0;
+
+pub struct Feed {
+    /// The cache index of the next bundle to send.
+    pub next_index: u64,
+    pub next_send: Instant,
+    started: Instant,
+    /// Set while video is omitted: when the next rate probe is due.
+    next_probe: Option<Instant>,
+}
+
+impl Feed {
+    pub fn new(now: Instant, next_index: u64) -> Self {
+        Self { next_index, next_send: now, started: now, next_probe: None }
+    }
+
+    /// Sends the next bundles to `link` if it has room. The cache must hold a bundle at or after `next_index`.
+    pub fn send_batch(&mut self, now: Instant, link: LinkId, cache: &mut Cache, endpoint: &mut Endpoint) {
+        let end_index = cache.get_end_index();
+        let (Some(status), Some(profile)) = (endpoint.get_status(link), endpoint.get_media_profile(link)) else {
+            self.next_index = end_index;
+            return;
+        };
+        if self.next_index < cache.first_index() {
+            endpoint.counters_mut().add("bundle_expired_unsent", cache.first_index() - self.next_index);
+            self.next_index = cache.first_index();
+        }
+        while self.next_index < end_index && cache.get(self.next_index).origin == Some(link) {
+            self.next_index += 1;
+        }
+        if self.next_index == end_index {
+            return;
+        }
+        if now - status.last_received > SILENCE_LIMIT + status.rtt {
+            self.next_send = now + PROBE_INTERVAL;
+            return;
+        }
+        let max_length = (status.rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;
+        if status.queued_media_length > max_length / 2 {
+            self.next_send = now;
+            return;
+        }
+
+        let can_resume_video = self.select_tracks(now, &status, cache);
+        let omits_video = self.next_probe.is_some();
+        let start_index = self.next_index;
+        let mut length = 0;
+        while self.next_index < end_index {
+            let bundle = cache.get(self.next_index);
+            length += cache.get_bytes(self.next_index, omits_video).len();
+            let ends_before =
+                length > max_length || bundle.origin == Some(link) || (can_resume_video && bundle.has_keyframe);
+            if ends_before && self.next_index > start_index {
+                break;
+            }
+            self.next_index += 1;
+        }
+        let indexes = start_index..self.next_index;
+        let position = cache.prepare_batch(indexes.clone(), omits_video);
+        endpoint.send_media(link, cache.get_batch(position), || {
+            indexes.map(|index| cache.get_bytes(index, omits_video).clone()).collect()
+        });
+
+        if let Some(next_probe) = &mut self.next_probe {
+            endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
+            if *next_probe <= now && !can_resume_video {
+                *next_probe = now + PROBE_INTERVAL;
+                endpoint.send_rate_probe(link, (status.rate * PROBE_DURATION_S).clamp(1000.0, 24_000.0) as usize);
+            }
+        }
+        if self.next_index == end_index {
+            self.schedule_next_send(now, profile.get_send_interval(status.rtt, status.loss));
+        }
+    }
+
+    /// Starts or stops omitting video. Returns whether omitted video resumes at the next keyframe.
+    fn select_tracks(&mut self, now: Instant, status: &LinkStatus, cache: &Cache) -> bool {
+        let next_bundle = cache.get(self.next_index);
+        let lag = now - next_bundle.arrival;
+        let headroom = status.get_media_rate() / cache.get_rate(now);
+        if self.next_probe.is_none() {
+            let is_too_thin = status.is_rate_measured && headroom < 1.0 && lag > THIN_LINK_LAG;
+            if is_too_thin || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < 2.0) {
+                self.next_probe = Some(now + PROBE_INTERVAL);
+            }
+            return false;
+        }
+        let can_resume_video = headroom >= RESUME_HEADROOM;
+        if can_resume_video && next_bundle.has_keyframe {
+            self.next_probe = None;
+            return false;
+        }
+        can_resume_video
+    }
+
+    /// Keeps the feed's phase, so that feeds that a stall made due together spread out again.
+    fn schedule_next_send(&mut self, now: Instant, interval: Duration) {
+        let elapsed_count = (now - self.next_send).as_micros().checked_div(interval.as_micros());
+        self.next_send = elapsed_count.map_or(now, |count| self.next_send + interval * (count as u32 + 1));
+    }
+}

@@ -1,0 +1,86 @@
+//! The connecting side of the link handshake.
+
+use std::time::Duration;
+
+use blindrelay_proto::noise::{Handshake, Pattern};
+use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
+
+use super::{Cookie, Initiation, ResponsePayload, encode_prologue};
+use crate::DropReason;
+use crate::link::Link;
+use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The initiation is sent twice at this interval. There is no backoff in the first second, where loss is the likely cause.
+const RETRY_INTERVAL: Duration = Duration::from_millis(70);
+/// The first round trip includes any retries, so it is capped until the link has measured one.
+const MAX_INITIAL_RTT: Duration = Duration::from_millis(600);
+
+pub(crate) struct Initiator {
+    handshake: Handshake,
+    noise_message: Vec<u8>,
+    contact: Contact,
+    steering: u8,
+    local_id: ConnectionId,
+    cookie: Cookie,
+    started: Instant,
+    next_send: Instant,
+}
+
+impl Initiator {
+    pub fn new(now: Instant, contact: Contact, steering: u8, local_id: ConnectionId, entropy: &mut Entropy) -> Self {
+        let pattern = Pattern::NkInitiator { responder: &contact.key, psk: None };
+        let mut handshake = Handshake::new(pattern, &encode_prologue(local_id), entropy);
+        // An invalid key in `contact` leaves the message empty, and the attempt times out.
+        let noise_message = handshake.write_message(&[]).unwrap_or_default();
+        Self {
+            handshake,
+            noise_message,
+            contact,
+            steering,
+            local_id,
+            cookie: Cookie::default(),
+            started: now,
+            next_send: now,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.next_send
+    }
+
+    /// Sends the initiation if it is due. Returns false once the attempt has timed out.
+    pub fn advance(&mut self, now: Instant, outbox: &mut Outbox) -> bool {
+        let elapsed = now - self.started;
+        if now >= self.next_send && elapsed < CONNECT_TIMEOUT {
+            let mut datagram =
+                encode_prefix(PacketType::Initiation, ConnectionId { steering: self.steering, token: [0; 4] }).to_vec();
+            datagram.extend(codec::encode(&Initiation {
+                version: PROTOCOL_VERSION,
+                initiator_id: self.local_id,
+                cookie: self.cookie,
+                noise_message: &self.noise_message,
+            }));
+            (0..2).for_each(|_| outbox.push(self.contact.address, &datagram));
+            self.next_send = now + RETRY_INTERVAL * (1 + elapsed.as_secs().min(2) as u32);
+        }
+        elapsed < CONNECT_TIMEOUT
+    }
+
+    pub fn handle_cookie(&mut self, now: Instant, body: &[u8]) -> Result<(), DropReason> {
+        let cookie = body.try_into().map_err(|_| DropReason::MalformedDatagram)?;
+        if std::mem::replace(&mut self.cookie, cookie) == Cookie::default() {
+            self.next_send = now;
+        }
+        Ok(())
+    }
+
+    pub fn handle_response(&mut self, now: Instant, body: &[u8]) -> Result<Link, DropReason> {
+        let payload = self.handshake.read_message(body).map_err(|_| DropReason::UnauthenticatedDatagram)?;
+        let payload: ResponsePayload = codec::decode(&payload).map_err(|_| DropReason::MalformedDatagram)?;
+        let rtt = (now - self.started).min(MAX_INITIAL_RTT);
+        let mut link = Link::new(now, &self.handshake.split(), self.contact.address, payload.responder_id, rtt, true);
+        link.peer_load = payload.load;
+        Ok(link)
+    }
+}

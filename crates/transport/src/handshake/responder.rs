@@ -1,0 +1,142 @@
+//! The accepting side of the link handshake, which bounds the work that unauthenticated packets can cause.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::{Entry, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use aws_lc_rs::{constant_time, hmac};
+use blindrelay_proto::id::truncate;
+use blindrelay_proto::noise::{Handshake, Pattern};
+use blindrelay_proto::{Entropy, Identity, Instant, codec};
+use zeroize::Zeroizing;
+
+use super::{Cookie, Initiation, ResponsePayload, encode_prologue};
+use crate::DropReason;
+use crate::link::Link;
+use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
+
+/// Handshakes per second. Above half of this rate, initiators need a cookie and each source gets a share.
+const MAX_HANDSHAKE_RATE: f64 = 2000.0;
+const MAX_SOURCE_RATE: f64 = 400.0;
+const SOURCE_BUCKET_COUNT: usize = 256;
+const COOKIE_LIFETIME_S: u64 = 60;
+/// A repeated initiation gets the same response for this long.
+const RESPONSE_LIFETIME: Duration = Duration::from_secs(3);
+/// Stands until the link has measured a round trip.
+const INITIAL_RTT: Duration = Duration::from_millis(100);
+
+/// A token bucket that holds half a second of its rate.
+#[derive(Clone, Copy, Default)]
+struct RateLimit {
+    /// When the bucket is full again.
+    full_time: Instant,
+}
+
+impl RateLimit {
+    /// Returns the used share of the bucket.
+    fn get_usage(self, now: Instant) -> f64 {
+        (self.full_time - now).as_secs_f64() * 2.0
+    }
+
+    fn consume_token(&mut self, now: Instant, rate: f64) -> Result<(), DropReason> {
+        if self.get_usage(now) >= 1.0 {
+            return Err(DropReason::HandshakeRateExceeded);
+        }
+        self.full_time = self.full_time.max(now) + Duration::from_secs_f64(1.0 / rate);
+        Ok(())
+    }
+}
+
+/// The result of an initiation.
+pub(crate) enum Verdict {
+    /// Send this datagram: a cookie, or the response to a repeated initiation.
+    Reply(Vec<u8>),
+    /// Send this datagram and keep the link.
+    Accept(Vec<u8>, Box<Link>),
+}
+
+type InitiationKey = (SocketAddr, [u8; 32]);
+
+pub(crate) struct Responder {
+    identity: Identity,
+    cookie_key: hmac::Key,
+    rate_limit: RateLimit,
+    source_limits: Vec<RateLimit>,
+    /// Recent responses by source and ephemeral key. The rate limit bounds their number.
+    responses: HashMap<InitiationKey, Vec<u8>>,
+    response_expiries: VecDeque<(Instant, InitiationKey)>,
+    /// Stated in responses, so that initiators can pick the less loaded of two responders.
+    pub load: u32,
+}
+
+impl Responder {
+    pub fn new(identity: Identity, entropy: &mut Entropy) -> Self {
+        Self {
+            identity,
+            cookie_key: hmac::Key::new(hmac::HMAC_SHA256, &*Zeroizing::new(entropy.generate_array::<32>())),
+            rate_limit: RateLimit::default(),
+            source_limits: vec![RateLimit::default(); SOURCE_BUCKET_COUNT],
+            responses: HashMap::new(),
+            response_expiries: VecDeque::new(),
+            load: 0,
+        }
+    }
+
+    /// Answers the `body` of an initiation. `local_id` is for the new link, and `None` if there is no room for one.
+    pub fn handle_initiation(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        body: &[u8],
+        local_id: Option<ConnectionId>,
+        entropy: &mut Entropy,
+    ) -> Result<Verdict, DropReason> {
+        if body.first().is_some_and(|version| *version != PROTOCOL_VERSION) {
+            return Err(DropReason::UnsupportedVersion);
+        }
+        let initiation: Initiation<'_> = codec::decode(body).map_err(|_| DropReason::MalformedDatagram)?;
+        let ephemeral_key = initiation.noise_message.first_chunk().ok_or(DropReason::MalformedDatagram)?;
+        while let Some((_, key)) = self.response_expiries.pop_front_if(|(expiry, _)| *expiry <= now) {
+            self.responses.remove(&key);
+        }
+        let key = (source, *ephemeral_key);
+        if let Entry::Occupied(response) = self.responses.entry(key) {
+            return Ok(Verdict::Reply(response.get().clone()));
+        }
+        let responder_id = local_id.ok_or(DropReason::LinkLimitReached)?;
+        if self.rate_limit.get_usage(now) > 0.5 {
+            let period = now.as_micros() / 1_000_000 / COOKIE_LIFETIME_S;
+            let cookie: Cookie = truncate(hmac::sign(&self.cookie_key, &codec::encode(&(source, period))).as_ref());
+            if constant_time::verify_slices_are_equal(&cookie, &initiation.cookie).is_err() {
+                return Ok(Verdict::Reply(
+                    [&encode_prefix(PacketType::Cookie, initiation.initiator_id)[..], &cookie].concat(),
+                ));
+            }
+            let bucket_index = self.get_bucket_index(source.ip());
+            self.source_limits[bucket_index].consume_token(now, MAX_SOURCE_RATE)?;
+        }
+        self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE)?;
+
+        let pattern = Pattern::NkResponder { identity: &self.identity, psk: None };
+        let mut handshake = Handshake::new(pattern, &encode_prologue(initiation.initiator_id), entropy);
+        let noise_message = handshake
+            .read_message(initiation.noise_message)
+            .and_then(|_| handshake.write_message(&codec::encode(&ResponsePayload { responder_id, load: self.load })))
+            .map_err(|_| DropReason::UnauthenticatedDatagram)?;
+        let response = [&encode_prefix(PacketType::Response, initiation.initiator_id)[..], &noise_message].concat();
+        self.responses.insert(key, response.clone());
+        self.response_expiries.push_back((now + RESPONSE_LIFETIME, key));
+        let link = Link::new(now, &handshake.split(), source, initiation.initiator_id, INITIAL_RTT, false);
+        Ok(Verdict::Accept(response, Box::new(link)))
+    }
+
+    /// An IPv6 source is its /64 prefix, since one host commonly has all of it.
+    fn get_bucket_index(&self, address: IpAddr) -> usize {
+        let tag = match address {
+            IpAddr::V4(address) => hmac::sign(&self.cookie_key, &address.octets()),
+            IpAddr::V6(address) => hmac::sign(&self.cookie_key, &address.octets()[..8]),
+        };
+        usize::from(tag.as_ref()[0]) % SOURCE_BUCKET_COUNT
+    }
+}

@@ -1,0 +1,50 @@
+//! One hop of blindrelay: encrypted links over UDP, with erasure-coded repair and congestion control.
+//!
+//! - [`Endpoint`] holds the links of one socket.
+//! - [`Fanout`] caches a stream and feeds it to subscribed links.
+//! - [`Selector`] keeps links to healthy relays out of a list of candidates.
+//! - [`message`] defines what clients and relays say to each other.
+
+mod arrivals;
+mod cipher;
+mod endpoint;
+mod fanout;
+mod flow;
+mod handshake;
+mod link;
+pub mod message;
+mod packet;
+mod path;
+mod selector;
+mod tap;
+
+pub use endpoint::{Endpoint, EndpointConfig, Event, LinkId};
+pub use fanout::Fanout;
+pub use flow::{Flow, MediaProfile};
+pub use link::LinkStatus;
+pub use selector::{Candidate, Selector, SelectorEvent, SelectorPolicy};
+pub use tap::Tap;
+
+/// The longest message that [`Endpoint::send_message`] accepts.
+pub const MAX_MESSAGE_LENGTH: usize = 4 * 1024 * 1024;
+/// The longest payload that [`Endpoint::send_datagram`] accepts.
+pub const MAX_DATAGRAM_PAYLOAD_LENGTH: usize = 1100;
+
+/// Why input was discarded or a link was closed. Each is counted under its name in `snake_case`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+enum DropReason {
+    MalformedDatagram,
+    UnsupportedVersion,
+    UnknownConnection,
+    UnauthenticatedDatagram,
+    ReplayedDatagram,
+    UnexpectedHandshake,
+    HandshakeRateExceeded,
+    LinkLimitReached,
+    ReceiveBufferFull,
+    MessageTooLong,
+    SendQueueFull,
+    MediaBlockSkipped,
+    LinkTimeout,
+}

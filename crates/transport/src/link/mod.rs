@@ -1,0 +1,207 @@
+//! An established link: its keys, flows, path estimates and timers.
+
+mod receive;
+mod transmit;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::noise::SessionSecrets;
+use bytes::Bytes;
+
+pub(crate) use receive::Delivery;
+
+use crate::arrivals::Arrivals;
+use crate::cipher::{PacketOpener, PacketSealer};
+use crate::flow::{Batch, Flow, FlowReceiver, FlowSender, MediaProfile, ReceiveLimits, Urgency};
+use crate::packet::{BodyType, ConnectionId};
+use crate::path::Path;
+use crate::{DropReason, MAX_MESSAGE_LENGTH};
+
+/// A link closes after this much silence.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An accepted link closes unless its owner authorizes it within this time.
+const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A closing link waits this long for the acknowledgement of its last messages.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most bytes that may wait in one flow.
+const MAX_QUEUED_LENGTH: usize = 4 * MAX_MESSAGE_LENGTH;
+const MAX_QUEUED_PACKET_COUNT: usize = 64;
+
+/// A snapshot of an established link.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkStatus {
+    /// The peer's validated address.
+    pub address: SocketAddr,
+    /// The smoothed round trip.
+    pub rtt: Duration,
+    /// When the last authentic packet arrived.
+    pub last_received: Instant,
+    /// The share of sent packets that the path loses.
+    pub loss: f64,
+    /// The estimated bottleneck rate towards the peer, in bytes per second.
+    pub rate: f64,
+    /// Whether `rate` is a measured bottleneck rather than a lower bound.
+    pub is_rate_measured: bool,
+    /// The bytes of media that the pacer holds back.
+    pub queued_media_length: usize,
+    /// The load that the responder stated in the handshake.
+    pub peer_load: u32,
+    /// The UDP payload bytes sent so far.
+    pub sent_length: u64,
+}
+
+impl LinkStatus {
+    /// Returns the media bytes per second that fit the path after headers and repair.
+    pub fn get_media_rate(&self) -> f64 {
+        self.rate * (1.0 - self.loss) * if self.loss > 0.01 { 0.88 } else { 0.96 }
+    }
+}
+
+/// A packet outside the flows, which is sent once.
+struct QueuedPacket {
+    body_type: BodyType,
+    body: Bytes,
+    /// `None` for the validated address.
+    destination: Option<SocketAddr>,
+}
+
+pub(crate) struct Link {
+    sealer: PacketSealer,
+    opener: PacketOpener,
+    address: SocketAddr,
+    /// The address that is being validated, and the challenge that was sent to it.
+    pending_address: Option<(SocketAddr, [u8; 8])>,
+    is_initiator: bool,
+    pub channel_binding: [u8; 32],
+    pub peer_load: u32,
+    pub profile: MediaProfile,
+    limits: ReceiveLimits,
+    path: Path,
+    arrivals: Arrivals,
+    senders: [FlowSender; 3],
+    receivers: [FlowReceiver; 3],
+    queued_packets: Vec<QueuedPacket>,
+    sent_length: u64,
+    last_received: Instant,
+    last_feedback: Instant,
+    last_ping: Instant,
+    /// When feedback must go out in a packet of its own.
+    feedback_deadline: Option<Instant>,
+    authorization_deadline: Option<Instant>,
+    close_deadline: Option<Instant>,
+}
+
+impl Link {
+    pub fn new(
+        now: Instant,
+        secrets: &SessionSecrets,
+        address: SocketAddr,
+        peer_id: ConnectionId,
+        rtt: Duration,
+        is_initiator: bool,
+    ) -> Self {
+        Self {
+            sealer: PacketSealer::new(&secrets.sending, peer_id),
+            opener: PacketOpener::new(&secrets.receiving),
+            address,
+            pending_address: None,
+            is_initiator,
+            channel_binding: secrets.transcript_hash,
+            peer_load: 0,
+            profile: MediaProfile::Backbone,
+            limits: if is_initiator { ReceiveLimits::LARGE } else { ReceiveLimits::SMALL },
+            path: Path::new(rtt),
+            arrivals: Arrivals::default(),
+            senders: Default::default(),
+            receivers: Default::default(),
+            queued_packets: Vec::new(),
+            sent_length: 0,
+            last_received: now,
+            last_feedback: now,
+            last_ping: now,
+            feedback_deadline: None,
+            authorization_deadline: (!is_initiator).then(|| now + AUTHORIZATION_TIMEOUT),
+            close_deadline: None,
+        }
+    }
+
+    pub fn get_status(&self) -> LinkStatus {
+        LinkStatus {
+            address: self.address,
+            rtt: self.path.rtt(),
+            last_received: self.last_received,
+            loss: self.path.loss(),
+            rate: self.path.rate(),
+            is_rate_measured: self.path.is_rate_measured(),
+            queued_media_length: self.senders[Flow::Media as usize].get_queued_length(),
+            peer_load: self.peer_load,
+            sent_length: self.sent_length,
+        }
+    }
+
+    pub fn get_queued_length(&self) -> usize {
+        self.senders.iter().map(FlowSender::get_queued_length).sum()
+    }
+
+    pub fn authorize(&mut self, limits: ReceiveLimits) {
+        self.limits = limits;
+        self.authorization_deadline = None;
+    }
+
+    pub fn start_close(&mut self, now: Instant) {
+        self.close_deadline.get_or_insert(now + CLOSE_TIMEOUT);
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.close_deadline.is_some()
+    }
+
+    pub fn push_message(
+        &mut self,
+        now: Instant,
+        flow: Flow,
+        message: Bytes,
+        urgency: Urgency,
+    ) -> Result<(), DropReason> {
+        // A peer that may only send small messages is also owed few, so it cannot make this side queue many.
+        let max_queued_length =
+            if self.limits == ReceiveLimits::SMALL { MAX_QUEUED_LENGTH / 32 } else { MAX_QUEUED_LENGTH };
+        let sender = &mut self.senders[flow as usize];
+        if message.len() > MAX_MESSAGE_LENGTH {
+            return Err(DropReason::MessageTooLong);
+        }
+        if sender.get_queued_length() > max_queued_length {
+            return Err(DropReason::SendQueueFull);
+        }
+        sender.push_message(now, message, urgency);
+        Ok(())
+    }
+
+    pub fn push_media(&mut self, batch: &Batch) {
+        let failure_target = self.profile.get_failure_target(self.path.rtt());
+        self.senders[Flow::Media as usize].push_batch(batch, self.path.loss(), failure_target);
+    }
+
+    pub fn push_packet(
+        &mut self,
+        body_type: BodyType,
+        body: Bytes,
+        destination: Option<SocketAddr>,
+    ) -> Result<(), DropReason> {
+        if self.queued_packets.len() >= MAX_QUEUED_PACKET_COUNT {
+            return Err(DropReason::SendQueueFull);
+        }
+        self.queued_packets.push(QueuedPacket { body_type, body, destination });
+        Ok(())
+    }
+
+    fn schedule_feedback(&mut self, deadline: Instant) {
+        self.feedback_deadline = Some(self.feedback_deadline.map_or(deadline, |current| current.min(deadline)));
+    }
+
+    fn get_media_deadline(&self) -> Duration {
+        self.profile.get_deadline(self.path.rtt())
+    }
+}

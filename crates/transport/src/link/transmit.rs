@@ -1,0 +1,198 @@
+//! The output side of a link, and its timers.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Counters, Instant, Outbox, codec};
+
+use super::{Delivery, IDLE_TIMEOUT, Link};
+use crate::cipher::PacketSealer;
+use crate::flow::{Flow, FlowReceiver, FlowSender};
+use crate::packet::{BodyType, DATA_OVERHEAD, Feedback, Preamble};
+
+/// The accepted probability that the first burst of a reliable block does not decode.
+const RELIABLE_FAILURE_TARGET: f64 = 0.01;
+/// The initiator asks for a sign of life after this much silence, and then again at the interval.
+const PING_SILENCE: Duration = Duration::from_millis(260);
+const PING_INTERVAL: Duration = Duration::from_millis(40);
+/// A deferred message goes out by itself if no media batch takes it along within this time.
+const MAX_DEFERRAL: Duration = Duration::from_millis(240);
+/// Feedback that is older than this goes along with any short packet, which keeps the peer's estimates current.
+const FEEDBACK_REFRESH_INTERVAL: Duration = Duration::from_millis(700);
+/// The bytes that one flow sends before the next has its turn.
+const TURN_LENGTH: usize = 48_000;
+
+/// Seals packets into the outbox.
+struct PacketWriter<'a> {
+    sealer: &'a mut PacketSealer,
+    outbox: &'a mut Outbox,
+    sent_length: &'a mut u64,
+    /// Encoded feedback that waits for a packet with room.
+    feedback: Vec<u8>,
+}
+
+impl PacketWriter<'_> {
+    fn write_packet(
+        &mut self,
+        destination: SocketAddr,
+        mut preamble: Preamble,
+        may_carry_feedback: bool,
+        body: [&[u8]; 2],
+    ) {
+        let bare_length = DATA_OVERHEAD + body[0].len() + body[1].len();
+        preamble.has_feedback =
+            may_carry_feedback && !self.feedback.is_empty() && bare_length + self.feedback.len() <= MAX_DATAGRAM_LENGTH;
+        let feedback = if preamble.has_feedback { std::mem::take(&mut self.feedback) } else { Vec::new() };
+        let datagram = self.outbox.append(destination, bare_length + feedback.len());
+        self.sealer.seal(&[&preamble.encode(), &feedback, body[0], body[1]], datagram);
+        *self.sent_length += datagram.len() as u64;
+    }
+}
+
+impl Link {
+    /// Runs the timers and sends what is due. Returns false once the link has ended.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        counters: &mut Counters,
+        deliver: &mut impl FnMut(Delivery),
+    ) -> bool {
+        while self.get_skip_time().is_some_and(|skip_time| skip_time <= now) {
+            self.skip_media_block(counters, deliver);
+        }
+        let media_cutoff = now - (self.get_media_deadline() + self.path.rtt());
+        self.senders[Flow::Media as usize].expire_blocks(media_cutoff);
+        self.path.refill_tokens(now);
+
+        let is_paced_due = self.get_release_time().is_some_and(|release_time| release_time <= now);
+        let is_control_due = self.prepare_reliable_flow(now, Flow::Control, is_paced_due);
+        self.prepare_reliable_flow(now, Flow::Bulk, true);
+        let is_ping_due = self.get_ping_time().is_some_and(|ping_time| ping_time <= now);
+        let is_feedback_due = is_ping_due
+            || self.get_feedback_time().is_some_and(|feedback_time| feedback_time <= now)
+            || (is_control_due && self.feedback_deadline.is_some())
+            || ((is_control_due || is_paced_due) && now >= self.last_feedback + FEEDBACK_REFRESH_INTERVAL);
+        let feedback = if is_feedback_due { self.take_feedback(now) } else { Vec::new() };
+        let has_ended = self.get_end_time() <= now || self.sealer.is_exhausted();
+
+        let address = self.address;
+        let mut writer =
+            PacketWriter { sealer: &mut self.sealer, outbox, sent_length: &mut self.sent_length, feedback };
+        // The short packets come last, so that they can end the segmented send of a media batch.
+        let paced_flows: &[Flow] = if is_paced_due { &[Flow::Media, Flow::Bulk] } else { &[] };
+        for &flow in paced_flows.iter().chain(is_control_due.then_some(&Flow::Control)) {
+            let sender = &mut self.senders[flow as usize];
+            let is_paced = flow != Flow::Control;
+            // A sender that the pacer limits needs reports to raise its rate.
+            let requests_feedback = is_paced && sender.get_queued_length() > self.path.get_allowed_count(1);
+            sender.send_symbols(now, &mut self.path, is_paced, TURN_LENGTH, |header, symbol, ends_burst| {
+                let preamble = Preamble { requests_feedback, ends_burst, ..Preamble::new(now, flow.into()) };
+                writer.write_packet(address, preamble, !is_paced, [&header.encode(), symbol]);
+            });
+        }
+        for packet in std::mem::take(&mut self.queued_packets) {
+            let preamble = Preamble {
+                requests_feedback: packet.body_type == BodyType::Padding,
+                ..Preamble::new(now, packet.body_type)
+            };
+            writer.write_packet(
+                packet.destination.unwrap_or(address),
+                preamble,
+                packet.body_type == BodyType::Datagram,
+                [&packet.body, &[]],
+            );
+        }
+        if is_ping_due || !writer.feedback.is_empty() {
+            let preamble = Preamble { requests_feedback: is_ping_due, ..Preamble::new(now, BodyType::Padding) };
+            writer.write_packet(address, preamble, true, [&[], &[]]);
+        }
+        if is_ping_due {
+            self.last_ping = now;
+        }
+        // Three copies, because nothing acknowledges a close. A peer that never spoke gets none.
+        for _ in 0..if has_ended && self.last_received + IDLE_TIMEOUT > now { 3 } else { 0 } {
+            writer.write_packet(address, Preamble::new(now, BodyType::Close), false, [&[], &[]]);
+        }
+        !has_ended
+    }
+
+    /// Returns when `advance` has work.
+    pub fn poll_timeout(&self) -> Instant {
+        let deadlines = [
+            (!self.queued_packets.is_empty()).then_some(Instant::ZERO),
+            self.get_release_time(),
+            self.get_reliable_time(Flow::Control),
+            self.senders[Flow::Bulk as usize].get_probe_time(self.path.rtt()),
+            self.get_feedback_time(),
+            self.get_skip_time(),
+            self.get_ping_time(),
+        ];
+        find_earliest(deadlines).map_or(self.get_end_time(), |deadline| deadline.min(self.get_end_time()))
+    }
+
+    /// Encodes queued messages and plans a probe if they are due, and returns whether the flow has symbols to send.
+    /// Deferred messages are also due if `is_link_sending`.
+    fn prepare_reliable_flow(&mut self, now: Instant, flow: Flow, is_link_sending: bool) -> bool {
+        if !is_link_sending && self.get_reliable_time(flow).is_none_or(|due_time| due_time > now) {
+            return false;
+        }
+        let sender = &mut self.senders[flow as usize];
+        sender.encode_messages(self.path.loss(), RELIABLE_FAILURE_TARGET);
+        if sender.get_probe_time(self.path.rtt()).is_some_and(|probe_time| probe_time <= now) {
+            sender.plan_probe();
+        }
+        sender.get_sendable_length() > 0
+    }
+
+    fn get_reliable_time(&self, flow: Flow) -> Option<Instant> {
+        let sender = &self.senders[flow as usize];
+        let due_time =
+            if sender.get_sendable_length() > 0 { Instant::ZERO } else { sender.get_probe_time(self.path.rtt())? };
+        Some(if sender.is_urgent() { due_time } else { due_time.max(sender.last_sent() + MAX_DEFERRAL) })
+    }
+
+    fn get_release_time(&self) -> Option<Instant> {
+        let sendable_length: usize =
+            self.senders[Flow::Bulk as usize..].iter().map(FlowSender::get_sendable_length).sum();
+        (sendable_length > 0).then(|| self.path.get_release_time(sendable_length))
+    }
+
+    fn get_feedback_time(&self) -> Option<Instant> {
+        find_earliest(self.receivers.iter().map(FlowReceiver::get_request_time).chain([self.feedback_deadline]))
+    }
+
+    fn get_skip_time(&self) -> Option<Instant> {
+        self.receivers[Flow::Media as usize].get_blocked_since().map(|since| since + self.get_media_deadline())
+    }
+
+    fn get_ping_time(&self) -> Option<Instant> {
+        // The interval grows with the silence, so a dead peer gets few pings.
+        let interval = PING_INTERVAL.max((self.last_ping - self.last_received) / 10);
+        self.is_initiator.then(|| (self.last_received + PING_SILENCE).max(self.last_ping + interval))
+    }
+
+    pub fn get_end_time(&self) -> Instant {
+        let is_flushed = || self.senders[..Flow::Media as usize].iter().all(FlowSender::is_idle);
+        let close_time = self.close_deadline.map(|deadline| if is_flushed() { Instant::ZERO } else { deadline });
+        let idle_time = self.last_received + IDLE_TIMEOUT;
+        find_earliest([close_time, self.authorization_deadline]).map_or(idle_time, |deadline| deadline.min(idle_time))
+    }
+
+    fn take_feedback(&mut self, now: Instant) -> Vec<u8> {
+        let mut requests = Vec::new();
+        for (flow, receiver) in Flow::ALL.into_iter().zip(&mut self.receivers) {
+            receiver.take_requests(now, flow, self.path.rtt(), &mut requests);
+        }
+        self.feedback_deadline = None;
+        self.last_feedback = now;
+        codec::encode(&Feedback {
+            arrivals: self.arrivals.take_report(now),
+            next_blocks: self.receivers.each_ref().map(FlowReceiver::next_sequence),
+            oldest_media_block: self.senders[Flow::Media as usize].oldest_sequence(),
+            requests,
+        })
+    }
+}

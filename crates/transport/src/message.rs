@@ -1,0 +1,194 @@
+//! The messages between clients and relays, and between relays. Bundles travel on the media flow, unwrapped.
+
+use blindrelay_proto::key_update::KeyCursor;
+use blindrelay_proto::{
+    Credential, Delegated, Identity, Incarnation, Manifest, Pass, Route, Signature, Signed, StreamHeader, StreamId,
+    Ticket, Trust, TrustError, VerifyingKey, codec,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Endpoint, Flow, LinkId};
+
+/// The signature context of [`Hello::proof`].
+pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
+
+/// A message on the control or bulk flow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Message {
+    /// The initiator's first message.
+    Hello(Box<Hello>),
+    /// The relay's answer to an acceptable hello, with the version of its manifest.
+    Welcome { manifest_version: u64 },
+    /// The relay does not serve this link, or will soon stop serving it.
+    Refusal(Refusal),
+    /// Sent to a peer that has an older manifest.
+    Manifest(Signed<Manifest>),
+    /// The sender can supply this incarnation.
+    Announce(Box<Delegated<StreamHeader>>),
+    /// Asks for the bundles of `incarnation`. Relays also ask for whole key updates, from `next_generation` on.
+    Subscribe { incarnation: Incarnation, start: Start, next_generation: Option<u64> },
+    /// Ends a subscription.
+    Unsubscribe,
+    /// A publisher says whether this relay should take its stream. A standby takes it only when it has no other source.
+    SetPrimary(bool),
+    /// The relay's own sources have stalled.
+    SourceLost,
+    /// A whole key update.
+    KeyUpdate(Bytes),
+    /// A relay tells the publisher that it holds this generation's update.
+    KeyUpdateStored { generation: u64 },
+    /// A viewer asks for the slices of key updates that concern its leaf.
+    FollowKeys(KeyCursor),
+    /// One such slice.
+    KeySlice(Bytes),
+    /// An end-to-end signal on its way to a publisher or reporter.
+    Request { route: Route, payload: Bytes },
+    /// An end-to-end signal on its way back.
+    Reply { route: Route, payload: Bytes },
+    /// A reporter asks the relay to exchange its media with the source at this route.
+    Bridge(Route),
+    /// Tells both parties that the relay now exchanges their media.
+    Bridged,
+    /// The other party of the call is not, or no longer, at this relay.
+    PeerAbsent,
+    /// The bytes of media per second that the other party's link carries.
+    PeerRate(u32),
+    /// An administrator asks about the relay and the stream of its hello.
+    StatusRequest,
+    /// The answer to a status request.
+    Status(RelayStatus),
+}
+
+/// Names the link's stream and proves the initiator's right to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The channel or line.
+    pub stream: StreamId,
+    /// The version of the initiator's manifest, or 0.
+    pub manifest_version: u64,
+    /// Who the initiator is.
+    pub admission: Admission,
+    /// A signature over the link's channel binding, by the key that `admission` names.
+    pub proof: Signature,
+}
+
+/// What entitles a peer to service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// A viewer's ticket.
+    Ticket(Delegated<Ticket>),
+    /// A source's pass.
+    Pass(Delegated<Pass>),
+    /// The credential of a publisher, reporter or administrator.
+    Credential(Signed<Credential>),
+    /// The signing key of a relay in the manifest.
+    Relay(VerifyingKey),
+}
+
+/// Why a relay does not serve a link. Relays are not trusted, so a client tries others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The relay is at its limit of viewers, calls or streams.
+    #[error("the relay is full")]
+    Full,
+    /// The relay is shutting down. It serves existing links until they leave.
+    #[error("the relay is draining")]
+    Draining,
+    /// The admission is not valid.
+    #[error(transparent)]
+    Untrusted(#[from] TrustError),
+}
+
+/// Where a subscription starts in the sender's cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// At the newest keyframe, or at the newest bundle if there is no recent keyframe.
+    Keyframe,
+    /// Early enough to serve both joiners and viewers that come from a failed relay.
+    Backfill,
+    /// After the bundle with this sequence number.
+    After(u64),
+}
+
+/// A relay worker's view of itself and of one stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// The version of the relay's manifest.
+    pub manifest_version: u64,
+    /// The number of workers. A link with steering byte `i` reaches worker `i` modulo this count.
+    pub worker_count: u8,
+    /// Whether the relay is draining.
+    pub is_draining: bool,
+    /// The worker's viewers on all streams.
+    pub viewer_count: u64,
+    /// The worker's bridged calls.
+    pub call_count: u64,
+    /// The worker's viewers of the stream.
+    pub stream_viewer_count: u64,
+    /// Whether the stream's publisher has a link to this worker.
+    pub has_publisher: bool,
+    /// The time since the stream's newest bundle arrived.
+    pub bundle_age_ms: Option<u64>,
+    /// The time since the stream's newest frame arrived. It grows while the publisher is idle or paused.
+    pub frame_age_ms: Option<u64>,
+}
+
+/// Returns the steering byte of the relay worker that holds the sources of `stream`.
+///
+/// It is visible on the wire, so it has only 16 values.
+pub fn get_home_steering(stream: &StreamId) -> u8 {
+    stream.0[0] % 16
+}
+
+impl Message {
+    /// Encodes the message.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(self).into()
+    }
+}
+
+impl Endpoint {
+    /// Sends `message` on the flow that its kind belongs to.
+    pub fn send(&mut self, link: LinkId, message: &Message) {
+        let flow =
+            if matches!(message, Message::KeyUpdate(_) | Message::Manifest(_)) { Flow::Bulk } else { Flow::Control };
+        self.send_message(link, flow, message.encode());
+    }
+
+    /// Sends the hello of the connected `link`, signed with `identity`.
+    pub fn send_hello(
+        &mut self,
+        link: LinkId,
+        stream: StreamId,
+        trust: &Trust,
+        admission: Admission,
+        identity: &Identity,
+    ) {
+        if let Some(binding) = self.get_channel_binding(link) {
+            let proof = identity.sign(PROOF_CONTEXT, &[&binding]);
+            self.send(
+                link,
+                &Message::Hello(Box::new(Hello {
+                    stream,
+                    manifest_version: trust.manifest_version(),
+                    admission,
+                    proof,
+                })),
+            );
+        }
+    }
+
+    /// Sends the manifest of `trust` if the peer's `manifest_version` is lower.
+    pub fn send_newer_manifest(&mut self, link: LinkId, trust: &Trust, manifest_version: u64) {
+        if let Some(manifest) = trust.signed_manifest().filter(|_| trust.manifest_version() > manifest_version) {
+            self.send(link, &Message::Manifest(manifest.clone()));
+        }
+    }
+
+    /// Decodes a received message, and counts one that is malformed.
+    pub fn decode_message(&mut self, payload: &[u8]) -> Option<Message> {
+        codec::decode(payload).inspect_err(|_| self.counters_mut().increment("malformed_message")).ok()
+    }
+}

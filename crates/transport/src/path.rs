@@ -1,0 +1,158 @@
+//! A sender's estimates of round trip, loss and bottleneck rate, and the token bucket that paces it.
+//!
+//! Loss is not a congestion signal. Every burst is a packet train, and how far the bottleneck spreads it out gives
+//! the rate; a standing queue lowers the rate further.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+use crate::packet::{ArrivalReport, to_timestamp};
+
+/// Rates are in bytes per second.
+const INITIAL_RATE: f64 = 250_000.0;
+const MIN_RATE: f64 = 6_000.0;
+const MAX_RATE: f64 = 125_000_000.0;
+/// The first burst fits the queue of a 500 kbit/s link.
+const INITIAL_BURST_LENGTH: f64 = 12_000.0;
+/// A burst fills at most this much of the bottleneck's queue.
+const BURST_DURATION_S: f64 = 0.1;
+const MIN_BURST_LENGTH: f64 = 2_400.0;
+const MAX_BURST_LENGTH: f64 = 128_000.0;
+/// A train that is spread less than this may show jitter rather than a bottleneck.
+const MIN_TRAIN_SPREAD_MS: u16 = 30;
+const STANDING_QUEUE_MS: u16 = 80;
+/// The loss estimate covers about this many packets.
+const LOSS_WINDOW_COUNT: f64 = 600.0;
+/// A new link assumes this loss, with the weight of a few packets, so that its first messages are protected.
+const PRIOR_LOSS: f64 = 0.15;
+const PRIOR_COUNT: f64 = 10.0;
+/// Redundancy stops growing here, so that repair cannot feed a collapse.
+const MAX_PROTECTED_LOSS: f64 = 0.3;
+const MAX_RTT: Duration = Duration::from_secs(3);
+
+pub struct Path {
+    rtt: Duration,
+    has_rtt_sample: bool,
+    /// Exponentially decayed packet counts.
+    expected_weight: f64,
+    lost_weight: f64,
+    last_report: ArrivalReport,
+    rate: f64,
+    /// Whether `rate` is a measured bottleneck rather than a lower bound.
+    is_rate_measured: bool,
+    next_reduction: Instant,
+    tokens: f64,
+    last_refill: Option<Instant>,
+}
+
+impl Path {
+    /// `rtt` stands until the first report.
+    pub fn new(rtt: Duration) -> Self {
+        Self {
+            rtt: rtt.min(MAX_RTT),
+            has_rtt_sample: false,
+            expected_weight: PRIOR_COUNT,
+            lost_weight: PRIOR_COUNT * PRIOR_LOSS,
+            last_report: ArrivalReport::default(),
+            rate: INITIAL_RATE,
+            is_rate_measured: false,
+            next_reduction: Instant::ZERO,
+            tokens: INITIAL_BURST_LENGTH,
+            last_refill: None,
+        }
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.rtt
+    }
+
+    pub fn loss(&self) -> f64 {
+        (self.lost_weight / self.expected_weight).clamp(0.0, MAX_PROTECTED_LOSS)
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.rate
+    }
+
+    pub fn is_rate_measured(&self) -> bool {
+        self.is_rate_measured
+    }
+
+    pub fn handle_report(&mut self, now: Instant, report: ArrivalReport) {
+        if report.expected_count == 0 || report.expected_count < self.last_report.expected_count {
+            return;
+        }
+        self.update_rtt(to_timestamp(now).wrapping_sub(report.echoed_timestamp) as i16);
+        self.update_loss(&report);
+        self.update_rate(now, &report);
+        self.last_report = report;
+    }
+
+    fn update_rtt(&mut self, sample_ms: i16) {
+        let sample = Duration::from_millis(sample_ms.max(1) as u64).min(MAX_RTT);
+        // One sample can at most double the estimate's target, so a stalled peer does not stretch every timer.
+        self.rtt = match std::mem::replace(&mut self.has_rtt_sample, true) {
+            true => (self.rtt * 3 + sample.min(self.rtt * 2 + Duration::from_millis(100))) / 4,
+            false => sample,
+        };
+    }
+
+    fn update_loss(&mut self, report: &ArrivalReport) {
+        let expected_count = f64::from(report.expected_count - self.last_report.expected_count);
+        let received_count = f64::from(report.received_count) - f64::from(self.last_report.received_count);
+        let decay = LOSS_WINDOW_COUNT / (LOSS_WINDOW_COUNT + expected_count);
+        self.expected_weight = self.expected_weight * decay + expected_count;
+        self.lost_weight = (self.lost_weight * decay + expected_count - received_count).max(0.0);
+    }
+
+    fn update_rate(&mut self, now: Instant, report: &ArrivalReport) {
+        let train = report.train;
+        let bound = train.get_rate_bound();
+        let has_standing_queue = report.queue_delay_ms >= STANDING_QUEUE_MS;
+        let is_train_conclusive = train.spread_ms >= MIN_TRAIN_SPREAD_MS
+            && (has_standing_queue || train.length >= 6_000 || train.spread_ms >= 3 * MIN_TRAIN_SPREAD_MS);
+        if has_standing_queue {
+            if now >= self.next_reduction && (is_train_conclusive || self.rate * 4.0 > bound) && train.length > 0 {
+                let ceiling = if is_train_conclusive { self.rate.min(bound) } else { self.rate };
+                self.rate = (ceiling * 0.85).max(bound / 4.0);
+                self.is_rate_measured = true;
+                self.next_reduction = now + self.rtt + Duration::from_millis(100);
+            }
+        } else if is_train_conclusive {
+            self.rate = (f64::from(train.length) * 950.0 / f64::from(train.spread_ms)).min(self.rate * 4.0);
+            self.is_rate_measured = true;
+        } else if bound > self.rate {
+            self.rate = bound.min(self.rate * 4.0);
+            self.is_rate_measured = false;
+        }
+        self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
+    }
+
+    fn get_burst_length(&self) -> f64 {
+        if self.last_report.expected_count == 0 {
+            return INITIAL_BURST_LENGTH;
+        }
+        (self.rate * BURST_DURATION_S).clamp(MIN_BURST_LENGTH, MAX_BURST_LENGTH)
+    }
+
+    pub fn refill_tokens(&mut self, now: Instant) {
+        let elapsed = self.last_refill.replace(now).map_or(0.0, |last_refill| (now - last_refill).as_secs_f64());
+        self.tokens = (self.tokens + elapsed * self.rate).min(self.get_burst_length());
+    }
+
+    /// Returns how many datagrams of `length` bytes may be sent now. The last one may overdraw the bucket.
+    pub fn get_allowed_count(&self, length: usize) -> usize {
+        (self.tokens / length as f64).ceil().max(0.0) as usize
+    }
+
+    pub fn consume_tokens(&mut self, length: usize) {
+        self.tokens = (self.tokens - length as f64).max(-self.rate);
+    }
+
+    /// Returns when `queued_length` bytes, or half a burst, may be sent. Waiting for that keeps bursts measurable.
+    pub fn get_release_time(&self, queued_length: usize) -> Instant {
+        let deficit = (queued_length as f64).min(self.get_burst_length() / 2.0) - self.tokens;
+        self.last_refill.unwrap_or_default() + Duration::from_secs_f64(deficit.max(0.0) / self.rate)
+    }
+}

@@ -1,0 +1,362 @@
+//! Failover: keeps links to healthy relays out of an ordered list of candidates, making new links before breaking old.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::{Contact, Instant};
+
+use crate::{Endpoint, Event, LinkId};
+
+/// A relay is suspect after this much silence plus one and a half round trips. Pings start well before.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
+/// While links are lacking, more candidates are tried at this interval.
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_ATTEMPT_COUNT: usize = 3;
+/// An unanswered attempt makes room for another candidate after this time.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
+/// After the first answer of a race, the other answers are awaited this long to compare loads.
+const COMPARISON_DELAY: Duration = Duration::from_millis(25);
+/// A candidate that failed is not tried again for this long, unless it was the only one.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The same for a candidate that refused service or sent invalid data.
+const REJECTION_DELAY: Duration = Duration::from_secs(3);
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_STALL_BACKOFF_EXPONENT: u32 = 3;
+
+/// A relay that may be selected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// Its address and key.
+    pub contact: Contact,
+    /// The steering byte of the worker to reach.
+    pub steering: u8,
+}
+
+/// What a [`Selector`] maintains.
+#[derive(Clone, Copy, Debug)]
+pub struct SelectorPolicy {
+    /// The number of healthy links to keep.
+    pub link_count: usize,
+    /// How many candidates are tried at once. The least loaded of those that answer is used.
+    pub race_count: usize,
+    /// Whether to move back to an earlier candidate when it returns.
+    pub prefers_earlier: bool,
+    /// A link is unhealthy when the owner has reported no progress on it for this long plus two round trips.
+    /// With `None`, one report suffices for the link's lifetime.
+    pub stall_timeout: Option<Duration>,
+}
+
+/// A change that the owner must act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SelectorEvent {
+    /// The owner should send its hello on this link, and report progress on it.
+    Activated(LinkId),
+    /// This activated link has ended.
+    Released(LinkId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Connecting,
+    Connected,
+    /// Activated, without progress so far.
+    Activated,
+    Proven,
+}
+
+struct Attempt {
+    link: LinkId,
+    candidate: Candidate,
+    phase: Phase,
+    /// The start of the phase, or the last progress.
+    since: Instant,
+    /// The relay is draining, so the link is used only until it is replaced.
+    is_retiring: bool,
+}
+
+/// Chooses and replaces the links of a viewer, publisher, call party or child relay.
+pub struct Selector {
+    policy: SelectorPolicy,
+    /// Each candidate with the time before which it is not tried.
+    candidates: Vec<(Candidate, Instant)>,
+    attempts: Vec<Attempt>,
+    /// Where the search for the next candidate starts. It returns to 0 whenever no link is lacking.
+    cursor: usize,
+    next_attempt: Instant,
+    next_check: Instant,
+    /// Activations since the last progress. When the source itself is down, this slows the search.
+    fruitless_count: u32,
+    events: VecDeque<SelectorEvent>,
+}
+
+impl Selector {
+    /// Returns a selector that starts connecting at its first `advance`.
+    pub fn new(policy: SelectorPolicy, candidates: impl IntoIterator<Item = Candidate>) -> Self {
+        let mut selector = Self {
+            policy,
+            candidates: Vec::new(),
+            attempts: Vec::new(),
+            cursor: 0,
+            next_attempt: Instant::ZERO,
+            next_check: Instant::ZERO,
+            fruitless_count: 0,
+            events: VecDeque::new(),
+        };
+        selector.set_candidates(candidates);
+        selector
+    }
+
+    /// Replaces the candidates, best first. Links to relays that are no longer listed are replaced.
+    pub fn set_candidates(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
+        self.candidates = candidates.into_iter().map(|candidate| (candidate, Instant::ZERO)).collect();
+        for attempt in &mut self.attempts {
+            attempt.is_retiring |=
+                !self.candidates.iter().any(|(candidate, _)| candidate.contact == attempt.candidate.contact);
+        }
+        self.cursor = 0;
+        self.next_check = Instant::ZERO;
+    }
+
+    /// Returns whether `link` belongs to this selector.
+    pub fn contains(&self, link: LinkId) -> bool {
+        self.attempts.iter().any(|attempt| attempt.link == link)
+    }
+
+    /// Iterates over the activated links, oldest first.
+    pub fn active_links(&self) -> impl DoubleEndedIterator<Item = LinkId> + '_ {
+        self.attempts
+            .iter()
+            .filter(|attempt| matches!(attempt.phase, Phase::Activated | Phase::Proven))
+            .map(|attempt| attempt.link)
+    }
+
+    /// Returns the best link that is proven and healthy.
+    pub fn get_best_link(&self, now: Instant, endpoint: &Endpoint) -> Option<LinkId> {
+        let proven = self
+            .attempts
+            .iter()
+            .filter(|attempt| attempt.phase == Phase::Proven && self.is_healthy(now, attempt, endpoint));
+        proven.min_by_key(|attempt| self.get_rank(attempt)).map(|attempt| attempt.link)
+    }
+
+    /// Follows the connection and the end of this selector's links. Other events are ignored.
+    pub fn handle_event(&mut self, now: Instant, event: &Event) {
+        let (Event::Connected { link } | Event::Closed { link }) = event else { return };
+        let Some(index) = self.attempts.iter().position(|attempt| attempt.link == *link) else { return };
+        if matches!(event, Event::Closed { .. }) {
+            self.remove_attempt(index, now + RETRY_DELAY);
+        } else {
+            (self.attempts[index].phase, self.attempts[index].since) = (Phase::Connected, now);
+        }
+        self.next_check = now;
+    }
+
+    /// Records that the activated `link` has delivered what the owner needs from it.
+    pub fn report_progress(&mut self, now: Instant, link: LinkId) {
+        if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.link == link) {
+            if std::mem::replace(&mut attempt.phase, Phase::Proven) != Phase::Proven {
+                self.next_check = now;
+            }
+            attempt.since = now;
+            self.fruitless_count = 0;
+        }
+    }
+
+    /// Replaces `link`, and keeps it until its replacement is proven.
+    pub fn retire(&mut self, now: Instant, link: LinkId) {
+        if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.link == link && !attempt.is_retiring) {
+            attempt.is_retiring = true;
+            self.next_check = now;
+        }
+    }
+
+    /// Closes `link` at once and avoids its relay for a while.
+    pub fn reject(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
+        if let Some(index) = self.attempts.iter().position(|attempt| attempt.link == link) {
+            endpoint.close(link);
+            self.remove_attempt(index, now + REJECTION_DELAY);
+            (self.next_attempt, self.next_check) = (now, now);
+        }
+    }
+
+    /// Closes every link and makes no more.
+    pub fn close(&mut self, endpoint: &mut Endpoint) {
+        self.candidates.clear();
+        self.attempts.drain(..).for_each(|attempt| endpoint.close(attempt.link));
+    }
+
+    /// Returns the next change.
+    pub fn poll_event(&mut self) -> Option<SelectorEvent> {
+        self.events.pop_front()
+    }
+
+    /// Returns when [`advance`](Self::advance) has work.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        (!self.candidates.is_empty() || !self.attempts.is_empty()).then_some(self.next_check)
+    }
+
+    /// Opens, activates and closes links as their health requires.
+    pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        if now < self.next_check {
+            return;
+        }
+        self.next_check = now + CHECK_INTERVAL;
+        let mut healthy: Vec<_> =
+            self.attempts.iter().filter(|attempt| self.is_healthy(now, attempt, endpoint)).collect();
+        healthy.sort_by_key(|attempt| self.get_rank(attempt));
+        let lacks_links = healthy.len() < self.policy.link_count;
+        // Only a candidate below this rank can improve the selection.
+        let rank_limit = healthy.get(self.policy.link_count - 1).map_or(usize::MAX, |attempt| self.get_rank(attempt));
+        let kept: Vec<_> =
+            healthy.iter().filter(|attempt| attempt.phase == Phase::Proven).take(self.policy.link_count).collect();
+        if kept.len() == self.policy.link_count {
+            let kept_links: Vec<_> = kept.iter().map(|attempt| attempt.link).collect();
+            let failure_time = kept.iter().filter_map(|attempt| self.get_failure_time(attempt, endpoint)).min();
+            let worst_rank = kept.last().map_or(0, |attempt| self.get_rank(attempt));
+            self.close_surplus(now, &kept_links, worst_rank, endpoint);
+            self.cursor = 0;
+            if worst_rank < self.policy.link_count && self.attempts.len() == kept_links.len() {
+                self.next_check = failure_time.unwrap_or(self.next_check);
+                return;
+            }
+        }
+        if self.activate_best(now, rank_limit, endpoint) {
+            return;
+        }
+        if now >= self.next_attempt {
+            self.start_attempts(now, lacks_links, rank_limit, endpoint);
+        }
+    }
+
+    /// Without `prefers_earlier` all relays rank the same, so the oldest healthy link stays.
+    fn get_rank(&self, attempt: &Attempt) -> usize {
+        if !self.policy.prefers_earlier {
+            return 0;
+        }
+        self.candidates.iter().position(|(candidate, _)| *candidate == attempt.candidate).unwrap_or(usize::MAX - 1)
+    }
+
+    fn is_healthy(&self, now: Instant, attempt: &Attempt, endpoint: &Endpoint) -> bool {
+        self.get_failure_time(attempt, endpoint).is_some_and(|failure_time| failure_time > now)
+    }
+
+    /// Returns when an activated link turns unhealthy unless it shows more life or progress.
+    fn get_failure_time(&self, attempt: &Attempt, endpoint: &Endpoint) -> Option<Instant> {
+        let status = endpoint.get_status(attempt.link).filter(|_| !attempt.is_retiring)?;
+        let silence_time = status.last_received + SILENCE_TIMEOUT + status.rtt * 3 / 2;
+        let stall_timeout = match (attempt.phase, self.policy.stall_timeout) {
+            (Phase::Connecting | Phase::Connected, _) => return None,
+            (Phase::Proven, None) => return Some(silence_time),
+            (Phase::Proven, Some(timeout)) => timeout + status.rtt * 2,
+            (Phase::Activated, timeout) => {
+                let backoff = 1 << (self.fruitless_count / 2).min(MAX_STALL_BACKOFF_EXPONENT);
+                (timeout.unwrap_or(ATTEMPT_TIMEOUT) + status.rtt * 4) * backoff
+            }
+        };
+        Some(silence_time.min(attempt.since + stall_timeout))
+    }
+
+    /// Closes all but `kept_links` and the attempts on better candidates than `worst_rank`.
+    fn close_surplus(&mut self, now: Instant, kept_links: &[LinkId], worst_rank: usize, endpoint: &mut Endpoint) {
+        for index in (0..self.attempts.len()).rev() {
+            let attempt = &self.attempts[index];
+            let is_pending = matches!(attempt.phase, Phase::Connecting | Phase::Connected)
+                || self.is_healthy(now, attempt, endpoint);
+            if !(kept_links.contains(&attempt.link) || is_pending && self.get_rank(attempt) < worst_rank) {
+                endpoint.close(attempt.link);
+                self.remove_attempt(index, now + if is_pending { Duration::ZERO } else { RETRY_DELAY });
+            }
+        }
+    }
+
+    /// Activates the best connected link below `rank_limit`. Returns whether one is activated or about to be.
+    fn activate_best(&mut self, now: Instant, rank_limit: usize, endpoint: &mut Endpoint) -> bool {
+        let connected = || {
+            self.attempts
+                .iter()
+                .enumerate()
+                .filter(|(_, attempt)| attempt.phase == Phase::Connected && self.get_rank(attempt) < rank_limit)
+        };
+        let Some(first_answer) = connected().map(|(_, attempt)| attempt.since).min() else { return false };
+        let awaits_comparison = connected().count() < self.policy.race_count
+            && self.attempts.iter().any(|attempt| attempt.phase == Phase::Connecting);
+        if awaits_comparison && now < first_answer + COMPARISON_DELAY {
+            self.next_check = first_answer + COMPARISON_DELAY;
+            return true;
+        }
+        let get_load = |attempt: &Attempt| endpoint.get_status(attempt.link).map(|status| status.peer_load);
+        let Some((index, _)) = connected().min_by_key(|(_, attempt)| (self.get_rank(attempt), get_load(attempt)))
+        else {
+            return false;
+        };
+        let mut attempt = self.attempts.remove(index);
+        (attempt.phase, attempt.since) = (Phase::Activated, now);
+        self.events.push_back(SelectorEvent::Activated(attempt.link));
+        self.attempts.push(attempt);
+        self.fruitless_count += 1;
+        self.next_check = now;
+        // Of the links that never made progress, only the newest few stay.
+        let unproven = || self.attempts.iter().enumerate().filter(|(_, attempt)| attempt.phase == Phase::Activated);
+        if let Some((oldest_index, oldest)) =
+            unproven().next().filter(|_| unproven().count() > self.policy.link_count + 1)
+        {
+            endpoint.close(oldest.link);
+            self.remove_attempt(oldest_index, now + RETRY_DELAY);
+        }
+        true
+    }
+
+    fn start_attempts(&mut self, now: Instant, lacks_links: bool, rank_limit: usize, endpoint: &mut Endpoint) {
+        let attempt_count = if lacks_links { self.policy.race_count.max(self.policy.link_count) } else { 1 };
+        for _ in 0..attempt_count {
+            let Some(index) = self.find_candidate(now, rank_limit, endpoint) else { break };
+            let connecting =
+                || self.attempts.iter().enumerate().filter(|(_, attempt)| attempt.phase == Phase::Connecting);
+            if connecting().count() > MAX_ATTEMPT_COUNT {
+                let Some((oldest_index, oldest)) =
+                    connecting().next().filter(|(_, oldest)| now >= oldest.since + ATTEMPT_TIMEOUT)
+                else {
+                    break;
+                };
+                endpoint.close(oldest.link);
+                self.remove_attempt(oldest_index, now + RETRY_DELAY);
+            }
+            let candidate = self.candidates[index].0;
+            let link = endpoint.connect(now, candidate.contact, candidate.steering);
+            self.attempts.push(Attempt { link, candidate, phase: Phase::Connecting, since: now, is_retiring: false });
+            self.cursor = if self.policy.prefers_earlier && index + 1 < MAX_ATTEMPT_COUNT { 0 } else { index + 1 };
+            self.next_attempt = now + ATTEMPT_INTERVAL;
+        }
+    }
+
+    /// Returns the next candidate below `rank_limit` that has no responsive link. A relay that restarted is silent
+    /// on its old link, so it may be tried again beside that link.
+    fn find_candidate(&self, now: Instant, rank_limit: usize, endpoint: &Endpoint) -> Option<usize> {
+        let is_responsive = |attempt: &Attempt| {
+            endpoint
+                .get_status(attempt.link)
+                .is_none_or(|status| now - status.last_received < SILENCE_TIMEOUT * 2 + status.rtt * 2)
+        };
+        let count = self.candidates.len().min(rank_limit);
+        (0..count).map(|offset| (self.cursor + offset) % count).find(|index| {
+            let (candidate, retry_time) = &self.candidates[*index];
+            *retry_time <= now
+                && !self
+                    .attempts
+                    .iter()
+                    .any(|attempt| attempt.candidate.contact == candidate.contact && is_responsive(attempt))
+        })
+    }
+
+    fn remove_attempt(&mut self, index: usize, retry_time: Instant) {
+        let attempt = self.attempts.remove(index);
+        if let Some((_, time)) =
+            self.candidates.iter_mut().find(|(candidate, _)| candidate.contact == attempt.candidate.contact)
+        {
+            *time = retry_time;
+        }
+        if matches!(attempt.phase, Phase::Activated | Phase::Proven) {
+            self.events.push_back(SelectorEvent::Released(attempt.link));
+        }
+    }
+}
