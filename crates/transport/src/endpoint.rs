@@ -459,8 +459,11 @@ impl Endpoint {
             State::Responded(link) => Some(link.get_end_time()).filter(|end_time| *end_time > now),
             State::Established(link) => {
                 let is_closing = link.is_closing();
-                let mut deliver =
-                    |delivery| (!is_closing).then(|| self.output.deliver(id, delivery)).unwrap_or_default();
+                let mut deliver = |delivery| {
+                    if !is_closing {
+                        self.output.deliver(id, delivery);
+                    }
+                };
                 link.advance(now, outbox, &mut self.counters, &mut deliver).then(|| link.poll_timeout())
             }
         };

@@ -15,6 +15,7 @@ mod link;
 pub mod message;
 mod packet;
 mod path;
+mod rate_limit;
 mod selector;
 mod tap;
 
@@ -22,6 +23,7 @@ pub use endpoint::{Endpoint, EndpointConfig, Event, LinkId};
 pub use fanout::Fanout;
 pub use flow::{Flow, MediaProfile};
 pub use link::LinkStatus;
+pub use rate_limit::RateLimit;
 pub use selector::{Candidate, Selector, SelectorEvent, SelectorPolicy};
 pub use tap::Tap;
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::{Contact, Instant};
 
+use crate::message::Refusal;
 use crate::{Endpoint, Event, LinkId};
 
 /// A relay is suspect after this much silence plus one and a half round trips. Pings start well before.
@@ -86,6 +87,7 @@ pub struct Selector {
     next_check: Instant,
     /// Activations since the last progress. When the source itself is down, this slows the search.
     fruitless_count: u32,
+    pinned: Option<LinkId>,
     events: VecDeque<SelectorEvent>,
 }
 
@@ -100,6 +102,7 @@ impl Selector {
             next_attempt: Instant::ZERO,
             next_check: Instant::ZERO,
             fruitless_count: 0,
+            pinned: None,
             events: VecDeque::new(),
         };
         selector.set_candidates(candidates);
@@ -130,13 +133,15 @@ impl Selector {
             .map(|attempt| attempt.link)
     }
 
-    /// Returns the best link that is proven and healthy.
-    pub fn get_best_link(&self, now: Instant, endpoint: &Endpoint) -> Option<LinkId> {
-        let proven = self
+    /// Returns the links that are proven and healthy, best first.
+    pub fn get_healthy_links(&self, now: Instant, endpoint: &Endpoint) -> Vec<LinkId> {
+        let mut proven: Vec<_> = self
             .attempts
             .iter()
-            .filter(|attempt| attempt.phase == Phase::Proven && self.is_healthy(now, attempt, endpoint));
-        proven.min_by_key(|attempt| self.get_rank(attempt)).map(|attempt| attempt.link)
+            .filter(|attempt| attempt.phase == Phase::Proven && self.is_healthy(now, attempt, endpoint))
+            .collect();
+        proven.sort_by_key(|attempt| self.get_rank(attempt));
+        proven.iter().map(|attempt| attempt.link).collect()
     }
 
     /// Follows the connection and the end of this selector's links. Other events are ignored.
@@ -162,12 +167,19 @@ impl Selector {
         }
     }
 
-    /// Replaces `link`, and keeps it until its replacement is proven.
-    pub fn retire(&mut self, now: Instant, link: LinkId) {
-        if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.link == link && !attempt.is_retiring) {
-            attempt.is_retiring = true;
-            self.next_check = now;
+    /// Replaces `link`. A draining relay's link stays until its replacement is proven.
+    pub fn handle_refusal(&mut self, now: Instant, link: LinkId, refusal: Refusal, endpoint: &mut Endpoint) {
+        match self.attempts.iter_mut().find(|attempt| attempt.link == link) {
+            Some(attempt) if refusal == Refusal::Draining && attempt.phase == Phase::Proven => {
+                (attempt.is_retiring, self.next_check) = (true, now)
+            }
+            _ => self.reject(now, link, endpoint),
         }
+    }
+
+    /// Keeps `link` open even when better links exist, instead of the link that was pinned before.
+    pub fn pin(&mut self, link: Option<LinkId>) {
+        self.pinned = link;
     }
 
     /// Closes `link` at once and avoids its relay for a while.
@@ -262,7 +274,10 @@ impl Selector {
             let attempt = &self.attempts[index];
             let is_pending = matches!(attempt.phase, Phase::Connecting | Phase::Connected)
                 || self.is_healthy(now, attempt, endpoint);
-            if !(kept_links.contains(&attempt.link) || is_pending && self.get_rank(attempt) < worst_rank) {
+            if !(kept_links.contains(&attempt.link)
+                || self.pinned == Some(attempt.link)
+                || is_pending && self.get_rank(attempt) < worst_rank)
+            {
                 endpoint.close(attempt.link);
                 self.remove_attempt(index, now + if is_pending { Duration::ZERO } else { RETRY_DELAY });
             }

@@ -22,7 +22,7 @@ const BACKFILL_DURATION: Duration = Duration::from_millis(1200);
 const MAX_SHARED_BATCH_COUNT: usize = 16;
 
 pub struct CachedBundle {
-    sequence: u64,
+    pub sequence: u64,
     bytes: Bytes,
     without_video: OnceCell<Bytes>,
     has_video: bool,
@@ -106,6 +106,7 @@ impl Cache {
         };
         let offset = match start {
             Start::Keyframe => find_keyframe(),
+            Start::Recent => find_since(Duration::from_secs(1)),
             Start::Backfill => find_keyframe().min(find_since(BACKFILL_DURATION)),
             Start::After(sequence) => self.bundles.partition_point(|bundle| bundle.sequence <= sequence),
         };

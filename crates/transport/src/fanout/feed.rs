@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use super::cache::Cache;
+use super::cache::{Cache, CachedBundle};
+use crate::message::Start;
 use crate::{Endpoint, LinkId, LinkStatus};
 
 /// A peer that has been silent for this long has probably vanished, and gets no more until it speaks.
@@ -28,13 +29,16 @@ pub struct Feed {
     pub next_index: u64,
     pub next_send: Instant,
     started: Instant,
+    /// The peer holds the bundles up to this sequence number, which may not have reached the cache yet.
+    held_sequence: u64,
     /// Set while video is omitted: when the next rate probe is due.
     next_probe: Option<Instant>,
 }
 
 impl Feed {
-    pub fn new(now: Instant, next_index: u64) -> Self {
-        Self { next_index, next_send: now, started: now, next_probe: None }
+    pub fn new(now: Instant, start: Start, cache: &Cache) -> Self {
+        let held_sequence = if let Start::After(sequence) = start { sequence } else { 0 };
+        Self { next_index: cache.find_start(now, start), held_sequence, next_send: now, started: now, next_probe: None }
     }
 
     /// Sends the next bundles to `link` if it has room. The cache must hold a bundle at or after `next_index`.
@@ -48,7 +52,8 @@ impl Feed {
             endpoint.counters_mut().add("bundle_expired_unsent", cache.first_index() - self.next_index);
             self.next_index = cache.first_index();
         }
-        while self.next_index < end_index && cache.get(self.next_index).origin == Some(link) {
+        let is_held = |bundle: &CachedBundle| bundle.origin == Some(link) || bundle.sequence <= self.held_sequence;
+        while self.next_index < end_index && is_held(cache.get(self.next_index)) {
             self.next_index += 1;
         }
         if self.next_index == end_index {

@@ -52,7 +52,7 @@ impl Fanout {
 
     /// Starts or restarts feeding `link`.
     pub fn subscribe(&mut self, now: Instant, link: LinkId, start: Start) {
-        self.feeds.insert(link, Feed::new(now, self.cache.find_start(now, start)));
+        self.feeds.insert(link, Feed::new(now, start, &self.cache));
         self.next_scan = Some(now);
     }
 

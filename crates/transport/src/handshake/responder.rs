@@ -12,9 +12,9 @@ use blindrelay_proto::{Entropy, Identity, Instant, codec};
 use zeroize::Zeroizing;
 
 use super::{Cookie, Initiation, ResponsePayload, encode_prologue};
-use crate::DropReason;
 use crate::link::Link;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
+use crate::{DropReason, RateLimit};
 
 /// Handshakes per second. Above half of this rate, initiators need a cookie and each source gets a share.
 const MAX_HANDSHAKE_RATE: f64 = 2000.0;
@@ -25,28 +25,6 @@ const COOKIE_LIFETIME_S: u64 = 60;
 const RESPONSE_LIFETIME: Duration = Duration::from_secs(3);
 /// Stands until the link has measured a round trip.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
-
-/// A token bucket that holds half a second of its rate.
-#[derive(Clone, Copy, Default)]
-struct RateLimit {
-    /// When the bucket is full again.
-    full_time: Instant,
-}
-
-impl RateLimit {
-    /// Returns the used share of the bucket.
-    fn get_usage(self, now: Instant) -> f64 {
-        (self.full_time - now).as_secs_f64() * 2.0
-    }
-
-    fn consume_token(&mut self, now: Instant, rate: f64) -> Result<(), DropReason> {
-        if self.get_usage(now) >= 1.0 {
-            return Err(DropReason::HandshakeRateExceeded);
-        }
-        self.full_time = self.full_time.max(now) + Duration::from_secs_f64(1.0 / rate);
-        Ok(())
-    }
-}
 
 /// The result of an initiation.
 pub(crate) enum Verdict {
@@ -114,9 +92,13 @@ impl Responder {
                 ));
             }
             let bucket_index = self.get_bucket_index(source.ip());
-            self.source_limits[bucket_index].consume_token(now, MAX_SOURCE_RATE)?;
+            if !self.source_limits[bucket_index].consume_token(now, MAX_SOURCE_RATE) {
+                return Err(DropReason::HandshakeRateExceeded);
+            }
         }
-        self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE)?;
+        if !self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE) {
+            return Err(DropReason::HandshakeRateExceeded);
+        }
 
         let pattern = Pattern::NkResponder { identity: &self.identity, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(initiation.initiator_id), entropy);
