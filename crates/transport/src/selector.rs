@@ -120,9 +120,9 @@ impl Selector {
         self.next_check = Instant::ZERO;
     }
 
-    /// Returns whether `link` belongs to this selector.
-    pub fn contains(&self, link: LinkId) -> bool {
-        self.attempts.iter().any(|attempt| attempt.link == link)
+    /// Iterates over all links, unfinished ones included.
+    pub fn links(&self) -> impl Iterator<Item = LinkId> + '_ {
+        self.attempts.iter().map(|attempt| attempt.link)
     }
 
     /// Iterates over the activated links, oldest first.

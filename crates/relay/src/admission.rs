@@ -1,0 +1,95 @@
+//! Who gets service: holders of a ticket, pass or credential, and the relays of the manifest.
+
+use blindrelay_proto::{Credential, Role, StreamId, Trust, TrustError, UnixTime, VerifyingKey};
+use blindrelay_transport::message::{Admission, Hello, PROOF_CONTEXT};
+
+/// What a peer does on its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerRole {
+    Viewer,
+    Publisher,
+    /// A relay that connected to this one.
+    Child,
+    /// A relay that this one connected to.
+    Parent,
+    Reporter,
+    Source,
+    Administrator,
+}
+
+/// The basis on which a peer was admitted, which can lapse later.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    pub role: PeerRole,
+    /// The key that the peer proved.
+    pub key: VerifyingKey,
+    /// The credential's key and the earliest expiry in the chain; `None` for a relay.
+    issuer: Option<(VerifyingKey, UnixTime)>,
+}
+
+impl Grant {
+    /// Checks the admission of `hello`, that it covers the stream, and its proof over the link's `channel_binding`.
+    pub fn verify(
+        hello: &Hello,
+        channel_binding: &[u8; 32],
+        trust: &Trust,
+        wall: UnixTime,
+    ) -> Result<Self, TrustError> {
+        let create = |role, key, issuer: &Credential, expiry: UnixTime, stream: StreamId| {
+            let grant = Self { role, key, issuer: Some((issuer.identity.signing, expiry.min(issuer.expiry))) };
+            (stream == hello.stream).then_some(grant).ok_or(TrustError::Unauthorized)
+        };
+        let grant = match &hello.admission {
+            Admission::Ticket(signed) => {
+                let ticket = trust.verify(signed, wall)?;
+                create(
+                    PeerRole::Viewer,
+                    ticket.identity.signing,
+                    signed.credential.get_unverified(),
+                    ticket.expiry,
+                    ticket.channel,
+                )?
+            }
+            Admission::Pass(signed) => {
+                let (pass, reporter) = (trust.verify(signed, wall)?, signed.credential.get_unverified());
+                create(
+                    PeerRole::Source,
+                    pass.identity.signing,
+                    reporter,
+                    pass.expiry,
+                    StreamId::for_line(&reporter.identity.signing),
+                )?
+            }
+            Admission::Credential(signed) => {
+                let credential = trust.verify_credential(signed, wall)?;
+                let (role, stream) = match credential.role {
+                    Role::Publisher(channel) => (PeerRole::Publisher, channel),
+                    Role::Reporter => (PeerRole::Reporter, StreamId::for_line(&credential.identity.signing)),
+                    Role::Administrator => (PeerRole::Administrator, hello.stream),
+                };
+                create(role, credential.identity.signing, credential, credential.expiry, stream)?
+            }
+            Admission::Relay(key) => Self { role: PeerRole::Child, key: *key, issuer: None },
+        };
+        grant.check_validity(trust, wall)?;
+        grant
+            .key
+            .verify(PROOF_CONTEXT, &[channel_binding], &hello.proof)
+            .then_some(grant)
+            .ok_or(TrustError::InvalidSignature)
+    }
+
+    /// Checks that the grant has not expired, been revoked or left the manifest.
+    pub fn check_validity(&self, trust: &Trust, wall: UnixTime) -> Result<(), TrustError> {
+        match self.issuer {
+            Some((_, expiry)) if wall >= expiry => Err(TrustError::Expired),
+            Some((issuer, _)) if trust.is_revoked(&issuer) => Err(TrustError::Revoked),
+            Some(_) => Ok(()),
+            None => trust
+                .manifest()
+                .is_some_and(|manifest| manifest.relays.iter().any(|relay| relay.signing_key == self.key))
+                .then_some(())
+                .ok_or(TrustError::Unauthorized),
+        }
+    }
+}

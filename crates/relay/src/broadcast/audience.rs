@@ -1,0 +1,79 @@
+//! A broadcast's viewers at one worker, and the slices of key updates that each is owed.
+
+use blindrelay_proto::key_update::KeyCursor;
+use blindrelay_transport::message::Message;
+use blindrelay_transport::{Endpoint, Flow, LinkId, MediaProfile};
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+
+use super::content::Content;
+
+#[derive(Default)]
+pub struct Audience {
+    /// Each viewer's cursor, once the publisher has admitted it.
+    viewers: IndexMap<LinkId, Option<KeyCursor>, FxBuildHasher>,
+}
+
+impl Audience {
+    pub fn len(&self) -> usize {
+        self.viewers.len()
+    }
+
+    pub fn contains(&self, link: LinkId) -> bool {
+        self.viewers.contains_key(&link)
+    }
+
+    pub fn add_viewer(&mut self, endpoint: &mut Endpoint, link: LinkId) {
+        endpoint.set_authorized_for_small_messages(link);
+        endpoint.set_media_profile(link, MediaProfile::Viewer);
+        self.viewers.insert(link, None);
+    }
+
+    pub fn remove_viewer(&mut self, link: LinkId) {
+        self.viewers.swap_remove(&link);
+    }
+
+    pub fn send_to_all(&self, endpoint: &mut Endpoint, message: &Message) {
+        let payload = message.encode();
+        self.viewers.keys().for_each(|link| endpoint.send_message(*link, Flow::Control, payload.clone()));
+    }
+
+    /// Sets the cursor of `link` and sends the slices that it lacks at once.
+    pub fn set_cursor(
+        &mut self,
+        endpoint: &mut Endpoint,
+        content: Option<&mut Content>,
+        link: LinkId,
+        new_cursor: KeyCursor,
+    ) {
+        let Some(cursor) = self.viewers.get_mut(&link) else { return };
+        *cursor = Some(new_cursor);
+        if let Some(content) = content {
+            send_slices(content, link, cursor, |message| endpoint.send(link, &message));
+        }
+    }
+
+    /// Sends each viewer its slices of the updates that it lacks, along with its next media batch.
+    pub fn distribute_updates(&mut self, endpoint: &mut Endpoint, content: &mut Content) {
+        for (link, cursor) in &mut self.viewers {
+            send_slices(content, *link, cursor, |message| endpoint.send_deferred_message(*link, message.encode()));
+        }
+    }
+}
+
+/// An evicted leaf gets its last slice, from which the viewer learns of the eviction, and then no more media.
+/// That only saves bandwidth; the keys enforce the removal.
+fn send_slices(content: &mut Content, link: LinkId, slot: &mut Option<KeyCursor>, mut send: impl FnMut(Message)) {
+    let Some(cursor) = slot.as_mut().filter(|cursor| cursor.incarnation == content.incarnation().number) else {
+        return;
+    };
+    let is_evicted = content.iterate_updates(cursor.next_generation).any(|update| {
+        send(Message::KeySlice(update.slice(cursor.leaf)));
+        cursor.next_generation = update.generation().saturating_add(1);
+        update.is_evicted(cursor.leaf)
+    });
+    if is_evicted {
+        *slot = None;
+        content.fanout.unsubscribe(link);
+    }
+}

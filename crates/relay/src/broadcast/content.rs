@@ -1,0 +1,106 @@
+//! What a relay holds of a broadcast's newest incarnation.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::key_update::KeyUpdate;
+use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader};
+use blindrelay_transport::message::{Message, Start};
+use blindrelay_transport::{Fanout, LinkId};
+use bytes::Bytes;
+
+const UPDATE_RETENTION: Duration = Duration::from_secs(10);
+const MAX_UPDATE_COUNT: usize = 128;
+
+/// Why a neighbor's bundle or key update is discarded.
+pub enum Rejection {
+    /// It belongs to another incarnation, which happens around a publisher's restart.
+    OtherIncarnation,
+    /// No honest neighbor would have sent it.
+    Invalid,
+}
+
+pub struct Content {
+    pub header: Box<Delegated<StreamHeader>>,
+    pub fanout: Fanout,
+    /// By generation, each with its arrival time.
+    updates: VecDeque<(Instant, KeyUpdate)>,
+    pub last_bundle: Option<Instant>,
+    pub last_frame: Option<Instant>,
+}
+
+impl Content {
+    /// `header` must have been verified.
+    pub fn new(header: Box<Delegated<StreamHeader>>) -> Self {
+        Self {
+            fanout: Fanout::new(header.get_unverified().channel),
+            header,
+            updates: VecDeque::new(),
+            last_bundle: None,
+            last_frame: None,
+        }
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.header.get_unverified().incarnation
+    }
+
+    pub fn create_announcement(&self) -> Message {
+        Message::Announce(self.header.clone())
+    }
+
+    /// Returns the request for everything that this relay lacks.
+    pub fn create_subscription(&self) -> Message {
+        Message::Subscribe {
+            incarnation: self.incarnation(),
+            start: self.fanout.get_last_sequence().map_or(Start::Backfill, Start::After),
+            next_generation: Some(self.get_next_generation()),
+        }
+    }
+
+    /// Verifies a bundle from `origin` and caches it if it is the newest. Returns its sequence number.
+    pub fn insert_bundle(&mut self, now: Instant, origin: LinkId, bytes: &Bytes) -> Result<u64, Rejection> {
+        let header = self.header.get_unverified();
+        let bundle = Bundle::decode(bytes).map_err(|_| Rejection::Invalid)?;
+        if bundle.incarnation != header.incarnation.number {
+            return Err(Rejection::OtherIncarnation);
+        }
+        if !self.fanout.contains(bundle.sequence, bytes)
+            && !bundle.verify(&header.channel, &header.incarnation.signing_key)
+        {
+            return Err(Rejection::Invalid);
+        }
+        if Some(bundle.sequence) > self.fanout.get_last_sequence() {
+            self.fanout.append(now, bytes.clone(), &bundle, Some(origin));
+            self.last_bundle = Some(now);
+            self.last_frame = self.last_frame.max((!bundle.entries.is_empty()).then_some(now));
+        }
+        Ok(bundle.sequence)
+    }
+
+    /// Verifies a key update and caches it if it is the newest. Returns it with whether it was cached.
+    pub fn insert_update(&mut self, now: Instant, bytes: Bytes) -> Option<(KeyUpdate, bool)> {
+        let header = self.header.get_unverified();
+        let update = KeyUpdate::verify(bytes, &header.channel, &header.incarnation)?;
+        let is_new = update.generation() >= self.get_next_generation();
+        if is_new {
+            self.updates.retain(|(arrival, _)| *arrival + UPDATE_RETENTION >= now);
+            if self.updates.len() == MAX_UPDATE_COUNT {
+                self.updates.pop_front();
+            }
+            self.updates.push_back((now, update.clone()));
+        }
+        Some((update, is_new))
+    }
+
+    /// Iterates over the cached updates from `generation` on.
+    pub fn iterate_updates(&self, generation: u64) -> impl Iterator<Item = &KeyUpdate> {
+        self.updates
+            .range(self.updates.partition_point(|(_, update)| update.generation() < generation)..)
+            .map(|(_, update)| update)
+    }
+
+    fn get_next_generation(&self) -> u64 {
+        self.updates.back().map_or(0, |(_, update)| update.generation().saturating_add(1))
+    }
+}

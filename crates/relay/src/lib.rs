@@ -1,0 +1,29 @@
+//! The relay: routes, caches and fans out ciphertext. It does not depend on the crates that hold frame keys (I1).
+//!
+//! A [`RelayNode`] is one worker. Workers share nothing; one that needs a stream subscribes to its sibling.
+
+mod admission;
+mod broadcast;
+mod line;
+mod load;
+mod node;
+mod signal;
+mod tree;
+
+pub use node::{RelayConfig, RelayNode, RelayStats};
+
+use blindrelay_proto::Now;
+use blindrelay_transport::Endpoint;
+
+/// What the handlers of one stream need from their worker.
+struct Context<'a> {
+    now: Now,
+    config: &'a RelayConfig,
+    endpoint: &'a mut Endpoint,
+}
+
+impl Context<'_> {
+    fn count_drop(&mut self, reason: impl Into<&'static str>) {
+        self.endpoint.counters_mut().increment(reason);
+    }
+}

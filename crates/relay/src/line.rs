@@ -1,0 +1,124 @@
+//! A reporter's line: routes sources' signals to the reporter, and exchanges the media of one call.
+
+use std::time::Duration;
+
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Bundle, Instant, StreamId};
+use blindrelay_transport::message::{Message, Start};
+use blindrelay_transport::{Fanout, LinkId, MediaProfile};
+use bytes::Bytes;
+
+use crate::admission::PeerRole;
+use crate::{Context, signal};
+
+const MAX_SOURCE_COUNT: usize = 64;
+const RATE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One direction of a call.
+struct Direction {
+    sender: LinkId,
+    receiver: LinkId,
+    fanout: Fanout,
+    next_rate_report: Instant,
+}
+
+pub struct Line {
+    stream: StreamId,
+    reporter: Option<LinkId>,
+    sources: Vec<LinkId>,
+    /// Empty, or the two directions of the bridged call.
+    directions: Vec<Direction>,
+}
+
+impl Line {
+    pub fn new(stream: StreamId) -> Self {
+        Self { stream, reporter: None, sources: Vec::new(), directions: Vec::new() }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.sources.len() >= MAX_SOURCE_COUNT
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.reporter.is_none() && self.sources.is_empty()
+    }
+
+    pub fn is_bridged(&self) -> bool {
+        !self.directions.is_empty()
+    }
+
+    /// The newest link of the reporter gets the signals, because the link of a crashed one lingers.
+    pub fn add_peer(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole) {
+        context.endpoint.set_authorized(link);
+        context.endpoint.set_media_profile(link, MediaProfile::Call);
+        match role {
+            PeerRole::Reporter => self.reporter = Some(link),
+            _ => self.sources.push(link),
+        }
+    }
+
+    pub fn remove_peer(&mut self, context: &mut Context<'_>, link: LinkId) {
+        self.reporter.take_if(|reporter| *reporter == link);
+        self.sources.retain(|source| *source != link);
+        if let Some(direction) = self.directions.iter().find(|direction| direction.sender == link) {
+            context.endpoint.send(direction.receiver, &Message::PeerAbsent);
+            self.directions.clear();
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole, message: Message) {
+        match (role, message) {
+            (PeerRole::Source, Message::Request { .. }) if self.reporter.is_none() => {
+                context.endpoint.send(link, &Message::PeerAbsent)
+            }
+            (PeerRole::Source, Message::Request { route, payload }) => {
+                signal::forward_request(context, link, self.reporter, route, payload)
+            }
+            (PeerRole::Reporter, Message::Reply { route, payload }) => {
+                signal::forward_reply(context, route, payload, |link| self.sources.contains(&link));
+            }
+            (PeerRole::Reporter, Message::Bridge(route)) => match route.0.last().map(|token| LinkId(*token)) {
+                Some(source) if self.sources.contains(&source) => self.bridge_call(context, link, source),
+                _ => context.endpoint.send(link, &Message::PeerAbsent),
+            },
+            _ => context.count_drop("unexpected_message"),
+        }
+    }
+
+    fn bridge_call(&mut self, context: &mut Context<'_>, reporter: LinkId, source: LinkId) {
+        if self.directions.first().is_none_or(|direction| (direction.sender, direction.receiver) != (reporter, source))
+        {
+            let now = context.now.instant;
+            let create_direction = |(sender, receiver)| {
+                let mut fanout = Fanout::new(self.stream);
+                fanout.subscribe(now, receiver, Start::Recent);
+                Direction { sender, receiver, fanout, next_rate_report: now + RATE_REPORT_INTERVAL }
+            };
+            self.directions = [(reporter, source), (source, reporter)].map(create_direction).into();
+        }
+        [reporter, source].into_iter().for_each(|link| context.endpoint.send(link, &Message::Bridged));
+    }
+
+    pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
+        let Some(direction) = self.directions.iter_mut().find(|direction| direction.sender == link) else {
+            return context.count_drop("bundle_without_bridge");
+        };
+        let Ok(bundle) = Bundle::decode(bytes) else { return context.count_drop("malformed_bundle") };
+        let now = context.now.instant;
+        direction.fanout.append(now, bytes.clone(), &bundle, None);
+        if now >= direction.next_rate_report
+            && let Some(status) = context.endpoint.get_status(direction.receiver)
+        {
+            direction.next_rate_report = now + RATE_REPORT_INTERVAL;
+            context.endpoint.send_deferred_message(link, Message::PeerRate(status.get_media_rate() as u32).encode());
+        }
+    }
+
+    /// Returns when it must run next.
+    pub fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        find_earliest(self.directions.iter_mut().map(|direction| {
+            direction.fanout.advance(context.now.instant, context.endpoint);
+            direction.fanout.poll_timeout()
+        }))
+    }
+}

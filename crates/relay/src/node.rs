@@ -1,0 +1,427 @@
+//! One relay worker: admits peers and dispatches their messages to the stream of their link.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{
+    Counters, Entropy, Identity, Instant, Manifest, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
+    VerifyingKey,
+};
+use blindrelay_transport::message::{Hello, Message, Refusal, RelayStatus};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile, RateLimit, Tap};
+use bytes::Bytes;
+
+use crate::Context;
+use crate::admission::{Grant, PeerRole};
+use crate::broadcast::Broadcast;
+use crate::line::Line;
+use crate::load::LoadMeter;
+
+/// Limits of one worker.
+const MAX_STREAM_COUNT: usize = 16_384;
+const MAX_NON_VIEWER_LINK_COUNT: usize = 32_768;
+/// Links of one ticket or pass.
+const MAX_LINK_COUNT_PER_KEY: usize = 16;
+/// Messages per second from a viewer or source.
+const MAX_CLIENT_MESSAGE_RATE: f64 = 60.0;
+const GRANT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A draining relay stops after this time even if peers remain.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The settings of one worker.
+#[derive(Clone, Debug)]
+pub struct RelayConfig {
+    /// The relay's keys, as listed in the manifest.
+    pub identity: Identity,
+    /// The organization's key and the manifest.
+    pub trust: Trust,
+    /// This worker's index, below `worker_count`.
+    pub worker_index: u8,
+    /// The number of workers that share the relay's port.
+    pub worker_count: u8,
+    /// Where a worker reaches its siblings.
+    pub local_address: SocketAddr,
+    /// The worker refuses viewers beyond this count.
+    pub max_viewer_count: usize,
+}
+
+/// A worker's gauges and totals. They hold no addresses or names.
+#[derive(Clone, Debug, Default)]
+pub struct RelayStats {
+    /// Links of viewers.
+    pub viewer_count: usize,
+    /// Calls whose media passes through.
+    pub call_count: usize,
+    /// Broadcasts and lines.
+    pub stream_count: usize,
+    /// Links of relays that connected to this one.
+    pub child_count: usize,
+    /// Links of publishers, standby links included.
+    pub publisher_count: usize,
+    /// UDP payload bytes sent to viewers.
+    pub viewer_bytes: u64,
+    /// UDP payload bytes sent to relays and publishers.
+    pub backbone_bytes: u64,
+    /// UDP payload bytes sent to the parties of calls.
+    pub call_bytes: u64,
+    /// Drops and refusals by reason.
+    pub counters: Counters,
+}
+
+struct Peer {
+    stream: StreamId,
+    grant: Grant,
+    message_limit: RateLimit,
+}
+
+enum Service {
+    Broadcast(Box<Broadcast>),
+    Line(Line),
+}
+
+struct Stream {
+    service: Service,
+    /// The stream's entry in `RelayNode::timers`.
+    timer: Option<Instant>,
+}
+
+/// The state machine of one relay worker.
+pub struct RelayNode {
+    config: RelayConfig,
+    endpoint: Endpoint,
+    /// The admitted links that others opened.
+    peers: BTreeMap<LinkId, Peer>,
+    link_counts: BTreeMap<VerifyingKey, usize>,
+    viewer_count: usize,
+    streams: BTreeMap<StreamId, Stream>,
+    timers: BTreeSet<(Instant, StreamId)>,
+    /// The stream of each link to a parent.
+    parent_streams: BTreeMap<LinkId, StreamId>,
+    load_meter: LoadMeter,
+    next_grant_check: Instant,
+    drain_deadline: Option<Instant>,
+    is_drained: bool,
+}
+
+impl RelayNode {
+    /// Returns a worker without links.
+    pub fn new(config: RelayConfig, now: Now, entropy: Entropy) -> Self {
+        let endpoint_config = EndpointConfig {
+            identity: Some(config.identity.clone()),
+            max_link_count: config.max_viewer_count.saturating_add(MAX_NON_VIEWER_LINK_COUNT),
+            steering: config.worker_index,
+        };
+        Self {
+            config,
+            endpoint: Endpoint::new(endpoint_config, entropy),
+            peers: BTreeMap::new(),
+            link_counts: BTreeMap::new(),
+            viewer_count: 0,
+            streams: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            parent_streams: BTreeMap::new(),
+            load_meter: LoadMeter::default(),
+            next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
+            drain_deadline: None,
+            is_drained: false,
+        }
+    }
+
+    /// Refuses newcomers and asks all peers to move. They are served until they have.
+    pub fn start_drain(&mut self, now: Now) {
+        if self.drain_deadline.is_none() {
+            self.drain_deadline = Some(now.instant + DRAIN_TIMEOUT);
+            self.peers.keys().for_each(|link| self.endpoint.send(*link, &Message::Refusal(Refusal::Draining)));
+        }
+    }
+
+    /// Returns whether a drain has ended, because every peer has left or its time is over.
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
+    }
+
+    /// Adopts `manifest` if it is newer, passes it on, and returns whether it did.
+    pub fn update_manifest(&mut self, now: Now, manifest: Signed<Manifest>) -> Result<bool, TrustError> {
+        if !self.config.trust.update_manifest(manifest.clone(), now.wall)? {
+            return Ok(false);
+        }
+        let payload = Message::Manifest(manifest).encode();
+        for link in self.peers.keys().chain(self.parent_streams.keys()) {
+            self.endpoint.send_message(*link, Flow::Bulk, payload.clone());
+        }
+        for stream in self.streams.keys().copied().collect::<Vec<_>>() {
+            self.update_stream(now, stream, |service, context| {
+                if let Service::Broadcast(broadcast) = service {
+                    broadcast.handle_manifest_change(context);
+                }
+            });
+        }
+        self.next_grant_check = now.instant;
+        Ok(true)
+    }
+
+    /// Returns the organization's key and the newest manifest.
+    pub fn trust(&self) -> &Trust {
+        &self.config.trust
+    }
+
+    /// Returns the current gauges and totals. Its cost is linear in the number of links.
+    pub fn get_stats(&self) -> RelayStats {
+        let count_peers = |role| self.peers.values().filter(|peer| peer.grant.role == role).count();
+        RelayStats {
+            viewer_count: self.viewer_count,
+            call_count: self
+                .streams
+                .values()
+                .filter(|stream| matches!(&stream.service, Service::Line(line) if line.is_bridged()))
+                .count(),
+            stream_count: self.streams.len(),
+            child_count: count_peers(PeerRole::Child),
+            publisher_count: count_peers(PeerRole::Publisher),
+            viewer_bytes: self.endpoint.get_sent_length(MediaProfile::Viewer),
+            backbone_bytes: self.endpoint.get_sent_length(MediaProfile::Backbone),
+            call_bytes: self.endpoint.get_sent_length(MediaProfile::Call),
+            counters: self.endpoint.counters().clone(),
+        }
+    }
+
+    /// Installs `tap` beneath link encryption.
+    pub fn set_tap(&mut self, tap: Box<dyn Tap>) {
+        self.endpoint.set_tap(tap);
+    }
+
+    /// Runs `update` on the service of `id`, if it exists, and schedules the service for the next `advance`.
+    fn update_stream(&mut self, now: Now, id: StreamId, update: impl FnOnce(&mut Service, &mut Context<'_>)) {
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        update(&mut stream.service, &mut Context { now, config: &self.config, endpoint: &mut self.endpoint });
+        if stream.timer != Some(Instant::ZERO) {
+            stream.timer.replace(Instant::ZERO).map(|timer| self.timers.remove(&(timer, id)));
+            self.timers.insert((Instant::ZERO, id));
+        }
+    }
+
+    fn process_events(&mut self, now: Now) {
+        while let Some(event) = self.endpoint.poll_event() {
+            match event {
+                Event::Message { link, flow, payload } => self.handle_payload(now, link, flow, &payload),
+                Event::Closed { link } if self.peers.contains_key(&link) => self.remove_peer(now, link),
+                Event::Connected { .. } | Event::Closed { .. } => self.handle_parent_event(now, &event),
+                Event::Datagram { .. } => self.endpoint.counters_mut().increment("unexpected_message"),
+                Event::Accepted { .. } => {}
+            }
+        }
+    }
+
+    fn handle_parent_event(&mut self, now: Now, event: &Event) {
+        let link = event.link();
+        let Some(stream) = self.parent_streams.get(&link).copied() else { return };
+        self.update_stream(now, stream, |service, _| {
+            if let Service::Broadcast(broadcast) = service {
+                broadcast.handle_parent_event(now.instant, event);
+            }
+        });
+    }
+
+    fn handle_payload(&mut self, now: Now, link: LinkId, flow: Flow, payload: &Bytes) {
+        let membership = match self.peers.get_mut(&link) {
+            Some(peer) => {
+                let is_limited = matches!(peer.grant.role, PeerRole::Viewer | PeerRole::Source) && flow != Flow::Media;
+                if is_limited && !peer.message_limit.consume_token(now.instant, MAX_CLIENT_MESSAGE_RATE) {
+                    return self.endpoint.counters_mut().increment("message_rate_exceeded");
+                }
+                Some((peer.stream, peer.grant.role))
+            }
+            None => self.parent_streams.get(&link).map(|stream| (*stream, PeerRole::Parent)),
+        };
+        if let (Some((stream, _)), Flow::Media) = (membership, flow) {
+            return self.update_stream(now, stream, |service, context| match service {
+                Service::Broadcast(broadcast) => broadcast.handle_bundle(context, link, payload),
+                Service::Line(line) => line.handle_bundle(context, link, payload),
+            });
+        }
+        match (membership, self.endpoint.decode_message(payload)) {
+            (None, Some(Message::Hello(hello))) => {
+                if let Err(refusal) = self.admit_peer(now, link, &hello) {
+                    self.refuse_link(link, refusal);
+                }
+            }
+            (None, _) => self.refuse_link(link, TrustError::Unauthorized.into()),
+            (Some(_), None) => {}
+            (Some(_), Some(Message::Manifest(manifest))) => {
+                if self.update_manifest(now, manifest).is_err() {
+                    self.endpoint.counters_mut().increment("invalid_manifest");
+                }
+            }
+            (Some((stream, PeerRole::Administrator)), Some(Message::StatusRequest)) => {
+                self.endpoint.send(link, &Message::Status(self.get_status(now.instant, &stream)));
+            }
+            (Some((stream, role)), Some(message)) => {
+                self.update_stream(now, stream, |service, context| match service {
+                    Service::Broadcast(broadcast) => broadcast.handle_message(context, link, role, message),
+                    Service::Line(line) => line.handle_message(context, link, role, message),
+                })
+            }
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.viewer_count >= self.config.max_viewer_count || self.load_meter.is_overloaded()
+    }
+
+    fn admit_peer(&mut self, now: Now, link: LinkId, hello: &Hello) -> Result<(), Refusal> {
+        let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
+        let grant = Grant::verify(hello, &binding, &self.config.trust, now.wall)?;
+        let role = grant.role;
+        if role == PeerRole::Administrator {
+            self.endpoint.set_authorized(link);
+        } else {
+            self.prepare_stream(now, hello.stream, &grant)?;
+        }
+        self.peers.insert(link, Peer { stream: hello.stream, grant, message_limit: RateLimit::default() });
+        *self.link_counts.entry(grant.key).or_default() += 1;
+        self.viewer_count += usize::from(role == PeerRole::Viewer);
+        self.endpoint.send(link, &Message::Welcome { manifest_version: self.config.trust.manifest_version() });
+        self.update_stream(now, hello.stream, |service, context| match service {
+            _ if role == PeerRole::Administrator => {}
+            Service::Broadcast(broadcast) => broadcast.add_peer(context, link, role),
+            Service::Line(line) => line.add_peer(context, link, role),
+        });
+        self.endpoint.send_newer_manifest(link, &self.config.trust, hello.manifest_version);
+        Ok(())
+    }
+
+    /// Checks that there is room for `grant` on stream `id`, and creates the stream's service if necessary.
+    fn prepare_stream(&mut self, now: Now, id: StreamId, grant: &Grant) -> Result<(), Refusal> {
+        if self.drain_deadline.is_some() {
+            return Err(Refusal::Draining);
+        }
+        let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);
+        let is_call = matches!(grant.role, PeerRole::Reporter | PeerRole::Source);
+        if (grant.role == PeerRole::Viewer && self.is_full())
+            || (is_client && self.link_counts.get(&grant.key).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
+            || (self.streams.len() >= MAX_STREAM_COUNT && !self.streams.contains_key(&id))
+        {
+            return Err(Refusal::Full);
+        }
+        let context = Context { now, config: &self.config, endpoint: &mut self.endpoint };
+        let stream = self.streams.entry(id).or_insert_with(|| {
+            let service = if is_call {
+                Service::Line(Line::new(id))
+            } else {
+                Service::Broadcast(Box::new(Broadcast::new(&context, id)))
+            };
+            Stream { service, timer: None }
+        });
+        match &stream.service {
+            Service::Line(line) if is_client && line.is_full() => Err(Refusal::Full),
+            service if matches!(service, Service::Line(_)) != is_call => Err(TrustError::Unauthorized.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn refuse_link(&mut self, link: LinkId, refusal: Refusal) {
+        self.endpoint.counters_mut().increment(match refusal {
+            Refusal::Full => "refused_full",
+            Refusal::Draining => "refused_draining",
+            Refusal::Untrusted(_) => "refused_untrusted",
+        });
+        self.endpoint.send(link, &Message::Refusal(refusal));
+        self.endpoint.close(link);
+    }
+
+    fn remove_peer(&mut self, now: Now, link: LinkId) {
+        let Some(peer) = self.peers.remove(&link) else { return };
+        self.viewer_count -= usize::from(peer.grant.role == PeerRole::Viewer);
+        if let Some(count) = self.link_counts.remove(&peer.grant.key).filter(|count| *count > 1) {
+            self.link_counts.insert(peer.grant.key, count - 1);
+        }
+        self.update_stream(now, peer.stream, |service, context| match service {
+            Service::Broadcast(broadcast) => broadcast.remove_peer(link),
+            Service::Line(line) => line.remove_peer(context, link),
+        });
+    }
+
+    fn remove_lapsed_peers(&mut self, now: Now) {
+        let find_error = |(link, peer): (&LinkId, &Peer)| {
+            Some((*link, peer.grant.check_validity(&self.config.trust, now.wall).err()?))
+        };
+        for (link, error) in self.peers.iter().filter_map(find_error).collect::<Vec<_>>() {
+            self.refuse_link(link, error.into());
+            self.remove_peer(now, link);
+        }
+    }
+
+    fn get_status(&self, now: Instant, stream: &StreamId) -> RelayStatus {
+        let mut status = RelayStatus {
+            manifest_version: self.config.trust.manifest_version(),
+            worker_count: self.config.worker_count,
+            is_draining: self.drain_deadline.is_some(),
+            viewer_count: self.viewer_count as u64,
+            call_count: self.get_stats().call_count as u64,
+            ..RelayStatus::default()
+        };
+        if let Some(Stream { service: Service::Broadcast(broadcast), .. }) = self.streams.get(stream) {
+            broadcast.fill_status(now, &mut status);
+        }
+        status
+    }
+
+    fn advance_stream(&mut self, now: Now, id: StreamId) {
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        let context = &mut Context { now, config: &self.config, endpoint: &mut self.endpoint };
+        let (deadline, is_unused) = match &mut stream.service {
+            Service::Line(line) => (line.advance(context), line.is_unused()),
+            Service::Broadcast(broadcast) => {
+                let deadline = broadcast.advance(context);
+                let is_unused = broadcast.is_unused(now.instant);
+                if is_unused {
+                    broadcast.close_parents(context);
+                }
+                broadcast.update_parent_index(&mut self.parent_streams);
+                (deadline, is_unused)
+            }
+        };
+        stream.timer = deadline;
+        if is_unused {
+            self.streams.remove(&id);
+        } else if let Some(deadline) = deadline {
+            self.timers.insert((deadline, id));
+        }
+    }
+}
+
+impl Node for RelayNode {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.endpoint.handle_datagram(now, source, datagram);
+        self.process_events(now);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        if now.instant >= self.next_grant_check {
+            self.next_grant_check = now.instant + GRANT_CHECK_INTERVAL;
+            self.remove_lapsed_peers(now);
+        }
+        let due_timers: Vec<_> = self.timers.extract_if(..=(now.instant, StreamId([u8::MAX; 16])), |_| true).collect();
+        due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
+        self.endpoint.advance(now, outbox);
+        self.process_events(now);
+        self.load_meter.record_turn(now.instant, outbox.is_full());
+        let is_refusing = self.is_full() || self.drain_deadline.is_some();
+        self.endpoint.set_load(if is_refusing { u32::MAX } else { self.viewer_count as u32 });
+        self.is_drained = self.drain_deadline.is_some_and(|deadline| self.peers.is_empty() || now.instant >= deadline);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let stream_time = self.timers.first().map(|(deadline, _)| *deadline);
+        let drain_time =
+            self.drain_deadline.map(|deadline| if self.peers.is_empty() { Instant::ZERO } else { deadline });
+        find_earliest([
+            self.endpoint.poll_timeout(),
+            stream_time,
+            Some(self.next_grant_check),
+            drain_time.filter(|_| !self.is_drained),
+        ])
+    }
+}

@@ -1,0 +1,43 @@
+//! Forwarding of end-to-end signals. The route travels with the signal, so relays keep no state for it.
+
+use blindrelay_proto::Route;
+use blindrelay_transport::LinkId;
+use blindrelay_transport::message::Message;
+use bytes::Bytes;
+
+use crate::Context;
+
+const MAX_REQUEST_LENGTH: usize = 2048;
+/// Signals are dropped while this much waits on the next link. Their senders retry.
+const MAX_QUEUED_LENGTH: usize = 2 * 1024 * 1024;
+
+/// Forwards a request that arrived on `from` to `next_hop`.
+pub fn forward_request(
+    context: &mut Context<'_>,
+    from: LinkId,
+    next_hop: Option<LinkId>,
+    mut route: Route,
+    payload: Bytes,
+) {
+    if route.0.len() >= Route::MAX_LENGTH || payload.len() > MAX_REQUEST_LENGTH {
+        return context.count_drop("signal_too_long");
+    }
+    route.0.push(from.0);
+    send_signal(context, next_hop.filter(|next_hop| *next_hop != from), &Message::Request { route, payload });
+}
+
+/// Forwards a reply along its route, if `is_member` holds for the next link.
+pub fn forward_reply(context: &mut Context<'_>, mut route: Route, payload: Bytes, is_member: impl Fn(LinkId) -> bool) {
+    let next_hop = route.0.pop().map(LinkId).filter(|link| is_member(*link));
+    send_signal(context, next_hop, &Message::Reply { route, payload });
+}
+
+fn send_signal(context: &mut Context<'_>, next_hop: Option<LinkId>, message: &Message) {
+    match next_hop {
+        Some(link) if context.endpoint.get_queued_length(link) < MAX_QUEUED_LENGTH => {
+            context.endpoint.send(link, message)
+        }
+        Some(_) => context.count_drop("signal_queue_full"),
+        None => context.count_drop("signal_without_route"),
+    }
+}

@@ -1,0 +1,88 @@
+//! The choice of a relay's parents in a stream's tree.
+//!
+//! Every parent ranks above its child in the stream's rendezvous order, so there are no loops even when manifests
+//! differ. A stream enters a zone once, at the zone's best-ranked relay.
+
+use blindrelay_proto::{Contact, ExchangeKey, Manifest, RelayEntry, StreamId};
+
+const FAN_OUT: usize = 32;
+/// The number of fallback parents from the relay's own zone, and again from all zones.
+const FALLBACK_COUNT: usize = 4;
+/// The publisher attaches to the best relays that it reaches, which may be this far down after many failures.
+const MAX_PARENT_COUNT: usize = 16;
+
+/// Returns the parents of the relay with `own_key`, best first. The root has none.
+pub fn list_parents(manifest: &Manifest, stream: &StreamId, own_key: &ExchangeKey) -> Vec<Contact> {
+    let ranking = manifest.rank_relays(stream);
+    let own_rank = ranking.iter().position(|relay| relay.contact.key == *own_key).unwrap_or(ranking.len());
+    let above = &ranking[..own_rank];
+    let own_zone = ranking.get(own_rank).map(|relay| &relay.zone);
+    let zone_above: Vec<_> = above.iter().filter(|relay| Some(&relay.zone) == own_zone).collect();
+    let first_choice = match zone_above.len() {
+        // The best relays of all zones form the top of the tree.
+        0 => {
+            let is_zone_leader =
+                |(rank, relay): &(usize, &&RelayEntry)| above[..*rank].iter().all(|other| other.zone != relay.zone);
+            let leaders: Vec<_> = above.iter().enumerate().filter(is_zone_leader).map(|(_, relay)| relay).collect();
+            leaders.get(leaders.len().saturating_sub(1) / FAN_OUT).copied()
+        }
+        zone_rank => Some(zone_above[(zone_rank - 1) / FAN_OUT]),
+    };
+    let mut parents = Vec::new();
+    for relay in first_choice
+        .into_iter()
+        .chain(zone_above.iter().copied().take(FALLBACK_COUNT))
+        .chain(above.iter().take(MAX_PARENT_COUNT))
+    {
+        if !parents.contains(&relay.contact) {
+            parents.push(relay.contact);
+        }
+    }
+    parents
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use blindrelay_proto::id::hash_parts;
+    use blindrelay_proto::{UnixTime, VerifyingKey};
+
+    use super::*;
+
+    /// Returns the manifest, and each relay's first choice of parent.
+    fn build_tree(relay_count: u16, zone_count: u16) -> (Manifest, BTreeMap<Contact, Contact>) {
+        let create_relay = |index: u16| RelayEntry {
+            contact: Contact {
+                address: ([127, 0, 0, 1], index).into(),
+                key: ExchangeKey(hash_parts("key", &[&index.to_be_bytes()])),
+            },
+            signing_key: VerifyingKey([0; 32]),
+            zone: (index % zone_count).to_string(),
+        };
+        let relays = (0..relay_count).map(create_relay).collect();
+        let manifest = Manifest { version: 1, expiry: UnixTime(0), relays, roster: Vec::new(), revoked: Vec::new() };
+        let find_edge = |relay: &RelayEntry| {
+            Some((relay.contact, *list_parents(&manifest, &StreamId([1; 16]), &relay.contact.key).first()?))
+        };
+        let edges = manifest.relays.iter().filter_map(find_edge).collect();
+        (manifest, edges)
+    }
+
+    #[test]
+    fn thousand_relays_form_one_tree_of_depth_two() {
+        let (_, edges) = build_tree(1000, 1);
+        assert_eq!(edges.len(), 999);
+        for relay in edges.keys() {
+            assert!(std::iter::successors(edges.get(relay), |parent| edges.get(parent)).take(3).count() <= 2);
+            assert!(edges.values().filter(|parent| *parent == relay).count() <= FAN_OUT);
+        }
+    }
+
+    #[test]
+    fn stream_enters_each_zone_once() {
+        let (manifest, edges) = build_tree(200, 8);
+        let get_zone = |contact: &Contact| &manifest.relays[usize::from(contact.address.port())].zone;
+        assert_eq!(edges.iter().filter(|(child, parent)| get_zone(child) != get_zone(parent)).count(), 7);
+    }
+}
