@@ -1,3 +1,6 @@
 //! The blindrelay SDK: end-to-end encrypted broadcasts and calls over relays that see only ciphertext.
 
+pub mod sdk;
 pub mod store;
+
+pub use sdk::{Error, NetworkOptions};

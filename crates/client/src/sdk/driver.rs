@@ -1,0 +1,191 @@
+//! Runs a client state machine on its own thread, behind an async interface.
+//!
+//! The thread keeps the protocol's timers independent of the application's executor: a task that blocks cannot delay
+//! a repair request or a key update.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use blindrelay_net::{Direction, EventLoop, Impaired, Socket, Waker, get_now};
+use blindrelay_proto::{Counters, Entropy, Node, Now};
+use tokio::sync::{mpsc, oneshot};
+
+use super::event_queue::EventQueue;
+pub use super::event_queue::{MAX_EVENT_COUNT, MAX_QUEUED_LENGTH, QueuedEvent};
+use super::job_pool::JobPool;
+use super::{Error, NetworkOptions};
+
+/// The most calls that wait for the thread. Further callers wait asynchronously.
+const MAX_COMMAND_COUNT: usize = 64;
+/// How long a stopping node may take to deliver its goodbye.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A function that runs on the node's thread.
+pub type Command<N> = Box<dyn FnOnce(&mut N, Now) + Send>;
+/// Computation that runs on another thread, and yields the command that applies its result.
+pub type Job<N> = Box<dyn FnOnce() -> Command<N> + Send>;
+
+/// A state machine that a [`Driver`] can run.
+pub trait Driven: Node + Send + 'static {
+    /// What the node reports to the application.
+    type Event: QueuedEvent;
+
+    /// Returns the next event.
+    fn take_event(&mut self) -> Option<Self::Event>;
+
+    /// Returns work that is too slow for the node's thread.
+    fn take_job(&mut self) -> Option<Job<Self>> {
+        None
+    }
+
+    /// Starts a graceful shutdown.
+    fn start_shutdown(&mut self, now: Now);
+
+    /// Returns whether the node has ended and has nothing more to send.
+    fn has_ended(&self) -> bool;
+}
+
+struct Shared<E> {
+    events: EventQueue<E>,
+    is_stop_requested: AtomicBool,
+}
+
+/// A request for the node's thread, which also has access to the socket.
+type Request<N> = Box<dyn FnOnce(&mut N, Now, &Socket) + Send>;
+
+/// The handle of a node's thread. Dropping it starts a graceful shutdown, without waiting for it.
+pub struct Driver<N: Driven> {
+    requests: mpsc::Sender<Request<N>>,
+    shared: Arc<Shared<N::Event>>,
+    waker: Waker,
+}
+
+impl<N: Driven> Driver<N> {
+    /// Binds a socket and starts a thread for the node that `create_node` returns.
+    pub fn spawn(options: &NetworkOptions, create_node: impl FnOnce(Now, Entropy) -> N) -> Result<Self, Error> {
+        options.link.validate()?;
+        let event_loop = EventLoop::new(options.bind_address.map_or_else(Socket::bind_ephemeral, Socket::bind)?)?;
+        let mut entropy = Entropy::from_system();
+        let mut node = Impaired::new(create_node(get_now(), entropy.fork()), entropy.generate_u64());
+        Direction::BOTH.into_iter().for_each(|direction| node.set_default(direction, options.link));
+
+        let (sender, requests) = mpsc::channel(MAX_COMMAND_COUNT);
+        let shared = Arc::new(Shared { events: EventQueue::default(), is_stop_requested: AtomicBool::new(false) });
+        let waker = event_loop.create_waker();
+        let jobs = JobPool::new(waker.clone());
+        let runner = Runner { node, event_loop, requests, jobs, shared: shared.clone() };
+        std::thread::Builder::new().name("blindrelay-client".into()).spawn(move || runner.run())?;
+        Ok(Self { requests: sender, shared, waker })
+    }
+
+    /// Runs `function` on the node's thread and returns its result. The clock is read immediately before it runs (I3).
+    /// If the future is dropped early, `function` may still run.
+    pub async fn call<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
+    ) -> Result<R, Error> {
+        self.submit_request(|node, now, _| function(node, now)).await
+    }
+
+    /// Returns the counters that `get_node_counters` reads, plus those of the socket and the event queue.
+    pub async fn get_counters(&self, get_node_counters: fn(&N) -> Counters) -> Result<Counters, Error> {
+        let mut counters = self.shared.events.get_counters();
+        self.submit_request(move |node, _, socket| {
+            counters.merge(&get_node_counters(node));
+            counters.merge(&socket.get_counters());
+            counters
+        })
+        .await
+    }
+
+    /// Returns the next event, or `None` once the node has ended and all its events are read. It is cancel safe.
+    pub async fn next_event(&self) -> Option<N::Event> {
+        self.shared.events.pop().await
+    }
+
+    /// Starts a graceful shutdown and waits for its end, which takes at most 3 s. Queued events remain readable.
+    pub async fn close(&self) {
+        self.request_stop();
+        self.requests.closed().await;
+    }
+
+    async fn submit_request<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut N, Now, &Socket) -> R + Send + 'static,
+    ) -> Result<R, Error> {
+        let (sender, mut receiver) = oneshot::channel();
+        let request: Request<N> = Box::new(move |node, now, socket| drop(sender.send(function(node, now, socket))));
+        self.requests.send(request).await.map_err(|_| Error::Closed)?;
+        self.waker.wake();
+        // A request that is queued while the thread exits may never be dropped, so the reply alone could block forever.
+        tokio::select! {
+            biased;
+            result = &mut receiver => result.map_err(|_| Error::Closed),
+            () = self.requests.closed() => receiver.try_recv().map_err(|_| Error::Closed),
+        }
+    }
+
+    fn request_stop(&self) {
+        self.shared.is_stop_requested.store(true, Ordering::Release);
+        self.waker.wake();
+    }
+}
+
+impl<N: Driven> Drop for Driver<N> {
+    fn drop(&mut self) {
+        self.request_stop();
+    }
+}
+
+/// The state of a node's thread.
+struct Runner<N: Driven> {
+    node: Impaired<N>,
+    event_loop: EventLoop,
+    requests: mpsc::Receiver<Request<N>>,
+    jobs: JobPool<Command<N>>,
+    shared: Arc<Shared<N::Event>>,
+}
+
+impl<N: Driven> Runner<N> {
+    fn run(mut self) {
+        let mut stop_deadline = None;
+        loop {
+            self.event_loop.wait_and_receive(&mut self.node, stop_deadline);
+            let node = self.node.node_mut();
+            // Calls that precede a stop request must run before it, so the flag is read first.
+            let is_stop_requested = self.shared.is_stop_requested.load(Ordering::Acquire);
+            // A request beyond this limit was queued during this turn, and so has woken the next one.
+            for request in std::iter::from_fn(|| self.requests.try_recv().ok()).take(MAX_COMMAND_COUNT) {
+                request(node, get_now(), self.event_loop.socket());
+            }
+            while let Some(command) = self.jobs.take_result() {
+                command(node, get_now());
+            }
+            if is_stop_requested && stop_deadline.is_none() {
+                let now = get_now();
+                node.start_shutdown(now);
+                stop_deadline = Some(now.instant + STOP_TIMEOUT);
+            }
+            let now = self.event_loop.flush(&mut self.node);
+
+            let node = self.node.node_mut();
+            self.jobs.submit_jobs(|| node.take_job());
+            while let Some(event) = node.take_event() {
+                self.shared.events.push(event);
+            }
+            let has_ended = node.has_ended() && !self.node.is_sending();
+            if has_ended || stop_deadline.is_some_and(|deadline| now.instant >= deadline) {
+                return;
+            }
+        }
+    }
+}
+
+/// Also runs if the node panics, so that no reader waits forever.
+impl<N: Driven> Drop for Runner<N> {
+    fn drop(&mut self) {
+        self.requests.close();
+        self.shared.events.close();
+    }
+}

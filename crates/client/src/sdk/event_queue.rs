@@ -1,0 +1,189 @@
+//! The bounded queue between a node's thread and the application.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use blindrelay_proto::Counters;
+use tokio::sync::Notify;
+
+/// The most unread events. This holds the burst of cached frames that follows a join.
+pub const MAX_EVENT_COUNT: usize = 1024;
+/// The most payload bytes in unread events.
+pub const MAX_QUEUED_LENGTH: usize = 16 << 20;
+
+/// An event that a [`Driver`](super::driver::Driver) can queue. The defaults suit nodes that receive no frames.
+pub trait QueuedEvent: Send + Sized + 'static {
+    /// Returns the payload length if this event is a frame.
+    fn get_frame_length(&self) -> Option<usize> {
+        None
+    }
+
+    /// Returns the number of missing frames if this event is a gap.
+    fn get_gap_size(&self) -> Option<u64> {
+        None
+    }
+
+    /// Returns the event that reports `frame_count` missing frames.
+    fn create_gap(_frame_count: u64) -> Option<Self> {
+        None
+    }
+}
+
+struct State<E> {
+    events: VecDeque<E>,
+    queued_length: usize,
+    /// Missing frames that are not yet reported. They all precede every queued frame.
+    gap_size: u64,
+    counters: Counters,
+    is_closed: bool,
+}
+
+/// Never blocks the producer. When full, it replaces the oldest frames with one gap event, so that a slow reader
+/// stays near the live position. It drops another event only if it holds no frame, and then the oldest.
+pub(super) struct EventQueue<E> {
+    state: Mutex<State<E>>,
+    notify: Notify,
+}
+
+impl<E> Default for EventQueue<E> {
+    fn default() -> Self {
+        let counters = Counters::default();
+        let state = State { events: VecDeque::new(), queued_length: 0, gap_size: 0, counters, is_closed: false };
+        Self { state: Mutex::new(state), notify: Notify::new() }
+    }
+}
+
+fn is_media(event: &impl QueuedEvent) -> bool {
+    event.get_frame_length().is_some() || event.get_gap_size().is_some()
+}
+
+impl<E: QueuedEvent> State<E> {
+    fn remove_event(&mut self, index: usize) -> Option<E> {
+        let event = self.events.remove(index)?;
+        self.queued_length -= event.get_frame_length().unwrap_or(0);
+        Some(event)
+    }
+
+    fn evict_event(&mut self) {
+        let Some(event) = self.remove_event(self.events.iter().position(is_media).unwrap_or(0)) else { return };
+        if let Some(frame_count) = event.get_gap_size() {
+            self.gap_size = self.gap_size.saturating_add(frame_count);
+        } else if event.get_frame_length().is_some() {
+            self.gap_size = self.gap_size.saturating_add(1);
+            self.counters.increment("slow_consumer_frame_dropped");
+        } else {
+            self.counters.increment("slow_consumer_event_dropped");
+        }
+    }
+
+    fn take_event(&mut self) -> Option<E> {
+        // The gap precedes the next frame, or else the last event, which may announce the end.
+        if self.gap_size > 0 && (self.events.len() <= 1 || is_media(&self.events[0])) {
+            return E::create_gap(std::mem::take(&mut self.gap_size)).or_else(|| self.remove_event(0));
+        }
+        self.remove_event(0)
+    }
+}
+
+impl<E: QueuedEvent> EventQueue<E> {
+    pub fn push(&self, event: E) {
+        let mut state = self.lock_state();
+        state.queued_length += event.get_frame_length().unwrap_or(0);
+        state.events.push_back(event);
+        while state.events.len() > MAX_EVENT_COUNT || state.queued_length > MAX_QUEUED_LENGTH {
+            state.evict_event();
+        }
+        drop(state);
+        self.notify.notify_waiters();
+    }
+
+    /// Makes `pop` return `None` once the queue is empty.
+    pub fn close(&self) {
+        self.lock_state().is_closed = true;
+        self.notify.notify_waiters();
+    }
+
+    pub async fn pop(&self) -> Option<E> {
+        loop {
+            // The future observes every `notify_waiters` call after its creation.
+            let notified = self.notify.notified();
+            {
+                let mut state = self.lock_state();
+                let event = state.take_event();
+                if event.is_some() || state.is_closed {
+                    return event;
+                }
+            }
+            notified.await;
+        }
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        self.lock_state().counters.clone()
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State<E>> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq)]
+    enum Event {
+        Frame(usize),
+        Gap(u64),
+        State(usize),
+    }
+
+    impl QueuedEvent for Event {
+        fn get_frame_length(&self) -> Option<usize> {
+            if let Self::Frame(length) = *self { Some(length) } else { None }
+        }
+
+        fn get_gap_size(&self) -> Option<u64> {
+            if let Self::Gap(frame_count) = *self { Some(frame_count) } else { None }
+        }
+
+        fn create_gap(frame_count: u64) -> Option<Self> {
+            Some(Self::Gap(frame_count))
+        }
+    }
+
+    /// Pushes all of `events` before reading any.
+    async fn pass_events(events: impl IntoIterator<Item = Event>) -> (Vec<Event>, Counters) {
+        let queue = EventQueue::default();
+        events.into_iter().for_each(|event| queue.push(event));
+        queue.close();
+        let mut received = Vec::new();
+        while let Some(event) = queue.pop().await {
+            received.push(event);
+        }
+        (received, queue.get_counters())
+    }
+
+    #[tokio::test]
+    async fn oldest_frames_become_one_gap_and_states_survive() {
+        let prefix = [Event::State(0), Event::Frame(0), Event::Gap(7), Event::State(1)];
+        let (received, counters) = pass_events(prefix.into_iter().chain((1..=MAX_EVENT_COUNT).map(Event::Frame))).await;
+        assert_eq!(received[..4], [Event::State(0), Event::State(1), Event::Gap(10), Event::Frame(3)]);
+        assert_eq!(received.last(), Some(&Event::Frame(MAX_EVENT_COUNT)));
+        assert_eq!(counters.get("slow_consumer_frame_dropped"), 3);
+    }
+
+    #[tokio::test]
+    async fn payload_bytes_are_bounded() {
+        let length = MAX_QUEUED_LENGTH / 2;
+        let (received, _) = pass_events((0..5).map(|_| Event::Frame(length))).await;
+        assert_eq!(received, [Event::Gap(3), Event::Frame(length), Event::Frame(length)]);
+    }
+
+    #[tokio::test]
+    async fn newest_state_survives_an_overflow_of_states() {
+        let (received, counters) = pass_events((0..MAX_EVENT_COUNT + 5).map(Event::State)).await;
+        assert_eq!(received, (5..MAX_EVENT_COUNT + 5).map(Event::State).collect::<Vec<_>>());
+        assert_eq!(counters.get("slow_consumer_event_dropped"), 5);
+    }
+}

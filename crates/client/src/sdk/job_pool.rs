@@ -1,0 +1,75 @@
+//! Threads for computation, such as handshakes, that must not delay a node's thread.
+
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use blindrelay_net::Waker;
+
+/// The most jobs that are queued, running or completed but not collected. The rest stay in the node's own queue.
+const MAX_PENDING_COUNT: usize = 256;
+const MAX_THREAD_COUNT: usize = 8;
+
+type Task<R> = Box<dyn FnOnce() -> R + Send>;
+
+/// Runs jobs that return `R`, and wakes an event loop for each result. Threads start on demand and end with the pool.
+pub(super) struct JobPool<R> {
+    task_sender: Sender<Task<R>>,
+    task_receiver: Arc<Mutex<Receiver<Task<R>>>>,
+    result_sender: Sender<R>,
+    result_receiver: Receiver<R>,
+    waker: Waker,
+    pending_count: usize,
+    thread_count: usize,
+    max_thread_count: usize,
+}
+
+impl<R: Send + 'static> JobPool<R> {
+    pub fn new(waker: Waker) -> Self {
+        let (task_sender, task_receiver) = channel();
+        let (result_sender, result_receiver) = channel();
+        // One core is left to the node's thread.
+        let spare_core_count = thread::available_parallelism().map_or(1, |core_count| core_count.get() - 1);
+        Self {
+            task_sender,
+            task_receiver: Arc::new(Mutex::new(task_receiver)),
+            result_sender,
+            result_receiver,
+            waker,
+            pending_count: 0,
+            thread_count: 0,
+            max_thread_count: spare_core_count.clamp(1, MAX_THREAD_COUNT),
+        }
+    }
+
+    /// Starts jobs from `take_job` until it has no more or the pool is full.
+    pub fn submit_jobs(&mut self, mut take_job: impl FnMut() -> Option<Task<R>>) {
+        while self.pending_count < MAX_PENDING_COUNT
+            && let Some(task) = take_job()
+        {
+            self.pending_count += 1;
+            // If a thread cannot start, the next job tries again.
+            if self.thread_count < self.pending_count.min(self.max_thread_count) && self.spawn_thread().is_ok() {
+                self.thread_count += 1;
+            }
+            self.task_sender.send(task).expect("the pool holds the receiver");
+        }
+    }
+
+    pub fn take_result(&mut self) -> Option<R> {
+        let result = self.result_receiver.try_recv().ok()?;
+        self.pending_count -= 1;
+        Some(result)
+    }
+
+    fn spawn_thread(&self) -> std::io::Result<thread::JoinHandle<()>> {
+        let (tasks, results, waker) = (self.task_receiver.clone(), self.result_sender.clone(), self.waker.clone());
+        // The closure releases the lock before the task runs.
+        let receive_task = move || tasks.lock().ok()?.recv().ok();
+        thread::Builder::new().name("blindrelay-job".into()).spawn(move || {
+            while receive_task().is_some_and(|task| results.send(task()).is_ok()) {
+                waker.wake();
+            }
+        })
+    }
+}

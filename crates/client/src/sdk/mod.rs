@@ -1,0 +1,33 @@
+//! Async handles over the client state machines.
+
+pub mod driver;
+mod event_queue;
+mod job_pool;
+
+use std::net::SocketAddr;
+
+use blindrelay_net::LinkProfile;
+
+/// How a handle reaches the network. The default suits applications.
+#[derive(Clone, Debug, Default)]
+pub struct NetworkOptions {
+    /// The local address. By default, an ephemeral port on all interfaces, for IPv4 and IPv6.
+    pub bind_address: Option<SocketAddr>,
+    /// Emulated loss, delay and bandwidth in both directions, to test an application. By default, none.
+    pub link: LinkProfile,
+}
+
+/// Why a method of a handle failed.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The operating system refused a socket or a thread.
+    #[error("cannot start the client: {0}")]
+    Start(#[from] std::io::Error),
+    /// [`NetworkOptions::link`] is invalid.
+    #[error("invalid link profile: {0}")]
+    LinkProfile(#[from] blindrelay_net::impairment::ProfileError),
+    /// The client has ended. Its last event gives the reason.
+    #[error("the client has ended")]
+    Closed,
+}
