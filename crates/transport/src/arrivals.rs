@@ -8,11 +8,13 @@ use crate::packet::{ArrivalReport, Train, to_timestamp};
 
 /// The path's minimum delay is taken over the last one to two of these periods, so it follows a route change.
 const BASE_DELAY_PERIOD: Duration = Duration::from_secs(4);
+const MIN_BURST_TIMEOUT: Duration = Duration::from_millis(12);
 
 #[derive(Default)]
 pub struct Arrivals {
     expected_count: u32,
     received_count: u32,
+    received_length: u32,
     /// The timestamp and arrival time of the packet with the highest counter.
     latest: (u16, Instant),
     /// The first packet's arrival minus its timestamp. Delays are relative to it, which removes the clock offset.
@@ -20,9 +22,13 @@ pub struct Arrivals {
     /// The least delay in the current and the previous period.
     base_delays: [i16; 2],
     base_period_end: Instant,
-    least_delay_since_report: Option<i16>,
+    /// The least and the greatest delay since the last report.
+    delay_range: Option<(i16, i16)>,
     train_start: Instant,
     train: Train,
+    has_train_grown: bool,
+    /// How long the bottleneck takes for one byte, smoothed.
+    byte_time_us: f32,
     fastest_train: Train,
 }
 
@@ -30,15 +36,21 @@ impl Arrivals {
     /// Records a packet of `length` bytes, and returns whether its `counter` is the highest so far.
     pub fn record(&mut self, now: Instant, counter: u32, timestamp: u16, length: usize) -> bool {
         self.received_count = self.received_count.saturating_add(1);
+        self.received_length = self.received_length.wrapping_add(length as u32);
         let Some(skipped_count) = counter.checked_sub(self.expected_count) else { return false };
         if self.expected_count > 0 && timestamp == self.latest.0 {
             self.train.length = self.train.length.saturating_add((length as u32).saturating_mul(skipped_count + 1));
+            self.has_train_grown = true;
+            let byte_time_us = (now - self.latest.1).as_micros() as f32 / (length as f32 * (skipped_count + 1) as f32);
+            self.byte_time_us += (byte_time_us - self.byte_time_us) / 8.0;
             if now != self.latest.1 {
                 self.train.spread_ms = (now - self.train_start).as_millis().min(u16::MAX.into()) as u16;
             }
         } else {
-            self.finish_train();
-            self.train_start = now;
+            self.compare_train();
+            (self.train, self.train_start) = (Train::default(), now);
+        }
+        if self.latest != (timestamp, now) {
             self.record_delay(now, timestamp);
         }
         self.expected_count = counter.saturating_add(1);
@@ -46,23 +58,30 @@ impl Arrivals {
         true
     }
 
+    /// Returns after how much silence a burst of packets of `length` bytes has ended, even if its last packet was lost.
+    pub fn get_burst_timeout(&self, length: usize) -> Duration {
+        MIN_BURST_TIMEOUT + Duration::from_micros((self.byte_time_us * 2.5 * length as f32) as u64)
+    }
+
     pub fn take_report(&mut self, now: Instant) -> ArrivalReport {
-        self.finish_train();
-        self.train_start = self.latest.1;
+        self.compare_train();
         let base_delay = self.base_delays[0].min(self.base_delays[1]);
         ArrivalReport {
             echoed_timestamp: self.latest.0.wrapping_add((now - self.latest.1).as_millis() as u16),
             expected_count: self.expected_count,
             received_count: self.received_count,
-            queue_delay_ms: self.least_delay_since_report.take().map_or(0, |delay| delay.abs_diff(base_delay)),
+            received_length: self.received_length,
+            queue_delays_ms: self
+                .delay_range
+                .take()
+                .map(|(least, greatest)| (least.abs_diff(base_delay), greatest.abs_diff(base_delay))),
             train: std::mem::take(&mut self.fastest_train),
         }
     }
 
-    fn finish_train(&mut self) {
-        let train = std::mem::take(&mut self.train);
-        if train.get_rate_bound() > self.fastest_train.get_rate_bound() {
-            self.fastest_train = train;
+    fn compare_train(&mut self) {
+        if std::mem::take(&mut self.has_train_grown) {
+            self.fastest_train = self.fastest_train.select_faster(self.train);
         }
     }
 
@@ -74,6 +93,7 @@ impl Arrivals {
             self.base_period_end = now + BASE_DELAY_PERIOD;
         }
         self.base_delays[0] = self.base_delays[0].min(delay);
-        self.least_delay_since_report = Some(self.least_delay_since_report.map_or(delay, |least| least.min(delay)));
+        self.delay_range =
+            Some(self.delay_range.map_or((delay, delay), |(least, greatest)| (least.min(delay), greatest.max(delay))));
     }
 }

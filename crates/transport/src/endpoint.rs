@@ -269,7 +269,7 @@ impl Endpoint {
                 get_bundles().into_iter().flat_map(|bundle| tap.rewrite(now, link, Flow::Media, bundle)).collect();
             Batch::new(bundles.iter())
         });
-        self.get_link_mut(link).into_iter().for_each(|link| link.push_media(rewritten.as_ref().unwrap_or(batch)));
+        self.get_link_mut(link).into_iter().for_each(|link| link.push_media(now, rewritten.as_ref().unwrap_or(batch)));
     }
 
     /// Sends a train of about `length` bytes of padding, which measures the rate of `link`.

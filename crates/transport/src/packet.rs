@@ -171,8 +171,10 @@ pub struct ArrivalReport {
     /// The highest counter received, plus 1; 0 before the first packet.
     pub expected_count: u32,
     pub received_count: u32,
-    /// The least one-way delay since the last report, above the path's minimum.
-    pub queue_delay_ms: u16,
+    /// The bytes received, modulo 2^32.
+    pub received_length: u32,
+    /// The least and the greatest one-way delay since the last report, above the path's minimum.
+    pub queue_delays_ms: Option<(u16, u16)>,
     /// The packet train with the highest rate since the last report.
     pub train: Train,
 }
@@ -187,6 +189,10 @@ pub struct Train {
 }
 
 impl Train {
+    pub fn select_faster(self, other: Self) -> Self {
+        if other.get_rate_bound() > self.get_rate_bound() { other } else { self }
+    }
+
     /// Returns a lower bound of the bottleneck's rate in bytes per second, allowing for 10 ms of jitter.
     pub fn get_rate_bound(self) -> f64 {
         f64::from(self.length) * 1000.0 / (f64::from(self.spread_ms) + 10.0)

@@ -1,13 +1,13 @@
 //! A sender's estimates of round trip, loss and bottleneck rate, and the token bucket that paces it.
 //!
 //! Loss is not a congestion signal. Every burst is a packet train, and how far the bottleneck spreads it out gives
-//! the rate; a standing queue lowers the rate further.
+//! the rate; a standing or overflowing queue lowers it to the delivery rate.
 
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use crate::packet::{ArrivalReport, to_timestamp};
+use crate::packet::{ArrivalReport, Train, to_timestamp};
 
 /// Rates are in bytes per second.
 const INITIAL_RATE: f64 = 250_000.0;
@@ -22,14 +22,27 @@ const MAX_BURST_LENGTH: f64 = 128_000.0;
 /// A train that is spread less than this may show jitter rather than a bottleneck.
 const MIN_TRAIN_SPREAD_MS: u16 = 30;
 const STANDING_QUEUE_MS: u16 = 80;
-/// The loss estimate covers about this many packets.
-const LOSS_WINDOW_COUNT: f64 = 600.0;
-/// A new link assumes this loss, with the weight of a few packets, so that its first messages are protected.
+/// Together with a queue, this much loss means that the queue overflows.
+const OVERFLOW_LOSS: f64 = 0.4;
+const CONGESTION_PERIOD: Duration = Duration::from_millis(200);
+/// The loss estimate covers about this much time.
+const LOSS_WINDOW_S: f64 = 4.0;
+/// Assumed with the weight of a few packets, so that a new or quiet link protects its messages.
 const PRIOR_LOSS: f64 = 0.15;
 const PRIOR_COUNT: f64 = 10.0;
 /// Redundancy stops growing here, so that repair cannot feed a collapse.
 const MAX_PROTECTED_LOSS: f64 = 0.3;
 const MAX_RTT: Duration = Duration::from_secs(3);
+
+/// The reports since the last check for congestion.
+#[derive(Default)]
+struct Period {
+    start: Instant,
+    first_report: ArrivalReport,
+    least_delay_ms: Option<u16>,
+    greatest_delay_ms: u16,
+    fastest_train: Train,
+}
 
 pub struct Path {
     rtt: Duration,
@@ -38,10 +51,11 @@ pub struct Path {
     expected_weight: f64,
     lost_weight: f64,
     last_report: ArrivalReport,
+    last_report_time: Instant,
     rate: f64,
     /// Whether `rate` is a measured bottleneck rather than a lower bound.
     is_rate_measured: bool,
-    next_reduction: Instant,
+    period: Period,
     tokens: f64,
     last_refill: Option<Instant>,
 }
@@ -52,12 +66,13 @@ impl Path {
         Self {
             rtt: rtt.min(MAX_RTT),
             has_rtt_sample: false,
-            expected_weight: PRIOR_COUNT,
-            lost_weight: PRIOR_COUNT * PRIOR_LOSS,
+            expected_weight: 0.0,
+            lost_weight: 0.0,
             last_report: ArrivalReport::default(),
+            last_report_time: Instant::ZERO,
             rate: INITIAL_RATE,
             is_rate_measured: false,
-            next_reduction: Instant::ZERO,
+            period: Period::default(),
             tokens: INITIAL_BURST_LENGTH,
             last_refill: None,
         }
@@ -68,7 +83,8 @@ impl Path {
     }
 
     pub fn loss(&self) -> f64 {
-        (self.lost_weight / self.expected_weight).clamp(0.0, MAX_PROTECTED_LOSS)
+        ((self.lost_weight + PRIOR_COUNT * PRIOR_LOSS) / (self.expected_weight + PRIOR_COUNT))
+            .clamp(0.0, MAX_PROTECTED_LOSS)
     }
 
     pub fn rate(&self) -> f64 {
@@ -84,8 +100,9 @@ impl Path {
             return;
         }
         self.update_rtt(to_timestamp(now).wrapping_sub(report.echoed_timestamp) as i16);
-        self.update_loss(&report);
-        self.update_rate(now, &report);
+        self.update_loss(now, &report);
+        self.apply_train(report.train);
+        self.check_congestion(now, &report);
         self.last_report = report;
     }
 
@@ -98,35 +115,58 @@ impl Path {
         };
     }
 
-    fn update_loss(&mut self, report: &ArrivalReport) {
+    fn update_loss(&mut self, now: Instant, report: &ArrivalReport) {
         let expected_count = f64::from(report.expected_count - self.last_report.expected_count);
         let received_count = f64::from(report.received_count) - f64::from(self.last_report.received_count);
-        let decay = LOSS_WINDOW_COUNT / (LOSS_WINDOW_COUNT + expected_count);
+        let elapsed = (now - std::mem::replace(&mut self.last_report_time, now)).as_secs_f64();
+        let decay = LOSS_WINDOW_S / (LOSS_WINDOW_S + elapsed);
         self.expected_weight = self.expected_weight * decay + expected_count;
         self.lost_weight = (self.lost_weight * decay + expected_count - received_count).max(0.0);
     }
 
-    fn update_rate(&mut self, now: Instant, report: &ArrivalReport) {
-        let train = report.train;
-        let bound = train.get_rate_bound();
-        let has_standing_queue = report.queue_delay_ms >= STANDING_QUEUE_MS;
-        let is_train_conclusive = train.spread_ms >= MIN_TRAIN_SPREAD_MS
-            && (has_standing_queue || train.length >= 6_000 || train.spread_ms >= 3 * MIN_TRAIN_SPREAD_MS);
-        if has_standing_queue {
-            if now >= self.next_reduction && (is_train_conclusive || self.rate * 4.0 > bound) && train.length > 0 {
-                let ceiling = if is_train_conclusive { self.rate.min(bound) } else { self.rate };
-                self.rate = (ceiling * 0.85).max(bound / 4.0);
-                self.is_rate_measured = true;
-                self.next_reduction = now + self.rtt + Duration::from_millis(100);
-            }
-        } else if is_train_conclusive {
-            self.rate = (f64::from(train.length) * 950.0 / f64::from(train.spread_ms)).min(self.rate * 4.0);
-            self.is_rate_measured = true;
-        } else if bound > self.rate {
-            self.rate = bound.min(self.rate * 4.0);
-            self.is_rate_measured = false;
+    /// A train sets the rate if the bottleneck spread it, and otherwise gives a lower bound.
+    fn apply_train(&mut self, train: Train) {
+        let is_conclusive = train.spread_ms >= MIN_TRAIN_SPREAD_MS
+            && (train.length >= 6_000 || train.spread_ms >= 3 * MIN_TRAIN_SPREAD_MS);
+        let rate = if is_conclusive {
+            f64::from(train.length) * 950.0 / f64::from(train.spread_ms)
+        } else {
+            train.get_rate_bound()
+        };
+        if is_conclusive || rate > self.rate {
+            self.set_rate(rate.min(self.rate * 4.0), is_conclusive);
         }
-        self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
+    }
+
+    /// Lowers the rate to what the path delivers if its queue overflowed, or never drained, during a whole period.
+    fn check_congestion(&mut self, now: Instant, report: &ArrivalReport) {
+        let period = &mut self.period;
+        period.fastest_train = period.fastest_train.select_faster(report.train);
+        if let Some((least, greatest)) = report.queue_delays_ms {
+            period.least_delay_ms = Some(period.least_delay_ms.map_or(least, |delay| delay.min(least)));
+            period.greatest_delay_ms = period.greatest_delay_ms.max(greatest);
+        }
+        if now < period.start + CONGESTION_PERIOD + self.rtt {
+            return;
+        }
+        let period = std::mem::replace(period, Period { start: now, first_report: *report, ..Period::default() });
+        let expected_count = f64::from(report.expected_count - period.first_report.expected_count);
+        let received_count = f64::from(report.received_count.saturating_sub(period.first_report.received_count));
+        let delivery_rate = f64::from(report.received_length.wrapping_sub(period.first_report.received_length))
+            / (now - period.start).as_secs_f64();
+        let has_overflowed = period.greatest_delay_ms >= STANDING_QUEUE_MS
+            && expected_count >= 20.0
+            && received_count < expected_count * (1.0 - OVERFLOW_LOSS);
+        let has_standing_queue = period.least_delay_ms.is_some_and(|delay| delay >= STANDING_QUEUE_MS);
+        // A longer route also looks like a standing queue, but its trains stay fast.
+        let rate = (self.rate * 0.85).min(delivery_rate).max(period.fastest_train.get_rate_bound() / 4.0);
+        if period.first_report.expected_count > 0 && (has_overflowed || has_standing_queue) && rate < self.rate {
+            self.set_rate(rate, true);
+        }
+    }
+
+    fn set_rate(&mut self, rate: f64, is_measured: bool) {
+        (self.rate, self.is_rate_measured) = (rate.clamp(MIN_RATE, MAX_RATE), is_measured);
     }
 
     fn get_burst_length(&self) -> f64 {
@@ -150,9 +190,9 @@ impl Path {
         self.tokens = (self.tokens - length as f64).max(-self.rate);
     }
 
-    /// Returns when `queued_length` bytes, or half a burst, may be sent. Waiting for that keeps bursts measurable.
+    /// Returns when `queued_length` bytes, or most of a burst, may be sent. Waiting for that keeps bursts measurable.
     pub fn get_release_time(&self, queued_length: usize) -> Instant {
-        let deficit = (queued_length as f64).min(self.get_burst_length() / 2.0) - self.tokens;
+        let deficit = (queued_length as f64).min(self.get_burst_length() * 0.6) - self.tokens;
         self.last_refill.unwrap_or_default() + Duration::from_secs_f64(deficit.max(0.0) / self.rate)
     }
 }

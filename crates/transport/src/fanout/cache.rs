@@ -19,6 +19,7 @@ const MAX_CACHED_LENGTH: usize = 8 * MAX_BUNDLE_LENGTH;
 const MAX_CACHED_COUNT: usize = 4096;
 /// A backfill covers the time that a viewer needs to leave a failed relay.
 const BACKFILL_DURATION: Duration = Duration::from_millis(1200);
+const RATE_WINDOW_S: f64 = 5.0;
 const MAX_SHARED_BATCH_COUNT: usize = 16;
 
 pub struct CachedBundle {
@@ -37,16 +38,31 @@ pub struct Cache {
     bundles: VecDeque<CachedBundle>,
     first_index: u64,
     cached_length: usize,
+    /// Exponentially decayed totals of the appended bytes and of the time.
+    rate_length: f64,
+    rate_duration_s: f64,
     /// The batches made since the last bundle arrived, by index range and whether they omit video.
     batches: Vec<((Range<u64>, bool), Batch)>,
 }
 
 impl Cache {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, bundles: VecDeque::new(), first_index: 0, cached_length: 0, batches: Vec::new() }
+        Self {
+            stream,
+            bundles: VecDeque::new(),
+            first_index: 0,
+            cached_length: 0,
+            rate_length: 0.0,
+            rate_duration_s: 0.0,
+            batches: Vec::new(),
+        }
     }
 
     pub fn append(&mut self, now: Instant, bytes: Bytes, bundle: &Bundle<'_>, origin: Option<LinkId>) {
+        let elapsed_s = self.bundles.back().map_or(0.0, |newest| (now - newest.arrival).as_secs_f64());
+        let decay = RATE_WINDOW_S / (RATE_WINDOW_S + elapsed_s);
+        self.rate_length = self.rate_length * decay + bytes.len() as f64;
+        self.rate_duration_s = self.rate_duration_s * decay + elapsed_s;
         self.cached_length += bytes.len();
         self.bundles.push_back(CachedBundle {
             sequence: bundle.sequence,
@@ -92,11 +108,9 @@ impl Cache {
         &self.bundles[(index - self.first_index) as usize]
     }
 
-    /// Returns the stream's bytes per second over the cached period.
-    pub fn get_rate(&self, now: Instant) -> f64 {
-        self.bundles
-            .front()
-            .map_or(0.0, |oldest| self.cached_length as f64 / (now - oldest.arrival).as_secs_f64().max(2.0))
+    /// Returns the stream's bytes per second, averaged over several keyframe intervals.
+    pub fn get_rate(&self) -> f64 {
+        self.rate_length / self.rate_duration_s.max(2.0)
     }
 
     pub fn find_start(&self, now: Instant, start: Start) -> u64 {

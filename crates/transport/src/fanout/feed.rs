@@ -19,7 +19,7 @@ const CATCH_UP_DURATION: Duration = Duration::from_secs(3);
 const RESUME_HEADROOM: f64 = 1.08;
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A rate probe occupies the bottleneck for this long.
-const PROBE_DURATION_S: f64 = 0.07;
+const PROBE_DURATION_S: f64 = 0.05;
 /// A batch, or the queue ahead of it, occupies the bottleneck for at most this long.
 const MAX_BATCH_DURATION_S: f64 = 0.2;
 const MAX_BATCH_LENGTH: f64 = 90_000.0;
@@ -93,7 +93,7 @@ impl Feed {
             endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
             if *next_probe <= now && !can_resume_video {
                 *next_probe = now + PROBE_INTERVAL;
-                endpoint.send_rate_probe(link, (status.rate * PROBE_DURATION_S).clamp(1000.0, 24_000.0) as usize);
+                endpoint.send_rate_probe(link, (status.rate * PROBE_DURATION_S).clamp(500.0, 24_000.0) as usize);
             }
         }
         if self.next_index == end_index {
@@ -105,7 +105,7 @@ impl Feed {
     fn select_tracks(&mut self, now: Instant, status: &LinkStatus, cache: &Cache) -> bool {
         let next_bundle = cache.get(self.next_index);
         let lag = now - next_bundle.arrival;
-        let headroom = status.get_media_rate() / cache.get_rate(now);
+        let headroom = status.get_media_rate() / cache.get_rate();
         if self.next_probe.is_none() {
             let is_too_thin = status.is_rate_measured && headroom < 1.0 && lag > THIN_LINK_LAG;
             if is_too_thin || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < 2.0) {

@@ -12,8 +12,6 @@ use super::{Flow, WINDOW_BLOCK_COUNT};
 use crate::packet::{RepairRequest, SymbolHeader};
 use crate::{DropReason, MAX_MESSAGE_LENGTH};
 
-/// A burst whose last symbol was lost counts as ended after this much silence.
-const BURST_TIMEOUT: Duration = Duration::from_millis(14);
 /// A request may be lost too, so each round is sent several times.
 const REQUEST_COPY_COUNT: u8 = 3;
 const REQUEST_COPY_INTERVAL: Duration = Duration::from_millis(12);
@@ -133,12 +131,13 @@ impl FlowReceiver {
         usize::try_from(sequence.wrapping_sub(self.next_sequence) as i16).ok()
     }
 
+    /// Stores `symbol`. If its block is still incomplete at `request_time`, the rest is requested.
     pub fn handle_symbol(
         &mut self,
         now: Instant,
         header: SymbolHeader,
         symbol: &[u8],
-        ends_burst: bool,
+        request_time: Instant,
         limits: ReceiveLimits,
     ) -> Result<(), DropReason> {
         let source_count = usize::from(header.source_count);
@@ -181,7 +180,7 @@ impl FlowReceiver {
         if block.symbol_length != symbol.len() || block.header.source_count != header.source_count {
             return Err(DropReason::MalformedDatagram);
         }
-        slot.next_request = if ends_burst { now } else { now + BURST_TIMEOUT };
+        slot.next_request = request_time;
         slot.remaining_copy_count = 0;
         block.insert_symbol(header.index, symbol)
     }

@@ -35,7 +35,7 @@ struct SentBlock {
     sent_count: usize,
     planned_count: usize,
     last_sent: Instant,
-    first_sent: Option<Instant>,
+    queued: Instant,
     answered_round: u8,
 }
 
@@ -76,14 +76,14 @@ impl FlowSender {
         self.messages.push_back(message);
     }
 
-    pub fn push_batch(&mut self, batch: &Batch, loss: f64, failure_target: f64) {
+    pub fn push_batch(&mut self, now: Instant, batch: &Batch, loss: f64, failure_target: f64) {
         for block in &batch.0 {
             let block = SentBlock {
                 block: Arc::clone(block),
                 sent_count: 0,
                 planned_count: get_symbol_count(block.source_count(), loss, failure_target),
                 last_sent: Instant::ZERO,
-                first_sent: None,
+                queued: now,
                 answered_round: 0,
             };
             self.due_length += block.get_due_length();
@@ -92,7 +92,7 @@ impl FlowSender {
     }
 
     /// Turns queued messages into blocks while the window has room.
-    pub fn encode_messages(&mut self, loss: f64, failure_target: f64) {
+    pub fn encode_messages(&mut self, now: Instant, loss: f64, failure_target: f64) {
         while self.can_encode() {
             // The first message stands alone, so that it fits the receiver's limit for unauthorized links.
             let max_length = if std::mem::replace(&mut self.has_sent, true) { MAX_JOINED_LENGTH } else { 0 };
@@ -104,7 +104,7 @@ impl FlowSender {
             let message_count = self.messages.iter().take_while(is_within_limit).count().max(1);
             let batch = Batch::new(self.messages.range(..message_count));
             self.message_length -= self.messages.drain(..message_count).map(|message| message.len()).sum::<usize>();
-            self.push_batch(&batch, loss, if self.is_urgent { failure_target } else { 1.0 });
+            self.push_batch(now, &batch, loss, if self.is_urgent { failure_target } else { 1.0 });
         }
     }
 
@@ -148,9 +148,9 @@ impl FlowSender {
         }
     }
 
-    /// Forgets the blocks that were first sent before `cutoff`.
+    /// Forgets the blocks that were queued before `cutoff`.
     pub fn expire_blocks(&mut self, cutoff: Instant) {
-        while self.blocks.front().is_some_and(|block| block.first_sent.is_some_and(|first_sent| first_sent < cutoff)) {
+        while self.blocks.front().is_some_and(|block| block.queued < cutoff) {
             self.remove_oldest_block();
         }
     }
@@ -235,7 +235,7 @@ impl FlowSender {
             );
             block.sent_count += count;
             block.last_sent = now;
-            block.first_sent.get_or_insert(now);
+
             path.consume_tokens(count * length);
             self.due_length -= count * length;
             self.last_sent = now;

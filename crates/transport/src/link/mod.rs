@@ -55,7 +55,8 @@ pub struct LinkStatus {
 impl LinkStatus {
     /// Returns the media bytes per second that fit the path after headers and repair.
     pub fn get_media_rate(&self) -> f64 {
-        self.rate * (1.0 - self.loss) * if self.loss > 0.01 { 0.88 } else { 0.96 }
+        // Headers take 4%, and the repair beyond the loss itself grows with its standard deviation.
+        self.rate * (1.0 - self.loss) * (0.96 - 0.2 * self.loss.sqrt())
     }
 }
 
@@ -179,9 +180,9 @@ impl Link {
         Ok(())
     }
 
-    pub fn push_media(&mut self, batch: &Batch) {
+    pub fn push_media(&mut self, now: Instant, batch: &Batch) {
         let failure_target = self.profile.get_failure_target(self.path.rtt());
-        self.senders[Flow::Media as usize].push_batch(batch, self.path.loss(), failure_target);
+        self.senders[Flow::Media as usize].push_batch(now, batch, self.path.loss(), failure_target);
     }
 
     pub fn push_packet(

@@ -78,8 +78,9 @@ impl Link {
         } else {
             self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY);
         }
+        let request_time = if preamble.ends_burst { now } else { now + self.arrivals.get_burst_timeout(length) };
         let receiver = &mut self.receivers[flow as usize];
-        receiver.handle_symbol(now, header, symbol, preamble.ends_burst, self.limits)?;
+        receiver.handle_symbol(now, header, symbol, request_time, self.limits)?;
         receiver.deliver_messages(self.limits, |message| deliver(Delivery::Message(flow, message)))
     }
 

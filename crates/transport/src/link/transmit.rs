@@ -140,7 +140,7 @@ impl Link {
             return false;
         }
         let sender = &mut self.senders[flow as usize];
-        sender.encode_messages(self.path.loss(), RELIABLE_FAILURE_TARGET);
+        sender.encode_messages(now, self.path.loss(), RELIABLE_FAILURE_TARGET);
         if sender.get_probe_time(self.path.rtt()).is_some_and(|probe_time| probe_time <= now) {
             sender.plan_probe();
         }

@@ -1,0 +1,6 @@
+//! Links between two endpoints, on virtual time.
+
+mod guards;
+mod harness;
+mod media;
+mod messages;
