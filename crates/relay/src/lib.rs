@@ -7,6 +7,7 @@ mod broadcast;
 mod line;
 mod load;
 mod node;
+pub mod server;
 mod signal;
 mod tree;
 

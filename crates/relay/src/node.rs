@@ -70,6 +70,21 @@ pub struct RelayStats {
     pub counters: Counters,
 }
 
+impl RelayStats {
+    /// Adds every gauge and total of `other`. A stream that several workers serve counts once for each.
+    pub fn merge(&mut self, other: &Self) {
+        self.viewer_count += other.viewer_count;
+        self.call_count += other.call_count;
+        self.stream_count += other.stream_count;
+        self.child_count += other.child_count;
+        self.publisher_count += other.publisher_count;
+        self.viewer_bytes += other.viewer_bytes;
+        self.backbone_bytes += other.backbone_bytes;
+        self.call_bytes += other.call_bytes;
+        self.counters.merge(&other.counters);
+    }
+}
+
 struct Peer {
     stream: StreamId,
     grant: Grant,

@@ -1,0 +1,259 @@
+//! Runs a relay process: one [`RelayNode`], socket and thread for each worker.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::mpsc::{self, TryRecvError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use blindrelay_net::{EventLoop, Socket, Waker, get_now};
+use blindrelay_proto::{Entropy, Identity, Manifest, Node, Now, Signed, Trust, TrustError};
+
+use crate::{RelayConfig, RelayNode, RelayStats};
+
+/// Under load a worker wakes once in this interval, not once for each datagram. See `journal/udp-io.md`.
+const COALESCING_QUANTUM: Duration = Duration::from_millis(2);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Receives each newer manifest that the relay adopts, in order of version, for example to store it.
+pub type ManifestCallback = Box<dyn FnMut(&Signed<Manifest>) + Send>;
+
+/// The settings of a relay process.
+pub struct ServerConfig {
+    /// The relay's keys.
+    pub identity: Identity,
+    /// The organization's key and the manifest to start from.
+    pub trust: Trust,
+    /// The address to listen on. Port 0 selects a free port.
+    pub bind_address: SocketAddr,
+    /// The number of worker threads. More than one needs Linux.
+    pub worker_count: u8,
+    /// The most viewers of the process. Each worker gets an equal share.
+    pub max_viewer_count: usize,
+    /// Runs on a thread of its own, so it may block.
+    pub on_manifest: Option<ManifestCallback>,
+}
+
+impl AsMut<RelayNode> for RelayNode {
+    fn as_mut(&mut self) -> &mut Self {
+        self
+    }
+}
+
+type Command<W> = Box<dyn FnOnce(&mut W, Now, &Socket) + Send>;
+
+/// The newest manifest that any worker has learned.
+struct ManifestExchange {
+    trust: Trust,
+    /// Leads to the thread of the [`ManifestCallback`].
+    callback_sender: Option<mpsc::Sender<Signed<Manifest>>>,
+    /// One for each worker.
+    wakers: Vec<Waker>,
+}
+
+impl ManifestExchange {
+    fn publish_manifest(&mut self, now: Now, manifest: &Signed<Manifest>) -> Result<bool, TrustError> {
+        let is_newer = self.trust.update_manifest(manifest.clone(), now.wall)?;
+        if is_newer {
+            self.callback_sender.take_if(|sender| sender.send(manifest.clone()).is_err());
+            self.wakers.iter().for_each(Waker::wake);
+        }
+        Ok(is_newer)
+    }
+
+    /// Gives the newer manifest to whichever of `self` and `relay` lacks it. Returns whether `relay` changed.
+    fn synchronize_relay(&mut self, now: Now, relay: &mut RelayNode) -> bool {
+        // Both have verified their manifest, so an update fails only if it has expired since.
+        let (own_version, relay_version) = (self.trust.manifest_version(), relay.trust().manifest_version());
+        if let Some(manifest) = relay.trust().signed_manifest().filter(|_| relay_version > own_version) {
+            let _ = self.publish_manifest(now, manifest);
+        }
+        let newer_manifest = self.trust.signed_manifest().filter(|_| own_version > relay_version);
+        newer_manifest.is_some_and(|manifest| relay.update_manifest(now, manifest.clone()).unwrap_or(false))
+    }
+}
+
+fn lock_exchange(exchange: &Mutex<ManifestExchange>) -> MutexGuard<'_, ManifestExchange> {
+    exchange.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// A running relay. `W` is the node of a worker: a [`RelayNode`], or a wrapper of one. Dropping it stops the relay.
+pub struct Server<W = RelayNode> {
+    local_address: SocketAddr,
+    workers: Vec<(mpsc::Sender<Command<W>>, Waker)>,
+    threads: Vec<JoinHandle<()>>,
+    exchange: Arc<Mutex<ManifestExchange>>,
+}
+
+impl Server {
+    /// Binds the sockets and starts the workers.
+    pub fn start(config: ServerConfig) -> io::Result<Self> {
+        Self::start_with(config, |relay, _| relay)
+    }
+}
+
+impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
+    /// Like [`Server::start`], but runs the node that `wrap_relay` returns for each relay and worker index.
+    /// Its `advance` method runs in every turn.
+    pub fn start_with(config: ServerConfig, mut wrap_relay: impl FnMut(RelayNode, u8) -> W) -> io::Result<Self> {
+        let sockets = Socket::bind_group(config.bind_address, config.worker_count)?;
+        let local_address = sockets[0].local_address();
+        let event_loops = sockets.into_iter().map(EventLoop::new).collect::<io::Result<Vec<_>>>()?;
+        let wakers = event_loops.iter().map(EventLoop::create_waker).collect();
+        let exchange =
+            Arc::new(Mutex::new(ManifestExchange { trust: config.trust.clone(), callback_sender: None, wakers }));
+        let mut server = Self { local_address, workers: Vec::new(), threads: Vec::new(), exchange };
+
+        if let Some(mut on_manifest) = config.on_manifest {
+            let (sender, receiver) = mpsc::channel();
+            lock_exchange(&server.exchange).callback_sender = Some(sender);
+            let run_callbacks = move || receiver.iter().for_each(|manifest| on_manifest(&manifest));
+            server.threads.push(thread::Builder::new().name("relay-manifest".into()).spawn(run_callbacks)?);
+        }
+        for (event_loop, worker_index) in event_loops.into_iter().zip(0..config.worker_count) {
+            let relay_config = RelayConfig {
+                identity: config.identity.clone(),
+                trust: config.trust.clone(),
+                worker_index,
+                worker_count: config.worker_count,
+                local_address: get_reachable_address(local_address),
+                max_viewer_count: config.max_viewer_count.div_ceil(config.worker_count.into()),
+            };
+            let node = wrap_relay(RelayNode::new(relay_config, get_now(), Entropy::from_system()), worker_index);
+            let (sender, commands) = mpsc::channel();
+            server.workers.push((sender, event_loop.create_waker()));
+            let exchange = server.exchange.clone();
+            let builder = thread::Builder::new().name(format!("relay-{worker_index}"));
+            server.threads.push(builder.spawn(move || run_worker(node, event_loop, &commands, &exchange))?);
+        }
+        Ok(server)
+    }
+
+    /// Returns the bound address.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Returns false once a thread has panicked. The relay then serves only some of its links and should be stopped.
+    pub fn is_running(&self) -> bool {
+        !self.threads.iter().any(JoinHandle::is_finished)
+    }
+
+    /// Runs `function` on each running worker's thread, and returns the results in the order of the workers.
+    pub fn call_workers<R: Send + 'static>(
+        &self,
+        function: impl Fn(&mut W, Now) -> R + Send + Sync + 'static,
+    ) -> Vec<R> {
+        self.run_command(move |node, now, _| function(node, now))
+    }
+
+    /// Returns the sum of all workers' statistics, with the sockets' drop counters.
+    pub fn get_stats(&self) -> RelayStats {
+        let mut total = RelayStats::default();
+        for (stats, counters) in self.run_command(|node, _, socket| (node.as_mut().get_stats(), socket.get_counters()))
+        {
+            total.merge(&stats);
+            total.counters.merge(&counters);
+        }
+        total
+    }
+
+    /// Makes all workers adopt `manifest` if its version is higher, and returns whether it is.
+    pub fn update_manifest(&self, manifest: Signed<Manifest>) -> Result<bool, TrustError> {
+        lock_exchange(&self.exchange).publish_manifest(get_now(), &manifest)
+    }
+
+    /// Starts to redirect all clients to other relays.
+    pub fn start_drain(&self) {
+        self.call_workers(|node, now| node.as_mut().start_drain(now));
+    }
+
+    /// Returns whether a drain has completed. All workers run until [`stop`](Self::stop), since they feed each other.
+    pub fn is_drained(&self) -> bool {
+        !self.call_workers(|node, _| node.as_mut().is_drained()).contains(&false)
+    }
+
+    /// Starts a drain and blocks until it completes or `timeout` passes. Returns whether it completed.
+    pub fn drain(&self, timeout: Duration) -> bool {
+        let deadline = get_now().instant + timeout;
+        self.start_drain();
+        while !self.is_drained() {
+            if get_now().instant >= deadline {
+                return false;
+            }
+            thread::sleep(DRAIN_POLL_INTERVAL);
+        }
+        true
+    }
+
+    /// Stops at once, without notifying peers, and joins the threads. Fails if one of them has panicked.
+    pub fn stop(mut self) -> io::Result<()> {
+        self.join_threads()
+    }
+
+    fn run_command<R: Send + 'static>(
+        &self,
+        function: impl Fn(&mut W, Now, &Socket) -> R + Send + Sync + 'static,
+    ) -> Vec<R> {
+        let function = Arc::new(function);
+        let mut replies = Vec::new();
+        for (commands, waker) in &self.workers {
+            let (function, (sender, receiver)) = (function.clone(), mpsc::channel());
+            // A worker that has panicked drops the command, which disconnects `receiver`.
+            let _ = commands.send(Box::new(move |node, now, socket| drop(sender.send(function(node, now, socket)))));
+            waker.wake();
+            replies.push(receiver);
+        }
+        replies.iter().filter_map(|receiver| receiver.recv().ok()).collect()
+    }
+}
+
+impl<W> Server<W> {
+    fn join_threads(&mut self) -> io::Result<()> {
+        // Each thread exits when its channel disconnects.
+        for (commands, waker) in self.workers.drain(..) {
+            drop(commands);
+            waker.wake();
+        }
+        lock_exchange(&self.exchange).callback_sender = None;
+        match self.threads.drain(..).filter_map(|thread| thread.join().err()).count() {
+            0 => Ok(()),
+            panic_count => Err(io::Error::other(format!("{panic_count} relay threads panicked"))),
+        }
+    }
+}
+
+impl<W> Drop for Server<W> {
+    fn drop(&mut self) {
+        let _ = self.join_threads();
+    }
+}
+
+fn run_worker<W: Node + AsMut<RelayNode>>(
+    mut node: W,
+    mut event_loop: EventLoop,
+    commands: &mpsc::Receiver<Command<W>>,
+    exchange: &Mutex<ManifestExchange>,
+) {
+    event_loop.set_coalescing_quantum(COALESCING_QUANTUM);
+    loop {
+        event_loop.wait_and_receive(&mut node, None);
+        loop {
+            match commands.try_recv() {
+                Ok(command) => command(&mut node, get_now(), event_loop.socket()),
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => return,
+            }
+        }
+        let now = event_loop.flush(&mut node);
+        if lock_exchange(exchange).synchronize_relay(now, node.as_mut()) {
+            event_loop.flush(&mut node);
+        }
+    }
+}
+
+/// Returns where workers reach each other. A socket on all interfaces answers its siblings from loopback.
+fn get_reachable_address(bound_address: SocketAddr) -> SocketAddr {
+    if bound_address.ip().is_unspecified() { (Ipv4Addr::LOCALHOST, bound_address.port()).into() } else { bound_address }
+}
