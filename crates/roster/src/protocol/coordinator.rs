@@ -1,0 +1,307 @@
+//! An administrator's reads, issues and removals: cut or merged into batches, which run concurrently.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use blindrelay_proto::{Delegated, Instant, Serial, Signer, StreamId, SubscriberId};
+
+use super::quorum::{SlotSet, get_majority};
+use super::write::QuorumWrite;
+use crate::message::{Batch, BootId, MAX_BATCH_ENTRY_COUNT, MembershipHash, Refusal, Request, Update, WriteTag};
+
+const MAX_PENDING_REQUEST_COUNT: usize = 1 << 20;
+/// The limits on operations in flight. Requests beyond them wait, and are merged into larger batches.
+const MAX_OPERATION_COUNT: usize = 256;
+const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 16 * MAX_BATCH_ENTRY_COUNT;
+
+/// Names a request of one [`AdminNode`](crate::AdminNode).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// Why a request is not confirmed. A removal that is not confirmed may still take effect, and may be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// No majority answered in time.
+    #[error("not confirmed: no majority of the {node_count} roster nodes answered within {timeout:.1?}")]
+    Timeout {
+        /// The size of the roster.
+        node_count: usize,
+        /// How long the request made no progress.
+        timeout: Duration,
+    },
+    /// So many nodes refuse that no majority is left.
+    #[error("not confirmed: {0}")]
+    Refused(Refusal),
+}
+
+/// What a request does with each revoked serial r that it reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Returns r.
+    Read,
+    /// Writes r back, so that every later removal reads at least r, and returns r + 1.
+    Issue,
+    /// Writes and returns r + 1.
+    Removal,
+}
+
+/// The end of a request.
+pub type Outcome = (RequestId, Result<(Kind, Vec<Serial>), RequestError>);
+
+struct PendingRequest {
+    kind: Kind,
+    channel: StreamId,
+    subscribers: Vec<SubscriberId>,
+    serials: Vec<Serial>,
+    /// The number of leading `subscribers` that are part of an operation.
+    started_count: usize,
+    finished_count: usize,
+    deadline: Instant,
+}
+
+enum Stage {
+    Reading { replied: SlotSet },
+    Writing { batch: Box<Delegated<Batch>>, write: QuorumWrite },
+}
+
+/// One batch, made of ranges of the subscribers of requests.
+struct Operation {
+    kind: Kind,
+    channel: StreamId,
+    parts: Vec<(RequestId, Range<usize>)>,
+    subscribers: Vec<SubscriberId>,
+    /// The highest revoked serials that nodes have reported.
+    serials: Vec<Serial>,
+    stage: Stage,
+}
+
+impl Operation {
+    /// Queues the requests that the nodes in `slots` need, and all that a write has due.
+    fn send_requests(&mut self, operation: u64, slots: Range<usize>, output: &mut VecDeque<(usize, Request)>) {
+        match &mut self.stage {
+            Stage::Reading { replied } => output.extend(slots.filter(|slot| !replied.contains(*slot)).map(|slot| {
+                (slot, Request::Read { operation, channel: self.channel, subscribers: self.subscribers.clone() })
+            })),
+            Stage::Writing { batch, write } => {
+                slots.for_each(|slot| write.handle_connection(slot));
+                output.extend(std::iter::from_fn(|| write.poll_request(operation, batch)));
+            }
+        }
+    }
+}
+
+/// No ticket exceeds the highest serial, so a removal is still complete when it saturates.
+fn increment_serial(serial: Serial) -> Serial {
+    Serial(serial.0.saturating_add(1))
+}
+
+pub struct Coordinator {
+    signer: Signer,
+    membership: MembershipHash,
+    node_count: usize,
+    pub timeout: Duration,
+    requests: BTreeMap<RequestId, PendingRequest>,
+    deadlines: BTreeSet<(Instant, RequestId)>,
+    /// The requests with subscribers that are not part of an operation yet.
+    waiting: BTreeSet<RequestId>,
+    operations: BTreeMap<u64, Operation>,
+    next_operation: u64,
+    output: VecDeque<(usize, Request)>,
+    outcomes: VecDeque<Outcome>,
+}
+
+impl Coordinator {
+    pub fn new(signer: Signer, membership: MembershipHash, node_count: usize, timeout: Duration) -> Self {
+        Self {
+            signer,
+            membership,
+            node_count,
+            timeout,
+            requests: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
+            waiting: BTreeSet::new(),
+            operations: BTreeMap::new(),
+            next_operation: 0,
+            output: VecDeque::new(),
+            outcomes: VecDeque::new(),
+        }
+    }
+
+    /// Starts all pending requests over with another membership.
+    pub fn set_membership(&mut self, membership: MembershipHash, node_count: usize) {
+        (self.membership, self.node_count) = (membership, node_count);
+        self.operations.clear();
+        self.output.clear();
+        self.requests.values_mut().for_each(|request| (request.started_count, request.finished_count) = (0, 0));
+        self.waiting = self.requests.keys().copied().collect();
+    }
+
+    pub fn start_request(
+        &mut self,
+        now: Instant,
+        id: RequestId,
+        kind: Kind,
+        channel: StreamId,
+        subscribers: Vec<SubscriberId>,
+    ) {
+        if subscribers.is_empty() {
+            return self.outcomes.push_back((id, Ok((kind, Vec::new()))));
+        }
+        if self.requests.len() >= MAX_PENDING_REQUEST_COUNT {
+            return self.outcomes.push_back((id, Err(RequestError::Refused(Refusal::Busy))));
+        }
+        let (serials, deadline) = (vec![Serial::default(); subscribers.len()], now + self.timeout);
+        let request =
+            PendingRequest { kind, channel, subscribers, serials, started_count: 0, finished_count: 0, deadline };
+        self.requests.insert(id, request);
+        self.deadlines.insert((deadline, id));
+        self.waiting.insert(id);
+    }
+
+    /// Fails the requests that are overdue, and starts operations for those that wait.
+    pub fn advance(&mut self, now: Instant) {
+        let error = RequestError::Timeout { node_count: self.node_count, timeout: self.timeout };
+        let overdue = self.deadlines.iter().take_while(|(deadline, _)| *deadline <= now).map(|(_, id)| *id).collect();
+        self.fail_requests(overdue, error);
+        while self.can_start_operation() {
+            self.start_operation();
+        }
+    }
+
+    fn can_start_operation(&self) -> bool {
+        !self.waiting.is_empty()
+            && self.operations.len() < MAX_OPERATION_COUNT
+            && self.operations.values().map(|operation| operation.subscribers.len()).sum::<usize>()
+                < MAX_IN_FLIGHT_ENTRY_COUNT
+    }
+
+    /// Makes one operation of the leading waiting requests that have the same kind and channel.
+    fn start_operation(&mut self) {
+        let Some(&PendingRequest { kind, channel, .. }) = self.waiting.first().map(|id| &self.requests[id]) else {
+            return;
+        };
+        let (mut parts, mut subscribers) = (Vec::new(), Vec::new());
+        while subscribers.len() < MAX_BATCH_ENTRY_COUNT
+            && let Some(&id) = self.waiting.first()
+            && let Some(request) = self.requests.get_mut(&id)
+            && (request.kind, request.channel) == (kind, channel)
+        {
+            let start = request.started_count;
+            request.started_count = request.subscribers.len().min(start + MAX_BATCH_ENTRY_COUNT - subscribers.len());
+            subscribers.extend_from_slice(&request.subscribers[start..request.started_count]);
+            parts.push((id, start..request.started_count));
+            if request.started_count == request.subscribers.len() {
+                self.waiting.remove(&id);
+            }
+        }
+        let (serials, stage) =
+            (vec![Serial::default(); subscribers.len()], Stage::Reading { replied: Default::default() });
+        let mut operation = Operation { kind, channel, parts, subscribers, serials, stage };
+        operation.send_requests(self.next_operation, 0..self.node_count, &mut self.output);
+        self.operations.insert(self.next_operation, operation);
+        self.next_operation += 1;
+    }
+
+    /// Reports that the node in `slot` may have missed the requests so far.
+    pub fn handle_connection(&mut self, slot: usize) {
+        for (id, operation) in &mut self.operations {
+            operation.send_requests(*id, slot..slot + 1, &mut self.output);
+        }
+    }
+
+    pub fn handle_serials(&mut self, now: Instant, slot: usize, id: u64, serials: &[Serial]) {
+        let Some(operation) = self.operations.get_mut(&id).filter(|found| found.serials.len() == serials.len()) else {
+            return;
+        };
+        let Stage::Reading { replied } = &mut operation.stage else { return };
+        replied.set(slot, true);
+        operation.serials.iter_mut().zip(serials).for_each(|(highest, serial)| *highest = (*highest).max(*serial));
+        if replied.len() < get_majority(self.node_count) {
+            return;
+        }
+        let read = operation.subscribers.iter().copied().zip(operation.serials.iter().copied());
+        let revocations: Vec<_> = match operation.kind {
+            Kind::Read => Vec::new(),
+            Kind::Issue => read.filter(|(_, serial)| *serial > Serial::default()).collect(),
+            Kind::Removal => read.map(|(subscriber, serial)| (subscriber, increment_serial(serial))).collect(),
+        };
+        if revocations.is_empty() {
+            return self.finish_operation(now, id);
+        }
+        let update = Update::Revocations(revocations);
+        let batch = self.signer.sign(Batch { membership: self.membership, channel: operation.channel, update });
+        operation.stage = Stage::Writing { batch: Box::new(batch), write: QuorumWrite::new(self.node_count) };
+        operation.send_requests(id, 0..0, &mut self.output);
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        tag: WriteTag,
+        result: Result<BootId, Refusal>,
+    ) {
+        let Some(operation) = self.operations.get_mut(&tag.operation) else { return };
+        let Stage::Writing { write, .. } = &mut operation.stage else { return };
+        match write.handle_acknowledgement(slot, tag.nonce, result) {
+            None => operation.send_requests(tag.operation, 0..0, &mut self.output),
+            Some(Ok(())) => self.finish_operation(now, tag.operation),
+            Some(Err(refusal)) => {
+                let ids = operation.parts.iter().map(|(id, _)| *id).collect();
+                self.fail_requests(ids, RequestError::Refused(refusal));
+            }
+        }
+    }
+
+    fn finish_operation(&mut self, now: Instant, id: u64) {
+        let Some(Operation { kind, parts, serials, .. }) = self.operations.remove(&id) else { return };
+        let mut serials =
+            serials.into_iter().map(|read| if kind == Kind::Read { read } else { increment_serial(read) });
+        for (id, range) in parts {
+            let results: Vec<_> = serials.by_ref().take(range.len()).collect();
+            let Some(request) = self.requests.get_mut(&id) else { continue };
+            request.finished_count += range.len();
+            request.serials[range].copy_from_slice(&results);
+            self.deadlines.remove(&(request.deadline, id));
+            if request.finished_count < request.subscribers.len() {
+                request.deadline = now + self.timeout;
+                self.deadlines.insert((request.deadline, id));
+            } else {
+                self.outcomes.extend(self.requests.remove(&id).map(|request| (id, Ok((kind, request.serials)))));
+            }
+        }
+    }
+
+    pub fn fail_all_requests(&mut self, error: RequestError) {
+        self.fail_requests(self.requests.keys().copied().collect(), error);
+    }
+
+    fn fail_requests(&mut self, ids: Vec<RequestId>, error: RequestError) {
+        if ids.is_empty() {
+            return;
+        }
+        for id in ids {
+            let Some(request) = self.requests.remove(&id) else { continue };
+            self.deadlines.remove(&(request.deadline, id));
+            self.waiting.remove(&id);
+            self.outcomes.push_back((id, Err(error)));
+        }
+        self.operations.retain(|_, operation| operation.parts.iter().any(|(id, _)| self.requests.contains_key(id)));
+    }
+
+    pub fn poll_request(&mut self) -> Option<(usize, Request)> {
+        self.output.pop_front()
+    }
+
+    pub fn poll_outcome(&mut self) -> Option<Outcome> {
+        self.outcomes.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        if self.can_start_operation() {
+            return Some(Instant::ZERO);
+        }
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+}
