@@ -1,0 +1,112 @@
+//! Authentic bundles that wait for their keys, and their release in order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::{Bundle, Counters, Instant};
+use bytes::Bytes;
+
+use super::receiver::ReceiverEvent;
+use crate::opener::{FrameOpener, OpenError};
+use crate::output::Output;
+
+const MAX_WAIT: Duration = Duration::from_secs(5);
+const MAX_BUNDLE_COUNT: usize = 1024;
+const MAX_TOTAL_LENGTH: usize = 16 << 20;
+
+/// How far the frames of a bundle were processed.
+pub enum Progress {
+    /// Every frame was accepted or dropped.
+    Finished { is_stale: bool },
+    /// The frame with this index belongs to a generation whose slice has not arrived.
+    Blocked { frame_index: usize },
+}
+
+/// Opens the frames of `bundle` from `first_index`, up to the first one of `next_generation` or later.
+pub fn release_frames(
+    now: Instant,
+    bundle: &Bundle<'_>,
+    first_index: usize,
+    (opener, next_generation): (&mut FrameOpener, u64),
+    output: &mut Output<ReceiverEvent>,
+) -> Progress {
+    let mut is_stale = false;
+    for (frame_index, (header, ciphertext)) in bundle.frames().enumerate().skip(first_index) {
+        let result = opener.open_frame(now, header, ciphertext);
+        is_stale = matches!(result, Err(OpenError::Stale));
+        match result {
+            Ok(frame) => output.push_event(ReceiverEvent::Frame(frame)),
+            Err(OpenError::WithoutKey { generation }) if generation >= next_generation => {
+                return Progress::Blocked { frame_index };
+            }
+            Err(error) => output.counters.increment(error),
+        }
+    }
+    Progress::Finished { is_stale }
+}
+
+struct WaitingBundle {
+    sequence: u64,
+    bytes: Bytes,
+    arrived_at: Instant,
+    frame_count: usize,
+    next_frame_index: usize,
+}
+
+/// Bundles in the order of their sequence numbers.
+#[derive(Default)]
+pub struct Backlog {
+    bundles: VecDeque<WaitingBundle>,
+    total_length: usize,
+}
+
+impl Backlog {
+    /// Returns when the first waiting bundle arrived.
+    pub fn get_first_arrival(&self) -> Option<Instant> {
+        self.bundles.front().map(|bundle| bundle.arrived_at)
+    }
+
+    /// Adds `bundle`, whose encoding is `bytes`, unless it is a heartbeat or is already waiting.
+    pub fn insert(&mut self, now: Instant, bundle: &Bundle<'_>, bytes: Bytes, next_frame_index: usize) {
+        let (sequence, frame_count) = (bundle.sequence, bundle.frames().count());
+        if frame_count > 0
+            && let Err(index) = self.bundles.binary_search_by_key(&sequence, |waiting| waiting.sequence)
+        {
+            self.total_length += bytes.len();
+            self.bundles
+                .insert(index, WaitingBundle { sequence, bytes, arrived_at: now, frame_count, next_frame_index });
+        }
+    }
+
+    /// Drops the first bundles while they have waited too long or the backlog is too large.
+    pub fn enforce_limits(&mut self, now: Instant, counters: &mut Counters) {
+        while let Some(first) = self.bundles.front()
+            && (now - first.arrived_at > MAX_WAIT
+                || self.bundles.len() > MAX_BUNDLE_COUNT
+                || self.total_length > MAX_TOTAL_LENGTH)
+        {
+            counters.add(OpenError::WithoutKey { generation: 0 }, (first.frame_count - first.next_frame_index) as u64);
+            self.pop_first();
+        }
+    }
+
+    fn pop_first(&mut self) {
+        self.total_length -= self.bundles.pop_front().map_or(0, |bundle| bundle.bytes.len());
+    }
+
+    /// Releases frames up to the first one of `next_generation` or later.
+    pub fn release(
+        &mut self,
+        now: Instant,
+        (opener, next_generation): (&mut FrameOpener, u64),
+        output: &mut Output<ReceiverEvent>,
+    ) {
+        while let Some(first) = self.bundles.front_mut() {
+            let bundle = Bundle::decode(&first.bytes).expect("the bundle was decoded before it was inserted");
+            match release_frames(now, &bundle, first.next_frame_index, (opener, next_generation), output) {
+                Progress::Finished { .. } => self.pop_first(),
+                Progress::Blocked { frame_index } => return first.next_frame_index = frame_index,
+            }
+        }
+    }
+}

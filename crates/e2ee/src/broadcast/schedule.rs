@@ -1,0 +1,181 @@
+//! When a publisher's generations activate and expire, and which epochs a joiner gets.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::{Instant, Track};
+use zeroize::Zeroizing;
+
+use crate::epoch::Epoch;
+use crate::frame::{Frame, SealError};
+use crate::sealer::FrameSealer;
+
+/// A generation is valid for this long after the newest roster view that preceded its freezing.
+const VALIDITY: Duration = Duration::from_millis(2500);
+/// From the storing of an update at the ingest relay to its activation, so that viewers have their slices.
+const ACTIVATION_LEAD: Duration = Duration::from_millis(450);
+/// The lead grows by one microsecond for this many bytes of the update.
+const LEAD_BYTES_PER_MICROSECOND: u64 = 4;
+/// A generation activates after this long even if no relay has stored its update.
+const MAX_PENDING_DURATION: Duration = Duration::from_secs(10);
+/// A joiner's relay may lag the publisher by this much, so a younger keyframe may not be its newest.
+const MIN_HISTORY: Duration = Duration::from_millis(1500);
+/// A joiner gets no epoch that ended longer ago.
+const MAX_HISTORY: Duration = Duration::from_secs(5);
+/// An admission asks for a keyframe if the newest is older than this.
+const MAX_KEYFRAME_AGE: Duration = Duration::from_millis(2200);
+const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Keyframes that follow each other more closely are remembered as one, which bounds their number.
+const KEYFRAME_RESOLUTION: Duration = Duration::from_millis(20);
+
+struct PendingGeneration {
+    epoch: Epoch,
+    valid_until: Instant,
+    activate_at: Instant,
+    lead: Duration,
+}
+
+pub struct KeySchedule {
+    pub sealer: FrameSealer,
+    view_time: Option<Instant>,
+    /// New views extend this generation and later ones.
+    first_unfrozen_generation: u64,
+    pending: VecDeque<PendingGeneration>,
+    /// Epochs that sealed frames, with the time of their last frame.
+    retired: VecDeque<(Epoch, Instant)>,
+    last_frame_at: Instant,
+    last_video_at: Option<Instant>,
+    /// The newest keyframe that is at least `MIN_HISTORY` old, and all after it.
+    keyframe_times: VecDeque<Instant>,
+    next_keyframe_request: Instant,
+}
+
+impl KeySchedule {
+    pub fn new(sealer: FrameSealer) -> Self {
+        Self {
+            sealer,
+            view_time: None,
+            first_unfrozen_generation: 0,
+            pending: VecDeque::new(),
+            retired: VecDeque::new(),
+            last_frame_at: Instant::ZERO,
+            last_video_at: None,
+            keyframe_times: VecDeque::new(),
+            next_keyframe_request: Instant::ZERO,
+        }
+    }
+
+    pub fn has_view(&self) -> bool {
+        self.view_time.is_some()
+    }
+
+    pub fn is_paused(&self, now: Instant) -> bool {
+        now >= self.sealer.valid_until && self.pending.iter().all(|generation| now >= generation.valid_until)
+    }
+
+    /// Extends the generations that are not frozen.
+    pub fn handle_view_time(&mut self, view_time: Instant) {
+        self.view_time = self.view_time.max(Some(view_time));
+        let valid_until = self.compute_valid_until();
+        if self.sealer.get_epoch().is_some_and(|epoch| epoch.generation() >= self.first_unfrozen_generation) {
+            self.sealer.valid_until = valid_until;
+        }
+        for generation in &mut self.pending {
+            if generation.epoch.generation() >= self.first_unfrozen_generation {
+                generation.valid_until = valid_until;
+            }
+        }
+    }
+
+    fn compute_valid_until(&self) -> Instant {
+        self.view_time.map_or(Instant::ZERO, |view_time| view_time + VALIDITY)
+    }
+
+    /// Fixes the expiry of every generation before `next_generation` for good.
+    pub fn freeze(&mut self, next_generation: u64) {
+        self.first_unfrozen_generation = next_generation;
+    }
+
+    /// Adds a generation that no revoked subscriber can unwrap.
+    pub fn push_generation(&mut self, now: Instant, epoch: Epoch, update_length: usize) {
+        self.pending.push_back(PendingGeneration {
+            epoch,
+            valid_until: self.compute_valid_until(),
+            activate_at: now + MAX_PENDING_DURATION,
+            lead: ACTIVATION_LEAD + Duration::from_micros(update_length as u64 / LEAD_BYTES_PER_MICROSECOND),
+        });
+    }
+
+    /// Starts the lead time of `generation` and its predecessors. A viewer needs their slices in order.
+    pub fn handle_update_stored(&mut self, now: Instant, generation: u64) {
+        let mut earliest = now;
+        for pending in self.pending.iter_mut().take_while(|pending| pending.epoch.generation() <= generation) {
+            pending.activate_at = pending.activate_at.min(earliest.max(now + pending.lead));
+            earliest = pending.activate_at;
+        }
+    }
+
+    /// Activates and ratchets as far as `now` requires, and erases the epochs that no joiner may get.
+    pub fn refresh(&mut self, now: Instant) {
+        let due_index = self.pending.iter().rposition(|generation| generation.activate_at <= now);
+        self.activate_pending(due_index);
+        if now >= self.sealer.valid_until {
+            self.activate_pending(self.pending.iter().position(|generation| now < generation.valid_until));
+        }
+        self.retired.extend(self.sealer.ratchet_if_due(now).map(|epoch| (epoch, self.last_frame_at)));
+        while self.retired.pop_front_if(|(_, last_frame_at)| now - *last_frame_at > MAX_HISTORY).is_some() {}
+        while self.keyframe_times.get(1).is_some_and(|&time| now - time >= MIN_HISTORY) {
+            self.keyframe_times.pop_front();
+        }
+    }
+
+    fn activate_pending(&mut self, index: Option<usize>) {
+        if let Some(generation) = index.and_then(|index| self.pending.drain(..=index).next_back()) {
+            let retired_epoch = self.sealer.activate(generation.epoch, generation.valid_until);
+            self.retired.extend(retired_epoch.map(|epoch| (epoch, self.last_frame_at)));
+        }
+    }
+
+    pub fn seal_frame(&mut self, now: Instant, frame: &Frame) -> Result<u64, SealError> {
+        self.refresh(now);
+        let counter = self.sealer.seal_frame(now, frame)?;
+        self.last_frame_at = now;
+        if frame.track == Track::Video {
+            self.last_video_at = Some(now);
+            if frame.is_keyframe && self.keyframe_times.back().is_none_or(|&time| now - time >= KEYFRAME_RESOLUTION) {
+                self.keyframe_times.push_back(now);
+            }
+        }
+        Ok(counter)
+    }
+
+    fn has_video(&self, now: Instant) -> bool {
+        self.last_video_at.is_some_and(|time| now - time <= MAX_HISTORY)
+    }
+
+    /// Returns the earliest readable step of each generation, from a joiner's first keyframe through the pending ones.
+    /// A device that is a member since `member_since` may read back to that instant.
+    pub fn collect_epochs(&mut self, now: Instant, member_since: Option<Instant>) -> Vec<(u64, Zeroizing<Vec<u8>>)> {
+        self.refresh(now);
+        let keyframe_time = self.keyframe_times.front().copied().filter(|_| self.has_video(now));
+        let start = [keyframe_time, member_since].into_iter().flatten().fold(now - MIN_HISTORY, Instant::min);
+        let mut epochs: Vec<_> = (self.retired.iter())
+            .filter_map(|(epoch, last_frame_at)| (*last_frame_at >= start).then_some(epoch))
+            .chain(self.sealer.get_epoch())
+            .chain(self.pending.iter().map(|generation| &generation.epoch))
+            .collect();
+        epochs.dedup_by_key(|epoch| epoch.generation());
+        epochs.into_iter().map(|epoch| (epoch.key_id, Zeroizing::new(epoch.base_key.as_bytes().to_vec()))).collect()
+    }
+
+    /// Returns whether an admission at `now` should ask the media source for a keyframe.
+    pub fn poll_keyframe_request(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_keyframe_request
+            && self.has_video(now)
+            && self.keyframe_times.back().is_none_or(|&time| now - time > MAX_KEYFRAME_AGE);
+        if is_due {
+            self.next_keyframe_request = now + KEYFRAME_REQUEST_INTERVAL;
+        }
+        is_due
+    }
+}

@@ -1,0 +1,140 @@
+//! A publisher's viewer sessions, indexed by leaf, subscriber and expiry.
+
+use std::collections::BTreeSet;
+
+use blindrelay_proto::key_update::NodeName;
+use blindrelay_proto::{Instant, Route, SubscriberId, UnixTime};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::handshake::{Applicant, HelloId};
+use crate::channel::SignalChannel;
+
+/// The most confirmed sessions of one ticket.
+const MAX_TICKET_SESSION_COUNT: usize = 3;
+/// The most unconfirmed sessions of one ticket.
+const MAX_TICKET_UNCONFIRMED_COUNT: usize = 16;
+/// The most unconfirmed sessions of all tickets.
+const MAX_UNCONFIRMED_COUNT: usize = 1 << 17;
+
+pub struct Session {
+    pub leaf: u32,
+    pub applicant: Applicant,
+    pub channel: SignalChannel,
+    /// The route of the newest authentic signal.
+    pub route: Route,
+    pub hello_id: HelloId,
+    pub admitted_at: Instant,
+    pub is_confirmed: bool,
+}
+
+#[derive(Default)]
+pub struct SessionTable {
+    by_leaf_index: Vec<Option<Box<Session>>>,
+    /// Leaf IDs in the order of admission.
+    by_subscriber: FxHashMap<SubscriberId, SmallVec<[u32; 4]>>,
+    by_expiry: BTreeSet<(UnixTime, u32)>,
+    unconfirmed_count: usize,
+}
+
+fn get_index(leaf: u32) -> usize {
+    NodeName::on_path(leaf, 0).index as usize
+}
+
+impl SessionTable {
+    pub fn get_confirmed_count(&self) -> usize {
+        self.by_expiry.len() - self.unconfirmed_count
+    }
+
+    pub fn get_unconfirmed_count(&self) -> usize {
+        self.unconfirmed_count
+    }
+
+    pub fn get(&self, leaf: u32) -> Option<&Session> {
+        self.by_leaf_index.get(get_index(leaf))?.as_deref().filter(|session| session.leaf == leaf)
+    }
+
+    pub fn get_mut(&mut self, leaf: u32) -> Option<&mut Session> {
+        self.by_leaf_index.get_mut(get_index(leaf))?.as_deref_mut().filter(|session| session.leaf == leaf)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Session> {
+        self.by_leaf_index.iter().filter_map(Option::as_deref)
+    }
+
+    /// Iterates over the sessions of `subscriber`, oldest first.
+    pub fn iter_subscriber(&self, subscriber: &SubscriberId) -> impl Iterator<Item = &Session> {
+        self.by_subscriber.get(subscriber).into_iter().flatten().filter_map(|&leaf| self.get(leaf))
+    }
+
+    fn iter_ticket(&self, applicant: &Applicant, is_confirmed: bool) -> impl Iterator<Item = &Session> {
+        self.iter_subscriber(&applicant.subscriber).filter(move |session| {
+            session.applicant.ticket_key == applicant.ticket_key && session.is_confirmed == is_confirmed
+        })
+    }
+
+    /// Returns the confirmed session of the applicant's device.
+    pub fn find_device(&self, applicant: &Applicant) -> Option<&Session> {
+        self.iter_ticket(applicant, true).find(|session| session.applicant.device == applicant.device)
+    }
+
+    /// Returns whether the applicant lost its session to other devices that still fill the ticket's cap.
+    pub fn is_replaced(&self, applicant: &Applicant) -> bool {
+        applicant.is_resuming
+            && self.find_device(applicant).is_none()
+            && self.iter_ticket(applicant, true).count() >= MAX_TICKET_SESSION_COUNT
+    }
+
+    /// Returns whether the caps allow another unconfirmed session of the applicant's ticket.
+    pub fn has_room(&self, applicant: &Applicant) -> bool {
+        self.unconfirmed_count < MAX_UNCONFIRMED_COUNT
+            && self.iter_ticket(applicant, false).count() < MAX_TICKET_UNCONFIRMED_COUNT
+    }
+
+    /// Adds an unconfirmed session.
+    pub fn insert(&mut self, session: Session) {
+        let index = get_index(session.leaf);
+        if self.by_leaf_index.len() <= index {
+            self.by_leaf_index.resize_with(index + 1, || None);
+        }
+        self.by_subscriber.entry(session.applicant.subscriber).or_default().push(session.leaf);
+        self.by_expiry.insert((session.applicant.expiry, session.leaf));
+        self.unconfirmed_count += 1;
+        self.by_leaf_index[index] = Some(Box::new(session));
+    }
+
+    /// Confirms the unconfirmed session `leaf`, and returns the leaves of the same device's older sessions.
+    pub fn confirm(&mut self, leaf: u32) -> Vec<u32> {
+        let Some(session) = self.get_mut(leaf) else { return Vec::new() };
+        session.is_confirmed = true;
+        let Applicant { subscriber, ticket_key, device, .. } = session.applicant;
+        self.unconfirmed_count -= 1;
+        (self.iter_subscriber(&subscriber).take_while(|session| session.leaf != leaf))
+            .filter(|session| (session.applicant.ticket_key, session.applicant.device) == (ticket_key, device))
+            .map(|session| session.leaf)
+            .collect()
+    }
+
+    /// Returns the leaf of the ticket's oldest confirmed session, if the ticket exceeds its cap.
+    pub fn find_excess(&self, applicant: &Applicant) -> Option<u32> {
+        self.iter_ticket(applicant, true).nth(MAX_TICKET_SESSION_COUNT)?;
+        self.iter_ticket(applicant, true).next().map(|session| session.leaf)
+    }
+
+    /// Returns the leaf of a session whose ticket has expired.
+    pub fn find_expired(&self, wall: UnixTime) -> Option<u32> {
+        self.by_expiry.first().filter(|(expiry, _)| *expiry <= wall).map(|(_, leaf)| *leaf)
+    }
+
+    pub fn remove(&mut self, leaf: u32) -> Option<Box<Session>> {
+        let session = self.by_leaf_index.get_mut(get_index(leaf))?.take_if(|session| session.leaf == leaf)?;
+        let leaves = self.by_subscriber.get_mut(&session.applicant.subscriber)?;
+        leaves.retain(|other| *other != leaf);
+        if leaves.is_empty() {
+            self.by_subscriber.remove(&session.applicant.subscriber);
+        }
+        self.by_expiry.remove(&(session.applicant.expiry, leaf));
+        self.unconfirmed_count -= usize::from(!session.is_confirmed);
+        Some(session)
+    }
+}

@@ -1,0 +1,126 @@
+//! The signals between a viewer and a publisher, and the values that both derive.
+
+use blindrelay_proto::identity::derive_secret;
+use blindrelay_proto::{Delegated, KeyCursor, StreamHeader, Ticket, TrustError, codec};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::audit::Scope;
+use crate::wrap::SecretKey;
+
+/// The signature context of a commitment to a generation secret.
+pub const COMMITMENT_CONTEXT: &str = "blindrelay generation";
+
+/// Why a publisher refused or evicted a viewer. The publisher authenticates it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case", prefix = "viewer_")]
+pub enum Refusal {
+    /// The roster has revoked the ticket's serial.
+    #[error("the subscriber was removed")]
+    Removed,
+    /// The ticket or its issuer's credential has expired.
+    #[error("the ticket has expired")]
+    Expired,
+    /// Newer sessions of the same ticket fill its cap.
+    #[error("the ticket is in use on too many other devices")]
+    Replaced,
+    /// The manifest revokes the administrator who issued the ticket.
+    #[error("the ticket's issuer was revoked")]
+    IssuerRevoked,
+    /// The ticket has a bad signature, or names another channel or key.
+    #[error("the ticket is not valid for this channel")]
+    InvalidTicket,
+}
+
+impl From<TrustError> for Refusal {
+    fn from(error: TrustError) -> Self {
+        match error {
+            TrustError::Expired => Self::Expired,
+            TrustError::Revoked => Self::IssuerRevoked,
+            TrustError::InvalidSignature | TrustError::Unauthorized => Self::InvalidTicket,
+        }
+    }
+}
+
+/// A signal from a viewer.
+#[derive(Serialize, Deserialize)]
+pub enum ViewerSignal<'a> {
+    /// The first Noise message, whose payload is an [`Application`].
+    Hello {
+        incarnation: u64,
+        #[serde(with = "serde_bytes")]
+        handshake: &'a [u8],
+    },
+    /// A sealed [`ViewerMessage`].
+    Session {
+        leaf: u32,
+        #[serde(with = "serde_bytes")]
+        sealed: &'a [u8],
+    },
+}
+
+/// A viewer's request for admission.
+#[derive(Serialize, Deserialize)]
+pub struct Application {
+    pub ticket: Delegated<Ticket>,
+    /// Random for each receiver. A new session replaces the same device's older ones, instead of another device's.
+    pub device: u64,
+    /// Whether this incarnation confirmed an earlier session of the device.
+    pub is_resuming: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ViewerMessage {
+    /// Asks for the publisher's clock, confirms the session and sets its return route.
+    Challenge {
+        nonce: u64,
+    },
+    Goodbye,
+}
+
+/// A signal from a publisher.
+#[derive(Serialize, Deserialize)]
+pub enum PublisherSignal<'a> {
+    /// The second Noise message, then a sealed [`Verdict`].
+    Reply {
+        #[serde(with = "serde_bytes")]
+        handshake: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        sealed: &'a [u8],
+    },
+    /// A sealed [`PublisherMessage`].
+    Session(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+pub type Verdict = Result<Grant, Refusal>;
+
+/// What a joiner needs to play at once and to follow the key tree.
+#[derive(Serialize, Deserialize)]
+pub struct Grant {
+    pub cursor: KeyCursor,
+    pub timestamp_ms: u64,
+    /// A key ID and its base key for each readable generation before `cursor.next_generation`.
+    pub epochs: Vec<(u64, Zeroizing<Vec<u8>>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum PublisherMessage {
+    Response { nonce: u64, timestamp_ms: u64 },
+    Evicted(Refusal),
+}
+
+/// Returns the Noise prologue, which binds a handshake to the protocol version and to `header`.
+pub fn encode_prologue(header: &StreamHeader) -> Vec<u8> {
+    [b"blindrelay broadcast 1", &codec::encode(header)[..]].concat()
+}
+
+/// Derives the leaf key from the session's secret for the direction from the viewer to the publisher.
+pub fn derive_leaf_key(viewer_secret: &[u8; 32]) -> SecretKey {
+    derive_secret(viewer_secret, "blindrelay leaf key")
+}
+
+/// Returns the bytes that a commitment signs.
+pub fn encode_commitment(scope: Scope, generation: u64, secret: &[u8; 16]) -> Zeroizing<Vec<u8>> {
+    let numbers = [scope.incarnation.to_be_bytes(), generation.to_be_bytes()];
+    Zeroizing::new([&scope.stream.0, numbers.as_flattened(), secret].concat())
+}

@@ -1,0 +1,257 @@
+//! The keys and timers that one finished call handshake creates.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindrelay_proto::id::{hash_parts, truncate};
+use blindrelay_proto::identity::derive_secret;
+use blindrelay_proto::noise::{ExchangeSecret, SessionSecrets};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Entropy, ExchangeKey, Incarnation, Instant, InviteId, Route, StreamId, VerifyingKey};
+use zeroize::Zeroizing;
+
+use super::CallEvent;
+use super::signal::{Body, CallSignal, Message};
+use crate::anchor::Anchor;
+use crate::audit::{Auditor, KeyLog, Scope, SecretName};
+use crate::channel::SignalChannel;
+use crate::epoch::Epoch;
+use crate::frame::{Frame, SealError};
+use crate::opener::FrameOpener;
+use crate::output::{Output, SignalError};
+use crate::sealer::FrameSealer;
+
+const FRESHNESS_WINDOW: Duration = Duration::from_secs(2);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+/// A generation seals frames for this long after its exchange began.
+const VALIDITY: Duration = Duration::from_secs(60);
+/// A party that has sent neither a frame nor a signal for this long sends a keep-alive.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(450);
+const RETRY_INTERVAL: Duration = Duration::from_millis(400);
+
+/// Twenty digits that both parties see if nobody is between them. It changes with every session.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SafetyCode([u32; 4]);
+
+impl fmt::Display for SafetyCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0.map(|group| format!("{group:05}")).join(" "))
+    }
+}
+
+impl fmt::Debug for SafetyCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SafetyCode({self})")
+    }
+}
+
+/// What a call's handshakes and sessions share.
+pub struct Context {
+    pub entropy: Entropy,
+    pub key_log: Option<Arc<dyn KeyLog>>,
+    pub output: Output<CallEvent>,
+}
+
+/// One side's progress in renewing the keys. The caller starts every exchange.
+enum Renewal {
+    Caller {
+        /// The next send of the caller's half.
+        deadline: Instant,
+        /// The secret of the unanswered half, and its first send.
+        offer: Option<(ExchangeSecret, Instant)>,
+    },
+    Listener {
+        /// The listener's half of the newest exchange.
+        answer: Option<ExchangeKey>,
+        /// The sending epoch and its expiry, until the caller proves that it has the epoch.
+        pending: Option<(Epoch, Instant)>,
+    },
+}
+
+pub struct Session {
+    pub invite: InviteId,
+    pub route: Route,
+    pub safety_code: SafetyCode,
+    pub sealer: FrameSealer,
+    pub opener: FrameOpener,
+    /// When the newest fresh, authentic frame or signal arrived.
+    pub last_heard: Instant,
+    channel: SignalChannel,
+    /// Determines the newest generation's secrets, and is mixed into the next.
+    chain_key: Zeroizing<[u8; 32]>,
+    generation: u64,
+    renewal: Renewal,
+    last_sent: Instant,
+    /// When the pending challenge was first requested, and its next send.
+    challenge: Option<(Instant, Instant)>,
+}
+
+impl Session {
+    /// Starts this side's clock at `now`. The peer's clock started no earlier than `first_sent_at`, the first send
+    /// of this side's handshake message.
+    pub fn new(
+        now: Instant,
+        first_sent_at: Instant,
+        is_caller: bool,
+        (invite, route): (InviteId, Route),
+        secrets: &SessionSecrets,
+        context: &Context,
+    ) -> Self {
+        let derive_public = |label| hash_parts(label, &[&secrets.transcript_hash]);
+        let incarnation = u32::from_be_bytes(truncate(&derive_public("blindrelay call incarnation"))).into();
+        let create_auditor = |is_from_caller| {
+            let label = if is_from_caller { "blindrelay caller stream" } else { "blindrelay listener stream" };
+            let scope = Scope { stream: StreamId(truncate(&derive_public(label))), incarnation };
+            Auditor { scope, key_log: context.key_log.clone() }
+        };
+        let code_hash = derive_public("blindrelay safety code");
+        let code_groups = std::array::from_fn(|index| u64::from_be_bytes(code_hash.as_chunks().0[index]) % 100_000);
+        let caller_secret = if is_caller { &secrets.sending } else { &secrets.receiving };
+        let anchor = Anchor::new(now, FRESHNESS_WINDOW, first_sent_at, 0);
+        let unnumbered = Incarnation { number: 0, signing_key: VerifyingKey([0; 32]) };
+        let mut session = Self {
+            invite,
+            route,
+            safety_code: SafetyCode(code_groups.map(|group| group as u32)),
+            sealer: FrameSealer::new(now, create_auditor(is_caller)),
+            opener: FrameOpener::new(create_auditor(!is_caller), anchor, unnumbered, None),
+            last_heard: now,
+            channel: SignalChannel::new(secrets),
+            chain_key: derive_secret(&**caller_secret, "blindrelay call chain"),
+            generation: 0,
+            renewal: match is_caller {
+                true => Renewal::Caller { deadline: now + RENEWAL_INTERVAL, offer: None },
+                false => Renewal::Listener { answer: None, pending: None },
+            },
+            last_sent: now,
+            challenge: None,
+        };
+        session.channel.log_keys(&session.sealer.auditor);
+        let epoch = session.start_generation();
+        session.sealer.activate(epoch, now + VALIDITY);
+        session
+    }
+
+    /// Derives the next generation from the chain key, installs its receiving epoch and returns its sending epoch.
+    fn start_generation(&mut self) -> Epoch {
+        self.generation += 1;
+        self.sealer.auditor.log_secret(SecretName::Session, &*self.chain_key);
+        let [from_caller, from_listener] = ["blindrelay caller frames", "blindrelay listener frames"]
+            .map(|label| Epoch::from_generation(self.generation, &*derive_secret::<16>(&*self.chain_key, label)));
+        let (sending, receiving) = match self.renewal {
+            Renewal::Caller { .. } => (from_caller, from_listener),
+            Renewal::Listener { .. } => (from_listener, from_caller),
+        };
+        self.opener.insert_epoch(receiving);
+        sending
+    }
+
+    /// Mixes a new shared secret into the chain key, and starts the next generation.
+    fn renew(&mut self, shared_secret: &[u8; 32]) -> Epoch {
+        let input = Zeroizing::new([*self.chain_key, *shared_secret]);
+        self.chain_key = derive_secret(input.as_flattened(), "blindrelay call chain");
+        self.start_generation()
+    }
+
+    pub fn seal_frame(&mut self, now: Instant, frame: &Frame) -> Result<u64, SealError> {
+        self.sealer.ratchet_if_due(now);
+        self.sealer.seal_frame(now, frame).inspect(|_| self.last_sent = now)
+    }
+
+    pub fn send(&mut self, now: Instant, body: Body, context: &mut Context) {
+        self.send_on_route(now, self.route.clone(), body, context);
+    }
+
+    pub fn send_on_route(&mut self, now: Instant, route: Route, body: Body, context: &mut Context) {
+        let (timestamp_ms, generation) = (self.sealer.get_timestamp_ms(now), self.sealer.get_generation());
+        let sealed = self.channel.seal(&Message { timestamp_ms, generation, body }, &self.sealer.auditor);
+        context.output.push_signal(route, &CallSignal::Session(&sealed));
+        self.last_sent = now;
+    }
+
+    /// Sends a challenge now, and again until one that was sent from now on is answered.
+    pub fn send_challenge(&mut self, now: Instant, context: &mut Context) {
+        self.challenge = Some((now, now + RETRY_INTERVAL));
+        self.send(now, Body::Challenge, context);
+    }
+
+    /// Authenticates a signal, and returns it with whether it is fresh.
+    pub fn open_message(&mut self, now: Instant, sealed: &[u8]) -> Result<(Message, bool), SignalError> {
+        let message: Message = self.channel.open(sealed)?;
+        if let Body::Response { challenge_timestamp_ms } = message.body {
+            self.opener.anchor.tighten(now, self.sealer.get_instant(challenge_timestamp_ms), message.timestamp_ms);
+            self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
+        }
+        let is_fresh = self.opener.anchor.check_freshness(now, message.timestamp_ms);
+        if is_fresh {
+            self.last_heard = now;
+        }
+        Ok((message, is_fresh))
+    }
+
+    /// Activates the listener's pending epoch once the caller seals with `peer_generation`.
+    pub fn handle_peer_generation(&mut self, peer_generation: u64) {
+        if let Renewal::Listener { pending, .. } = &mut self.renewal
+            && let Some((epoch, valid_until)) = pending.take_if(|(epoch, _)| epoch.generation() <= peer_generation)
+        {
+            self.sealer.activate(epoch, valid_until);
+        }
+    }
+
+    /// Processes the peer's half of the exchange for `generation`.
+    pub fn handle_renewal(&mut self, now: Instant, generation: u64, peer_key: &ExchangeKey, context: &mut Context) {
+        let is_next = generation == self.generation + 1;
+        match &self.renewal {
+            Renewal::Caller { offer: Some((secret, started_at)), .. } if is_next => {
+                let (Ok(shared_secret), started_at) = (secret.agree(peer_key), *started_at) else { return };
+                let epoch = self.renew(&shared_secret);
+                self.sealer.activate(epoch, started_at + VALIDITY);
+                self.renewal = Renewal::Caller { deadline: started_at + RENEWAL_INTERVAL, offer: None };
+                self.send_challenge(now, context);
+            }
+            Renewal::Listener { .. } if is_next => {
+                let secret = ExchangeSecret::generate(&mut context.entropy);
+                let Ok(shared_secret) = secret.agree(peer_key) else { return };
+                let (key, epoch) = (secret.public_key(), self.renew(&shared_secret));
+                self.renewal = Renewal::Listener { answer: Some(key), pending: Some((epoch, now + VALIDITY)) };
+                self.send(now, Body::Renewal { generation, key }, context);
+            }
+            &Renewal::Listener { answer: Some(key), .. } if generation == self.generation => {
+                self.send(now, Body::Renewal { generation, key }, context);
+            }
+            _ => context.output.counters.increment(SignalError::Duplicate),
+        }
+    }
+
+    pub fn advance(&mut self, now: Instant, context: &mut Context) {
+        if self.challenge.is_none() && self.opener.anchor.poll_challenge(now) {
+            self.send_challenge(now, context);
+        }
+        if let Some((_, deadline)) = &mut self.challenge
+            && *deadline <= now
+        {
+            *deadline = now + RETRY_INTERVAL;
+            self.send(now, Body::Challenge, context);
+        }
+        if let Renewal::Caller { deadline, offer } = &mut self.renewal
+            && *deadline <= now
+        {
+            *deadline = now + RETRY_INTERVAL;
+            let key = offer.get_or_insert_with(|| (ExchangeSecret::generate(&mut context.entropy), now)).0.public_key();
+            self.send(now, Body::Renewal { generation: self.generation + 1, key }, context);
+        }
+        if self.last_sent + KEEP_ALIVE_INTERVAL <= now {
+            self.send(now, Body::KeepAlive, context);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let renewal_deadline = match self.renewal {
+            Renewal::Caller { deadline, .. } => Some(deadline),
+            Renewal::Listener { .. } => None,
+        };
+        let challenge_deadline = self.challenge.map(|(_, deadline)| deadline);
+        find_earliest([renewal_deadline, challenge_deadline, Some(self.last_sent + KEEP_ALIVE_INTERVAL)])
+    }
+}

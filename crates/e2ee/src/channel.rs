@@ -1,0 +1,70 @@
+//! The authenticated signals of one end-to-end session.
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use blindrelay_proto::codec;
+use blindrelay_proto::identity::derive_secret;
+use blindrelay_proto::noise::{SessionSecrets, encode_nonce};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+use crate::audit::{Auditor, SecretName, compute_fingerprint};
+use crate::output::SignalError;
+use crate::wrap::SecretKey;
+
+const KEY_LABEL: &str = "blindrelay signal key";
+
+/// Seals and opens messages with explicit counters. It accepts a message only after all that it has accepted.
+///
+/// Keys are expanded for each message, because a publisher holds one rarely used channel for each viewer.
+pub struct SignalChannel {
+    sending_key: SecretKey,
+    receiving_key: SecretKey,
+    sent_count: u64,
+    received_count: u64,
+}
+
+impl SignalChannel {
+    pub fn new(secrets: &SessionSecrets) -> Self {
+        Self {
+            sending_key: derive_secret(&*secrets.sending, KEY_LABEL),
+            receiving_key: derive_secret(&*secrets.receiving, KEY_LABEL),
+            sent_count: 0,
+            received_count: 0,
+        }
+    }
+
+    pub fn log_keys(&self, auditor: &Auditor) {
+        auditor.log_secret(SecretName::Session, &*self.sending_key);
+        auditor.log_secret(SecretName::Session, &*self.receiving_key);
+    }
+
+    /// Returns the counter as a varint, then the ciphertext of `message` and its tag.
+    pub fn seal(&mut self, message: &impl Serialize, auditor: &Auditor) -> Vec<u8> {
+        self.sent_count += 1;
+        let nonce = encode_nonce(self.sent_count);
+        if let Some(key_log) = &auditor.key_log {
+            key_log.log_signal_seal(compute_fingerprint(&*self.sending_key), *nonce.as_ref());
+        }
+        let mut body = codec::encode(message);
+        let tag = expand_key(&self.sending_key).seal_in_place_separate_tag(nonce, Aad::empty(), &mut body);
+        [&codec::encode(&self.sent_count), &body, tag.expect("signals are below the AES-GCM limit").as_ref()].concat()
+    }
+
+    pub fn open<Message: DeserializeOwned>(&mut self, sealed: &[u8]) -> Result<Message, SignalError> {
+        let (counter, ciphertext): (u64, _) = codec::decode_prefix(sealed).map_err(|_| SignalError::Malformed)?;
+        if counter <= self.received_count {
+            return Err(SignalError::Unauthentic);
+        }
+        let mut buffer = Zeroizing::new(ciphertext.to_vec());
+        let plaintext = expand_key(&self.receiving_key)
+            .open_in_place(encode_nonce(counter), Aad::empty(), &mut buffer)
+            .map_err(|_| SignalError::Unauthentic)?;
+        self.received_count = counter;
+        codec::decode(plaintext).map_err(|_| SignalError::Malformed)
+    }
+}
+
+fn expand_key(key: &SecretKey) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &**key).expect("an AES-128 key has 16 bytes"))
+}

@@ -1,0 +1,25 @@
+//! The end-to-end layer: handshakes, key distribution, and the sealing and acceptance of frames.
+//!
+//! [`BroadcastSender`], [`BroadcastReceiver`] and [`CallSession`] are state machines without I/O. Their signals
+//! may be lost, duplicated or delayed. After any call, drain their `poll_*` methods; call `advance` at
+//! `poll_timeout`. `docs/protocol-e2ee.md` specifies the formats.
+
+mod anchor;
+pub mod audit;
+mod broadcast;
+mod call;
+mod channel;
+mod epoch;
+mod frame;
+mod opener;
+mod output;
+mod sealer;
+mod wrap;
+
+pub use audit::KeyLog;
+pub use broadcast::{
+    BroadcastReceiver, BroadcastSender, HandshakeJob, HandshakeResult, ReceiverEvent, Refusal, SenderEvent,
+    SenderStats, SignatureCache, SliceError,
+};
+pub use call::{CallEnd, CallEvent, CallSession, SafetyCode};
+pub use frame::{BundleError, Frame, Position, ReceivedFrame, SealError};

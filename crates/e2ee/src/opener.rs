@@ -1,0 +1,110 @@
+//! The only code that accepts frames, for broadcasts and calls alike (I5, I6, I7).
+
+use std::collections::VecDeque;
+
+use blindrelay_proto::bundle::FrameHeader;
+use blindrelay_proto::{Incarnation, Instant};
+use blindrelay_sframe::{Header, OpeningKey};
+
+use crate::anchor::Anchor;
+use crate::audit::Auditor;
+use crate::epoch::{Epoch, split_key_id};
+use crate::frame::{Frame, Position, ReceivedFrame};
+
+/// The most generations whose keys are held.
+const MAX_GENERATION_COUNT: usize = 64;
+
+/// Why a frame was not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case", prefix = "frame_")]
+pub enum OpenError {
+    Unauthentic,
+    /// Its counter does not exceed the last accepted counter.
+    Duplicate,
+    Stale,
+    WithoutKey {
+        generation: u64,
+    },
+}
+
+/// Opens the frames of one incarnation in counter order. A frame that does not authenticate changes nothing.
+pub struct FrameOpener {
+    pub auditor: Auditor,
+    pub anchor: Anchor,
+    incarnation: Incarnation,
+    last_counter: Option<u64>,
+    /// The earliest held step of each generation, ascending.
+    epochs: VecDeque<Epoch>,
+    /// The key ID and the key of the last accepted frame.
+    active: Option<(u64, OpeningKey)>,
+}
+
+impl FrameOpener {
+    /// Returns an opener that labels frames with `incarnation` and accepts only counters above `last_counter`.
+    pub fn new(auditor: Auditor, anchor: Anchor, incarnation: Incarnation, last_counter: Option<u64>) -> Self {
+        Self { auditor, anchor, incarnation, last_counter, epochs: VecDeque::new(), active: None }
+    }
+
+    pub fn set_incarnation_number(&mut self, number: u64) {
+        self.incarnation.number = number;
+    }
+
+    /// Adds an authenticated epoch, unless it precedes the last accepted frame.
+    pub fn insert_epoch(&mut self, epoch: Epoch) {
+        self.auditor.log_epoch(&epoch);
+        if self.active.as_ref().is_some_and(|(key_id, _)| epoch.key_id < *key_id) {
+            return;
+        }
+        match self.epochs.binary_search_by_key(&epoch.generation(), Epoch::generation) {
+            Ok(index) if epoch.key_id < self.epochs[index].key_id => self.epochs[index] = epoch,
+            Ok(_) => {}
+            Err(index) => self.epochs.insert(index, epoch),
+        }
+        if self.epochs.len() > MAX_GENERATION_COUNT {
+            self.epochs.pop_front();
+        }
+    }
+
+    /// Accepts the frame if it is next in order, authentic and fresh, and erases the epochs before its own.
+    pub fn open_frame(
+        &mut self,
+        now: Instant,
+        header: FrameHeader,
+        ciphertext: &[u8],
+    ) -> Result<ReceivedFrame, OpenError> {
+        let (Header { key_id, counter }, _) = Header::decode(ciphertext).map_err(|_| OpenError::Unauthentic)?;
+        if Some(counter) <= self.last_counter {
+            return Err(OpenError::Duplicate);
+        }
+        let metadata = header.encode_metadata(&self.auditor.scope.stream, self.auditor.scope.incarnation);
+        let payload = match &self.active {
+            Some((active_id, key)) if *active_id == key_id => {
+                key.open(&metadata, ciphertext).map_err(|_| OpenError::Unauthentic)?
+            }
+            _ => self.open_in_new_epoch(key_id, &metadata, ciphertext)?,
+        };
+        if !self.anchor.check_freshness(now, header.timestamp_ms) {
+            return Err(OpenError::Stale);
+        }
+        self.last_counter = Some(counter);
+        Ok(ReceivedFrame {
+            frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload: payload.into() },
+            position: Position { incarnation: self.incarnation, counter },
+            timestamp_ms: header.timestamp_ms,
+        })
+    }
+
+    fn open_in_new_epoch(&mut self, key_id: u64, metadata: &[u8], ciphertext: &[u8]) -> Result<Vec<u8>, OpenError> {
+        let (index, epoch) = (self.epochs.iter().enumerate())
+            .find_map(|(index, epoch)| Some((index, epoch.ratchet_to(key_id)?)))
+            .ok_or(OpenError::WithoutKey { generation: split_key_id(key_id).0 })?;
+        let material = epoch.derive_material();
+        let key = OpeningKey::new(&material);
+        let payload = key.open(metadata, ciphertext).map_err(|_| OpenError::Unauthentic)?;
+        self.auditor.log_material(&epoch, &material);
+        self.epochs.drain(..index);
+        self.epochs[0] = epoch;
+        self.active = Some((key_id, key));
+        Ok(payload)
+    }
+}

@@ -1,0 +1,139 @@
+//! The only code that seals frames, for broadcasts and calls alike (I2, I3, I4).
+
+use std::ops::Range;
+use std::time::Duration;
+
+use blindrelay_proto::bundle::{Entry, FrameHeader, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH};
+use blindrelay_proto::{Bundle, Identity, Instant};
+use blindrelay_sframe::SealingKey;
+use bytes::Bytes;
+
+use crate::audit::{Auditor, Fingerprint, SealRecord, compute_fingerprint};
+use crate::epoch::Epoch;
+use crate::frame::{Frame, SealError};
+
+/// An epoch ends this long after its first frame.
+const RATCHET_INTERVAL: Duration = Duration::from_secs(2);
+/// A bundle is full at this length, so that one more frame of any size still fits.
+const FULL_BUNDLE_LENGTH: usize = MAX_FRAME_LENGTH / 2;
+
+struct ActiveEpoch {
+    epoch: Epoch,
+    key: SealingKey,
+    key_fingerprint: Fingerprint,
+    first_frame_at: Option<Instant>,
+}
+
+/// Seals the frames of one incarnation and collects them in bundles.
+pub struct FrameSealer {
+    pub auditor: Auditor,
+    /// Frames are sealed only before this instant.
+    pub valid_until: Instant,
+    origin: Instant,
+    active: Option<ActiveEpoch>,
+    bundle_count: u64,
+    frames: Vec<(FrameHeader, Range<usize>)>,
+    ciphertexts: Vec<u8>,
+}
+
+impl FrameSealer {
+    /// Returns a sealer without a key, whose timestamps count from `origin`.
+    pub fn new(origin: Instant, auditor: Auditor) -> Self {
+        let (frames, ciphertexts) = Default::default();
+        Self { auditor, valid_until: Instant::ZERO, origin, active: None, bundle_count: 0, frames, ciphertexts }
+    }
+
+    pub fn get_timestamp_ms(&self, now: Instant) -> u64 {
+        (now - self.origin).as_millis() as u64
+    }
+
+    /// Returns the earliest instant whose timestamp is `timestamp_ms`.
+    pub fn get_instant(&self, timestamp_ms: u64) -> Instant {
+        self.origin + Duration::from_millis(timestamp_ms)
+    }
+
+    pub fn get_epoch(&self) -> Option<&Epoch> {
+        self.active.as_ref().map(|active| &active.epoch)
+    }
+
+    /// Returns the active generation, or 0 before the first.
+    pub fn get_generation(&self) -> u64 {
+        self.get_epoch().map_or(0, Epoch::generation)
+    }
+
+    /// Switches to the later `epoch`, and returns the previous epoch if it sealed a frame.
+    pub fn activate(&mut self, epoch: Epoch, valid_until: Instant) -> Option<Epoch> {
+        assert!(self.get_epoch().is_none_or(|active| active.key_id < epoch.key_id), "key IDs only increase");
+        let material = epoch.derive_material();
+        self.auditor.log_material(&epoch, &material);
+        let (key, retired_epoch) = match self.active.take() {
+            Some(mut previous) => {
+                previous.key.rekey(&material);
+                (previous.key, previous.first_frame_at.map(|_| previous.epoch))
+            }
+            None => (SealingKey::new(&material, 0), None),
+        };
+        let key_fingerprint = compute_fingerprint(material.key());
+        self.active = Some(ActiveEpoch { epoch, key, key_fingerprint, first_frame_at: None });
+        self.valid_until = valid_until;
+        retired_epoch
+    }
+
+    /// Takes a ratchet step if one is due, and returns the epoch that it ended.
+    pub fn ratchet_if_due(&mut self, now: Instant) -> Option<Epoch> {
+        let active = self.active.as_ref()?;
+        if now < active.first_frame_at? + RATCHET_INTERVAL {
+            return None;
+        }
+        let next_epoch = active.epoch.ratchet_to(active.epoch.key_id + 1)?;
+        self.activate(next_epoch, self.valid_until)
+    }
+
+    /// Seals `frame` into the open bundle and returns its counter.
+    pub fn seal_frame(&mut self, now: Instant, frame: &Frame) -> Result<u64, SealError> {
+        if frame.payload.len() > MAX_FRAME_LENGTH {
+            return Err(SealError::TooLarge);
+        }
+        if self.is_bundle_full() {
+            return Err(SealError::BundleFull);
+        }
+        let timestamp_ms = self.get_timestamp_ms(now);
+        let active = self.active.as_mut().filter(|_| now < self.valid_until).ok_or(SealError::Paused)?;
+        let header = FrameHeader { track: frame.track, is_keyframe: frame.is_keyframe, timestamp_ms };
+        let scope = self.auditor.scope;
+        let metadata = header.encode_metadata(&scope.stream, scope.incarnation);
+        let start = self.ciphertexts.len();
+        let info = active.key.seal(&metadata, &frame.payload, &mut self.ciphertexts).map_err(|_| SealError::Paused)?;
+        active.first_frame_at.get_or_insert(now);
+        self.frames.push((header, start..self.ciphertexts.len()));
+        let (key_id, counter) = (info.header.key_id, info.header.counter);
+        if let Some(key_log) = &self.auditor.key_log {
+            let key_fingerprint = active.key_fingerprint;
+            key_log.log_seal(scope, &SealRecord { key_fingerprint, nonce: info.nonce, key_id, counter, time: now });
+        }
+        Ok(counter)
+    }
+
+    pub fn is_bundle_full(&self) -> bool {
+        self.frames.len() >= MAX_BUNDLE_FRAME_COUNT || self.ciphertexts.len() >= FULL_BUNDLE_LENGTH
+    }
+
+    /// Encodes the open bundle, signed by `signer` if there is one, and opens the next.
+    pub fn finish_bundle(&mut self, signer: Option<&Identity>) -> Bytes {
+        self.bundle_count += 1;
+        let entries = self.frames.drain(..).map(|(header, range)| Entry::Frame(header, &self.ciphertexts[range]));
+        let scope = self.auditor.scope;
+        let mut bundle = Bundle {
+            incarnation: scope.incarnation,
+            sequence: self.bundle_count,
+            signature: None,
+            entries: entries.collect(),
+        };
+        if let Some(identity) = signer {
+            bundle.sign(&scope.stream, identity);
+        }
+        let bytes = bundle.encode();
+        self.ciphertexts.clear();
+        bytes.into()
+    }
+}
