@@ -174,7 +174,10 @@ impl Endpoint {
         self.output.events.retain(|event| event.link() != link);
     }
 
-    /// Returns whether any link exists, closing ones included.
+    /// Calls [`close`](Self::close) on every link.
+pub fn close_all(&mut self) { self.slots.iter().map(|(_, slot)| slot.id).collect::<Vec<_>>().into_iter().for_each(|link| self.close(link)); }
+
+/// Returns whether any link exists, closing ones included.
     pub fn has_links(&self) -> bool {
         !self.slots.is_empty()
     }
