@@ -1,5 +1,6 @@
 //! The blindrelay SDK: end-to-end encrypted broadcasts and calls over relays that see only ciphertext.
 
+pub mod node;
 pub mod sdk;
 pub mod store;
 

@@ -1,0 +1,438 @@
+//! One party of a call: a reporter who listens, or a source who dials an invite.
+//!
+//! Both parties keep links to the two best relays of the reporter's line. The source chooses the path and proves
+//! itself on it; the reporter follows the newest proof and asks that relay to bridge the two links.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_e2ee::{self as e2ee, CallSession, Frame, ReceivedFrame, SafetyCode, SealError};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{
+    Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Route, Signer, StreamId, Trust, TrustError,
+    UnixTime,
+};
+use blindrelay_transport::message::{Admission, Message, Start};
+use blindrelay_transport::{LinkId, MediaProfile, Tap};
+use zeroize::Zeroizing;
+
+use super::GapDetector;
+use super::sending::{FLUSH_DURATION, Outgoing};
+use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
+
+/// The frames of this period share a bundle and a send. It is just below the interval of audio frames.
+const BUNDLE_INTERVAL: Duration = Duration::from_millis(19);
+/// The source takes the other path after this much silence from the reporter, plus three round trips to the relay.
+const PATH_TIMEOUT: Duration = Duration::from_millis(650);
+/// The call counts as reconnecting after this much silence.
+const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A source that has not reached the reporter for this long also tries relays other than the best two.
+const EXPLORATION_DELAY: Duration = Duration::from_secs(4);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Why a call has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallEnd {
+    /// The application stopped the node.
+    #[error("the call was stopped")]
+    Stopped,
+    /// The end-to-end session ended.
+    #[error(transparent)]
+    Session(e2ee::CallEnd),
+    /// The relays do not accept the invite or credential.
+    #[error("the relays refused access: {0}")]
+    Refused(TrustError),
+}
+
+/// What a call party is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CallState {
+    /// A reporter is listening, or a source is dialing.
+    Waiting,
+    /// Frames flow in both directions.
+    Connected {
+        /// The invite that the source used.
+        invite: InviteId,
+        /// Both parties see the same code unless someone is in the middle. It changes with every handshake.
+        safety_code: SafetyCode,
+    },
+    /// The other party has been silent.
+    Reconnecting,
+    /// The call is over. A reporter then returns to `Waiting`, unless the node was stopped or refused.
+    Ended(CallEnd),
+}
+
+/// What a call party reports.
+#[derive(Clone, Debug)]
+pub enum CallEvent {
+    /// The state has changed.
+    State(CallState),
+    /// The other party's next frame, authentic and in order.
+    Frame(ReceivedFrame),
+    /// Frames before the next one are missing.
+    Gap {
+        /// How many, over all tracks.
+        frame_count: u64,
+    },
+    /// The other party needs a keyframe.
+    KeyframeRequested,
+    /// The path to the other party carries at least this much media.
+    Bitrate {
+        /// The estimate, after headers and repair.
+        bits_per_second: u64,
+    },
+    /// The call now passes through another relay.
+    RelayChanged {
+        /// The relay's address.
+        address: SocketAddr,
+    },
+}
+
+/// The state machine of a call party.
+pub struct CallNode {
+    uplink: Uplink,
+    session: CallSession,
+    is_source: bool,
+    /// The source's chosen link, or the link on which the reporter last confirmed the source.
+    path: Option<LinkId>,
+    path_since: Instant,
+    /// The relay has said that the other party is not at `path`.
+    is_peer_absent: bool,
+    relay: Option<SocketAddr>,
+    outgoing: Outgoing,
+    /// What the other party's link carries, in bytes per second.
+    peer_rate: Option<f64>,
+    /// When the other party was last heard, or the node started.
+    last_heard: Instant,
+    next_check: Option<Instant>,
+    state: CallState,
+    /// The `Connected` state of the current session.
+    connected_state: Option<CallState>,
+    /// Set once the node has ended: the links close at this time.
+    close_time: Option<Instant>,
+    gaps: GapDetector,
+    events: VecDeque<CallEvent>,
+}
+
+impl CallNode {
+    /// Returns a source that dials the reporter of `invite`.
+    pub fn new_caller(invite: Invite, now: Now, mut entropy: Entropy) -> Self {
+        let session = CallSession::new_caller(&invite, entropy.fork());
+        let Invite { organization, bootstrap, pass, identity, .. } = invite;
+        let stream = StreamId::for_line(&pass.credential.get_unverified().identity.signing);
+        let trust = Trust::new(organization);
+        let validity = trust.verify(&pass, now.wall).map(drop);
+        let membership = Membership { stream, admission: Admission::Pass(pass), identity, profile: MediaProfile::Call };
+        let mut uplink = Uplink::new(membership, trust, RANKED_POLICY, entropy);
+        uplink.select_ranked_relays(&bootstrap);
+        let mut node = Self::new(uplink, session, true, now.instant);
+        validity.unwrap_or_else(|error| node.end(now.instant, CallEnd::Refused(error)));
+        node
+    }
+
+    /// Returns a reporter that accepts the invites of [`set_invites`](Self::set_invites), one call at a time.
+    pub fn new_listener(signer: Signer, trust: Trust, now: Now, mut entropy: Entropy) -> Self {
+        let session = CallSession::new_listener(signer.identity.clone(), entropy.fork());
+        let stream = StreamId::for_line(&signer.identity.public().signing);
+        let admission = Admission::Credential(signer.credential);
+        let membership = Membership { stream, admission, identity: signer.identity, profile: MediaProfile::Call };
+        let mut uplink = Uplink::new(membership, trust, RANKED_POLICY, entropy);
+        uplink.select_ranked_relays(&[]);
+        Self::new(uplink, session, false, now.instant)
+    }
+
+    fn new(uplink: Uplink, session: CallSession, is_source: bool, now: Instant) -> Self {
+        Self {
+            outgoing: Outgoing::new(uplink.stream(), BUNDLE_INTERVAL),
+            uplink,
+            session,
+            is_source,
+            path: None,
+            path_since: now,
+            is_peer_absent: false,
+            relay: None,
+            peer_rate: None,
+            last_heard: now,
+            next_check: None,
+            state: CallState::Waiting,
+            connected_state: None,
+            close_time: None,
+            gaps: GapDetector::default(),
+            events: VecDeque::from([CallEvent::State(CallState::Waiting)]),
+        }
+    }
+
+    /// Replaces the invites that a reporter accepts. A call under an invite that is missing ends.
+    pub fn set_invites(&mut self, invites: Vec<(InviteId, Zeroizing<[u8; 32]>, UnixTime)>) {
+        self.session.set_invites(invites);
+    }
+
+    /// Seals `frame` and returns its counter.
+    pub fn send_frame(&mut self, now: Now, frame: &Frame) -> Result<u64, SealError> {
+        let counter = self.session.seal_frame(now, frame)?;
+        self.outgoing.record_frame();
+        if self.session.is_bundle_full() {
+            self.finish_bundle(now);
+        }
+        Ok(counter)
+    }
+
+    /// Asks the other party for a keyframe.
+    pub fn request_keyframe(&mut self, now: Now) {
+        self.session.request_keyframe(now);
+        self.process_session_output(now.instant);
+    }
+
+    /// Ends the current call. A reporter goes on listening.
+    pub fn hang_up(&mut self, now: Now) {
+        if self.outgoing.get_bundle_time().is_some() {
+            self.finish_bundle(now);
+        }
+        self.outgoing.fanout.advance(now.instant, &mut self.uplink.endpoint);
+        self.session.hang_up(now);
+        self.process_session_output(now.instant);
+    }
+
+    /// Hangs up and closes the links.
+    pub fn stop(&mut self, now: Now) {
+        self.hang_up(now);
+        self.end(now.instant, CallEnd::Stopped);
+    }
+
+    /// Returns whether the node has ended and has nothing more to send.
+    pub fn is_finished(&self) -> bool {
+        self.close_time.is_some() && !self.uplink.endpoint.has_links()
+    }
+
+    /// Returns the relay that bridged the call last.
+    pub fn get_relay(&self) -> Option<SocketAddr> {
+        self.relay
+    }
+
+    /// Returns the end-to-end session, to install an audit hook.
+    pub fn session_mut(&mut self) -> &mut CallSession {
+        &mut self.session
+    }
+
+    /// Installs `tap` beneath link encryption.
+    pub fn set_tap(&mut self, tap: Box<dyn Tap>) {
+        self.uplink.endpoint.set_tap(tap);
+    }
+
+    /// Returns the counts of dropped input by reason.
+    pub fn counters(&self) -> Counters {
+        let mut counters = self.uplink.endpoint.counters().clone();
+        counters.merge(self.session.counters());
+        counters
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<CallEvent> {
+        self.events.pop_front()
+    }
+
+    fn end(&mut self, now: Instant, reason: CallEnd) {
+        self.set_state(CallState::Ended(reason));
+        self.close_time.get_or_insert(if self.relay.is_some() { now + FLUSH_DURATION } else { now });
+    }
+
+    fn set_state(&mut self, state: CallState) {
+        if self.state != state && self.close_time.is_none() {
+            self.state = state.clone();
+            self.events.push_back(CallEvent::State(state));
+        }
+    }
+
+    fn finish_bundle(&mut self, now: Now) {
+        self.outgoing.append_bundle(now.instant, self.session.finish_bundle(now));
+    }
+
+    fn process_events(&mut self, now: Now) {
+        while let Some(event) = self.uplink.poll_event(now) {
+            match event {
+                _ if self.close_time.is_some() => {}
+                UplinkEvent::Activated(link) if self.is_source && self.path.is_none() => {
+                    self.switch_path(now.instant, link);
+                    self.session.handle_path_change(now);
+                }
+                UplinkEvent::Released(link) => self.outgoing.fanout.unsubscribe(link),
+                UplinkEvent::Message(link, message) => self.handle_message(now, link, message),
+                // The session counts a bad bundle, and a relay that sends only those is left for its silence.
+                UplinkEvent::Bundle(_, bytes) => drop(self.session.handle_bundle(now, bytes)),
+                UplinkEvent::ManifestChanged => self.uplink.select_ranked_relays(&[]),
+                UplinkEvent::Refused(error) => self.end(now.instant, CallEnd::Refused(error)),
+                UplinkEvent::Activated(_) | UplinkEvent::Foreign(_) => {}
+            }
+            self.process_session_output(now.instant);
+        }
+    }
+
+    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
+        let is_on_path = self.path == Some(link);
+        match message {
+            Message::Welcome { .. } => self.uplink.selector.report_progress(now.instant, link),
+            Message::Request { mut route, payload } if !self.is_source && route.0.len() < Route::MAX_LENGTH => {
+                route.0.push(link.0);
+                self.session.handle_signal(now, route, &payload);
+            }
+            Message::Reply { payload, .. } if self.is_source => {
+                self.session.handle_signal(now, Route::default(), &payload)
+            }
+            Message::Bridged if is_on_path => {
+                self.is_peer_absent = false;
+                if !self.outgoing.fanout.is_subscribed(link) {
+                    self.outgoing.fanout.subscribe(now.instant, link, Start::Recent);
+                }
+                if let Some(address) = self.uplink.get_address(self.path).filter(|address| self.relay != Some(*address))
+                {
+                    self.relay = Some(address);
+                    self.events.push_back(CallEvent::RelayChanged { address });
+                }
+            }
+            Message::PeerAbsent => {
+                self.is_peer_absent |= is_on_path;
+                self.outgoing.fanout.unsubscribe(link);
+            }
+            Message::PeerRate(rate) if is_on_path => self.peer_rate = Some(rate.into()),
+            Message::Bridged | Message::PeerRate(_) => {}
+            _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
+        }
+    }
+
+    fn switch_path(&mut self, now: Instant, link: LinkId) {
+        if let Some(previous) = self.path.replace(link).filter(|previous| *previous != link) {
+            self.outgoing.fanout.unsubscribe(previous);
+        }
+        self.uplink.selector.pin(Some(link));
+        (self.path_since, self.is_peer_absent) = (now, false);
+        self.next_check = Some(now + CHECK_INTERVAL);
+    }
+
+    fn process_session_output(&mut self, now: Instant) {
+        while let Some((mut route, payload)) = self.session.poll_signal() {
+            let link = if self.is_source { self.path } else { route.0.pop().map(LinkId) };
+            let message =
+                if self.is_source { Message::Request { route, payload } } else { Message::Reply { route, payload } };
+            link.into_iter().for_each(|link| self.uplink.endpoint.send(link, &message));
+        }
+        while let Some(event) = self.session.poll_event() {
+            self.handle_session_event(now, event);
+        }
+    }
+
+    fn handle_session_event(&mut self, now: Instant, event: e2ee::CallEvent) {
+        match event {
+            e2ee::CallEvent::Frame(frame) => {
+                self.events.extend(
+                    self.gaps.record_position(frame.position).map(|frame_count| CallEvent::Gap { frame_count }),
+                );
+                self.events.push_back(CallEvent::Frame(frame));
+            }
+            e2ee::CallEvent::Connected { invite, safety_code } => {
+                // The bundles of an earlier session would not open.
+                self.outgoing = Outgoing::new(self.uplink.stream(), BUNDLE_INTERVAL);
+                let state = CallState::Connected { invite, safety_code };
+                (self.connected_state, self.last_heard) = (Some(state.clone()), now);
+                self.set_state(state);
+            }
+            e2ee::CallEvent::PathConfirmed(mut route) => {
+                if let Some(link) = route.0.pop().map(LinkId) {
+                    self.switch_path(now, link);
+                    self.uplink.endpoint.send(link, &Message::Bridge(route));
+                }
+            }
+            e2ee::CallEvent::KeyframeRequested => self.events.push_back(CallEvent::KeyframeRequested),
+            e2ee::CallEvent::Ended(reason) if self.is_source => self.end(now, CallEnd::Session(reason)),
+            e2ee::CallEvent::Ended(reason) => {
+                (self.connected_state, self.next_check) = (None, None);
+                self.uplink.selector.pin(None);
+                self.set_state(CallState::Ended(CallEnd::Session(reason)));
+                self.set_state(CallState::Waiting);
+            }
+        }
+    }
+
+    /// Updates the state and the bitrate estimate, and lets a source leave a failed path.
+    /// Returns whether the source has switched.
+    fn check_path(&mut self, now: Instant) -> bool {
+        self.next_check = Some(now + CHECK_INTERVAL);
+        self.last_heard = self.last_heard.max(self.session.get_last_heard().unwrap_or_default());
+        if let Some(connected_state) = self.connected_state.clone() {
+            self.set_state(if now < self.last_heard + RECONNECTING_TIMEOUT {
+                connected_state
+            } else {
+                CallState::Reconnecting
+            });
+        }
+        let status = self.path.and_then(|link| self.uplink.endpoint.get_status(link));
+        if let (Some(status), Some(peer_rate)) = (status, self.peer_rate) {
+            let estimate = self.outgoing.update_bitrate(now, status.get_media_rate().min(peer_rate));
+            self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
+        }
+        if !self.is_source {
+            return false;
+        }
+        let healthy_links = self.uplink.get_healthy_links(now);
+        let path_timeout = PATH_TIMEOUT + status.map_or(Duration::ZERO, |status| status.rtt * 3);
+        let is_peer_silent = now >= self.last_heard.max(self.path_since) + path_timeout;
+        let has_relay_failed = self.path.is_none_or(|link| {
+            !healthy_links.contains(&link) && (status.is_none() || self.uplink.selector.is_proven(link))
+        });
+        let is_refused = self.is_peer_absent && now >= self.path_since + 2 * CHECK_INTERVAL;
+        if !(is_peer_silent || has_relay_failed || is_refused) {
+            return false;
+        }
+        let other_link = healthy_links.iter().find(|link| self.path != Some(**link));
+        let Some(&link) = other_link.or(healthy_links.first()) else { return false };
+        let has_failed_long = now >= self.last_heard + EXPLORATION_DELAY && healthy_links.first() == Some(&link);
+        if let Some(previous) = self.path.filter(|previous| has_failed_long && *previous != link) {
+            self.uplink.selector.reject(now, previous, &mut self.uplink.endpoint);
+        }
+        self.switch_path(now, link);
+        true
+    }
+}
+
+impl Node for CallNode {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.uplink.endpoint.handle_datagram(now, source, datagram);
+        self.process_events(now);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        match self.close_time {
+            Some(close_time) if close_time <= now.instant => {
+                self.close_time = Some(Instant::ZERO);
+                self.uplink.close();
+            }
+            Some(_) => {}
+            None => {
+                self.uplink.advance_selector(now.instant);
+                self.process_events(now);
+                if self.next_check.is_some_and(|next_check| next_check <= now.instant) && self.check_path(now.instant) {
+                    self.session.handle_path_change(now);
+                }
+                self.session.advance(now);
+                self.process_session_output(now.instant);
+                if self.outgoing.get_bundle_time().is_some_and(|bundle_time| bundle_time <= now.instant) {
+                    self.finish_bundle(now);
+                }
+                self.outgoing.fanout.advance(now.instant, &mut self.uplink.endpoint);
+            }
+        }
+        self.uplink.endpoint.advance(now, outbox);
+        self.process_events(now);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        if let Some(close_time) = self.close_time {
+            return find_earliest([
+                self.uplink.endpoint.poll_timeout(),
+                Some(close_time).filter(|time| *time > Instant::ZERO),
+            ]);
+        }
+        let own_times = [self.next_check, self.outgoing.get_bundle_time(), self.outgoing.fanout.poll_timeout()];
+        find_earliest([self.uplink.poll_timeout(), self.session.poll_timeout()].into_iter().chain(own_times))
+    }
+}

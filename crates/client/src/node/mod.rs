@@ -1,0 +1,25 @@
+//! The clients as sans-IO state machines. The SDK, the load generator and the simulator all drive these.
+
+mod call;
+mod publisher;
+mod sending;
+mod uplink;
+mod viewer;
+
+pub use call::{CallEnd, CallEvent, CallNode, CallState};
+pub use publisher::{PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState};
+pub use viewer::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
+
+use blindrelay_e2ee::Position;
+
+/// Counts the frames that a receiver missed between those that it accepted.
+#[derive(Default)]
+struct GapDetector(Option<Position>);
+
+impl GapDetector {
+    /// Returns how many frames of the same incarnation precede `position` and were not accepted, if any.
+    fn record_position(&mut self, position: Position) -> Option<u64> {
+        let previous = self.0.replace(position).filter(|previous| previous.incarnation == position.incarnation)?;
+        Some(position.counter - previous.counter - 1).filter(|frame_count| *frame_count > 0)
+    }
+}

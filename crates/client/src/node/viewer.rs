@@ -1,0 +1,468 @@
+//! A viewer: follows a broadcast through whichever relay is healthy.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_e2ee::{BroadcastReceiver, BundleError, Position, ReceivedFrame, ReceiverEvent, Refusal};
+use blindrelay_proto::bundle::Entry;
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{
+    Bundle, Contact, Counters, Delegated, Entropy, Instant, Node, Now, Outbox, Route, StreamHeader, Track, Trust,
+    TrustError, ViewerAccess,
+};
+use blindrelay_transport::message::{Admission, Message, Start};
+use blindrelay_transport::{Candidate, LinkId, MediaProfile, SelectorPolicy, Tap};
+use bytes::Bytes;
+
+use super::GapDetector;
+use super::uplink::{Membership, Uplink, UplinkEvent};
+
+/// Longer than a relay's timeout for its parent, so that a fault upstream does not move the viewers.
+const STALL_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Bundles stop counting as progress when none of their frames has opened for this long, because a relay that
+/// withholds signals or keys is as useless as one that withholds media.
+const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The viewer is no longer playing after this long without a frame.
+const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CANDIDATE_COUNT: usize = 24;
+
+/// The settings of a [`ViewerNode`].
+#[derive(Clone, Debug)]
+pub struct ViewerConfig {
+    /// The ticket with its secret.
+    pub access: ViewerAccess,
+    /// A manifest that the application already holds. Otherwise the first relay supplies one.
+    pub trust: Option<Trust>,
+    /// Relays of this zone are preferred.
+    pub zone: Option<String>,
+    /// The last frame that an earlier run accepted. No frame up to it is accepted again.
+    pub last_position: Option<Position>,
+}
+
+/// Why a viewer has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ViewerEnd {
+    /// The application left.
+    #[error("you left the broadcast")]
+    Left,
+    /// An administrator removed the subscriber.
+    #[error("an administrator removed you from this channel")]
+    Removed,
+    /// The ticket or its issuer's credential has expired.
+    #[error("the ticket has expired")]
+    Expired,
+    /// Newer sessions of the same ticket reached its limit.
+    #[error("the ticket is in use on too many other devices")]
+    Replaced,
+    /// The ticket is not accepted for another reason.
+    #[error("the ticket was refused: {0}")]
+    Refused(TrustError),
+}
+
+impl From<TrustError> for ViewerEnd {
+    fn from(error: TrustError) -> Self {
+        if error == TrustError::Expired { Self::Expired } else { Self::Refused(error) }
+    }
+}
+
+/// What a viewer is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViewerState {
+    /// No frame has arrived yet.
+    Connecting,
+    /// Frames are arriving.
+    Playing,
+    /// Frames are arriving, but the link is too thin for video.
+    AudioOnly,
+    /// A relay answers, but the publisher is absent, idle or paused.
+    Paused,
+    /// No relay answers.
+    Reconnecting,
+    /// The final state.
+    Ended(ViewerEnd),
+}
+
+/// What a viewer reports.
+#[derive(Clone, Debug)]
+pub enum ViewerEvent {
+    /// The next frame, authentic and in sender order.
+    Frame(ReceivedFrame),
+    /// The state has changed.
+    State(ViewerState),
+    /// Frames before the next one are missing.
+    Gap {
+        /// How many, over all tracks.
+        frame_count: u64,
+    },
+    /// The stream now arrives from another relay.
+    RelayChanged {
+        /// The relay's address.
+        address: SocketAddr,
+    },
+}
+
+/// The state machine of a viewer.
+pub struct ViewerNode {
+    uplink: Uplink,
+    receiver: BroadcastReceiver,
+    entropy: Entropy,
+    zone: Option<String>,
+    header: Option<Box<Delegated<StreamHeader>>>,
+    /// The newest authentic bundle of the header's incarnation.
+    last_sequence: Option<u64>,
+    /// The link that carries signals.
+    signal_link: Option<LinkId>,
+    /// The link that delivers the stream, and its relay.
+    media_link: Option<LinkId>,
+    relay: Option<SocketAddr>,
+    /// The arrival of the oldest frame that no accepted frame has followed.
+    unreadable_since: Option<Instant>,
+    last_frame: Option<Instant>,
+    is_video_omitted: bool,
+    is_source_lost: bool,
+    state: ViewerState,
+    gaps: GapDetector,
+    events: VecDeque<ViewerEvent>,
+}
+
+impl ViewerNode {
+    /// Returns a viewer that starts connecting at its first `advance`.
+    pub fn new(config: ViewerConfig, now: Now, mut entropy: Entropy) -> Self {
+        let ViewerAccess { organization, bootstrap, ticket, identity } = config.access;
+        let trust = config.trust.unwrap_or_else(|| Trust::new(organization));
+        let zone_size = trust
+            .manifest()
+            .map(|manifest| manifest.relays.iter().filter(|relay| Some(&relay.zone) == config.zone.as_ref()).count());
+        // A race against a relay of another zone could be won by that relay.
+        let race_count = if zone_size == Some(1) { 1 } else { 2 };
+        let policy =
+            SelectorPolicy { link_count: 1, race_count, prefers_earlier: false, stall_timeout: Some(STALL_TIMEOUT) };
+        let (stream, expiry) = (ticket.get_unverified().channel, ticket.get_unverified().expiry);
+        let membership = Membership {
+            stream,
+            admission: Admission::Ticket(ticket.clone()),
+            identity: identity.clone(),
+            profile: MediaProfile::Viewer,
+        };
+        let mut viewer = Self {
+            uplink: Uplink::new(membership, trust, policy, entropy.fork()),
+            receiver: BroadcastReceiver::new(ticket, identity, config.last_position, entropy.fork()),
+            entropy,
+            zone: config.zone,
+            header: None,
+            last_sequence: None,
+            signal_link: None,
+            media_link: None,
+            relay: None,
+
+            unreadable_since: None,
+            last_frame: None,
+            is_video_omitted: false,
+            is_source_lost: false,
+            state: ViewerState::Connecting,
+            gaps: GapDetector(config.last_position),
+            events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
+        };
+        viewer.select_relays(bootstrap);
+        if now.wall >= expiry {
+            viewer.end(ViewerEnd::Expired);
+        }
+        viewer
+    }
+
+    /// Says goodbye to the publisher and closes the links.
+    pub fn leave(&mut self, now: Now) {
+        self.receiver.leave(now);
+        self.send_signals();
+        self.end(ViewerEnd::Left);
+    }
+
+    /// Returns whether the viewer has ended and has nothing more to send.
+    pub fn is_finished(&self) -> bool {
+        self.has_ended() && !self.uplink.endpoint.has_links()
+    }
+
+    /// Returns the relay that delivered the newest bundle.
+    pub fn get_relay(&self) -> Option<SocketAddr> {
+        self.relay
+    }
+
+    /// Returns the end-to-end receiver, to install a signature cache or an audit hook.
+    pub fn receiver_mut(&mut self) -> &mut BroadcastReceiver {
+        &mut self.receiver
+    }
+
+    /// Installs `tap` beneath link encryption.
+    pub fn set_tap(&mut self, tap: Box<dyn Tap>) {
+        self.uplink.endpoint.set_tap(tap);
+    }
+
+    /// Returns the counts of dropped input by reason.
+    pub fn counters(&self) -> Counters {
+        let mut counters = self.uplink.endpoint.counters().clone();
+        counters.merge(self.receiver.counters());
+        counters
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<ViewerEvent> {
+        self.events.pop_front()
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(self.state, ViewerState::Ended(_))
+    }
+
+    fn end(&mut self, reason: ViewerEnd) {
+        self.set_state(ViewerState::Ended(reason));
+        self.uplink.close();
+    }
+
+    fn set_state(&mut self, state: ViewerState) {
+        if self.state != state && !self.has_ended() {
+            self.state = state;
+            self.events.push_back(ViewerEvent::State(state));
+        }
+    }
+
+    /// Orders the manifest's relays, or `bootstrap` without one, at random with the viewer's zone first.
+    fn select_relays(&mut self, bootstrap: Vec<Contact>) {
+        let mut contacts: Vec<_> = match self.uplink.trust.manifest() {
+            Some(manifest) => manifest
+                .relays
+                .iter()
+                .map(|relay| (relay.contact, self.zone.as_ref().is_some_and(|zone| *zone != relay.zone)))
+                .collect(),
+            None => bootstrap.into_iter().map(|contact| (contact, false)).collect(),
+        };
+        self.entropy.shuffle(&mut contacts);
+        contacts.sort_by_key(|(_, is_remote)| *is_remote);
+        // A relay that is in use stays a candidate, unless it is remote and the zone has relays.
+        let used_addresses: Vec<_> =
+            self.uplink.selector.active_links().filter_map(|link| self.uplink.get_address(Some(link))).collect();
+        let has_local_relays = contacts.first().is_some_and(|(_, is_remote)| !is_remote);
+        let is_kept = |(index, (contact, is_remote)): &(usize, (Contact, bool))| match used_addresses
+            .contains(&contact.address)
+        {
+            true => !(*is_remote && has_local_relays),
+            false => *index < MAX_CANDIDATE_COUNT,
+        };
+        let [steering] = self.entropy.generate_array();
+        let candidates =
+            contacts.into_iter().enumerate().filter(is_kept).map(|(_, (contact, _))| Candidate { contact, steering });
+        self.uplink.selector.set_candidates(candidates);
+    }
+
+    fn process_events(&mut self, now: Now) {
+        while let Some(event) = self.uplink.poll_event(now) {
+            match event {
+                _ if self.has_ended() => {}
+                UplinkEvent::Activated(link) => {
+                    self.unreadable_since = None;
+                    self.send_subscription(link);
+                }
+                UplinkEvent::Bundle(link, bytes) => self.handle_bundle(now, link, bytes),
+                UplinkEvent::Message(link, message) => self.handle_message(now, link, message),
+                UplinkEvent::ManifestChanged => self.handle_manifest_change(now),
+                UplinkEvent::Refused(error) => self.end(error.into()),
+                UplinkEvent::Released(_) | UplinkEvent::Foreign(_) => {}
+            }
+            self.process_receiver_output(now.instant);
+        }
+    }
+
+    /// A publisher whose credential is revoked is no longer listened to.
+    fn handle_manifest_change(&mut self, now: Now) {
+        self.select_relays(Vec::new());
+        self.header.take_if(|header| self.uplink.trust.verify(header, now.wall).is_err());
+    }
+
+    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
+        match message {
+            Message::Announce(header) => self.handle_announcement(now, link, header),
+            Message::Reply { payload, .. } => self.receiver.handle_signal(now, &payload),
+            // The receiver counts a bad slice and recovers by itself.
+            Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
+            Message::SourceLost => self.is_source_lost = true,
+            Message::Welcome { .. } => {}
+            _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
+        }
+    }
+
+    fn handle_announcement(&mut self, now: Now, link: LinkId, signed: Box<Delegated<StreamHeader>>) {
+        if self.header.as_ref() != Some(&signed) {
+            let Some(header) = self
+                .uplink
+                .trust
+                .verify(&signed, now.wall)
+                .ok()
+                .filter(|header| header.channel == self.uplink.stream())
+            else {
+                self.uplink.endpoint.counters_mut().increment("invalid_stream_header");
+                return self.uplink.selector.reject(now.instant, link, &mut self.uplink.endpoint);
+            };
+            if self.header.as_ref().is_some_and(|current| current.get_unverified().incarnation >= header.incarnation) {
+                return;
+            }
+            self.receiver.handle_header(now, header);
+            (self.header, self.last_sequence, self.unreadable_since, self.signal_link) =
+                (Some(signed), None, None, Some(link));
+        } else if self.signal_link.is_none_or(|current| !self.uplink.get_healthy_links(now.instant).contains(&current))
+        {
+            self.set_signal_link(now, link);
+        }
+        // The relay ignores this if the subscription that was sent with the hello has taken effect.
+        self.send_subscription(link);
+    }
+
+    fn set_signal_link(&mut self, now: Now, link: LinkId) {
+        if self.signal_link.replace(link) != Some(link) {
+            self.receiver.handle_path_change(now);
+        }
+    }
+
+    fn send_subscription(&mut self, link: LinkId) {
+        let Some(header) = &self.header else { return };
+        let start = self.last_sequence.map_or(Start::Keyframe, Start::After);
+        self.uplink.endpoint.send(
+            link,
+            &Message::Subscribe { incarnation: header.get_unverified().incarnation, start, next_generation: None },
+        );
+        if let Some(cursor) = self.receiver.key_cursor() {
+            self.uplink.endpoint.send(link, &Message::FollowKeys(cursor));
+        }
+    }
+
+    fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
+        let Some(header) = &self.header else { return };
+        let sequence = match self.receiver.handle_bundle(now, bytes.clone()) {
+            Ok(sequence) => sequence,
+            Err(BundleError::Malformed | BundleError::BadSignature) => {
+                return self.uplink.selector.reject(now.instant, link, &mut self.uplink.endpoint);
+            }
+            Err(_) => return,
+        };
+        let is_current = |bundle: &Bundle<'_>| bundle.incarnation == header.get_unverified().incarnation.number;
+        let Some(bundle) =
+            Bundle::decode(&bytes).ok().filter(|bundle| is_current(bundle) && Some(sequence) >= self.last_sequence)
+        else {
+            return;
+        };
+        // A copy of the newest bundle proves a second link once, and a relay that repeats it proves nothing.
+        if self.last_sequence.replace(sequence) == Some(sequence) && self.uplink.selector.is_proven(link) {
+            return;
+        }
+        if !bundle.entries.is_empty() {
+            self.unreadable_since.get_or_insert(now.instant);
+            let has_video = bundle.frames().any(|(header, _)| header.track == Track::Video);
+            self.is_video_omitted = bundle.entries.iter().any(|entry| matches!(entry, Entry::Omitted(_)))
+                || (self.is_video_omitted && !has_video);
+        }
+        self.is_source_lost = false;
+        if self.unreadable_since.is_none_or(|since| now.instant < since + UNREADABLE_TIMEOUT) {
+            self.uplink.selector.report_progress(now.instant, link);
+            self.follow_best_link(now, link);
+        }
+    }
+
+    /// Moves to `link`, which has just delivered, if the selector will keep it.
+    fn follow_best_link(&mut self, now: Now, link: LinkId) {
+        if (self.media_link, self.signal_link) == (Some(link), Some(link))
+            || self.uplink.get_healthy_links(now.instant).first() != Some(&link)
+        {
+            return;
+        }
+        self.media_link = Some(link);
+        self.set_signal_link(now, link);
+        if let Some(address) = self.uplink.get_address(Some(link)).filter(|address| self.relay != Some(*address)) {
+            self.relay = Some(address);
+            self.events.push_back(ViewerEvent::RelayChanged { address });
+        }
+    }
+
+    fn send_signals(&mut self) {
+        while let Some(payload) = self.receiver.poll_signal() {
+            if let Some(link) = self.signal_link {
+                self.uplink.endpoint.send(link, &Message::Request { route: Route::default(), payload });
+            }
+        }
+    }
+
+    fn process_receiver_output(&mut self, now: Instant) {
+        self.send_signals();
+        while let Some(event) = self.receiver.poll_event() {
+            match event {
+                _ if self.has_ended() => {}
+                ReceiverEvent::Frame(frame) => {
+                    (self.last_frame, self.unreadable_since) = (Some(now), None);
+                    self.set_state(if self.is_video_omitted { ViewerState::AudioOnly } else { ViewerState::Playing });
+                    self.events.extend(
+                        self.gaps.record_position(frame.position).map(|frame_count| ViewerEvent::Gap { frame_count }),
+                    );
+                    self.events.push_back(ViewerEvent::Frame(frame));
+                }
+                ReceiverEvent::Refused(reason) => self.end(match reason {
+                    Refusal::Removed => ViewerEnd::Removed,
+                    Refusal::Replaced => ViewerEnd::Replaced,
+                    Refusal::Expired => ViewerEnd::Expired,
+                    Refusal::IssuerRevoked => ViewerEnd::Refused(TrustError::Revoked),
+                    Refusal::InvalidTicket => ViewerEnd::Refused(TrustError::InvalidSignature),
+                }),
+                ReceiverEvent::Admitted => self
+                    .uplink
+                    .selector
+                    .active_links()
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|link| self.send_subscription(link)),
+            }
+        }
+    }
+
+    fn get_playing_deadline(&self) -> Option<Instant> {
+        let is_playing = matches!(self.state, ViewerState::Playing | ViewerState::AudioOnly);
+        self.last_frame.filter(|_| is_playing).map(|last_frame| last_frame + PLAYING_TIMEOUT)
+    }
+
+    /// Chooses among the states without frames.
+    fn update_idle_state(&mut self, now: Instant) {
+        if self.get_playing_deadline().is_some_and(|deadline| now < deadline) {
+            return;
+        }
+        let is_responsive = |link| {
+            self.uplink.endpoint.get_status(link).is_some_and(|status| now - status.last_received < PLAYING_TIMEOUT)
+        };
+        let has_relay = self.uplink.selector.active_links().any(is_responsive);
+        self.set_state(match (self.last_frame, has_relay) {
+            (Some(_), true) => ViewerState::Paused,
+            (Some(_), false) => ViewerState::Reconnecting,
+            (None, true) if self.is_source_lost => ViewerState::Paused,
+            (None, _) => ViewerState::Connecting,
+        });
+    }
+}
+
+impl Node for ViewerNode {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.uplink.endpoint.handle_datagram(now, source, datagram);
+        self.process_events(now);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        if !self.has_ended() {
+            self.receiver.advance(now);
+            self.process_receiver_output(now.instant);
+            self.uplink.advance_selector(now.instant);
+            self.process_events(now);
+            self.update_idle_state(now.instant);
+        }
+        self.uplink.endpoint.advance(now, outbox);
+        self.process_events(now);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let receiver_time = self.receiver.poll_timeout().filter(|_| !self.has_ended());
+        find_earliest([self.uplink.poll_timeout(), receiver_time, self.get_playing_deadline()])
+    }
+}
