@@ -94,7 +94,7 @@ by the whole interval: it grows by 60% of it.
 | 200 | Sliding(3.0) | 2.541 | 157 | 517/515/522 | 5.2 | 4.3 |
 
 A call crosses two such hops and needs a p50 of 150 ms. That excludes retransmission alone, where most frames wait
-behind an earlier loss, and leaves at most 40 ms for batching on one of the hops. With blocks of one or two symbols a
+behind an earlier loss, and leaves little time for batching on either hop. With blocks of one or two symbols a
 sliding window is clearly better: for audio, a p99 of 145 ms at 3.24 times the media bytes, against 235 ms at 3.72.
 Calls still use block coding, so that there is one repair path. Their tail can be shortened with a lower failure
 target, which costs little at 32 kbit/s.

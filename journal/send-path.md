@@ -13,7 +13,7 @@ sockets, 64 messages per system call. The ring has a registered descriptor, a si
 Receivers are drained outside the timing, and every byte must arrive. Figures are µs of process CPU time per
 destination (the process has one thread, and this clock includes any io_uring workers), without encryption. The
 interfaces run in turn, three times, on a shared Zen 5 virtual machine with Linux 7.3. The machine's speed drifted by
-up to 40% between repeats, so compare the same repeat across one row, not rows with each other.
+up to 45% between repeats, so compare the same repeat across one row, not rows with each other.
 
 | GRO | Datagrams | SendmmsgWithoutGso | Sendmsg | Sendmmsg | SendmmsgDontFragment | IoUring | IoUringZeroCopy |
 | --- | --- | --- | --- | --- | --- | --- | --- |
