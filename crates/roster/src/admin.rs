@@ -95,6 +95,11 @@ impl AdminNode {
         self.links.trust()
     }
 
+    /// Installs `tap` beneath link encryption.
+    pub fn set_tap(&mut self, tap: Box<dyn blindrelay_transport::Tap>) {
+        self.endpoint.set_tap(tap);
+    }
+
     /// Returns the counts of dropped input by reason.
     pub fn counters(&self) -> &Counters {
         self.endpoint.counters()

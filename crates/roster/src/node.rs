@@ -115,6 +115,11 @@ impl RosterNode {
         self.replica.get_status(self.trust().manifest_version())
     }
 
+    /// Installs `tap` beneath link encryption.
+    pub fn set_tap(&mut self, tap: Box<dyn blindrelay_transport::Tap>) {
+        self.endpoint.set_tap(tap);
+    }
+
     /// Returns the current figures.
     pub fn get_stats(&self) -> RosterStats {
         RosterStats {
