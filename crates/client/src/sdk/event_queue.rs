@@ -29,6 +29,26 @@ pub trait QueuedEvent: Send + Sized + 'static {
     }
 }
 
+/// Implements [`QueuedEvent`] for an enum with the variants `Frame(ReceivedFrame)` and `Gap { frame_count }`.
+macro_rules! implement_media_event {
+    ($event:ty) => {
+        impl $crate::sdk::driver::QueuedEvent for $event {
+            fn get_frame_length(&self) -> Option<usize> {
+                if let Self::Frame(received) = self { Some(received.frame.payload.len()) } else { None }
+            }
+
+            fn get_gap_size(&self) -> Option<u64> {
+                if let Self::Gap { frame_count } = self { Some(*frame_count) } else { None }
+            }
+
+            fn create_gap(frame_count: u64) -> Option<Self> {
+                Some(Self::Gap { frame_count })
+            }
+        }
+    };
+}
+pub(super) use implement_media_event;
+
 struct State<E> {
     events: VecDeque<E>,
     queued_length: usize,

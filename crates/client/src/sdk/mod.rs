@@ -1,12 +1,19 @@
 //! Async handles over the client state machines.
 
+mod call;
 pub mod driver;
 mod event_queue;
 mod job_pool;
+mod publisher;
+mod viewer;
 
 use std::net::SocketAddr;
 
+use blindrelay_e2ee::SealError;
 use blindrelay_net::LinkProfile;
+pub use call::Call;
+pub use publisher::Publisher;
+pub use viewer::Viewer;
 
 /// How a handle reaches the network. The default suits applications.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +34,9 @@ pub enum Error {
     /// [`NetworkOptions::link`] is invalid.
     #[error("invalid link profile: {0}")]
     LinkProfile(#[from] blindrelay_net::impairment::ProfileError),
+    /// The frame was not sent. Later frames may be.
+    #[error(transparent)]
+    Seal(#[from] SealError),
     /// The client has ended. Its last event gives the reason.
     #[error("the client has ended")]
     Closed,

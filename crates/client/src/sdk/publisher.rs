@@ -1,0 +1,78 @@
+//! Publishing a broadcast.
+
+use blindrelay_e2ee::{Frame, SenderStats};
+use blindrelay_proto::{Counters, Now};
+
+use super::driver::{Driven, Driver, Job, QueuedEvent};
+use super::{Error, NetworkOptions};
+use crate::node::{PublisherConfig, PublisherEvent, PublisherNode};
+
+/// Publishes one channel. Dropping it ends the broadcast in the background; [`close`](Self::close) also waits.
+///
+/// ```no_run
+#[doc = include_str!("../../examples/publish.rs")]
+/// ```
+pub struct Publisher(Driver<PublisherNode>);
+
+impl Publisher {
+    /// Starts to connect, and returns at once. Frames are accepted from [`PublisherState::Live`] on.
+    ///
+    /// [`PublisherState::Live`]: crate::PublisherState::Live
+    pub fn start(config: PublisherConfig, options: &NetworkOptions) -> Result<Self, Error> {
+        Driver::spawn(options, |now, entropy| PublisherNode::new(config, now, entropy)).map(Self)
+    }
+
+    /// Encrypts `frame`, queues it for the relays, and returns its counter.
+    ///
+    /// While the publisher is not live, this fails with [`SealError::Paused`](crate::SealError::Paused) and the frame
+    /// is not sent. The application should go on with its next frame.
+    pub async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
+        Ok(self.0.call(move |node, now| node.send_frame(now, &frame)).await??)
+    }
+
+    /// Returns the next event, or `None` after the last. It is cancel safe.
+    pub async fn next_event(&self) -> Option<PublisherEvent> {
+        self.0.next_event().await
+    }
+
+    /// Returns gauges and totals of the audience and its keys.
+    pub async fn get_stats(&self) -> Result<SenderStats, Error> {
+        self.0.call(|node, _| node.get_stats()).await
+    }
+
+    /// Returns the counts of dropped input by reason.
+    pub async fn get_counters(&self) -> Result<Counters, Error> {
+        self.0.get_counters(PublisherNode::counters).await
+    }
+
+    /// Sends the remaining frames and ends the broadcast. Takes at most 3 s.
+    pub async fn close(&self) {
+        self.0.close().await;
+    }
+}
+
+impl QueuedEvent for PublisherEvent {}
+
+impl Driven for PublisherNode {
+    type Event = PublisherEvent;
+
+    fn take_event(&mut self) -> Option<PublisherEvent> {
+        self.poll_event()
+    }
+
+    fn take_job(&mut self) -> Option<Job<Self>> {
+        let job = self.poll_job()?;
+        Some(Box::new(move || {
+            let result = job.run();
+            Box::new(move |node: &mut Self, now| node.handle_job_result(now, result))
+        }))
+    }
+
+    fn start_shutdown(&mut self, now: Now) {
+        self.stop(now);
+    }
+
+    fn has_ended(&self) -> bool {
+        self.is_finished()
+    }
+}

@@ -1,0 +1,57 @@
+//! Watching a broadcast.
+
+use blindrelay_proto::{Counters, Now};
+
+use super::driver::{Driven, Driver};
+use super::event_queue::implement_media_event;
+use super::{Error, NetworkOptions};
+use crate::node::{ViewerConfig, ViewerEvent, ViewerNode};
+
+/// Watches one channel. Dropping it leaves the broadcast in the background; [`close`](Self::close) also waits.
+///
+/// ```no_run
+#[doc = include_str!("../../examples/watch.rs")]
+/// ```
+pub struct Viewer(Driver<ViewerNode>);
+
+impl Viewer {
+    /// Starts to connect, and returns at once. The viewer waits for a publisher and changes relays by itself.
+    pub fn start(config: ViewerConfig, options: &NetworkOptions) -> Result<Self, Error> {
+        Driver::spawn(options, |now, entropy| ViewerNode::new(config, now, entropy)).map(Self)
+    }
+
+    /// Returns the next event, or `None` after the last. It is cancel safe.
+    ///
+    /// If the application falls 1,024 events or 16 MiB behind, [`ViewerEvent::Gap`] replaces the oldest frames.
+    pub async fn next_event(&self) -> Option<ViewerEvent> {
+        self.0.next_event().await
+    }
+
+    /// Returns the counts of dropped input by reason.
+    pub async fn get_counters(&self) -> Result<Counters, Error> {
+        self.0.get_counters(ViewerNode::counters).await
+    }
+
+    /// Says goodbye to the publisher, which frees one of the ticket's sessions. Takes at most 3 s.
+    pub async fn close(&self) {
+        self.0.close().await;
+    }
+}
+
+implement_media_event!(ViewerEvent);
+
+impl Driven for ViewerNode {
+    type Event = ViewerEvent;
+
+    fn take_event(&mut self) -> Option<ViewerEvent> {
+        self.poll_event()
+    }
+
+    fn start_shutdown(&mut self, now: Now) {
+        self.leave(now);
+    }
+
+    fn has_ended(&self) -> bool {
+        self.is_finished()
+    }
+}
