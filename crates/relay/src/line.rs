@@ -91,7 +91,7 @@ impl Line {
             let now = context.now.instant;
             let create_direction = |(sender, receiver)| {
                 let mut fanout = Fanout::new(self.stream);
-                fanout.subscribe(now, receiver, Start::Recent);
+                fanout.subscribe(now, receiver, Start::Recent(0));
                 Direction { sender, receiver, fanout, next_rate_report: now + RATE_REPORT_INTERVAL }
             };
             self.directions = [(reporter, source), (source, reporter)].map(create_direction).into();

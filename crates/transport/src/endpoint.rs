@@ -175,9 +175,11 @@ impl Endpoint {
     }
 
     /// Calls [`close`](Self::close) on every link.
-pub fn close_all(&mut self) { self.slots.iter().map(|(_, slot)| slot.id).collect::<Vec<_>>().into_iter().for_each(|link| self.close(link)); }
+    pub fn close_all(&mut self) {
+        self.slots.iter().map(|(_, slot)| slot.id).collect::<Vec<_>>().into_iter().for_each(|link| self.close(link));
+    }
 
-/// Returns whether any link exists, closing ones included.
+    /// Returns whether any link exists, closing ones included.
     pub fn has_links(&self) -> bool {
         !self.slots.is_empty()
     }

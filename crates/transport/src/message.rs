@@ -110,8 +110,8 @@ pub enum Start {
     Backfill,
     /// After the bundle with this sequence number.
     After(u64),
-    /// One second back, which covers what a call lost on its previous relay.
-    Recent,
+    /// At the bundles that arrived within this many milliseconds.
+    Recent(u16),
 }
 
 /// A relay worker's view of itself and of one stream.

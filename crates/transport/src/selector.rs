@@ -121,12 +121,16 @@ impl Selector {
     }
 
     /// Returns the number of candidates.
-pub fn get_candidate_count(&self) -> usize { self.candidates.len() }
+    pub fn get_candidate_count(&self) -> usize {
+        self.candidates.len()
+    }
 
-/// Returns whether progress has been reported on `link`.
-pub fn is_proven(&self, link: LinkId) -> bool { self.attempts.iter().any(|attempt| attempt.link == link && attempt.phase == Phase::Proven) }
+    /// Returns whether progress has been reported on `link`.
+    pub fn is_proven(&self, link: LinkId) -> bool {
+        self.attempts.iter().any(|attempt| attempt.link == link && attempt.phase == Phase::Proven)
+    }
 
-/// Iterates over all links, unfinished ones included.
+    /// Iterates over all links, unfinished ones included.
     pub fn links(&self) -> impl Iterator<Item = LinkId> + '_ {
         self.attempts.iter().map(|attempt| attempt.link)
     }
@@ -198,7 +202,11 @@ pub fn is_proven(&self, link: LinkId) -> bool { self.attempts.iter().any(|attemp
     }
 
     /// Closes every link and makes no more.
-pub fn close(&mut self, endpoint: &mut Endpoint) { self.candidates.clear(); self.events.clear(); self.attempts.drain(..).for_each(|attempt| endpoint.close(attempt.link)); }
+    pub fn close(&mut self, endpoint: &mut Endpoint) {
+        self.candidates.clear();
+        self.events.clear();
+        self.attempts.drain(..).for_each(|attempt| endpoint.close(attempt.link));
+    }
 
     /// Returns the next change.
     pub fn poll_event(&mut self) -> Option<SelectorEvent> {

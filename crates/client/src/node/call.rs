@@ -29,6 +29,9 @@ const PATH_TIMEOUT: Duration = Duration::from_millis(650);
 const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A source that has not reached the reporter for this long also tries relays other than the best two.
 const EXPLORATION_DELAY: Duration = Duration::from_secs(4);
+/// A new path repeats the frames since the other party's last frame, and those of this time before it.
+const REPLAY_MARGIN: Duration = Duration::from_millis(350);
+const MAX_REPLAY_DURATION: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why a call has ended.
@@ -105,6 +108,7 @@ pub struct CallNode {
     peer_rate: Option<f64>,
     /// When the other party was last heard, or the node started.
     last_heard: Instant,
+    last_frame: Instant,
     next_check: Option<Instant>,
     state: CallState,
     /// The `Connected` state of the current session.
@@ -154,6 +158,7 @@ impl CallNode {
             relay: None,
             peer_rate: None,
             last_heard: now,
+            last_frame: now,
             next_check: None,
             state: CallState::Waiting,
             connected_state: None,
@@ -282,7 +287,9 @@ impl CallNode {
             Message::Bridged if is_on_path => {
                 self.is_peer_absent = false;
                 if !self.outgoing.fanout.is_subscribed(link) {
-                    self.outgoing.fanout.subscribe(now.instant, link, Start::Recent);
+                    // The previous path failed at about the same time in both directions.
+                    let age = (now.instant - self.last_frame + REPLAY_MARGIN).min(MAX_REPLAY_DURATION);
+                    self.outgoing.fanout.subscribe(now.instant, link, Start::Recent(age.as_millis() as u16));
                 }
                 if let Some(address) = self.uplink.get_address(self.path).filter(|address| self.relay != Some(*address))
                 {
@@ -324,6 +331,7 @@ impl CallNode {
     fn handle_session_event(&mut self, now: Instant, event: e2ee::CallEvent) {
         match event {
             e2ee::CallEvent::Frame(frame) => {
+                self.last_frame = now;
                 self.events.extend(
                     self.gaps.record_position(frame.position).map(|frame_count| CallEvent::Gap { frame_count }),
                 );

@@ -120,7 +120,7 @@ impl Cache {
         };
         let offset = match start {
             Start::Keyframe => find_keyframe(),
-            Start::Recent => find_since(Duration::from_secs(1)),
+            Start::Recent(age_ms) => find_since(Duration::from_millis(age_ms.into())),
             Start::Backfill => find_keyframe().min(find_since(BACKFILL_DURATION)),
             Start::After(sequence) => self.bundles.partition_point(|bundle| bundle.sequence <= sequence),
         };
