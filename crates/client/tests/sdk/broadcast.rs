@@ -1,0 +1,121 @@
+use std::time::Duration;
+
+use blindrelay_client::{
+    Error, Publisher, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, SealError, Viewer, ViewerEnd,
+    ViewerEvent, ViewerState,
+};
+use blindrelay_proto::Role;
+
+use crate::cluster::{CHANNEL, Cluster, get_loopback_options};
+use crate::{build_frame, get_lossy_options, run_while_sending, verify_frame, wait_for_event};
+
+const FRAME_INTERVAL: Duration = Duration::from_millis(10);
+
+async fn start_publisher(cluster: &Cluster) -> Publisher {
+    let signer = cluster.issue_signer(Role::Publisher(CHANNEL));
+    let config = PublisherConfig { signer, trust: cluster.trust.clone(), audit: None };
+    let publisher = Publisher::start(config, &get_loopback_options()).unwrap();
+    wait_for_event!(publisher, PublisherEvent::State(PublisherState::Live));
+    publisher
+}
+
+/// Receives `frame_count` intact frames in order, and returns the index of the last.
+async fn receive_frames(viewer: &Viewer, frame_count: usize) -> u64 {
+    let mut indices = Vec::new();
+    while indices.len() < frame_count {
+        indices.push(wait_for_event!(viewer, ViewerEvent::Frame(received) => verify_frame(&received.frame)));
+    }
+    assert!(indices.is_sorted_by(|earlier, later| earlier < later), "{indices:?}");
+    indices[frame_count - 1]
+}
+
+async fn wait_for_session_count(publisher: &Publisher, expected_count: usize) {
+    while publisher.get_stats().await.unwrap().session_count != expected_count {
+        tokio::time::sleep(FRAME_INTERVAL).await;
+    }
+}
+
+#[tokio::test]
+async fn viewers_play_and_say_goodbye_on_close_and_on_drop() {
+    let cluster = Cluster::start();
+    let publisher = start_publisher(&cluster).await;
+    let start_viewer = |options| Viewer::start(cluster.issue_ticket(), &options).unwrap();
+    let [closed, dropped, lossy] =
+        [get_loopback_options(), get_loopback_options(), get_lossy_options()].map(start_viewer);
+    let body = async {
+        tokio::join!(receive_frames(&closed, 100), receive_frames(&dropped, 100), receive_frames(&lossy, 100));
+        wait_for_session_count(&publisher, 3).await;
+        closed.close().await;
+        drop(dropped);
+        wait_for_session_count(&publisher, 1).await;
+    };
+    run_while_sending(async |frame| publisher.send_frame(frame).await, FRAME_INTERVAL, body).await;
+    wait_for_event!(closed, ViewerEvent::State(ViewerState::Ended(ViewerEnd::Left)));
+    assert!(closed.next_event().await.is_none());
+
+    // A frame that is sent just before `close` still arrives.
+    let last_counter = publisher.send_frame(build_frame(1)).await.unwrap();
+    publisher.close().await;
+    wait_for_event!(lossy, ViewerEvent::Frame(received) if received.position.counter == last_counter);
+    wait_for_event!(publisher, PublisherEvent::State(PublisherState::Ended(PublisherEnd::Stopped)));
+    assert!(matches!(publisher.send_frame(build_frame(2)).await, Err(Error::Closed)));
+}
+
+#[tokio::test]
+async fn slow_consumer_gets_an_exact_gap() {
+    let cluster = Cluster::start();
+    let publisher = start_publisher(&cluster).await;
+    let viewer = Viewer::start(cluster.issue_ticket(), &get_loopback_options()).unwrap();
+    let body = async {
+        let mut next_counter = wait_for_event!(viewer, ViewerEvent::Frame(received) => received.position.counter + 1);
+        while viewer.get_counters().await.unwrap().get("slow_consumer_frame_dropped") < 100 {
+            tokio::time::sleep(FRAME_INTERVAL).await;
+        }
+        let (mut missing_count, mut received_count) = (0, 0);
+        while received_count < 1100 {
+            match viewer.next_event().await.unwrap() {
+                ViewerEvent::Gap { frame_count } => {
+                    missing_count += frame_count;
+                    next_counter += frame_count;
+                }
+                ViewerEvent::Frame(received) => {
+                    assert_eq!(received.position.counter, next_counter);
+                    next_counter += 1;
+                    received_count += 1;
+                }
+                _ => {}
+            }
+        }
+        assert!(missing_count >= 100);
+    };
+    run_while_sending(async |frame| publisher.send_frame(frame).await, Duration::from_millis(1), body).await;
+}
+
+#[tokio::test]
+async fn viewer_leaves_a_draining_relay() {
+    let cluster = Cluster::start();
+    let publisher = start_publisher(&cluster).await;
+    let viewer = Viewer::start(cluster.issue_ticket(), &get_loopback_options()).unwrap();
+    let body = async {
+        let first_address = wait_for_event!(viewer, ViewerEvent::RelayChanged { address } => address);
+        let last_index = receive_frames(&viewer, 10).await;
+        let relay = cluster.relays.iter().find(|relay| relay.local_address() == first_address).unwrap();
+        relay.start_drain();
+        while !relay.is_drained() {
+            tokio::time::sleep(FRAME_INTERVAL).await;
+        }
+        wait_for_event!(viewer, ViewerEvent::RelayChanged { address } if address != first_address);
+        assert!(receive_frames(&viewer, 100).await > last_index);
+    };
+    run_while_sending(async |frame| publisher.send_frame(frame).await, FRAME_INTERVAL, body).await;
+}
+
+#[tokio::test]
+async fn publisher_refuses_frames_without_the_roster() {
+    let mut cluster = Cluster::start();
+    let publisher = start_publisher(&cluster).await;
+    publisher.send_frame(build_frame(0)).await.unwrap();
+    cluster.stop_roster();
+    wait_for_event!(publisher, PublisherEvent::State(PublisherState::Paused));
+    assert!(matches!(publisher.send_frame(build_frame(1)).await, Err(Error::Seal(SealError::Paused))));
+}
