@@ -7,7 +7,7 @@ use std::sync::Arc;
 use blindrelay_proto::bundle::FrameHeader;
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::key_update::NodeName;
-use blindrelay_proto::{Instant, StreamId};
+use blindrelay_proto::{Instant, KeyUpdate, StreamHeader, StreamId};
 use blindrelay_sframe::{Header, KeyMaterial, OpeningKey, SealingKey};
 
 pub use crate::epoch::{Epoch, split_key_id};
@@ -21,6 +21,12 @@ pub trait KeyLog: Send + Sync {
 
     /// Reports a sealed frame.
     fn log_seal(&self, _scope: Scope, _record: &SealRecord) {}
+
+    /// Reports the SFrame metadata and ciphertext of the frame that `log_seal` has just reported.
+    fn log_ciphertext(&self, _key_id: u64, _metadata: &[u8], _ciphertext: &[u8]) {}
+
+    /// Reports a key update of the incarnation that `header` announces.
+    fn log_key_update(&self, _header: &StreamHeader, _update: &KeyUpdate) {}
 
     /// Reports a sealed signal.
     fn log_signal_seal(&self, _key_fingerprint: Fingerprint, _nonce: [u8; 12]) {}

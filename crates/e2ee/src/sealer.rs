@@ -110,6 +110,7 @@ impl FrameSealer {
         if let Some(key_log) = &self.auditor.key_log {
             let key_fingerprint = active.key_fingerprint;
             key_log.log_seal(scope, &SealRecord { key_fingerprint, nonce: info.nonce, key_id, counter, time: now });
+            key_log.log_ciphertext(key_id, &metadata, &self.ciphertexts[start..]);
         }
         Ok(counter)
     }

@@ -367,6 +367,9 @@ impl BroadcastSender {
         };
         let update = KeyUpdate::sign(&body, &self.header.channel, self.header.incarnation.number, &self.identity)
             .expect("a commit is consistent and within the length limit");
+        if let Some(key_log) = &auditor.key_log {
+            key_log.log_key_update(&self.header, &update);
+        }
         self.key_update_bytes += update.bytes().len() as u64;
         // An incomplete commit only carries tree keys. Its secret never seals a frame.
         if commit.is_complete {
