@@ -2,4 +2,8 @@
 //!
 //! A [`scenario`] file describes one run.
 
+pub mod check;
+pub mod record;
+pub mod report;
 pub mod scenario;
+pub mod tamper;

@@ -1,0 +1,400 @@
+//! Records what one viewer or call party accepts: order, payload and age (P4), and joins and resumptions (P5).
+
+use std::time::Duration;
+
+use blindrelay_e2ee::ReceivedFrame;
+use blindrelay_proto::Track;
+use blindrelay_transport::Tap;
+
+use super::arrival::{ArrivalQueue, ArrivalTap, FrameId};
+use super::ledger::{AcceptedFrame, Ledger};
+use super::schedule::{FAULT_TOLERANCE, get_second, get_second_start};
+use super::{CaptureGrid, Check, GroupId, Interruption, Recorder, Resumption, RunTime, Series, lock, round_up_to_ms};
+
+/// A frame may exceed the freshness window by this share, since the product measures age on a clock that drifts.
+const DRIFT_TOLERANCE: f64 = 0.01;
+/// A receiver that leaves this soon after an interruption says nothing about the time to resume.
+const MIN_ABANDONED_DURATION: Duration = Duration::from_secs(1);
+
+/// What the sender wrote into a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The frame's index on its track of the [`CaptureGrid`].
+    pub index: u32,
+    /// How often the sender had been restarted.
+    pub life: u32,
+    /// Counts the frames of this life on all tracks.
+    pub sequence: u32,
+    /// When the frame was handed to the sender.
+    pub send_time: RunTime,
+}
+
+/// The result of comparing an accepted frame with what its sender sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Payload {
+    /// The bytes and labels are the sender's.
+    Genuine(Stamp),
+    /// The payload names a frame of the sender, and its bytes or labels differ.
+    Corrupt,
+    /// The payload is no frame of the sender.
+    Foreign,
+}
+
+/// The kind of a receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReceiverRole {
+    /// Watches a broadcast.
+    Viewer {
+        /// The index of the stream among those of all broadcasts.
+        stream: u32,
+    },
+    /// Placed a call.
+    Caller,
+    /// Answered a call.
+    Listener,
+}
+
+impl ReceiverRole {
+    pub(super) fn get_series(self) -> &'static [Series] {
+        match self {
+            Self::Viewer { .. } => &[Series::Viewers],
+            Self::Caller | Self::Listener => &[Series::CallAudio, Series::CallVideo],
+        }
+    }
+
+    /// Returns the age above which a frame must be rejected. The checker does not import the product's constant.
+    pub(super) fn get_freshness_window(self) -> Duration {
+        Duration::from_secs(if matches!(self, Self::Viewer { .. }) { 10 } else { 2 })
+    }
+
+    fn get_playout_deadline(self) -> Duration {
+        Duration::from_millis(if matches!(self, Self::Viewer { .. }) { 1000 } else { 400 })
+    }
+}
+
+/// Describes a receiver.
+#[derive(Clone, Copy, Debug)]
+pub struct ReceiverInfo {
+    /// What it receives.
+    pub role: ReceiverRole,
+    /// The index of its link profile, in the order of the names.
+    pub link: u16,
+    /// The capture times of its sender's source.
+    pub grid: CaptureGrid,
+}
+
+impl ReceiverInfo {
+    pub(super) fn get_group(&self, series: Series) -> GroupId {
+        let stream = if let ReceiverRole::Viewer { stream } = self.role { stream } else { 0 };
+        GroupId { series, link: self.link, stream }
+    }
+
+    fn get_main_group(&self) -> GroupId {
+        self.get_group(self.role.get_series()[0])
+    }
+}
+
+/// The highest accepted index of one track, and which of the 128 indexes up to it were accepted.
+#[derive(Clone, Copy, Default)]
+struct IndexWindow {
+    next_index: u32,
+    accepted_bits: u128,
+}
+
+impl IndexWindow {
+    /// Marks `index` as accepted. Returns whether it is known to have been accepted before.
+    fn insert(&mut self, index: u32) -> bool {
+        if index >= self.next_index {
+            self.accepted_bits = self.accepted_bits.checked_shl(index + 1 - self.next_index).unwrap_or(0);
+            self.next_index = index + 1;
+        }
+        let bit = 1u128.checked_shl(self.next_index - 1 - index).unwrap_or(0);
+        let was_accepted = self.accepted_bits & bit != 0;
+        self.accepted_bits |= bit;
+        was_accepted
+    }
+}
+
+/// A resumption that is being timed.
+struct Attempt {
+    interruption: Interruption,
+    start: RunTime,
+    /// Only a frame that was sent at or after this time ends the attempt.
+    min_send_time: RunTime,
+    relay: Option<u16>,
+    resume_time: Option<RunTime>,
+}
+
+/// The recorder of one life of a viewer, or of the receiving direction of one life of a call party.
+pub struct ReceiverRecorder {
+    info: ReceiverInfo,
+    start: RunTime,
+    close_time: Option<RunTime>,
+    is_joined: bool,
+    max_age: Duration,
+    /// The life and sequence of the newest accepted frame.
+    newest: Option<(u32, u32)>,
+    windows: [IndexWindow; 2],
+    /// Whether every video frame since the last keyframe was accepted.
+    is_video_decodable: bool,
+    ledger: Ledger,
+    arrivals: ArrivalQueue,
+    relay: Option<u16>,
+    next_interruption_index: usize,
+    attempts: Vec<Attempt>,
+    /// The last second in which a frame was accepted.
+    playing_second: Option<u32>,
+    frame_count: u64,
+    arrival_count: u64,
+    wire_bytes: u64,
+    media_bytes: u64,
+}
+
+impl ReceiverRecorder {
+    /// Returns the recorder of a receiver whose attempt to join begins at `start`.
+    pub fn new(info: ReceiverInfo, start: RunTime) -> Self {
+        Self {
+            info,
+            start,
+            close_time: None,
+            is_joined: false,
+            max_age: info.role.get_freshness_window().mul_f64(1.0 + DRIFT_TOLERANCE),
+            newest: None,
+            windows: Default::default(),
+            is_video_decodable: false,
+            ledger: Ledger::new(info, start),
+            arrivals: ArrivalQueue::default(),
+            relay: None,
+            next_interruption_index: 0,
+            attempts: Vec::new(),
+            playing_second: None,
+            frame_count: 0,
+            arrival_count: 0,
+            wire_bytes: 0,
+            media_bytes: 0,
+        }
+    }
+
+    /// Returns the tap to install in the receiver's node. Without it the report has no `decoded_percent`.
+    pub fn create_tap(&self) -> Box<dyn Tap> {
+        Box::new(ArrivalTap(self.arrivals.clone()))
+    }
+
+    /// Returns whether the receiver has accepted its first keyframe (its first frame, without video).
+    pub fn is_playing(&self) -> bool {
+        self.is_joined
+    }
+
+    /// Dates the frames that the tap saw. Call it after each step of the node, before recording the step's frames.
+    pub fn record_arrivals(&mut self, now: RunTime) {
+        let mut arrivals = lock(&self.arrivals);
+        self.arrival_count += arrivals.len() as u64;
+        arrivals.drain(..).for_each(|arrival| self.ledger.add_arrival(now, arrival));
+    }
+
+    /// Records a frame that the receiver accepted at `now`.
+    pub fn record_frame(&mut self, recorder: &mut Recorder, now: RunTime, received: &ReceivedFrame, payload: Payload) {
+        let (track, is_keyframe) = (received.frame.track, received.frame.is_keyframe);
+        self.start_attempts(recorder, now);
+        self.frame_count += 1;
+        let Some(stamp) = self.check_frame(recorder, now, track, payload) else { return };
+
+        let capture_time = self.info.grid.get_capture_time(track, stamp.index);
+        let delay = now - capture_time;
+        let is_video = track == Track::Video;
+        self.is_video_decodable |= is_video && is_keyframe;
+        let is_frozen = is_video && (!self.is_video_decodable || delay > self.info.role.get_playout_deadline());
+        let id = FrameId { counter: received.position.counter as u32, timestamp_ms: received.timestamp_ms as u32 };
+        let delay_ms = round_up_to_ms(delay).min(u16::MAX.into()) as u16;
+        let frame = AcceptedFrame { id, index: stamp.index, delay_ms, track, is_frozen };
+        self.ledger.add_accepted(recorder, now, capture_time, frame);
+
+        if self.close_time.is_some() {
+            return;
+        }
+        if !self.is_joined && (!self.info.grid.has_video || (is_video && is_keyframe)) {
+            self.is_joined = true;
+            self.record_join(recorder, now);
+        }
+        if now >= recorder.schedule.ramp_end {
+            self.media_bytes += received.frame.payload.len() as u64;
+        }
+        if self.playing_second.replace(get_second(now)) != Some(get_second(now)) {
+            for series in self.get_present_series() {
+                recorder.record.timeline.get_mut(series, get_second(now)).playing_count += 1;
+            }
+        }
+        if !self.attempts.is_empty() {
+            self.advance_attempts(recorder, now, stamp.send_time, is_video && !is_frozen);
+        }
+    }
+
+    /// Checks P4. Returns the stamp of a frame that is genuine, new and in order.
+    fn check_frame(&mut self, recorder: &mut Recorder, now: RunTime, track: Track, payload: Payload) -> Option<Stamp> {
+        let role = self.info.role;
+        let mut report = |check, detail: &dyn Fn() -> String| {
+            recorder.record.outcomes.add_violation(check, || {
+                format!("at {:.3} s, {role:?} accepted {track:?} {}", (now - RunTime::ZERO).as_secs_f64(), detail())
+            });
+        };
+        let Payload::Genuine(stamp) = payload else {
+            let check = if payload == Payload::Corrupt { Check::WrongPayload } else { Check::ForgedAccepted };
+            report(check, &|| format!("with a {payload:?} payload"));
+            return None;
+        };
+        if now - stamp.send_time > self.max_age {
+            report(Check::StaleAccepted, &|| {
+                format!("frame {} at the age of {:?}", stamp.index, now - stamp.send_time)
+            });
+        }
+        let window = &mut self.windows[usize::from(track == Track::Video)];
+        let expected_index = window.next_index;
+        let position = Some((stamp.life, stamp.sequence));
+        if window.insert(stamp.index) {
+            report(Check::DuplicateAccepted, &|| format!("frame {} again", stamp.index));
+            return None;
+        }
+        if position <= self.newest || stamp.index < expected_index {
+            let newest = self.newest;
+            report(Check::OutOfOrder, &|| format!("(life, sequence) {position:?} after {newest:?}"));
+            return None;
+        }
+        if self.newest.is_some_and(|(life, _)| life != stamp.life) {
+            self.ledger.reset_arrival_order();
+        }
+        self.newest = position;
+        self.is_video_decodable &= track != Track::Video || stamp.index == expected_index;
+        Some(stamp)
+    }
+
+    /// Records a datagram of `length` bytes that a relay sent to the receiver, before the link may drop it.
+    #[inline]
+    pub fn record_wire_bytes(&mut self, recorder: &Recorder, now: RunTime, length: usize) {
+        if now >= recorder.schedule.ramp_end && self.close_time.is_none() {
+            self.wire_bytes += length as u64;
+        }
+    }
+
+    /// Records that the receiver now gets its media from the relay `relay_index`.
+    pub fn record_relay(&mut self, recorder: &mut Recorder, now: RunTime, relay_index: u16) {
+        self.start_attempts(recorder, now);
+        let previous = self.relay.replace(relay_index).filter(|previous| *previous != relay_index);
+        let is_watching = self.is_joined && self.close_time.is_none() && now < recorder.schedule.get_counted_end();
+        if let (Some(previous), ReceiverRole::Viewer { .. }, true) = (previous, self.info.role, is_watching) {
+            *recorder.record.failovers.entry((previous, (now.as_micros() / 100_000) as u32)).or_default() += 1;
+        }
+    }
+
+    /// Records that the receiver's source port changed.
+    pub fn record_rebind(&mut self, now: RunTime) {
+        self.start_attempt(Interruption::Rebind, now, now);
+    }
+
+    /// Records that the receiver or its peer leaves or is killed, or that its removal is requested.
+    /// Later frames are still checked for P4.
+    pub fn close(&mut self, recorder: &mut Recorder, now: RunTime) {
+        if self.close_time.is_none() {
+            self.start_attempts(recorder, now);
+            self.close_time = Some(now);
+            self.ledger.close(now);
+        }
+    }
+
+    /// Completes the record. Attempts that are open last until [`close`](Self::close), or else until the run ends.
+    pub fn finish(mut self, recorder: &mut Recorder, now: RunTime) {
+        let end = self.close_time.unwrap_or(recorder.schedule.end);
+        self.record_arrivals(now);
+        self.start_attempts(recorder, end);
+        self.ledger.finish(recorder);
+        if !self.is_joined && end - self.start >= MIN_ABANDONED_DURATION {
+            self.record_join(recorder, end);
+        }
+        for attempt in std::mem::take(&mut self.attempts) {
+            let is_video_known = end - attempt.start >= MIN_ABANDONED_DURATION;
+            if is_video_known || attempt.resume_time.is_some() {
+                self.record_resumption(recorder, &attempt, end, is_video_known);
+            }
+        }
+        let half_second = Duration::from_millis(500);
+        for series in self.get_present_series() {
+            let seconds = (get_second(self.start)..=get_second(end))
+                .filter(|second| (self.start..end).contains(&(get_second_start(*second) + half_second)));
+            seconds.for_each(|second| recorder.record.timeline.get_mut(series, second).client_count += 1);
+        }
+        for &series in self.info.role.get_series() {
+            recorder.record.groups.entry(self.info.get_group(series)).or_default().arrival_count += self.arrival_count;
+        }
+        let group = recorder.record.groups.entry(self.info.get_main_group()).or_default();
+        group.wire_bytes += self.wire_bytes;
+        group.media_bytes += self.media_bytes + self.ledger.missing_bytes;
+        let frame_checks = [
+            Check::ForgedAccepted,
+            Check::WrongPayload,
+            Check::DuplicateAccepted,
+            Check::OutOfOrder,
+            Check::StaleAccepted,
+        ];
+        frame_checks.into_iter().for_each(|check| recorder.record.outcomes.add_cases(check, self.frame_count));
+    }
+
+    fn get_present_series(&self) -> impl Iterator<Item = Series> + use<> {
+        let has_video = self.info.grid.has_video;
+        self.info.role.get_series().iter().copied().filter(move |series| has_video || *series != Series::CallVideo)
+    }
+
+    fn record_join(&self, recorder: &mut Recorder, end: RunTime) {
+        if self.start < recorder.schedule.get_counted_end() {
+            recorder.record.groups.entry(self.info.get_main_group()).or_default().join_ms.record(end - self.start);
+        }
+    }
+
+    /// Starts timing the scheduled interruptions up to `now`. Call it before the receiver's state changes.
+    #[inline]
+    fn start_attempts(&mut self, recorder: &Recorder, now: RunTime) {
+        let interruptions = &recorder.schedule.interruptions;
+        while let Some(&(time, interruption)) = interruptions.get(self.next_interruption_index).filter(|it| it.0 <= now)
+        {
+            self.next_interruption_index += 1;
+            match interruption {
+                Interruption::PublisherRestart { stream } if self.info.role != (ReceiverRole::Viewer { stream }) => {}
+                Interruption::RelayFault { .. } => self.start_attempt(interruption, time, time + FAULT_TOLERANCE),
+                _ => self.start_attempt(interruption, time, time),
+            }
+        }
+    }
+
+    fn start_attempt(&mut self, interruption: Interruption, start: RunTime, min_send_time: RunTime) {
+        if self.is_joined && self.close_time.is_none() {
+            self.attempts.push(Attempt { interruption, start, min_send_time, relay: self.relay, resume_time: None });
+        }
+    }
+
+    fn advance_attempts(&mut self, recorder: &mut Recorder, now: RunTime, send_time: RunTime, is_fluent_video: bool) {
+        let mut attempts = std::mem::take(&mut self.attempts);
+        attempts.retain_mut(|attempt| {
+            if send_time < attempt.min_send_time {
+                return true;
+            }
+            attempt.resume_time.get_or_insert(now);
+            let is_complete = is_fluent_video || !self.info.grid.has_video;
+            if is_complete {
+                self.record_resumption(recorder, attempt, now, true);
+            }
+            !is_complete
+        });
+        self.attempts = attempts;
+    }
+
+    fn record_resumption(&self, recorder: &mut Recorder, attempt: &Attempt, end: RunTime, is_video_known: bool) {
+        let get_duration_ms = |time: RunTime| round_up_to_ms(time - attempt.start) as u32;
+        if attempt.start < recorder.schedule.get_counted_end() {
+            recorder.record.resumptions.push(Resumption {
+                group: self.info.get_main_group(),
+                interruption: attempt.interruption,
+                relay: attempt.relay,
+                resume_ms: get_duration_ms(attempt.resume_time.unwrap_or(end)),
+                video_resume_ms: (self.info.grid.has_video && is_video_known).then(|| get_duration_ms(end)),
+            });
+        }
+    }
+}

@@ -1,0 +1,191 @@
+use std::ops::Range;
+use std::time::Duration;
+
+use blindrelay_e2ee::{Frame, Position, ReceivedFrame};
+use blindrelay_proto::bundle::{Entry, FrameHeader};
+use blindrelay_proto::{Bundle, Incarnation, Track, VerifyingKey};
+use blindrelay_sframe::Header;
+use blindrelay_transport::{Flow, Tap};
+
+use super::*;
+use crate::report::Report;
+use crate::scenario::Scenario;
+
+const GRID: CaptureGrid =
+    CaptureGrid { phase_us: 0, has_audio: true, has_video: true, mean_audio_length: 100, mean_video_length: 100 };
+const DELAY: Duration = Duration::from_millis(50);
+
+fn get_time(time_ms: u64) -> RunTime {
+    RunTime::from_micros(time_ms * 1000)
+}
+
+/// One viewer of a 23 s run in which relay 0 is dead from 10 s to 11 s.
+struct Fixture {
+    scenario: Scenario,
+    recorder: Recorder,
+    viewer: ReceiverRecorder,
+    tap: Box<dyn Tap>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let text = "name = '<t>'\nduration_s = 23\ncluster = { relay_count = 2, roster_count = 1 }\n\
+                    event = [{ at_s = 10, action = 'kill', target = 'relay:random', duration_s = 1 }]";
+        let scenario = Scenario::parse(text).unwrap();
+        let mut recorder = Recorder::new(Arc::new(Schedule::new(&scenario)));
+        let (time, end_time) = (get_time(10_000), Some(get_time(11_000)));
+        let (relays, ingest_streams, description) = (vec![0], Vec::new(), String::new());
+        recorder.record.faults.push(FaultRecord {
+            event_index: 0,
+            time,
+            end_time,
+            relays,
+            ingest_streams,
+            description,
+        });
+        let info = ReceiverInfo { role: ReceiverRole::Viewer { stream: 0 }, link: 0, grid: GRID };
+        let mut viewer = ReceiverRecorder::new(info, RunTime::ZERO);
+        viewer.record_relay(&mut recorder, RunTime::ZERO, 0);
+        Self { scenario, recorder, tap: viewer.create_tap(), viewer }
+    }
+
+    /// Returns the frames that are captured in `range_ms`, in order. A keyframe comes every 2 s.
+    fn list_frames(range_ms: Range<u64>) -> Vec<(ReceivedFrame, Stamp)> {
+        let mut frames: Vec<_> = [Track::Audio, Track::Video]
+            .into_iter()
+            .flat_map(|track| (0..1200).map(move |index| (GRID.get_capture_time(track, index), track, index)))
+            .collect();
+        frames.sort();
+        let create_frame = |(sequence, (send_time, track, index)): (u32, (RunTime, Track, u32))| {
+            let frame =
+                Frame { track, is_keyframe: track == Track::Video && index % 60 == 0, payload: vec![0; 100].into() };
+            let incarnation = Incarnation { number: 1, signing_key: VerifyingKey([0; 32]) };
+            let position = Position { incarnation, counter: sequence.into() };
+            let received = ReceivedFrame { frame, position, timestamp_ms: send_time.as_micros() / 1000 };
+            (received, Stamp { index, life: 0, sequence, send_time })
+        };
+        (0..).zip(frames).map(create_frame).filter(|(frame, _)| range_ms.contains(&frame.timestamp_ms)).collect()
+    }
+
+    fn deliver_frames(&mut self, range_ms: Range<u64>, is_accepted: bool) {
+        for (received, stamp) in Self::list_frames(range_ms) {
+            let mut ciphertext = Vec::new();
+            Header { key_id: 0, counter: received.position.counter }.encode(&mut ciphertext);
+            let Frame { track, is_keyframe, .. } = received.frame;
+            let entry =
+                Entry::Frame(FrameHeader { track, is_keyframe, timestamp_ms: received.timestamp_ms }, &ciphertext);
+            let bundle = Bundle { incarnation: 1, sequence: 1, signature: None, entries: vec![entry] }.encode();
+            let now = stamp.send_time + DELAY;
+            // Every frame arrives twice, and must count once.
+            (0..2).for_each(|_| self.tap.observe(now, Flow::Media, &bundle));
+            self.viewer.record_arrivals(now);
+            self.viewer.record_wire_bytes(&self.recorder, now, 150);
+            if is_accepted {
+                self.viewer.record_frame(&mut self.recorder, now, &received, Payload::Genuine(stamp));
+            }
+        }
+    }
+
+    /// Reports the run through the serialized form of its record.
+    fn finish(mut self) -> Report {
+        let mut stream = Vec::new();
+        self.recorder.take_record().append_to(&mut stream).unwrap();
+        self.viewer.finish(&mut self.recorder, get_time(23_000));
+        self.recorder.take_record().append_to(&mut stream).unwrap();
+        stream.extend_from_within(..12);
+        Report::new(&self.scenario, &Record::read_from(&stream[..]).unwrap())
+    }
+}
+
+#[test]
+fn delivery_follows_the_definitions() {
+    let mut fixture = Fixture::new();
+    fixture.deliver_frames(1950..10_000, true);
+    fixture.viewer.record_relay(&mut fixture.recorder, get_time(10_400), 1);
+    fixture.deliver_frames(10_500..15_000, true);
+    fixture.deliver_frames(15_000..15_100, false);
+    fixture.deliver_frames(15_100..17_500, true);
+    fixture.viewer.record_relay(&mut fixture.recorder, get_time(17_550), 0);
+    fixture.viewer.close(&mut fixture.recorder, get_time(19_000));
+    let report = fixture.finish();
+    let viewers = &report.viewers.total;
+    let (all, steady) = (&viewers.deliveries.all, &viewers.deliveries.steady);
+
+    // The first frame is captured at 1.96 s and accepted at 2.01 s. Frames are due from then until 18 s.
+    assert_eq!(all.frame_count, 16 * 80 - 2);
+    assert_eq!(all.delivered_percent, Some(100.0 * (1278.0 - 40.0 - 8.0 - 40.0) / 1278.0));
+    assert_eq!(all.decoded_percent, Some(100.0 * 1190.0 / 1198.0));
+    // Video is frozen from 10 to 12 s, from 15 to 16 s and from 17.5 to 18 s.
+    assert_eq!(all.frozen_percent, Some(100.0 * 105.0 / 479.0));
+    assert_eq!((all.delay_ms.count, all.delay_ms.max), (1190, Some(50)));
+    // Steady are 3 to 10 s and 14 to 18 s.
+    assert_eq!((steady.frame_count, steady.delivered_percent), (880, Some(100.0 * 832.0 / 880.0)));
+    assert!((steady.worst_percentile_delivered_percent.unwrap() - 94.545).abs() < 0.01);
+    assert_eq!(viewers.join_ms.max, Some(2050));
+    assert_eq!((viewers.resume_ms.max, viewers.video_resume_ms.max), (Some(550), Some(2050)));
+    assert_eq!(report.viewers.false_failover_count, 1);
+    assert_eq!(viewers.wire_ratio, Some(150.0 * 1203.0 / (100.0 * (1195.0 + 88.0))));
+    let second = &report.viewers.timeline[10];
+    assert_eq!((second.viewer_count, second.playing_count, second.delivery.delivered_percent), (1, 1, Some(50.0)));
+    assert_eq!(report.viewers.timeline[19].viewer_count, 0);
+}
+
+#[test]
+fn attempts_that_never_finish_last_until_the_end() {
+    assert_eq!(Fixture::new().finish().viewers.total.join_ms.max, Some(23_000));
+    let mut fixture = Fixture::new();
+    fixture.deliver_frames(0..10_050, true);
+    let report = fixture.finish();
+    assert_eq!(report.viewers.total.resume_ms.max, Some(13_000));
+    assert!(report.list_failures().iter().any(|failure| failure.starts_with("P5")));
+}
+
+#[test]
+fn each_wrong_acceptance_is_counted_under_its_name() {
+    let frames = Fixture::list_frames(1000..1100);
+    let accept = |index: usize| (index, 1200, Payload::Genuine(frames[index].1));
+    let cases = [
+        ("duplicate_accepted", accept(0)),
+        ("out_of_order", accept(1)),
+        ("stale_accepted", (3, 11_200, Payload::Genuine(frames[3].1))),
+        ("wrong_payload", (3, 1200, Payload::Corrupt)),
+        ("forged_accepted", (3, 1200, Payload::Foreign)),
+    ];
+    for (expected_name, wrong_acceptance) in cases {
+        let mut fixture = Fixture::new();
+        for (index, time_ms, payload) in [accept(0), accept(2), wrong_acceptance] {
+            fixture.viewer.record_frame(&mut fixture.recorder, get_time(time_ms), &frames[index].0, payload);
+        }
+        let report = fixture.finish();
+        let violations: Vec<_> = report.violations.into_iter().filter(|(_, count)| *count > 0).collect();
+        assert_eq!(violations, [(expected_name, 1)]);
+        assert_eq!(report.checks[expected_name], 3);
+        assert_eq!(report.viewers.total.deliveries.all.decoded_percent, None, "no arrival was observed");
+        assert!(!report.is_passed);
+    }
+}
+
+#[test]
+fn a_run_fails_if_the_leak_search_finds_nothing_in_a_client() {
+    let get_failures = |control_key_count| {
+        let mut fixture = Fixture::new();
+        fixture.deliver_frames(0..23_000, true);
+        let searched_bytes = [("traffic".to_owned(), 1)].into();
+        fixture.recorder.record.leak_search =
+            LeakSearch { searched_bytes, key_count: 1, control_marker_count: 1, control_key_count };
+        fixture.finish().list_failures()
+    };
+    assert_eq!(get_failures(1), [""; 0]);
+    assert!(get_failures(0)[0].starts_with("P1"));
+}
+
+#[test]
+fn the_page_escapes_text_from_the_scenario() {
+    let mut fixture = Fixture::new();
+    fixture.deliver_frames(0..5000, true);
+    let mut report = fixture.finish();
+    report.events[0].description = "<t>".to_owned();
+    report.errors.push("<t>".to_owned());
+    let page = report.render_html();
+    assert!(page.contains("<h1>&lt;t&gt;") && page.contains("<svg") && !page.contains("<t>"));
+}

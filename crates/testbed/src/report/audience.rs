@@ -1,0 +1,143 @@
+//! Summarizes what viewers and call parties received.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::fields::*;
+use crate::record::{Group, GroupId, Interruption, Record, Resumption, RunTime, Second, Series};
+use crate::scenario::Scenario;
+
+/// A relay fault also cut off a receiver on another relay, through the tree, if it got nothing new for this long.
+const INDIRECT_CUT_OFF_MS: u32 = 1000;
+/// A move away from a relay is justified until this long after the relay's fault ends.
+const FAILOVER_GRACE: Duration = Duration::from_secs(3);
+/// The resolution of the times in [`Record::failovers`].
+const FAILOVER_RESOLUTION: Duration = Duration::from_millis(100);
+
+fn merge_groups(record: &Record, is_selected: impl Fn(&GroupId) -> bool) -> Group {
+    let mut total = Group::default();
+    record.groups.iter().filter(|(id, _)| is_selected(id)).for_each(|(_, group)| total.merge(group));
+    total
+}
+
+fn summarize_deliveries(group: &Group) -> Deliveries {
+    let [all, steady] = [&group.all, &group.steady].map(|part| DeliveryReport::new(part, group.arrival_count > 0));
+    Deliveries { all, steady }
+}
+
+fn is_cut_off(record: &Record, resumption: &Resumption) -> bool {
+    let event_index = match resumption.interruption {
+        Interruption::RelayFault { event_index } => event_index,
+        Interruption::Rebind => return true,
+        Interruption::PublisherRestart { .. } => return false,
+    };
+    let is_viewer = resumption.group.series == Series::Viewers;
+    resumption.resume_ms > INDIRECT_CUT_OFF_MS
+        || record.faults.iter().filter(|fault| fault.event_index == event_index).any(|fault| {
+            resumption.relay.is_some_and(|relay| fault.relays.contains(&relay))
+                || (is_viewer && fault.ingest_streams.contains(&resumption.group.stream))
+        })
+}
+
+fn summarize_audience(record: &Record, series: Series, is_selected: impl Fn(&GroupId) -> bool) -> AudienceReport {
+    let is_selected = |id: &GroupId| id.series == series && is_selected(id);
+    let group = merge_groups(record, is_selected);
+    let resumptions = record.resumptions.iter().filter(|resumption| is_selected(&resumption.group));
+    let cut_offs = resumptions.clone().filter(|resumption| is_cut_off(record, resumption));
+    let restarts = resumptions.filter(|other| matches!(other.interruption, Interruption::PublisherRestart { .. }));
+    AudienceReport {
+        deliveries: summarize_deliveries(&group),
+        join_ms: Distribution::from(&group.join_ms),
+        resume_ms: cut_offs.clone().map(|resumption| resumption.resume_ms.into()).collect(),
+        video_resume_ms: cut_offs.filter_map(|resumption| resumption.video_resume_ms).map(u64::from).collect(),
+        restart_resume_ms: restarts.map(|resumption| resumption.resume_ms.into()).collect(),
+        wire_ratio: divide(group.wire_bytes as f64, group.media_bytes as f64),
+    }
+}
+
+fn summarize_timeline(scenario: &Scenario, record: &Record, series: Series) -> Vec<TimelineEntry> {
+    let has_arrivals = record.groups.iter().any(|(id, group)| id.series == series && group.arrival_count > 0);
+    let empty = Second::default();
+    let summarize_second = |time_s| {
+        let second = record.timeline.0.get(&(series, time_s)).unwrap_or(&empty);
+        let delivery = DeliveryReport::new(&second.delivery, has_arrivals);
+        TimelineEntry { time_s, viewer_count: second.client_count, playing_count: second.playing_count, delivery }
+    };
+    (0..scenario.duration_s as u32).map(summarize_second).collect()
+}
+
+/// Summarizes the receivers of `series` on each link profile that has some.
+fn split_by_link<T>(
+    scenario: &Scenario,
+    record: &Record,
+    series: Series,
+    summarize: impl Fn(u16) -> T,
+) -> BTreeMap<String, T> {
+    let is_used = |link: u16| record.groups.keys().any(|id| id.series == series && id.link == link);
+    (0..)
+        .zip(scenario.links.keys())
+        .filter(|(link, _)| is_used(*link))
+        .map(|(link, name)| (name.clone(), summarize(link)))
+        .collect()
+}
+
+fn count_false_failovers(record: &Record) -> u64 {
+    let is_justified = |relay: u16, time: RunTime| {
+        record.faults.iter().filter(|fault| fault.relays.contains(&relay)).any(|fault| {
+            time + FAILOVER_RESOLUTION > fault.time && fault.end_time.is_none_or(|end| time < end + FAILOVER_GRACE)
+        })
+    };
+    let false_failovers = record
+        .failovers
+        .iter()
+        .filter(|((relay, tenths), _)| !is_justified(*relay, RunTime::ZERO + FAILOVER_RESOLUTION * *tenths));
+    false_failovers.map(|(_, count)| u64::from(*count)).sum()
+}
+
+pub(super) fn summarize_viewers(scenario: &Scenario, record: &Record) -> ViewersReport {
+    let series = Series::Viewers;
+    let mut by_stream = BTreeMap::new();
+    let mut first_stream = 0;
+    for broadcast in &scenario.broadcasts {
+        let streams = first_stream..first_stream + broadcast.stream_count;
+        first_stream = streams.end;
+        for (rank, stream) in (1..).zip(streams.clone()).filter(|_| broadcast.stream_count > 1) {
+            let name = format!("{}-{rank}", broadcast.name);
+            by_stream.entry(name).or_insert_with(|| summarize_audience(record, series, |id| id.stream == stream));
+        }
+        by_stream.insert(broadcast.name.clone(), summarize_audience(record, series, |id| streams.contains(&id.stream)));
+    }
+    ViewersReport {
+        total: summarize_audience(record, series, |_| true),
+        by_link: split_by_link(scenario, record, series, |link| {
+            summarize_audience(record, series, |id| id.link == link)
+        }),
+        by_stream,
+        timeline: summarize_timeline(scenario, record, series),
+        false_failover_count: count_false_failovers(record),
+    }
+}
+
+fn summarize_parties(record: &Record, is_selected: impl Fn(&GroupId) -> bool) -> CallsReport {
+    let video = merge_groups(record, |id| id.series == Series::CallVideo && is_selected(id));
+    let parties = summarize_audience(record, Series::CallAudio, is_selected);
+    CallsReport {
+        audio: CallTrackReport { deliveries: parties.deliveries, timeline: Vec::new() },
+        video: CallTrackReport { deliveries: summarize_deliveries(&video), timeline: Vec::new() },
+        setup_ms: parties.join_ms,
+        resume_ms: parties.resume_ms,
+        wire_ratio: parties.wire_ratio,
+        by_link: BTreeMap::new(),
+    }
+}
+
+pub(super) fn summarize_calls(scenario: &Scenario, record: &Record) -> CallsReport {
+    let mut calls = summarize_parties(record, |_| true);
+    if scenario.calls.is_some() {
+        calls.audio.timeline = summarize_timeline(scenario, record, Series::CallAudio);
+        calls.video.timeline = summarize_timeline(scenario, record, Series::CallVideo);
+    }
+    calls.by_link =
+        split_by_link(scenario, record, Series::CallAudio, |link| summarize_parties(record, |id| id.link == link));
+    calls
+}
