@@ -143,6 +143,10 @@ pub(super) fn check_lockouts(record: &Record, findings: &mut Findings) {
     for (stream, mut removals) in streams {
         let lives = record.keys.lives.range((stream, 0)..=(stream, u32::MAX)).map(|(_, life)| life);
         let mut attacker = Attacker::new(lives, &mut findings.errors);
+        if attacker.frames.is_empty() && !record.missing_shards.is_empty() {
+            // The publisher's record was lost with its machine.
+            continue;
+        }
         removals.sort_unstable();
         for (confirm_time, subscriber) in removals {
             // A viewer that never got a secret is no case: it would pass whatever the product did.

@@ -46,6 +46,7 @@ impl Searcher {
     /// Returns a searcher for `marker` and for the secrets of `record`, which it takes out of the record.
     pub fn new(record: &mut Record, marker: Pattern) -> Self {
         let mut keys = std::mem::take(&mut record.keys.secrets);
+        keys.append(&mut record.keys.viewer_secrets);
         keys.sort_unstable();
         keys.dedup();
         record.leak_search.key_count += keys.len() as u64;

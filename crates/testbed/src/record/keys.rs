@@ -152,6 +152,8 @@ pub struct KeyRecord {
     pub removed_viewers: Vec<RemovedViewer>,
     /// What no relay may hold. The search on each machine takes them out of the record.
     pub secrets: Vec<Pattern>,
+    /// The same, as sampled viewers learned them.
+    pub viewer_secrets: Vec<Pattern>,
 }
 
 impl KeyRecord {
@@ -160,6 +162,7 @@ impl KeyRecord {
         other.lives.into_iter().for_each(|(id, life)| self.lives.entry(id).or_default().merge(life));
         self.removed_viewers.extend(other.removed_viewers);
         self.secrets.extend(other.secrets);
+        self.viewer_secrets.extend(other.viewer_secrets);
     }
 
     fn add_run(&mut self, run: NonceRun) {
@@ -335,6 +338,6 @@ impl ViewerKeys {
 
     /// Adds the secrets of a sampled viewer to those that P1 searches for. Call it for every viewer when it ends.
     pub fn record_secrets(&self, recorder: &mut Recorder) {
-        lock(&self.log.0).patterns.iter_mut().for_each(|patterns| recorder.record.keys.secrets.append(patterns));
+        lock(&self.log.0).patterns.iter_mut().for_each(|patterns| recorder.record.keys.viewer_secrets.append(patterns));
     }
 }

@@ -213,6 +213,8 @@ pub struct Record {
     pub clock_error_us: u64,
     /// The product's own counts by role and reason. They are reported, and no check reads them.
     pub counters: BTreeMap<String, BTreeMap<String, u64>>,
+    /// The machines whose records are absent, as after the loss of a machine.
+    pub missing_shards: Vec<u32>,
     /// Why P5 does not apply to the run, if the driver injected faults that the scenario does not show.
     pub availability_exemption: Option<String>,
     /// Why the run is invalid, such as a process that crashed. Any entry fails the run.
@@ -252,6 +254,7 @@ impl Record {
             add_counts(self.counters.entry(role).or_default(), counts);
         }
         self.availability_exemption = self.availability_exemption.take().or(other.availability_exemption);
+        self.missing_shards.extend(other.missing_shards);
         self.errors.extend(other.errors);
     }
 

@@ -313,6 +313,8 @@ pub struct Report {
     pub expectations: Vec<ExpectationReport>,
     /// Why the run is invalid.
     pub errors: Vec<String>,
+    /// The machines whose records are absent. No figure or check covers their clients.
+    pub missing_shards: Vec<u32>,
     pub violations: BTreeMap<&'static str, u64>,
     /// The cases that each check examined.
     pub checks: BTreeMap<&'static str, u64>,

@@ -38,6 +38,7 @@ impl Report {
             promises: Vec::new(),
             expectations: Vec::new(),
             errors: [record.errors.clone(), errors, list_late_events(scenario, &events)].concat(),
+            missing_shards: record.missing_shards.clone(),
             violations: Check::iter().map(|check| (check.into(), outcomes.get(check).violation_count)).collect(),
             checks: Check::iter().map(|check| (check.into(), outcomes.get(check).case_count)).collect(),
             leak_search: record.leak_search.clone(),
