@@ -12,3 +12,6 @@ pub mod replica;
 mod table;
 pub mod view;
 pub mod write;
+
+#[cfg(test)]
+mod model;

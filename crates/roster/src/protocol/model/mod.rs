@@ -1,0 +1,196 @@
+//! Explores every order of deliveries, fsyncs and crashes around one removal, on the real state machines.
+//!
+//! The model supplies only the network, the disks and the generation's `valid_until` rule. Each defect is injected
+//! there too, and shows that the model finds the fault that the corresponding rule prevents.
+
+mod state;
+
+use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
+
+use self::state::{Action, Exchange, State, VALIDITY};
+use super::quorum::get_majority;
+
+const DURABLE: &str = "every majority of serving nodes has a confirmed removal";
+const LOCKED_OUT: &str = "the removed subscriber's generation expires within 2.5 s of the confirmation";
+const RECOVERED: &str = "the removal is confirmed, and all nodes serve after the last crash";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Defect {
+    /// The network answers a recovery's second round with the reply of its first.
+    OneRoundRecovery,
+    /// The network answers a write's second round with the boot ID of its first.
+    OneRoundWrite,
+    /// The publisher extends a generation after a revocation.
+    NoFreeze,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct RosterModel {
+    node_count: usize,
+    /// The nodes from this slot on never get the write, never crash and answer at once, which keeps five nodes tractable.
+    first_passive_slot: usize,
+    max_crash_count: usize,
+    max_probe_count: u8,
+    /// Whether a reply can be delayed. Otherwise only requests can.
+    has_slow_replies: bool,
+    /// Whether an fsync takes time, and a crash can keep the disk. Otherwise every crash wipes it.
+    has_slow_disks: bool,
+    /// Starts with the removal confirmed on the lowest majority, whose nodes are then wiped in slot order.
+    is_confirmed: bool,
+    defect: Option<Defect>,
+}
+
+impl Model for RosterModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::new(self);
+        while self.is_confirmed && state.confirmation_time.is_none() {
+            let slot = (0..get_majority(self.node_count)).find(|slot| state.write_exchanges[*slot] != Exchange::Idle);
+            state.apply_action(self, Action::DeliverWrite(slot.expect("the write makes progress")));
+        }
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.extend(state.list_syncs().into_iter().map(|(slot, peer)| Action::DeliverSync(slot, peer)));
+        let stale_count = state.machines.iter().filter(|machine| machine.is_stale).count();
+        for (slot, machine) in state.machines.iter().enumerate().take(self.first_passive_slot) {
+            match state.write_exchanges[slot] {
+                Exchange::Request(_) if !machine.is_serving() => {}
+                Exchange::Idle => {}
+                _ => actions.push(Action::DeliverWrite(slot)),
+            }
+            actions.extend(machine.unsynced.as_ref().map(|_| Action::Fsync(slot)));
+            // All nodes start alike, so numbering them in the order of their first crash loses no history.
+            let is_next = if self.is_confirmed { slot == state.crash_count } else { slot <= state.crash_count };
+            if is_next && state.crash_count < self.max_crash_count {
+                let is_minority = stale_count + usize::from(!machine.is_stale) < get_majority(self.node_count);
+                actions.extend(is_minority.then_some(Action::Crash { slot, is_wiped: true }));
+                actions.extend(self.has_slow_disks.then_some(Action::Crash { slot, is_wiped: false }));
+            }
+            if state.publisher.probes[slot].is_some() && !state.publisher.is_frozen {
+                actions.extend([0, 1].map(|max_entry_count| Action::AnswerProbe { slot, max_entry_count }));
+            }
+        }
+        actions.extend((state.publisher.probe_count < self.max_probe_count).then_some(Action::SendProbes));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        state.apply_action(self, action);
+        while let Some((slot, peer)) = state.list_syncs().into_iter().find(|(_, peer)| *peer >= self.first_passive_slot)
+        {
+            state.apply_action(self, Action::DeliverSync(slot, peer));
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(DURABLE, |model, state| {
+                let hiding_count = state.machines.iter().filter(|machine| machine.is_hiding_removal()).count();
+                let is_stored = state.machines.iter().any(|machine| !machine.disk.is_empty());
+                state.confirmation_time.is_none() || (is_stored && hiding_count < get_majority(model.node_count))
+            }),
+            Property::<Self>::always(LOCKED_OUT, |_, state| {
+                state.confirmation_time.is_none_or(|time| state.publisher.valid_until <= time + VALIDITY)
+            }),
+            Property::<Self>::sometimes(RECOVERED, |model, state| {
+                state.confirmation_time.is_some()
+                    && state.crash_count == model.max_crash_count
+                    && state.machines.iter().all(|machine| machine.is_serving())
+            }),
+            Property::<Self>::sometimes("probes extend and then freeze the generation", |model, state| {
+                model.max_probe_count == 0 || (state.publisher.is_frozen && state.publisher.valid_until.as_micros() > 0)
+            }),
+        ]
+    }
+}
+
+impl RosterModel {
+    fn check_all_states(self) {
+        let checker = self.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+        println!("{self:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+
+    fn expect_violation(self, defect: Defect, property: &'static str) {
+        let model = Self { defect: Some(defect), ..self };
+        let condition = HasDiscoveries::AnyOf([property].into());
+        let path = model.checker().finish_when(condition).spawn_dfs().join().assert_any_discovery(property);
+        println!("{defect:?}: {:?}", path.into_actions());
+    }
+}
+
+const THREE_NODES: RosterModel = RosterModel {
+    node_count: 3,
+    first_passive_slot: 3,
+    max_crash_count: 1,
+    max_probe_count: 0,
+    has_slow_replies: false,
+    has_slow_disks: false,
+    is_confirmed: false,
+    defect: None,
+};
+const THREE_WIPES_OF_FIVE: RosterModel =
+    RosterModel { node_count: 5, max_crash_count: 3, is_confirmed: true, ..THREE_NODES };
+const PROBED: RosterModel = RosterModel { max_probe_count: 2, ..THREE_NODES };
+
+#[test]
+fn write_to_three_nodes_survives_two_crashes_with_unsynced_writes() {
+    RosterModel { max_crash_count: 2, has_slow_disks: true, ..THREE_NODES }.check_all_states();
+}
+
+#[test]
+fn write_to_three_nodes_survives_a_crash_with_delayed_replies() {
+    RosterModel { has_slow_replies: true, has_slow_disks: true, ..THREE_NODES }.check_all_states();
+}
+
+#[test]
+fn write_to_five_nodes_survives_two_concurrent_wipes() {
+    RosterModel { node_count: 5, max_crash_count: 2, ..THREE_NODES }.check_all_states();
+}
+
+#[test]
+fn random_histories_of_five_unrestricted_nodes_keep_both_properties() {
+    let model = RosterModel {
+        node_count: 5,
+        first_passive_slot: 5,
+        max_crash_count: 6,
+        max_probe_count: 4,
+        has_slow_replies: true,
+        has_slow_disks: true,
+        ..THREE_NODES
+    };
+    let checker = model.checker().target_state_count(200_000).spawn_simulation(1, UniformChooser).join();
+    checker.assert_no_discovery(DURABLE);
+    checker.assert_no_discovery(LOCKED_OUT);
+    checker.assert_any_discovery(RECOVERED);
+}
+
+#[test]
+fn removal_on_five_nodes_survives_three_overlapping_wipes() {
+    THREE_WIPES_OF_FIVE.check_all_states();
+}
+
+#[test]
+fn generation_expires_in_time_despite_a_wipe() {
+    PROBED.check_all_states();
+}
+
+#[test]
+fn one_round_recovery_loses_a_removal_with_five_nodes() {
+    THREE_WIPES_OF_FIVE.expect_violation(Defect::OneRoundRecovery, DURABLE);
+}
+
+#[test]
+fn one_round_write_loses_a_removal() {
+    THREE_NODES.expect_violation(Defect::OneRoundWrite, DURABLE);
+}
+
+#[test]
+fn generation_without_a_freeze_outlives_the_removal() {
+    PROBED.expect_violation(Defect::NoFreeze, LOCKED_OUT);
+}

@@ -1,0 +1,216 @@
+//! Credentials, signatures, manifests and memberships.
+
+use blindrelay_proto::codec::{decode, encode};
+use blindrelay_proto::id::{hash_parts, truncate};
+use blindrelay_proto::{Identity, Node, Outbox, Role, Serial, Signed, Signer, StreamId, TrustError, UnixTime};
+use blindrelay_roster::message::{
+    Batch, HELLO_CONTEXT, Hello, MembershipHash, PageRequest, Principal, Reply, Request, SyncRequest, Update, WriteTag,
+};
+use blindrelay_roster::{AdminEvent, MemoryStorage, Refusal, RequestError, WatcherEvent};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
+
+use crate::cluster::{Cluster, get_address};
+use crate::fixture::{CHANNEL, NEVER, create_entry, create_subscribers};
+
+fn expect_refusal(cluster: &mut Cluster, error: TrustError) {
+    let request = cluster.start_removal(100..101);
+    let error = RequestError::Refused(Refusal::Untrusted(error));
+    assert_eq!(cluster.wait_for_result(request), AdminEvent::Failed { request, error });
+}
+
+#[test]
+fn invalid_credentials_are_refused_with_the_cause() {
+    let mut cluster = Cluster::start(3);
+    let stranger = Identity::generate(&mut cluster.organization.entropy);
+    let credential = cluster.organization.create_signer(Role::Administrator, NEVER).credential;
+    for (signer, error) in [
+        (Signer::issue(&stranger, stranger.clone(), Role::Administrator, NEVER), TrustError::InvalidSignature),
+        (Signer { credential, identity: stranger }, TrustError::InvalidSignature),
+        (cluster.organization.create_signer(Role::Administrator, UnixTime(1)), TrustError::Expired),
+        (cluster.organization.create_signer(Role::Reporter, NEVER), TrustError::Unauthorized),
+    ] {
+        cluster.replace_admin(signer);
+        expect_refusal(&mut cluster, error);
+    }
+    let signer = cluster.organization.create_signer(Role::Publisher(StreamId([9; 16])), NEVER);
+    cluster.add_publisher_with(signer);
+    cluster.run_for(200);
+    let refusal = Refusal::Untrusted(TrustError::Unauthorized);
+    assert_eq!(cluster.publishers[0].node().last_event, Some(WatcherEvent::Refused(refusal)));
+}
+
+#[test]
+fn revocations_outlive_their_authors_credential() {
+    let mut cluster = Cluster::start(3);
+    let signer = cluster.organization.create_signer(Role::Administrator, UnixTime(3));
+    cluster.replace_admin(signer);
+    cluster.remove_subscribers(0..1);
+    cluster.run_for(2_000);
+    expect_refusal(&mut cluster, TrustError::Expired);
+    for slot in 0..3 {
+        cluster.wipe_node(slot);
+        cluster.wait_until_serving();
+    }
+    assert_eq!(cluster.start_publisher().revoked.len(), 1);
+}
+
+#[test]
+fn pushed_manifest_reaches_every_node_and_client_and_ends_revoked_sessions() {
+    let mut cluster = Cluster::start(3);
+    let signer = cluster.organization.create_signer(Role::Publisher(CHANNEL), NEVER);
+    cluster.add_publisher_with(signer.clone());
+    cluster.admin.set_peer(get_address(2), blindrelay_net::Direction::Outbound, blindrelay_net::Impairment::Blocked);
+    cluster.run_for(200);
+    cluster.organization.manifest.version = 2;
+    cluster.organization.manifest.revoked.push(signer.identity.public().signing);
+    let forged = Signed::new(cluster.organization.manifest.clone(), &signer.identity);
+    assert_eq!(cluster.admin.node_mut().push_manifest(cluster.now, forged), Err(TrustError::InvalidSignature));
+    let request = cluster.admin.node_mut().push_manifest(cluster.now, cluster.organization.sign_manifest()).unwrap();
+    let AdminEvent::Status { nodes, .. } = cluster.wait_for_result(request) else { panic!("expected a status") };
+    let versions: Vec<_> = nodes.iter().map(|node| node.status.map(|status| status.manifest_version)).collect();
+    assert_eq!(versions, [Some(2), Some(2), None]);
+    assert_eq!(cluster.get_node(2).trust().manifest_version(), 2);
+    let publisher = cluster.publishers[0].node();
+    assert_eq!(publisher.watcher.trust().manifest_version(), 2);
+    assert_eq!(publisher.last_event, Some(WatcherEvent::Refused(Refusal::Untrusted(TrustError::Revoked))));
+}
+
+#[test]
+fn dead_node_is_replaced_in_its_slot_by_one_with_new_keys() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_publisher();
+    cluster.remove_subscribers(0..1);
+    cluster.cut_power(1);
+    let organization = &mut cluster.organization;
+    organization.nodes[1] = Identity::generate(&mut organization.entropy);
+    organization.manifest.roster[1] = create_entry(&organization.nodes[1], get_address(1));
+    organization.manifest.version = 2;
+    cluster.machines[1].disk = MemoryStorage::default();
+    cluster.start_node(1);
+    cluster.run_for(500);
+    assert!(!cluster.is_serving(1), "its peers do not know its key");
+
+    let request = cluster.start_removal(1..2);
+    cluster.admin.node_mut().push_manifest(cluster.now, cluster.organization.sign_manifest()).unwrap();
+    assert_eq!(cluster.wait_for_result(request), AdminEvent::Removed { request });
+    cluster.wait_until_serving();
+    cluster.cut_power(0);
+    let now = cluster.now.instant;
+    cluster.wait_until(|cluster| cluster.publishers[0].node().view_time > Some(now));
+    assert_eq!(cluster.issue_serials(0..2), [Serial(2), Serial(2)]);
+}
+
+/// A link to the node of a one-node roster, for requests that no correct client sends.
+struct RawClient {
+    cluster: Cluster,
+    endpoint: Endpoint,
+    link: LinkId,
+    membership: MembershipHash,
+}
+
+impl RawClient {
+    fn connect() -> Self {
+        let mut cluster = Cluster::start(1);
+        let organization = &mut cluster.organization;
+        let mut endpoint = Endpoint::new(EndpointConfig::default(), organization.entropy.fork());
+        let node = organization.manifest.roster[0];
+        let link = endpoint.connect(cluster.now.instant, node.contact, 0);
+        let keys = [&organization.key.public().signing.0[..], &node.signing_key.0, &node.contact.key.0];
+        let membership = MembershipHash(truncate(&hash_parts("blindrelay roster membership", &keys)));
+        let mut client = Self { cluster, endpoint, link, membership };
+        client.collect_replies();
+        client
+    }
+
+    fn collect_replies(&mut self) -> Vec<Reply> {
+        let (mut outbox, mut replies) = (Outbox::default(), Vec::new());
+        let mut exchange = |now, sender: &mut dyn Node, receiver: &mut dyn Node, source| {
+            outbox.clear();
+            sender.advance(now, &mut outbox);
+            let datagrams = outbox.iter().flat_map(|transmit| transmit.datagrams());
+            datagrams.for_each(|datagram| receiver.handle_datagram(now, source, &mut datagram.to_vec()));
+        };
+        for _ in 0..50 {
+            self.cluster.now.instant += std::time::Duration::from_millis(1);
+            let (now, node) = (self.cluster.now, self.cluster.machines[0].node.as_mut().unwrap());
+            exchange(now, &mut self.endpoint, node, get_address(200));
+            exchange(now, node, &mut self.endpoint, get_address(0));
+        }
+        while let Some(event) = self.endpoint.poll_event() {
+            if let Event::Message { payload, .. } = event {
+                replies.push(decode(&payload).unwrap());
+            }
+        }
+        replies
+    }
+
+    fn send_request(&mut self, request: &Request) -> Vec<Reply> {
+        self.endpoint.send_message(self.link, Flow::Control, encode(request).into());
+        self.collect_replies()
+    }
+
+    fn send_hello(&mut self, signer: &Signer, binding: [u8; 32]) -> Vec<Reply> {
+        self.send_request(&Request::Hello(Box::new(Hello {
+            principal: Principal::Client(Box::new(signer.credential.clone())),
+            membership: self.membership,
+            manifest_version: 1,
+            signature: signer.identity.sign(HELLO_CONTEXT, &[&binding, &self.membership.0]),
+        })))
+    }
+
+    fn authenticate(&mut self, role: Role) -> Signer {
+        let signer = self.cluster.organization.create_signer(role, NEVER);
+        let replies = self.send_hello(&signer, self.endpoint.get_channel_binding(self.link).unwrap());
+        assert!(matches!(replies[0], Reply::Welcome { .. }));
+        signer
+    }
+
+    fn send_removal(&mut self, signer: &Signer, membership: MembershipHash) -> Vec<Reply> {
+        let update = Update::Revocations(vec![(create_subscribers(0..1)[0], Serial(1))]);
+        let batch = Box::new(signer.sign(Batch { membership, channel: CHANNEL, update }));
+        let replies = self.send_request(&Request::Write { tag: WriteTag { operation: 0, nonce: 0 }, batch });
+        assert_eq!(self.cluster.get_node(0).get_status().entry_count, 0);
+        replies
+    }
+
+    fn get_count(&self, reason: &str) -> u64 {
+        self.cluster.get_node(0).get_stats().counters.get(reason)
+    }
+}
+
+#[test]
+fn link_gets_no_service_without_a_signature_over_its_own_binding() {
+    let mut client = RawClient::connect();
+    assert!(client.send_request(&Request::Status { operation: 0 }).is_empty());
+    assert_eq!(client.get_count("roster_unauthenticated_request"), 1);
+    client.endpoint.send_message(client.link, Flow::Control, vec![0xff; 9].into());
+    assert!(client.collect_replies().is_empty());
+    assert_eq!(client.get_count("roster_malformed_message"), 1);
+    let signer = client.cluster.organization.create_signer(Role::Administrator, NEVER);
+    assert!(matches!(client.send_hello(&signer, [0; 32])[..], [Reply::Refused(TrustError::InvalidSignature)]));
+}
+
+#[test]
+fn publisher_cannot_remove_read_serials_or_sync() {
+    let mut client = RawClient::connect();
+    let signer = client.authenticate(Role::Publisher(CHANNEL));
+    let replies = client.send_removal(&signer, client.membership);
+    let expected = Err(Refusal::Untrusted(TrustError::Unauthorized));
+    assert!(matches!(replies[..], [Reply::Acknowledgement { result, .. }] if result == expected));
+    let page = PageRequest { nonce: 0, cursor: None, digests: Vec::new() };
+    assert!(client.send_request(&Request::Sync(SyncRequest { page, incarnation_digest: 0 })).is_empty());
+    assert!(client.send_request(&Request::Read { operation: 0, channel: CHANNEL, subscribers: Vec::new() }).is_empty());
+    assert_eq!(client.get_count("roster_unauthorized_request"), 2);
+}
+
+#[test]
+fn batch_or_link_of_another_membership_is_dropped() {
+    let other = MembershipHash([0; 16]);
+    for is_link_foreign in [false, true] {
+        let mut client = RawClient::connect();
+        let batch_membership = if is_link_foreign { std::mem::replace(&mut client.membership, other) } else { other };
+        let signer = client.authenticate(Role::Administrator);
+        assert!(client.send_removal(&signer, batch_membership).is_empty());
+        assert_eq!(client.get_count("roster_membership_mismatch"), 1);
+    }
+}
