@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use blindrelay_testbed::{bench, demo};
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// End-to-end encrypted calls and broadcasts over blind relays.
@@ -14,12 +15,21 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a small broadcast and calls with faults, and check every promise
+    Demo(demo::DemoArgs),
+    /// Run a scenario on real processes and sockets, and check every promise
+    Bench(Box<bench::BenchArgs>),
+    #[command(name = bench::WORKER_COMMAND, hide = true)]
+    BenchWorker(bench::WorkerArgs),
     /// Print a completion script for a shell.
     Completions { shell: clap_complete::Shell },
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo(arguments) => Ok(demo::run(&arguments)),
+        Command::Bench(arguments) => Ok(bench::run(&arguments)),
+        Command::BenchWorker(arguments) => Ok(bench::run_worker(&arguments)),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Arguments::command(), "blindrelay", &mut std::io::stdout());
             Ok(ExitCode::SUCCESS)

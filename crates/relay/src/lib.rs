@@ -9,7 +9,7 @@ mod load;
 mod node;
 pub mod server;
 mod signal;
-mod tree;
+pub mod tree;
 
 pub use node::{RelayConfig, RelayNode, RelayStats};
 

@@ -1,8 +1,14 @@
 //! Runs scenarios against the product's own state machines, and judges what the clients sent and received.
 //!
-//! A [`scenario`] file describes one run.
+//! A [`scenario`] file becomes a seeded [`plan`]. [`actor`]s carry it out with synthetic [`media`] and write a
+//! [`record`], which [`check`] and [`report`] judge. [`mod@bench`] and [`demo`] drive the actors on real processes.
 
+pub mod actor;
+pub mod bench;
 pub mod check;
+pub mod demo;
+pub mod media;
+pub mod plan;
 pub mod record;
 pub mod report;
 pub mod scenario;

@@ -18,6 +18,7 @@ use serde::Deserialize;
 
 /// The largest scenario file.
 const MAX_FILE_LENGTH: u64 = 1 << 20;
+const DEFAULT_MAX_VIEWERS_PER_THREAD: usize = 50_000;
 
 /// Why a scenario is invalid, as one line.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,9 +87,19 @@ pub struct Cluster {
     /// Relays and clients are split evenly over this many zones. 0 selects one zone for each machine.
     #[serde(default, deserialize_with = "deserialize_integer")]
     pub zone_count: u32,
-    /// A relay redirects viewers beyond this number. 0 selects the relay's default.
+    /// A relay redirects viewers beyond this number. 0 selects 50,000 for each thread.
     #[serde(default, deserialize_with = "deserialize_integer")]
     pub max_viewers_per_relay: u32,
+}
+
+impl Cluster {
+    /// Returns the most viewers of one relay process.
+    pub fn get_max_viewer_count(&self) -> usize {
+        match self.max_viewers_per_relay {
+            0 => DEFAULT_MAX_VIEWERS_PER_THREAD * usize::from(self.relay_thread_count),
+            count => count as usize,
+        }
+    }
 }
 
 /// A `[media.NAME]` table.
@@ -241,6 +252,15 @@ impl Scenario {
             broadcast.viewer_count = count;
         }
         self.validate()
+    }
+
+    /// Makes the links of `[network]` clean. Clients keep their groups in the report, and `set_link` events still apply
+    /// their profiles unless `[network]` uses the same ones.
+    pub fn clear_base_links(&mut self) {
+        let network = &self.network;
+        for name in network.backbone.iter().chain(&network.publisher).chain(network.clients.keys()) {
+            self.links.insert(name.clone(), LinkProfile::default());
+        }
     }
 
     /// Returns the length of the run.

@@ -1,0 +1,143 @@
+//! What a generator's clients have in common.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindrelay_e2ee::{HandshakeJob, HandshakeResult, ReceivedFrame, SignatureCache};
+use blindrelay_proto::{Counters, Entropy, Instant, Now, Outbox};
+
+use super::faults::FaultTable;
+use super::station::Links;
+use super::{Context, Credentials, Progress};
+use crate::media::{MediaPool, MediaSource, create_grid};
+use crate::plan::Member;
+use crate::record::{CaptureGrid, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, ViewerKeys};
+use crate::scenario::MediaProfile;
+
+/// A client that has said goodbye is dropped after this time even if its links have not closed.
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why a generator drops a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// The client is done, or the run is over.
+    Finished,
+    /// A `kill` event.
+    Killed,
+}
+
+/// Something that a generator does at a later time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Starts the next life of a client.
+    Start(Member),
+    /// Drops a removed viewer that has not stopped by itself, and starts its attempt to return if it makes one.
+    ExpireRemoval(u32),
+    /// Makes the sampled removed viewers of this stream try their tickets again.
+    RetryRemoved(u32),
+}
+
+/// The state that the clients of one generator share.
+pub struct Shared {
+    pub context: Arc<Context>,
+    pub recorder: Recorder,
+    pub faults: FaultTable,
+    pub credentials: Credentials,
+    pub entropy: Entropy,
+    pub pool: Arc<MediaPool>,
+    /// One for each stream.
+    pub signature_caches: BTreeMap<u32, SignatureCache>,
+    /// The secrets of killed viewers, for their next life.
+    pub viewer_keys: BTreeMap<u32, ViewerKeys>,
+    /// The viewers whose removal the administrator must request.
+    pub removal_queue: Vec<u32>,
+    /// Publishers' handshakes, with their stream.
+    pub jobs: VecDeque<(u32, HandshakeJob)>,
+    /// Whether a publisher has recorded something that must reach storage before its next datagram leaves.
+    pub has_unsaved_seals: bool,
+    /// The product's counters of clients that are gone, by role.
+    pub counters: BTreeMap<&'static str, Counters>,
+    /// The totals so far. Its gauges are zero.
+    pub progress: Progress,
+    /// By time and then in the order of insertion.
+    pub tasks: BTreeMap<(Instant, u64), Task>,
+    pub task_count: u64,
+}
+
+impl Shared {
+    pub fn schedule_task(&mut self, time: Instant, task: Task) {
+        self.task_count += 1;
+        self.tasks.insert((time, self.task_count), task);
+    }
+
+    pub fn add_counters(&mut self, role: &'static str, counters: &Counters) {
+        self.counters.entry(role).or_default().merge(counters);
+    }
+
+    pub fn create_source(&self, id: u32, life: u32, profile: &MediaProfile, start: RunTime) -> MediaSource {
+        MediaSource::new(self.pool.clone(), self.context.plan.scenario.seed, id, life, profile, start)
+    }
+}
+
+/// A client with a socket of its own.
+pub trait Client {
+    /// Returns the client's node behind its links.
+    fn links_mut(&mut self) -> &mut dyn Links;
+
+    /// Returns the recorder of what the client receives.
+    fn sink_mut(&mut self) -> Option<&mut Sink> {
+        None
+    }
+
+    fn handle_datagram(&mut self, _shared: &Shared, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.links_mut().handle_datagram(now, source, datagram);
+    }
+
+    /// Acts as its user would, advances the node and records its events. Returns false when the client is done.
+    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool;
+
+    fn poll_timeout(&self, context: &Context) -> Option<Instant>;
+
+    fn handle_job_result(&mut self, _now: Now, _result: HandshakeResult) {}
+
+    /// Adds the client to the gauges of `progress`.
+    fn add_progress(&self, _progress: &mut Progress) {}
+
+    /// Completes the client's record.
+    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit);
+}
+
+/// Checks and records the frames that one client accepts from one source.
+pub struct Sink {
+    pub recorder: ReceiverRecorder,
+    source_id: u32,
+    grid: CaptureGrid,
+}
+
+impl Sink {
+    pub fn new(role: ReceiverRole, link: u16, source_id: u32, profile: &MediaProfile, start: RunTime) -> Self {
+        let grid = create_grid(source_id, profile);
+        Self { recorder: ReceiverRecorder::new(ReceiverInfo { role, link, grid }, start), source_id, grid }
+    }
+
+    pub fn record_frame(&mut self, shared: &mut Shared, time: RunTime, received: &ReceivedFrame) {
+        let payload = shared.pool.verify_frame(self.source_id, &self.grid, &received.frame);
+        self.recorder.record_frame(&mut shared.recorder, time, received, payload);
+        shared.progress.frame_count += 1;
+    }
+
+    pub fn record_relay(&mut self, shared: &mut Shared, time: RunTime, address: SocketAddr) {
+        if let Some(index) = shared.context.deployment.topology.find_relay(address) {
+            self.recorder.record_relay(&mut shared.recorder, time, index);
+        }
+    }
+
+    pub fn finish(mut self, shared: &mut Shared, time: RunTime, exit: Exit) {
+        if exit == Exit::Killed {
+            self.recorder.close(&mut shared.recorder, time);
+        }
+        self.recorder.finish(&mut shared.recorder, time);
+    }
+}

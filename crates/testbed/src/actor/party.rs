@@ -1,0 +1,126 @@
+//! One party of a call.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_client::node::{CallEvent, CallNode, CallState};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Instant, Node, Now, Outbox};
+
+use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
+use super::station::{Links, Station};
+use super::{Context, Progress};
+use crate::media::MediaSource;
+use crate::plan::Member;
+use crate::record::{ReceiverRole, RunTime, SenderInfo, SenderRecorder};
+
+/// A listener starts this long before its caller, so that it is waiting on its relays.
+pub const LISTENER_LEAD: Duration = Duration::from_secs(2);
+
+pub struct Party {
+    station: Station<CallNode>,
+    sink: Sink,
+    /// Absent once the call has ended.
+    source: Option<MediaSource>,
+    recorder: SenderRecorder,
+    call: u32,
+    is_caller: bool,
+    is_connected: bool,
+    end: Option<Instant>,
+}
+
+impl Party {
+    pub fn new(shared: &mut Shared, now: Now, call: u32, is_caller: bool, life: u32) -> Self {
+        let (entropy, context) = (shared.entropy.fork(), &shared.context);
+        let plan = &context.plan.calls[call as usize];
+        let (member, role, link) = match is_caller {
+            true => (Member::Caller(call), ReceiverRole::Caller, plan.caller_link),
+            false => (Member::Listener(call), ReceiverRole::Listener, plan.listener_link),
+        };
+        let (reporter, invite, entry) = shared.credentials.get_invite(context, call);
+        let mut station = Station::new(context, member, life.into(), now, |now| {
+            if is_caller {
+                return CallNode::new_caller(invite.clone(), now, entropy);
+            }
+            let mut node = CallNode::new_listener(reporter.clone(), context.deployment.trust.clone(), now, entropy);
+            node.set_invites(vec![(entry.id, entry.psk.clone(), entry.expiry)]);
+            node
+        });
+        let get_source_id = |is_caller: bool| context.plan.streams.len() as u32 + 2 * call + u32::from(is_caller);
+        let start = context.get_run_time(now).max(RunTime::ZERO + plan.start);
+        let sink = Sink::new(role, link, get_source_id(!is_caller), &plan.media, start);
+        let recorder = SenderRecorder::new(SenderInfo { stream: None, life });
+        station.node_mut().set_tap(sink.recorder.create_tap());
+        station.node_mut().session_mut().set_key_log(recorder.create_log());
+        let source = Some(shared.create_source(get_source_id(is_caller), life, &plan.media, start));
+        let end = plan.end.map(|end| context.origin + end);
+        Self { station, sink, source, recorder, call, is_caller, is_connected: false, end }
+    }
+
+    /// Returns when the call ends, and after that when the party is dropped.
+    fn get_deadline(&self) -> Option<Instant> {
+        self.end.map(|end| if self.source.is_some() { end } else { end + LINGER_TIMEOUT })
+    }
+}
+
+impl Client for Party {
+    fn links_mut(&mut self) -> &mut dyn Links {
+        &mut self.station
+    }
+
+    fn sink_mut(&mut self) -> Option<&mut Sink> {
+        Some(&mut self.sink)
+    }
+
+    fn handle_datagram(&mut self, shared: &Shared, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.sink.recorder.record_wire_bytes(&shared.recorder, shared.context.get_run_time(now), datagram.len());
+        self.station.handle_datagram(now, source, datagram);
+    }
+
+    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
+        let (time, local_now) = (shared.context.get_run_time(now), self.station.get_local_now(now));
+        if self.get_deadline().is_some_and(|deadline| deadline <= now.instant) {
+            if self.source.take().is_none() {
+                return false;
+            }
+            self.sink.recorder.close(&mut shared.recorder, time);
+            shared.credentials.release_invite(self.call);
+            self.station.node_mut().stop(local_now);
+        }
+        if let Some(source) = self.source.as_mut().filter(|_| now.instant >= shared.context.origin) {
+            while let Some(frame) = source.poll_frame(time) {
+                if self.station.node_mut().send_frame(local_now, &frame).is_err() {
+                    source.handle_refusal(&frame);
+                }
+            }
+        }
+        self.station.advance(now, outbox);
+        self.recorder.record_output(&mut shared.recorder, time);
+        self.sink.recorder.record_arrivals(time);
+        while let Some(event) = self.station.node_mut().poll_event() {
+            match event {
+                CallEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
+                CallEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
+                CallEvent::KeyframeRequested => self.source.iter_mut().for_each(MediaSource::request_keyframe),
+                CallEvent::State(state) => self.is_connected = matches!(state, CallState::Connected { .. }),
+                CallEvent::Gap { .. } | CallEvent::Bitrate { .. } => {}
+            }
+        }
+        !self.station.node().is_finished() || self.station.is_sending() || self.source.is_some()
+    }
+
+    fn poll_timeout(&self, context: &Context) -> Option<Instant> {
+        let capture_time =
+            self.source.as_ref().and_then(MediaSource::poll_timeout).map(|time| context.get_instant(time));
+        find_earliest([self.station.poll_timeout(), capture_time, self.get_deadline()])
+    }
+
+    fn add_progress(&self, progress: &mut Progress) {
+        progress.call_count += u64::from(self.is_caller && self.is_connected);
+    }
+
+    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
+        shared.add_counters("call", &self.station.node().counters());
+        self.sink.finish(shared, shared.context.get_run_time(now), exit);
+    }
+}

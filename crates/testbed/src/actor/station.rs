@@ -1,0 +1,139 @@
+//! A product node behind its emulated links and its own clock.
+//!
+//! A client impairs both directions of its links, so a relay's CPU time is the product's own. Between servers the
+//! sender does.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use blindrelay_net::{Direction, Impaired};
+use blindrelay_proto::{Instant, Node, Now, Outbox};
+use rand::RngExt;
+
+use super::faults::FaultTable;
+use super::{Clocks, Context};
+use crate::plan::{Member, create_generator};
+
+/// Stands for every server that no fault names.
+const OTHER_SERVER: Member = Member::Relay(u32::MAX);
+
+struct Clocked<N> {
+    node: N,
+    member: Member,
+    clocks: Option<Arc<dyn Clocks>>,
+    /// Whether a datagram has reached the node since it last advanced.
+    has_input: bool,
+}
+
+impl<N> Clocked<N> {
+    fn get_local_now(&self, now: Now) -> Now {
+        self.clocks.as_ref().map_or(now, |clocks| clocks.get_local_now(self.member, now))
+    }
+}
+
+impl<N: Node> Node for Clocked<N> {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.has_input = true;
+        self.node.handle_datagram(self.get_local_now(now), source, datagram);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.has_input = false;
+        self.node.advance(self.get_local_now(now), outbox);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        if self.has_input {
+            return Some(Instant::ZERO);
+        }
+        let timeout = self.node.poll_timeout()?;
+        Some(self.clocks.as_ref().map_or(timeout, |clocks| clocks.get_true_instant(self.member, timeout)))
+    }
+}
+
+/// Its [`Node`] methods take and return the true time.
+pub struct Station<N>(Impaired<Clocked<N>>);
+
+/// The operations on a station that do not depend on its node.
+pub trait Links: Node {
+    /// Sets the links to their condition at `now`.
+    fn apply_faults(&mut self, context: &Context, faults: &FaultTable, now: Now);
+}
+
+impl<N: Node> Station<N> {
+    /// Wraps the result of `create_node`, which gets the local time. `instance` distinguishes lives and workers.
+    pub fn new(context: &Context, member: Member, instance: u64, now: Now, create_node: impl FnOnce(Now) -> N) -> Self {
+        let clocks = context.clocks.clone();
+        let node = create_node(clocks.as_ref().map_or(now, |clocks| clocks.get_local_now(member, now)));
+        let seed = create_generator(context.plan.scenario.seed, &format!("links of {member}"), instance).random();
+        Self(Impaired::new(Clocked { node, member, clocks, has_input: false }, seed))
+    }
+
+    pub fn node(&self) -> &N {
+        &self.0.node().node
+    }
+
+    pub fn node_mut(&mut self) -> &mut N {
+        &mut self.0.node_mut().node
+    }
+
+    /// Returns what the node's clocks read at the true time `now`.
+    pub fn get_local_now(&self, now: Now) -> Now {
+        self.0.node().get_local_now(now)
+    }
+
+    /// Returns whether datagrams of the node are still in flight.
+    pub fn is_sending(&self) -> bool {
+        self.0.is_sending()
+    }
+
+    /// Returns the UDP payload bytes that the node has sent.
+    pub fn get_sent_length(&self) -> u64 {
+        self.0.get_stats(Direction::Outbound).byte_count
+    }
+}
+
+impl<N: Node> Links for Station<N> {
+    fn apply_faults(&mut self, context: &Context, faults: &FaultTable, now: Now) {
+        let (member, time, topology) = (self.0.node().member, context.get_elapsed(now), &context.deployment.topology);
+        let get_impairment = |peer, direction| {
+            let ends = if direction == Direction::Outbound { [member, peer] } else { [peer, member] };
+            faults.get_impairment(context, time, member, ends)
+        };
+        if member.is_server() {
+            for (peer, address) in topology.list_servers().filter(|(peer, _)| *peer != member) {
+                self.0.set_peer(address, Direction::Outbound, get_impairment(peer, Direction::Outbound));
+            }
+            return;
+        }
+        for direction in Direction::BOTH {
+            let default = get_impairment(OTHER_SERVER, direction);
+            self.0.set_default(direction, default);
+            self.0.clear_peers(direction);
+            let sides = faults.list_active(time).flat_map(|fault| [&fault.targets].into_iter().chain(&fault.peers));
+            // Servers sort before clients.
+            let servers =
+                sides.flat_map(|side| side.iter().map_while(|peer| Some((*peer, topology.get_address(*peer)?))));
+            for (peer, address) in servers {
+                let impairment = get_impairment(peer, direction);
+                if impairment != default {
+                    self.0.set_peer(address, direction, impairment);
+                }
+            }
+        }
+    }
+}
+
+impl<N: Node> Node for Station<N> {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.0.handle_datagram(now, source, datagram);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.0.advance(now, outbox);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.0.poll_timeout()
+    }
+}

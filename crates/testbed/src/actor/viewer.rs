@@ -1,0 +1,192 @@
+//! A planned viewer, and a removed viewer's attempt to return.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Instant, Node, Now, Outbox};
+
+use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
+use super::station::{Links, Station};
+use super::{Context, Progress};
+use crate::plan::{Departure, Member};
+use crate::record::{ReceiverRole, Rejoin, ViewerKeys};
+
+/// How long a removed viewer tries to return.
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn create_station(shared: &mut Shared, now: Now, index: u32, life: u32) -> Station<ViewerNode> {
+    let (context, entropy) = (&shared.context, shared.entropy.fork());
+    let zone = context.deployment.topology.get_zone(index);
+    // Without zones a viewer has only its ticket, and fetches the manifest from its first relay.
+    let trust = zone.is_some().then(|| context.deployment.trust.clone());
+    let config =
+        ViewerConfig { access: shared.credentials.take_ticket(context, index), trust, zone, last_position: None };
+    Station::new(context, Member::Viewer(index), life.into(), now, |now| ViewerNode::new(config, now, entropy))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// With the planned departure.
+    Watching(Option<(Instant, Departure)>),
+    /// Its removal has been requested. It keeps receiving for as long as it can.
+    Removed,
+    /// It has said goodbye, and is dropped at this time at the latest.
+    Leaving(Instant),
+}
+
+pub struct Viewer {
+    station: Station<ViewerNode>,
+    sink: Sink,
+    index: u32,
+    phase: Phase,
+    state: ViewerState,
+    /// The secrets of all its lives.
+    keys: ViewerKeys,
+}
+
+impl Viewer {
+    pub fn new(shared: &mut Shared, now: Now, index: u32, life: u32) -> Self {
+        let mut station = create_station(shared, now, index, life);
+        let context = &shared.context;
+        let plan = &context.plan.viewers[index as usize];
+        let (stream, media) = (plan.stream, &context.plan.streams[plan.stream as usize].media);
+        let sink = Sink::new(ReceiverRole::Viewer { stream }, plan.link, stream, media, context.get_run_time(now));
+        let node = station.node_mut();
+        node.set_tap(sink.recorder.create_tap());
+        if plan.has_signature_cache {
+            node.receiver_mut().set_signature_cache(shared.signature_caches.entry(stream).or_default().clone());
+        }
+        let keys = shared.viewer_keys.remove(&index).unwrap_or_else(|| ViewerKeys::new(stream, index.into()));
+        node.receiver_mut().set_key_log(keys.create_log());
+        let phase = Phase::Watching(plan.departure.map(|(time, departure)| (context.origin + time, departure)));
+        Self { station, sink, index, phase, state: ViewerState::Connecting, keys }
+    }
+
+    /// Only a viewer that is playing departs.
+    fn get_departure(&self) -> Option<(Instant, Departure)> {
+        match self.phase {
+            Phase::Watching(departure) if self.sink.recorder.is_playing() => departure,
+            _ => None,
+        }
+    }
+}
+
+impl Client for Viewer {
+    fn links_mut(&mut self) -> &mut dyn Links {
+        &mut self.station
+    }
+
+    fn sink_mut(&mut self) -> Option<&mut Sink> {
+        Some(&mut self.sink)
+    }
+
+    fn handle_datagram(&mut self, shared: &Shared, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.sink.recorder.record_wire_bytes(&shared.recorder, shared.context.get_run_time(now), datagram.len());
+        self.station.handle_datagram(now, source, datagram);
+    }
+
+    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
+        let time = shared.context.get_run_time(now);
+        if let Some((_, departure)) = self.get_departure().filter(|(due_time, _)| *due_time <= now.instant) {
+            self.sink.recorder.close(&mut shared.recorder, time);
+            self.phase = match departure {
+                Departure::Vanish => return false,
+                Departure::Leave => {
+                    let local_now = self.station.get_local_now(now);
+                    self.station.node_mut().leave(local_now);
+                    Phase::Leaving(now.instant + LINGER_TIMEOUT)
+                }
+                Departure::Removal => {
+                    shared.removal_queue.push(self.index);
+                    Phase::Removed
+                }
+            };
+        }
+        self.station.advance(now, outbox);
+        self.sink.recorder.record_arrivals(time);
+        while let Some(event) = self.station.node_mut().poll_event() {
+            match event {
+                ViewerEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
+                ViewerEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
+                ViewerEvent::State(state) => self.state = state,
+                ViewerEvent::Gap { .. } => {}
+            }
+        }
+        let is_finished = self.station.node().is_finished() && !self.station.is_sending();
+        !is_finished && !matches!(self.phase, Phase::Leaving(deadline) if deadline <= now.instant)
+    }
+
+    fn poll_timeout(&self, _context: &Context) -> Option<Instant> {
+        let own_timeout = match self.phase {
+            Phase::Leaving(deadline) => Some(deadline),
+            _ => self.get_departure().map(|(time, _)| time),
+        };
+        find_earliest([self.station.poll_timeout(), own_timeout])
+    }
+
+    fn add_progress(&self, progress: &mut Progress) {
+        if let Phase::Watching(_) = self.phase {
+            progress.viewer_count += 1;
+            progress.playing_count += u64::from(matches!(self.state, ViewerState::Playing | ViewerState::AudioOnly));
+        }
+    }
+
+    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
+        let mut counters = self.station.node().counters();
+        match (self.phase, self.state) {
+            (Phase::Removed, ViewerState::Ended(ViewerEnd::Removed)) => counters.increment("ended_by_removal"),
+            (Phase::Watching(_), ViewerState::Ended(_)) => counters.increment("ended_unexpectedly"),
+            _ => {}
+        }
+        shared.add_counters("viewer", &counters);
+        self.sink.finish(shared, shared.context.get_run_time(now), exit);
+        self.keys.record_secrets(&mut shared.recorder);
+        if self.phase == Phase::Removed {
+            self.keys.record_removal(&mut shared.recorder);
+        } else if exit == Exit::Killed {
+            shared.viewer_keys.insert(self.index, self.keys);
+        }
+    }
+}
+
+/// A removed viewer that starts again with its old ticket.
+pub struct RejoiningViewer {
+    station: Station<ViewerNode>,
+    attempt: Rejoin,
+    deadline: Instant,
+}
+
+impl RejoiningViewer {
+    pub fn new(shared: &mut Shared, now: Now, index: u32, life: u32) -> Self {
+        let (stream, start_time) =
+            (shared.context.plan.viewers[index as usize].stream, shared.context.get_run_time(now));
+        let attempt = Rejoin { stream, subscriber: index.into(), start_time, is_admitted: false };
+        Self { station: create_station(shared, now, index, life), attempt, deadline: now.instant + REJOIN_TIMEOUT }
+    }
+}
+
+impl Client for RejoiningViewer {
+    fn links_mut(&mut self) -> &mut dyn Links {
+        &mut self.station
+    }
+
+    fn advance(&mut self, _shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
+        self.station.advance(now, outbox);
+        let node = self.station.node_mut();
+        while let Some(event) = node.poll_event() {
+            self.attempt.is_admitted |= matches!(event, ViewerEvent::Frame(_));
+        }
+        self.attempt.is_admitted |= node.receiver_mut().key_cursor().is_some();
+        now.instant < self.deadline && !node.is_finished()
+    }
+
+    fn poll_timeout(&self, _context: &Context) -> Option<Instant> {
+        find_earliest([self.station.poll_timeout(), Some(self.deadline)])
+    }
+
+    fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {
+        shared.recorder.record.rejoins.push(self.attempt);
+    }
+}

@@ -1,0 +1,209 @@
+//! Drives a [`Generator`] on real sockets.
+//!
+//! The loop sleeps until a fixed tick and then polls without blocking. No thread waits on a socket, so a relay that
+//! sends over loopback pays for no wakeup, and one system call reports all sockets that became readable.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use blindrelay_e2ee::{HandshakeJob, HandshakeResult};
+use blindrelay_net::clock::get_instant;
+use blindrelay_net::{ReceiveBuffer, Socket, get_now};
+use blindrelay_proto::{Counters, Instant, Outbox};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+
+use super::pipe::{Status, WorkerConfig, write_message};
+use super::settings::Layout;
+use crate::actor::{Context, Generator, Network, Share, SocketId};
+use crate::plan::{Fault, Member};
+use crate::record::{Histogram, Record, round_up_to_ms};
+
+/// Equals the granularity of the emulated links, so the tick adds nothing to the delay of an inbound datagram.
+const TICK: Duration = Duration::from_millis(2);
+/// An overloaded loop polls its sockets at least this often.
+const MAX_TIMER_PHASE_DURATION: Duration = Duration::from_millis(10);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_EVENT_COUNT: usize = 4096;
+const MAX_HANDSHAKE_THREAD_COUNT: usize = 8;
+
+struct Sockets {
+    poll: Poll,
+    sockets: Vec<Option<Socket>>,
+    layout: Layout,
+    has_client_gro: bool,
+    opened_count: usize,
+    record_file: File,
+    /// Of the sockets that are closed.
+    counters: Counters,
+    /// The first failure, which ends the process.
+    error: Option<anyhow::Error>,
+}
+
+impl Sockets {
+    fn bind_socket(&mut self, id: SocketId, member: Member) -> anyhow::Result<Socket> {
+        self.opened_count += 1;
+        let address = self.layout.get_client_address(self.opened_count);
+        let mut socket =
+            Socket::bind(address).with_context(|| format!("cannot bind the socket of {member} to {address}"))?;
+        if !self.has_client_gro && !member.is_process() {
+            socket.set_receive_offload(false);
+        }
+        self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), Token(id), Interest::READABLE)?;
+        Ok(socket)
+    }
+
+    fn keep_error<T>(&mut self, result: anyhow::Result<T>) -> Option<T> {
+        result.map_err(|error| self.error.get_or_insert(error)).ok()
+    }
+}
+
+impl Network for Sockets {
+    fn open(&mut self, id: SocketId, member: Member) {
+        // The new socket is bound first, so that it cannot get the address of the old one.
+        let socket = self.bind_socket(id, member);
+        self.sockets.resize_with(self.sockets.len().max(id + 1), || None);
+        self.close(id);
+        self.sockets[id] = self.keep_error(socket);
+    }
+
+    fn close(&mut self, id: SocketId) {
+        self.sockets[id].take().into_iter().for_each(|socket| self.counters.merge(&socket.get_counters()));
+    }
+
+    fn send(&mut self, id: SocketId, outbox: &mut Outbox) {
+        self.sockets[id].iter_mut().for_each(|socket| socket.send(outbox));
+        outbox.clear();
+    }
+
+    fn save_record(&mut self, record: Record) {
+        let result = record.append_to(&mut self.record_file).context("cannot write the record");
+        self.keep_error(result);
+    }
+}
+
+/// Runs publishers' handshakes off the sealing thread.
+struct HandshakePool {
+    jobs: Sender<(u32, HandshakeJob)>,
+    results: Receiver<(u32, HandshakeResult)>,
+}
+
+impl HandshakePool {
+    fn new(thread_count: usize) -> Self {
+        let ((jobs, job_receiver), (result_sender, results)) =
+            (mpsc::channel::<(u32, HandshakeJob)>(), mpsc::channel());
+        let job_receiver = Arc::new(Mutex::new(job_receiver));
+        for _ in 0..thread_count {
+            let (job_receiver, result_sender) = (job_receiver.clone(), result_sender.clone());
+            let jobs = std::iter::from_fn(move || job_receiver.lock().ok()?.recv().ok());
+            thread::spawn(move || {
+                jobs.into_iter().all(|(stream, job)| result_sender.send((stream, job.run())).is_ok())
+            });
+        }
+        Self { jobs, results }
+    }
+
+    fn exchange_jobs(&self, generator: &mut Generator) {
+        while let Some(job) = generator.poll_job() {
+            self.jobs.send(job).expect("the threads of the pool outlive it");
+        }
+        self.results.try_iter().for_each(|(stream, result)| generator.handle_job_result(get_now(), stream, result));
+    }
+}
+
+/// Sleeps until the next multiple of [`TICK`] after `turn_start`, and returns that time.
+fn wait_for_tick(turn_start: Instant) -> Instant {
+    let tick_us = TICK.as_micros() as u64;
+    let tick = Instant::from_micros((turn_start.as_micros() / tick_us + 1) * tick_us);
+    thread::sleep(tick - get_instant());
+    tick
+}
+
+/// Runs `generator` until `faults` disconnects, and writes its record.
+pub fn run_generator(
+    mut generator: Generator,
+    context: &Context,
+    share: &Share,
+    config: &WorkerConfig,
+    faults: &Receiver<Fault>,
+) -> anyhow::Result<()> {
+    let mut network = Sockets {
+        poll: Poll::new()?,
+        sockets: Vec::new(),
+        layout: config.layout.clone(),
+        has_client_gro: context.plan.scenario.network.client_gro,
+        opened_count: share.clients.map_or(0, |(residue, _)| residue as usize * 37),
+        record_file: File::options().append(true).open(&config.record_path)?,
+        counters: Counters::default(),
+        error: None,
+    };
+    let thread_count = thread::available_parallelism()?.get().min(MAX_HANDSHAKE_THREAD_COUNT);
+    let pool = HandshakePool::new(if share.streams.is_empty() { 0 } else { thread_count });
+    let (mut events, mut buffer) = (Events::with_capacity(MAX_EVENT_COUNT), ReceiveBuffer::default());
+    let measured_times = context.origin..context.origin + context.plan.scenario.get_duration();
+    let (mut lags, mut max_recent_lag) = (Histogram::default(), Duration::ZERO);
+    let (mut turn_start, mut next_status) = (get_instant(), Instant::ZERO);
+    let mut backlog_time = None;
+    loop {
+        let due_time = backlog_time.unwrap_or_else(|| wait_for_tick(turn_start));
+        turn_start = get_instant();
+        match faults.try_recv() {
+            Ok(fault) => generator.handle_fault(fault),
+            Err(TryRecvError::Empty) => {}
+            Err(TryRecvError::Disconnected) => break,
+        }
+        match network.poll.poll(&mut events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+            _ => {}
+        }
+        for Token(id) in events.iter().map(|event| event.token()) {
+            let Some(socket) = &mut network.sockets[id] else { continue };
+            // The clock is read after the system call, so that a pause of the process cannot make a datagram look fresh.
+            let mut now = None;
+            while socket.receive(&mut buffer, |source, datagram| {
+                generator.handle_datagram(*now.get_or_insert_with(get_now), id, source, datagram);
+            }) {
+                now = None;
+            }
+            generator.finish_receiving(now.unwrap_or_else(get_now), id, &mut network);
+        }
+        pool.exchange_jobs(&mut generator);
+        let timer_start = get_instant();
+        let mut now = get_now();
+        backlog_time = loop {
+            match generator.poll_timeout().filter(|timeout| *timeout <= timer_start) {
+                Some(_) if now.instant < timer_start + MAX_TIMER_PHASE_DURATION => generator.advance(now, &mut network),
+                timeout => break timeout.map(|timeout| timeout.max(due_time)),
+            }
+            now = get_now();
+        };
+        pool.exchange_jobs(&mut generator);
+        network.error.take().map_or(Ok(()), Err)?;
+
+        if measured_times.contains(&due_time) {
+            lags.record(now.instant - due_time);
+            max_recent_lag = max_recent_lag.max(now.instant - due_time);
+        }
+        if share.clients.is_some() && now.instant >= next_status {
+            next_status = now.instant + STATUS_INTERVAL;
+            let lag_ms = round_up_to_ms(std::mem::take(&mut max_recent_lag));
+            write_message(&mut io::stdout(), &Status::Progress { progress: generator.get_progress(), lag_ms })?;
+            // A long run would otherwise keep its whole record in memory.
+            network.save_record(generator.take_record());
+        }
+    }
+    let mut record = generator.finish(get_now());
+    (0..network.sockets.len()).for_each(|id| network.close(id));
+    record.add_counters(if share.clients.is_some() { "generator" } else { "publisher" }, &network.counters);
+    if share.clients.is_some() {
+        record.generator_lag_ms = lags;
+    }
+    network.save_record(record);
+    network.error.map_or(Ok(()), Err)
+}

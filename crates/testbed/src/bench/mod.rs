@@ -1,0 +1,203 @@
+//! `blindrelay bench`: runs a scenario on real processes and sockets, on one machine or on several.
+//!
+//! A supervisor on each machine starts the workers, applies faults to them and collects their records. The machines
+//! exchange nothing but the product's traffic and clock probes.
+
+mod clock;
+mod evidence;
+mod generator_loop;
+mod merge;
+mod pipe;
+mod placement;
+mod process;
+mod progress;
+mod settings;
+mod supervisor;
+mod worker;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use blindrelay_proto::Instant;
+use blindrelay_proto::signed::FormatVersion;
+pub use merge::MergeArgs;
+use merge::{RunId, ShardRecord};
+use settings::{Layout, Workload};
+pub use worker::{WorkerArgs, run_worker};
+
+use crate::report::{OutputArgs, Report};
+use crate::scenario::Scenario;
+
+/// The name of the hidden subcommand under which the binary must mount [`run_worker`].
+pub const WORKER_COMMAND: &str = "bench-worker";
+const BAD_INPUT_EXIT_CODE: u8 = 2;
+
+const EXAMPLES: &str = "\
+Examples:
+  blindrelay bench scenarios/smoke.toml --report report.json --html report.html
+  blindrelay bench scenarios/capacity.toml --viewers 3000 --relay-cpus 0
+  blindrelay bench night.toml --shard 0/2 --hosts a,b --start-at 1800000000 --record 0.record
+  blindrelay bench merge 0.record 1.record --report report.json
+
+Exit codes: 0 if every promise and [expect] line holds, 1 if not, 2 for bad input.";
+
+/// The arguments of `bench`.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true, after_help = EXAMPLES)]
+pub struct BenchArgs {
+    #[command(subcommand)]
+    command: Option<BenchCommand>,
+    /// The scenario file
+    #[arg(value_name = "SCENARIO.toml", required = true)]
+    scenario: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArgs,
+    /// Use this seed instead of the scenario's
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Scale the initial audience to this many viewers
+    #[arg(long, value_name = "COUNT")]
+    viewers: Option<u32>,
+    /// Ignore the link profiles of [network], for a network that has loss and delay of its own
+    #[arg(long)]
+    no_impairment: bool,
+    /// Pin the relays' threads to these CPUs in turn, and keep all other processes off them
+    #[arg(long, value_name = "CPU,...", value_delimiter = ',')]
+    relay_cpus: Vec<usize>,
+    /// The number of processes for this machine's viewers and calls [default: by load and CPU count]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    generators: Option<u32>,
+    /// Keep the nodes' disks and logs in a new directory below this one [default: a temporary one, removed]
+    #[arg(long, value_name = "DIRECTORY")]
+    keep_files: Option<PathBuf>,
+    /// Run only share I of N, counted from 0
+    #[arg(long, value_name = "I/N", value_parser = parse_shard, help_heading = "Several machines")]
+    #[arg(requires_all = ["hosts", "start_at", "record"], conflicts_with_all = ["report", "html"])]
+    shard: Option<(u32, u32)>,
+    /// The name or address of each shard's machine, in order
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "shard", help_heading = "Several machines")]
+    hosts: Vec<String>,
+    /// When the run starts on shard 0's clock. Start all shards at least 10 s earlier
+    #[arg(long, value_name = "UNIX_TIME", requires = "shard", help_heading = "Several machines")]
+    start_at: Option<f64>,
+    /// Write this machine's record, for `bench merge`
+    #[arg(long, value_name = "FILE", help_heading = "Several machines")]
+    record: Option<PathBuf>,
+    /// Run servers and publishers on the first COUNT hosts and clients on the others [default: both on all, in zones]
+    #[arg(long, value_name = "COUNT", requires = "shard", help_heading = "Several machines")]
+    server_hosts: Option<u32>,
+    /// The UDP port of clock probes. Relays and roster nodes use the following ports
+    #[arg(long, value_name = "PORT", default_value_t = 7400, requires = "shard", help_heading = "Several machines")]
+    base_port: u16,
+}
+
+#[derive(Clone, Debug, clap::Subcommand)]
+enum BenchCommand {
+    /// Combine the records of a run on several machines into one report and verdict
+    Merge(MergeArgs),
+}
+
+fn parse_shard(text: &str) -> Result<(u32, u32), &'static str> {
+    let shard = text.split_once('/').and_then(|(index, count)| Some((index.parse().ok()?, count.parse().ok()?)));
+    shard.filter(|(index, count)| index < count).ok_or("expected I/N with 0 <= I < N")
+}
+
+/// The checked settings of one shard.
+struct Options {
+    workload: Workload,
+    scenario: Scenario,
+    layout: Layout,
+    /// Run time 0 according to the local wall clock. Without it, the run starts when all processes are ready.
+    wall_origin: Option<Instant>,
+    relay_cpus: Vec<usize>,
+    generator_count: Option<u32>,
+    parent_directory: Option<PathBuf>,
+    /// Keeps concurrent local runs off this run's address.
+    _reservation: Option<std::net::UdpSocket>,
+}
+
+impl BenchArgs {
+    /// Returns the arguments of a local run with default settings.
+    pub(crate) fn with_output(output: OutputArgs) -> Self {
+        Self { output, ..Self::default() }
+    }
+
+    fn create_options(&self, scenario_text: String) -> anyhow::Result<Options> {
+        let workload =
+            Workload { scenario_text, seed: self.seed, viewer_count: self.viewers, is_impaired: !self.no_impairment };
+        let scenario = workload.parse_scenario()?;
+        self.output.check_paths()?;
+        OutputArgs { report: self.record.clone(), html: None }.check_paths()?;
+        placement::list_other_cpus(&self.relay_cpus)?;
+        if let Some(directory) = &self.keep_files {
+            ensure!(directory.is_dir(), "--keep-files {directory:?} is not a directory");
+        }
+        let (layout, reservation) = match self.shard {
+            None => Layout::reserve_loopback(&scenario).map(|(layout, socket)| (layout, Some(socket)))?,
+            Some((shard_index, shard_count)) => {
+                let host_count = self.hosts.len();
+                ensure!(
+                    host_count == shard_count as usize,
+                    "--hosts lists {host_count} hosts for {shard_count} shards"
+                );
+                let hosts = self.hosts.iter().map(|host| settings::resolve_host(host)).collect::<Result<_, _>>()?;
+                (Layout { hosts, shard_index, server_host_count: self.server_hosts, base_port: self.base_port }, None)
+            }
+        };
+        layout.validate(&scenario)?;
+        Ok(Options {
+            workload,
+            scenario,
+            layout,
+            wall_origin: self.start_at.map(clock::convert_start_time).transpose()?,
+            relay_cpus: self.relay_cpus.clone(),
+            generator_count: self.generators,
+            parent_directory: self.keep_files.clone(),
+            _reservation: reservation,
+        })
+    }
+
+    /// Runs the scenario `text`. The outer error is bad input, and the inner one a failure of the run.
+    pub(crate) fn run_scenario(&self, text: String) -> anyhow::Result<anyhow::Result<ExitCode>> {
+        let options = self.create_options(text)?;
+        Ok(supervisor::run_shard(&options).and_then(|record| {
+            let (layout, workload) = (&options.layout, options.workload.clone());
+            let (shard_count, server_host_count) = (layout.get_shard_count(), layout.server_host_count);
+            let run = RunId { workload, shard_count, server_host_count, start_at_s: self.start_at };
+            let shard = ShardRecord { version: FormatVersion, run, shard_index: layout.shard_index, record };
+            self.record.iter().try_for_each(|path| shard.save(path))?;
+            if self.shard.is_none() {
+                return Ok(self.output.write(&Report::new(&options.scenario, &shard.record))?);
+            }
+            ensure!(shard.record.errors.is_empty(), "{}", shard.record.errors.join("; "));
+            Ok(ExitCode::SUCCESS)
+        }))
+    }
+
+    fn run_command(&self) -> anyhow::Result<anyhow::Result<ExitCode>> {
+        if let Some(BenchCommand::Merge(arguments)) = &self.command {
+            arguments.output.check_paths()?;
+            return Ok(arguments.output.write(&merge::merge_records(arguments)?).map_err(Into::into));
+        }
+        let path = self.scenario.as_ref().context("no scenario was given")?;
+        let text = Scenario::read_text(path).and_then(|text| Scenario::parse(&text).map(|_| text));
+        self.run_scenario(text.with_context(|| format!("{path:?}"))?)
+    }
+}
+
+/// Prints the error of [`BenchArgs::run_scenario`], if any, and returns the exit code.
+pub(crate) fn convert_result(result: anyhow::Result<anyhow::Result<ExitCode>>) -> ExitCode {
+    let (error, exit_code) = match result {
+        Ok(Ok(exit_code)) => return exit_code,
+        Ok(Err(error)) => (error, ExitCode::FAILURE),
+        Err(error) => (error, BAD_INPUT_EXIT_CODE.into()),
+    };
+    eprintln!("error: {error:#}");
+    exit_code
+}
+
+/// Runs `bench` or `bench merge`. Call it on the main thread of a binary that also mounts [`run_worker`].
+pub fn run(arguments: &BenchArgs) -> ExitCode {
+    convert_result(arguments.run_command())
+}

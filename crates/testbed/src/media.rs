@@ -1,0 +1,278 @@
+//! Synthetic frames with realistic sizes and timing, which any receiver can check without hearing from the sender.
+//!
+//! A payload is a header, the run's plaintext marker, and a slice of a seeded pool. The header's checksum covers the
+//! frame's labels and length and selects the slice, so verifying a frame is one `memcmp`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindrelay_e2ee::Frame;
+use blindrelay_proto::Track;
+use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
+use rand::{Rng, RngExt};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+
+use crate::plan::create_generator;
+use crate::record::{CaptureGrid, Payload, RunTime, Stamp, compute_marker};
+use crate::scenario::MediaProfile;
+
+const AUDIO_FRAMES_PER_S: f64 = 50.0;
+const VIDEO_FRAMES_PER_S: f64 = 30.0;
+const VIDEO_SIZE_SIGMA: f64 = 0.3;
+/// Six little-endian `u32`: source, life, index, sequence, microseconds from capture to send, checksum.
+const HEADER_LENGTH: usize = 24;
+/// Small enough to stay in the CPU cache of a generator.
+const POOL_LENGTH: usize = 32 * 1024;
+/// A sender that was frozen for longer than this skips the frames that it missed, as a capture device would.
+const MAX_CAPTURE_BACKLOG: Duration = Duration::from_millis(500);
+/// The largest share by which one keyframe interval compensates for the size error of the earlier ones.
+const MAX_RATE_CORRECTION: f64 = 0.25;
+
+/// The bytes that the payloads of a run consist of. A relay process must never create it.
+pub struct MediaPool {
+    marker: [u8; 16],
+    bytes: Vec<u8>,
+}
+
+impl MediaPool {
+    /// Returns the pool of the run with `seed`.
+    pub fn new(seed: u64) -> Self {
+        let mut bytes = vec![0; POOL_LENGTH];
+        create_generator(seed, "media pool", 0).fill_bytes(&mut bytes);
+        Self { marker: compute_marker(seed), bytes }
+    }
+
+    /// Iterates without end over the parts of the body of the frame with `checksum`.
+    fn list_body_parts(&self, checksum: u32) -> impl Iterator<Item = &[u8]> {
+        [&self.marker[..], &self.bytes[checksum as usize % POOL_LENGTH..]]
+            .into_iter()
+            .chain(std::iter::repeat(&self.bytes[..]))
+    }
+
+    /// Compares `frame` with what the source `source_id`, which captures on `grid`, has sent.
+    pub fn verify_frame(&self, source_id: u32, grid: &CaptureGrid, frame: &Frame) -> Payload {
+        let Some((header, mut body)) = frame.payload.split_first_chunk::<HEADER_LENGTH>() else {
+            return Payload::Foreign;
+        };
+        let [fields @ .., checksum]: [u32; 6] = std::array::from_fn(|i| u32::from_le_bytes(header.as_chunks().0[i]));
+        let [id, life, index, sequence, send_delay_us] = fields;
+        if id != source_id {
+            return Payload::Foreign;
+        }
+        if checksum != compute_checksum(fields, frame.track, frame.is_keyframe, frame.payload.len()) {
+            return Payload::Corrupt;
+        }
+        for part in self.list_body_parts(checksum) {
+            let length = part.len().min(body.len());
+            if body[..length] != part[..length] {
+                return Payload::Corrupt;
+            }
+            body = &body[length..];
+            if body.is_empty() {
+                break;
+            }
+        }
+        let send_time = grid.get_capture_time(frame.track, index) + Duration::from_micros(send_delay_us.into());
+        Payload::Genuine(Stamp { index, life, sequence, send_time })
+    }
+
+    fn create_frame(&self, fields: [u32; 5], track: Track, is_keyframe: bool, length: usize) -> Frame {
+        let checksum = compute_checksum(fields, track, is_keyframe, length);
+        let mut payload = Vec::with_capacity(length);
+        payload.extend(fields.into_iter().chain([checksum]).flat_map(u32::to_le_bytes));
+        for part in self.list_body_parts(checksum) {
+            payload.extend_from_slice(&part[..part.len().min(length - payload.len())]);
+            if payload.len() == length {
+                break;
+            }
+        }
+        Frame { track, is_keyframe, payload: payload.into() }
+    }
+}
+
+/// Detects accidents and the testbed's own tampering. It is not a cryptographic hash.
+fn compute_checksum(fields: [u32; 5], track: Track, is_keyframe: bool, length: usize) -> u32 {
+    let words = fields.into_iter().chain([track as u32, is_keyframe.into(), length as u32]);
+    let mix = |state: u64, word: u32| (state.rotate_left(29) ^ u64::from(word)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (words.fold(1, mix) >> 32) as u32
+}
+
+/// Returns the capture times of the source `source_id`. Sources have different phases, so they do not send at once.
+pub fn create_grid(source_id: u32, profile: &MediaProfile) -> CaptureGrid {
+    CaptureGrid {
+        phase_us: u64::from(source_id) * 61_803 % 100_000,
+        has_audio: profile.audio_kbps > 0.0,
+        has_video: profile.video_kbps > 0.0,
+        mean_audio_length: (profile.audio_kbps * 125.0 / AUDIO_FRAMES_PER_S).round() as u32,
+        mean_video_length: (profile.video_kbps * 125.0 / VIDEO_FRAMES_PER_S).round() as u32,
+    }
+}
+
+/// Models the frame sizes of a video encoder with rate control.
+struct VideoEncoder {
+    mean_length: f64,
+    interval_frame_count: u32,
+    keyframe_size_ratio: f64,
+    /// The frames until the next keyframe.
+    remaining_count: u32,
+    mean_delta_length: f64,
+    /// The bytes produced so far, minus what the bitrate allows.
+    surplus_length: f64,
+    generator: ChaCha8Rng,
+}
+
+impl VideoEncoder {
+    /// Returns the next frame's length, and whether it is a keyframe.
+    fn encode_frame(&mut self) -> (usize, bool) {
+        let is_keyframe = self.remaining_count == 0;
+        if is_keyframe {
+            self.remaining_count = self.interval_frame_count;
+            let frame_count = f64::from(self.interval_frame_count);
+            let budget = self.mean_length * frame_count;
+            self.surplus_length = self.surplus_length.clamp(-budget, budget);
+            let correction = self.surplus_length.clamp(-budget * MAX_RATE_CORRECTION, budget * MAX_RATE_CORRECTION);
+            self.mean_delta_length = (budget - correction) / (frame_count - 1.0 + self.keyframe_size_ratio);
+        }
+        self.remaining_count -= 1;
+        let deviation: f64 = self.generator.sample(StandardNormal);
+        let factor = (VIDEO_SIZE_SIGMA * (deviation - VIDEO_SIZE_SIGMA / 2.0)).exp();
+        let mean_length = self.mean_delta_length * if is_keyframe { self.keyframe_size_ratio } else { 1.0 };
+        let length = ((mean_length * factor).round() as usize).clamp(HEADER_LENGTH, MAX_FRAME_LENGTH);
+        self.surplus_length += length as f64 - self.mean_length;
+        (length, is_keyframe)
+    }
+}
+
+/// One life of a sender's microphone and camera. Audio below 16 kbit/s has room for only a part of the marker.
+pub struct MediaSource {
+    pool: Arc<MediaPool>,
+    id: u32,
+    life: u32,
+    grid: CaptureGrid,
+    mean_audio_length: f64,
+    encoder: VideoEncoder,
+    sequence: u32,
+    /// The next index of audio and of video.
+    next_indices: [u32; 2],
+}
+
+impl MediaSource {
+    /// Returns a source whose first frames are those that are captured at or after `start`.
+    pub fn new(pool: Arc<MediaPool>, seed: u64, id: u32, life: u32, profile: &MediaProfile, start: RunTime) -> Self {
+        let grid = create_grid(id, profile);
+        let encoder = VideoEncoder {
+            mean_length: profile.video_kbps * 125.0 / VIDEO_FRAMES_PER_S,
+            interval_frame_count: ((profile.keyframe_interval_s * VIDEO_FRAMES_PER_S).round() as u32).max(1),
+            keyframe_size_ratio: profile.keyframe_size_ratio,
+            remaining_count: 0,
+            mean_delta_length: 0.0,
+            surplus_length: 0.0,
+            generator: create_generator(seed, "video sizes", u64::from(life) << 32 | u64::from(id)),
+        };
+        let next_indices = [Track::Audio, Track::Video].map(|track| grid.find_index(track, start));
+        let mean_audio_length = profile.audio_kbps * 125.0 / AUDIO_FRAMES_PER_S;
+        Self { pool, id, life, grid, mean_audio_length, encoder, sequence: 0, next_indices }
+    }
+
+    fn find_next_capture(&self) -> Option<(RunTime, Track)> {
+        let tracks = [(Track::Audio, self.grid.has_audio), (Track::Video, self.grid.has_video)];
+        let get_capture = |track| (self.grid.get_capture_time(track, self.next_indices[track as usize]), track);
+        tracks.into_iter().filter(|(_, is_present)| *is_present).map(|(track, _)| get_capture(track)).min()
+    }
+
+    /// Returns the capture time of the next frame.
+    pub fn poll_timeout(&self) -> Option<RunTime> {
+        self.find_next_capture().map(|(time, _)| time)
+    }
+
+    /// Makes the next video frame a keyframe.
+    pub fn request_keyframe(&mut self) {
+        self.encoder.remaining_count = 0;
+    }
+
+    /// Tells the encoder that the sender refused `frame`, so that no later frame depends on it.
+    pub fn handle_refusal(&mut self, frame: &Frame) {
+        if frame.track == Track::Video {
+            self.encoder.surplus_length = 0.0;
+            self.request_keyframe();
+        }
+    }
+
+    /// Returns the next frame if it has been captured by `now`, which the payload states as its send time.
+    pub fn poll_frame(&mut self, now: RunTime) -> Option<Frame> {
+        let (capture_time, track) = self.find_next_capture().filter(|(time, _)| *time <= now)?;
+        if now - capture_time > MAX_CAPTURE_BACKLOG {
+            self.next_indices = [Track::Audio, Track::Video].map(|track| self.grid.find_index(track, now));
+            self.request_keyframe();
+            return None;
+        }
+        let index = self.next_indices[track as usize];
+        let (length, is_keyframe) = if track == Track::Video {
+            self.encoder.encode_frame()
+        } else {
+            let get_total_length = |frame_count: u32| (f64::from(frame_count) * self.mean_audio_length) as usize;
+            ((get_total_length(index + 1) - get_total_length(index)).max(HEADER_LENGTH), false)
+        };
+        let fields = [self.id, self.life, index, self.sequence, (now - capture_time).as_micros() as u32];
+        self.next_indices[track as usize] += 1;
+        self.sequence += 1;
+        Some(self.pool.create_frame(fields, track, is_keyframe, length))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PROFILE: MediaProfile =
+        MediaProfile { audio_kbps: 33.0, video_kbps: 1200.0, keyframe_interval_s: 2.0, keyframe_size_ratio: 8.0 };
+
+    fn create_source() -> MediaSource {
+        MediaSource::new(Arc::new(MediaPool::new(1)), 1, 7, 0, &PROFILE, RunTime::ZERO)
+    }
+
+    fn capture_frames(source: &mut MediaSource, duration_s: usize) -> Vec<Frame> {
+        std::iter::from_fn(|| source.poll_frame(source.poll_timeout()?)).take(80 * duration_s).collect()
+    }
+
+    #[test]
+    fn bitrates_are_exact_despite_keyframe_requests() {
+        let mut source = create_source();
+        let mut frames = Vec::new();
+        for _ in 0..100 {
+            frames.extend(capture_frames(&mut source, 3));
+            source.request_keyframe();
+        }
+        let measure_kbps = |track| {
+            let lengths = frames.iter().filter(|frame| frame.track == track).map(|frame| frame.payload.len());
+            lengths.sum::<usize>() as f64 / 125.0 / 300.0
+        };
+        assert_eq!(measure_kbps(Track::Audio), 33.0);
+        assert!((measure_kbps(Track::Video) - 1200.0).abs() < 2.0, "{} kbit/s", measure_kbps(Track::Video));
+        assert_eq!(frames.iter().filter(|frame| frame.is_keyframe).count(), 200);
+    }
+
+    #[test]
+    fn any_change_of_a_frame_is_detected() {
+        let (pool, grid) = (MediaPool::new(1), create_grid(7, &PROFILE));
+        for (sequence, frame) in (0..).zip(capture_frames(&mut create_source(), 3)) {
+            assert!(
+                matches!(pool.verify_frame(7, &grid, &frame), Payload::Genuine(stamp) if stamp.sequence == sequence)
+            );
+            assert_eq!(pool.verify_frame(8, &grid, &frame), Payload::Foreign);
+            assert_eq!(frame.payload[HEADER_LENGTH..][..16], compute_marker(1));
+            let length = frame.payload.len();
+            let flip_bit = |offset: usize| {
+                let mut payload = frame.payload.to_vec();
+                payload[offset] ^= 1;
+                Frame { payload: payload.into(), ..frame }
+            };
+            let truncated = Frame { payload: frame.payload.slice(..length - 1), ..frame };
+            let relabelled = Frame { is_keyframe: !frame.is_keyframe, ..frame.clone() };
+            for changed in (4..48).chain([length - 1]).map(flip_bit).chain([truncated, relabelled]) {
+                assert_eq!(pool.verify_frame(7, &grid, &changed), Payload::Corrupt);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The organization of a run: long-term keys, the manifest, tickets and invites, all derived from one secret.
+//!
+//! Frame, session and link keys do not come from here. Each node draws them from its own [`Entropy`].
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use blindrelay_client::store::{InviteEntry, create_invite};
+use blindrelay_proto::access::BOOTSTRAP_RELAY_COUNT;
+use blindrelay_proto::id::{hash_parts, truncate};
+use blindrelay_proto::{
+    Contact, Entropy, Identity, Invite, Manifest, RelayEntry, Role, RosterEntry, Serial, Signed, Signer, StreamId,
+    SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
+};
+use blindrelay_relay::tree::list_parents;
+use rand::seq::{IteratorRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{Member, create_generator};
+
+/// The year 2200. A constant expiry gives every machine the same signed manifest.
+const EXPIRY: UnixTime = UnixTime(7_258_118_400);
+
+/// Where the servers are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// The address of each relay.
+    pub relays: Vec<SocketAddr>,
+    /// The address of each roster node.
+    pub rosters: Vec<SocketAddr>,
+    /// Relay, viewer or call number `i` is in zone `i % zone_count`. Below 2, zones are not used.
+    pub zone_count: u32,
+}
+
+impl Topology {
+    /// Iterates over the relays and then the roster nodes.
+    pub fn list_servers(&self) -> impl Iterator<Item = (Member, SocketAddr)> + '_ {
+        let relays = (0..).map(Member::Relay).zip(self.relays.iter().copied());
+        relays.chain((0..).map(Member::Roster).zip(self.rosters.iter().copied()))
+    }
+
+    /// Returns the address of `member` if it is a server.
+    pub fn get_address(&self, member: Member) -> Option<SocketAddr> {
+        match member {
+            Member::Relay(index) => Some(self.relays[index as usize]),
+            Member::Roster(index) => Some(self.rosters[index as usize]),
+            _ => None,
+        }
+    }
+
+    /// Returns the index of the relay at `address`.
+    pub fn find_relay(&self, address: SocketAddr) -> Option<u16> {
+        self.relays.iter().position(|relay| *relay == address).map(|index| index as u16)
+    }
+
+    /// Returns the zone of relay, viewer or call number `index`.
+    pub fn get_zone(&self, index: u32) -> Option<String> {
+        (self.zone_count > 1).then(|| format!("zone-{}", index % self.zone_count))
+    }
+}
+
+/// The keys and the manifest of a run.
+pub struct Deployment {
+    /// Where the servers are.
+    pub topology: Topology,
+    /// The organization's key with the manifest.
+    pub trust: Trust,
+    /// Issues the tickets and removes subscribers.
+    pub administrator: Signer,
+    secret: u64,
+    organization: Identity,
+}
+
+fn derive_identity(secret: u64, label: &str) -> Identity {
+    let seed = hash_parts("blindrelay testbed identity", &[&secret.to_le_bytes(), label.as_bytes()]);
+    Identity::from_seed(Zeroizing::new(seed))
+}
+
+impl Deployment {
+    /// Derives the organization of `secret`. The ranking of relays depends on it.
+    pub fn new(topology: Topology, secret: u64) -> Self {
+        let organization = derive_identity(secret, "organization");
+        let (mut relays, mut roster) = (Vec::new(), Vec::new());
+        for (member, address) in topology.list_servers() {
+            let keys = *derive_identity(secret, &member.to_string()).public();
+            let (contact, signing_key) = (Contact { address, key: keys.exchange }, keys.signing);
+            match member {
+                Member::Relay(index) => {
+                    relays.push(RelayEntry { contact, signing_key, zone: topology.get_zone(index).unwrap_or_default() })
+                }
+                _ => roster.push(RosterEntry { contact, signing_key }),
+            }
+        }
+        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, roster, revoked: Vec::new() };
+        let trust =
+            Trust::with_manifest(organization.public().signing, Signed::new(manifest, &organization), UnixTime(0))
+                .expect("the organization has just signed the manifest");
+        let administrator =
+            Signer::issue(&organization, derive_identity(secret, "administrator"), Role::Administrator, EXPIRY);
+        Self { topology, trust, administrator, secret, organization }
+    }
+
+    fn get_manifest(&self) -> &Manifest {
+        self.trust.manifest().expect("the deployment's trust has a manifest")
+    }
+
+    /// Returns the long-term identity of `member`.
+    pub fn derive_identity(&self, member: Member) -> Identity {
+        derive_identity(self.secret, &member.to_string())
+    }
+
+    /// Returns the channel of `stream`.
+    pub fn get_channel(&self, stream: u32) -> StreamId {
+        StreamId::for_channel(self.trust.organization(), &format!("stream-{stream}"))
+    }
+
+    /// Returns the pseudonym of `viewer`.
+    pub fn get_subscriber(&self, viewer: u32) -> SubscriberId {
+        SubscriberId(truncate(&hash_parts("blindrelay testbed subscriber", &[&viewer.to_le_bytes()])))
+    }
+
+    /// Returns the indices of the relays in the rendezvous order of `stream`.
+    pub fn rank_relays(&self, stream: u32) -> Vec<u32> {
+        let ranking = self.get_manifest().rank_relays(&self.get_channel(stream));
+        ranking.iter().filter_map(|relay| self.topology.find_relay(relay.contact.address)).map(u32::from).collect()
+    }
+
+    /// Returns the relays that feed other relays in the tree of `stream` while all are running.
+    pub fn list_parent_relays(&self, stream: u32) -> BTreeSet<Member> {
+        let (manifest, channel) = (self.get_manifest(), self.get_channel(stream));
+        let find_parent = |relay: &RelayEntry| {
+            let parent = *list_parents(manifest, &channel, &relay.contact.key).first()?;
+            self.topology.find_relay(parent.address).map(|index| Member::Relay(index.into()))
+        };
+        manifest.relays.iter().filter_map(find_parent).collect()
+    }
+
+    /// Returns the credential of the publisher of `stream`.
+    pub fn issue_publisher(&self, stream: u32) -> Signer {
+        let identity = self.derive_identity(Member::Publisher(stream));
+        Signer::issue(&self.organization, identity, Role::Publisher(self.get_channel(stream)), EXPIRY)
+    }
+
+    /// Returns the first ticket of `viewer` for `stream`. Its bootstrap relays are drawn from the viewer's zone.
+    pub fn issue_ticket(&self, viewer: u32, stream: u32) -> ViewerAccess {
+        let identity = self.derive_identity(Member::Viewer(viewer));
+        let ticket = self.administrator.sign(Ticket {
+            channel: self.get_channel(stream),
+            subscriber: self.get_subscriber(viewer),
+            serial: Serial(1),
+            expiry: EXPIRY,
+            identity: *identity.public(),
+        });
+        let zone = self.topology.get_zone(viewer).unwrap_or_default();
+        let mut generator = create_generator(self.secret, "bootstrap", viewer.into());
+        let local_relays = self.get_manifest().relays.iter().filter(|relay| relay.zone == zone);
+        let mut bootstrap = local_relays.map(|relay| relay.contact).sample(&mut generator, BOOTSTRAP_RELAY_COUNT);
+        bootstrap.shuffle(&mut generator);
+        ViewerAccess { organization: *self.trust.organization(), bootstrap, ticket, identity }
+    }
+
+    /// Returns the reporter and the invite of `call`. The reporter's best-ranked relay is in the call's zone.
+    pub fn issue_invite(&self, call: u32, entropy: &mut Entropy) -> (Signer, Invite, InviteEntry) {
+        let zone = self.topology.get_zone(call).unwrap_or_default();
+        let is_local = |identity: &Identity| {
+            self.get_manifest().rank_relays(&StreamId::for_line(&identity.public().signing))[0].zone == zone
+        };
+        let identity = (0_u64..)
+            .map(|attempt| derive_identity(self.secret, &format!("reporter-{call}-{attempt}")))
+            .find(is_local)
+            .expect("every zone has a relay");
+        let reporter = Signer::issue(&self.organization, identity, Role::Reporter, EXPIRY);
+        let (invite, entry) = create_invite(&reporter, &self.trust, EXPIRY, entropy);
+        (reporter, invite, entry)
+    }
+}

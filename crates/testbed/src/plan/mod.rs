@@ -1,0 +1,189 @@
+//! Everything that a scenario's seed determines: who joins and leaves when, the calls, and the targets of faults.
+//!
+//! Every process of a run computes the same plan, so machines agree on the workload without exchanging a message.
+
+mod audience;
+mod calls;
+mod deployment;
+mod director;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::time::Duration;
+
+pub use audience::{Departure, ViewerPlan};
+use blindrelay_proto::id::hash_parts;
+pub use calls::CallPlan;
+pub use deployment::{Deployment, Topology};
+pub use director::{Director, Fault, Step};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::record::TAIL_DURATION;
+use crate::scenario::{LinkProfile, MediaProfile, Scenario};
+
+/// Servers, publishers and the first listeners start this long before run time 0.
+pub const WARM_UP: Duration = Duration::from_secs(3);
+
+/// A node of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Member {
+    /// A relay, by index in the manifest.
+    Relay(u32),
+    /// A roster node, by slot.
+    Roster(u32),
+    /// The publisher of this index in [`Plan::streams`].
+    Publisher(u32),
+    /// The administrator of the generator with this index.
+    Administrator(u32),
+    /// An index in [`Plan::viewers`].
+    Viewer(u32),
+    /// The party that places the call with this index in [`Plan::calls`].
+    Caller(u32),
+    /// The party that receives that call.
+    Listener(u32),
+}
+
+impl Member {
+    /// Returns whether the manifest lists this member.
+    pub fn is_server(self) -> bool {
+        matches!(self, Self::Relay(_) | Self::Roster(_))
+    }
+
+    /// Returns whether a driver kills or pauses this member as a whole process, and not a generator as one client.
+    pub fn is_process(self) -> bool {
+        self.is_server() || matches!(self, Self::Publisher(_))
+    }
+}
+
+impl fmt::Display for Member {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (kind, index) = match self {
+            Self::Relay(index) => ("relay", index),
+            Self::Roster(index) => ("roster", index),
+            Self::Publisher(index) => ("publisher", index),
+            Self::Administrator(index) => ("administrator", index),
+            Self::Viewer(index) => ("viewer", index),
+            Self::Caller(index) => ("caller", index),
+            Self::Listener(index) => ("listener", index),
+        };
+        write!(formatter, "{kind}-{index}")
+    }
+}
+
+/// One stream of a broadcast.
+#[derive(Clone, Debug, PartialEq)]
+pub struct StreamPlan {
+    /// The index of its broadcast in the scenario.
+    pub broadcast: u16,
+    /// Its Zipf rank within the broadcast. The stream of rank 0 is the largest.
+    pub rank: u32,
+    /// What its publisher sends.
+    pub media: MediaProfile,
+    /// Its expected share of the broadcast's viewers.
+    pub share: f64,
+}
+
+/// The workload of a scenario.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    /// The scenario.
+    pub scenario: Scenario,
+    /// The streams of all broadcasts, by broadcast and then by rank.
+    pub streams: Vec<StreamPlan>,
+    /// Every viewer of the run, in the order of joining.
+    pub viewers: Vec<ViewerPlan>,
+    /// Every call of the run, in the order of starting.
+    pub calls: Vec<CallPlan>,
+}
+
+impl Plan {
+    /// Draws the plan of a validated `scenario`.
+    pub fn new(scenario: Scenario) -> Self {
+        let mut plan = Self::without_clients(scenario);
+        plan.viewers = audience::plan_viewers(&plan.scenario, &plan.streams);
+        plan.calls = calls::plan_calls(&plan.scenario);
+        plan
+    }
+
+    /// Leaves out the viewers and calls, for a server or publisher whose start time and memory are measured.
+    pub fn without_clients(scenario: Scenario) -> Self {
+        let mut streams = Vec::new();
+        for (index, broadcast) in scenario.broadcasts.iter().enumerate() {
+            let get_weight = |rank: u32| f64::from(rank + 1).powf(-broadcast.zipf_exponent);
+            let weight_sum: f64 = (0..broadcast.stream_count).map(get_weight).sum();
+            streams.extend((0..broadcast.stream_count).map(|rank| StreamPlan {
+                broadcast: index as u16,
+                rank,
+                media: scenario.media[&broadcast.media],
+                share: get_weight(rank) / weight_sum,
+            }));
+        }
+        Self { scenario, streams, viewers: Vec::new(), calls: Vec::new() }
+    }
+
+    /// Returns the link profile with `index` in the order of names. Any other index is a clean link.
+    pub fn get_link_profile(&self, index: u16) -> LinkProfile {
+        self.scenario.links.values().nth(index.into()).copied().unwrap_or_default()
+    }
+
+    /// Returns the profile of the links of `member` while no fault applies.
+    pub fn get_base_profile(&self, member: Member) -> LinkProfile {
+        let network = &self.scenario.network;
+        let name = match member {
+            Member::Relay(_) | Member::Roster(_) | Member::Administrator(_) => &network.backbone,
+            Member::Publisher(_) => &network.publisher,
+            Member::Viewer(index) => return self.get_link_profile(self.viewers[index as usize].link),
+            Member::Caller(index) => return self.get_link_profile(self.calls[index as usize].caller_link),
+            Member::Listener(index) => return self.get_link_profile(self.calls[index as usize].listener_link),
+        };
+        name.as_ref().map_or_else(LinkProfile::default, |name| self.scenario.links[name])
+    }
+
+    /// Returns the index of the largest stream of the broadcast `name`.
+    pub fn find_largest_stream(&self, name: &str) -> Option<u32> {
+        let is_named = |stream: &StreamPlan| self.scenario.broadcasts[usize::from(stream.broadcast)].name == name;
+        self.streams.iter().position(is_named).map(|index| index as u32)
+    }
+}
+
+/// Returns the random generator of item `index` of `purpose`. Purposes and items do not affect each other's draws.
+pub fn create_generator(seed: u64, purpose: &str, index: u64) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(hash_parts(purpose, &[&seed.to_le_bytes(), &index.to_le_bytes()]))
+}
+
+/// Returns the time from which nothing new starts.
+fn get_start_limit(scenario: &Scenario) -> Duration {
+    scenario.get_duration().saturating_sub(TAIL_DURATION)
+}
+
+/// An additive recurrence in [0, 1). Its points are even over any few dozen consecutive or equally spaced indices,
+/// so small runs and each generator's subset have the scenario's shares. Different irrational steps are independent.
+struct EvenSequence {
+    value: f64,
+    step: f64,
+}
+
+impl EvenSequence {
+    fn new(generator: &mut ChaCha8Rng, step: f64) -> Self {
+        Self { value: generator.random(), step }
+    }
+
+    fn draw_fraction(&mut self) -> f64 {
+        self.value = (self.value + self.step).fract();
+        self.value
+    }
+
+    /// Returns the index of a link profile, distributed as in `network.clients`.
+    fn draw_link(&mut self, scenario: &Scenario) -> u16 {
+        let shares = &scenario.network.clients;
+        let mut remainder = self.draw_fraction() * shares.values().sum::<f64>();
+        let index = scenario.links.keys().position(|name| {
+            remainder -= shares.get(name).unwrap_or(&0.0);
+            remainder < 0.0
+        });
+        index.unwrap_or(scenario.links.len()) as u16
+    }
+}
