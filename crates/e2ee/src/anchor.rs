@@ -46,9 +46,14 @@ impl Anchor {
         }
     }
 
-    /// Returns whether to challenge the sender again: after a doubtful age, at most four times in a window.
+    /// Returns when to challenge the sender again: after a doubtful age, at most four times in a window.
+    pub fn get_challenge_deadline(&self) -> Option<Instant> {
+        self.is_loose.then_some(self.next_challenge)
+    }
+
+    /// Returns whether a challenge is due, and if so counts it as sent.
     pub fn poll_challenge(&mut self, now: Instant) -> bool {
-        let is_due = self.is_loose && now >= self.next_challenge;
+        let is_due = self.get_challenge_deadline().is_some_and(|deadline| deadline <= now);
         if is_due {
             (self.is_loose, self.next_challenge) = (false, now + self.window / 4);
         }

@@ -93,7 +93,7 @@ impl KeyPath {
     }
 
     /// Unwraps the slice of the next generation, and adopts its keys if they lead to the committed secret.
-    fn apply_slice(
+    pub fn apply_slice(
         &mut self,
         slice: &KeySlice<'_>,
         cache: Option<&SignatureCache>,

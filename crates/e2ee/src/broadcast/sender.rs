@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_proto::id::{hash_parts, truncate};
-use blindrelay_proto::key_update::{NodeName, UpdateBody};
+use blindrelay_proto::key_update::NodeName;
 use blindrelay_proto::{
     Counters, Entropy, Identity, Incarnation, Instant, KeyCursor, KeyUpdate, Now, Route, Serial, StreamHeader,
     StreamId, SubscriberId, Trust, codec,
@@ -17,10 +17,7 @@ use super::admission::{HelloState, HelloTable};
 use super::handshake::{Applicant, FinishedHandshake, HandshakeJob, HandshakeResult, HelloId};
 use super::schedule::KeySchedule;
 use super::sessions::{Session, SessionTable};
-use super::signal::{
-    COMMITMENT_CONTEXT, Grant, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal,
-    encode_commitment,
-};
+use super::signal::{Grant, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal};
 use super::tree::KeyTree;
 use crate::audit::{Auditor, KeyLog, Scope, SecretName};
 use crate::epoch::Epoch;
@@ -355,18 +352,7 @@ impl BroadcastSender {
         let epoch = Epoch::from_generation(self.generation, &*secret);
         auditor.log_epoch(&epoch);
         let commit = self.tree.commit(self.generation, &secret, &mut self.entropy, auditor);
-        let commitment = encode_commitment(auditor.scope, self.generation, &secret);
-        let body = UpdateBody {
-            generation: self.generation,
-            height: commit.height,
-            commitment: self.identity.sign(COMMITMENT_CONTEXT, &[&commitment]),
-            wrapped_secret: commit.wrapped_secret,
-            evicted_leaves: commit.evicted_leaves,
-            masks: &commit.masks,
-            wraps: commit.wraps.as_flattened(),
-        };
-        let update = KeyUpdate::sign(&body, &self.header.channel, self.header.incarnation.number, &self.identity)
-            .expect("a commit is consistent and within the length limit");
+        let update = commit.sign_update(auditor.scope, self.generation, &secret, &self.identity);
         if let Some(key_log) = &auditor.key_log {
             key_log.log_key_update(&self.header, &update);
         }

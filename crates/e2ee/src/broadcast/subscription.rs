@@ -302,6 +302,7 @@ impl Subscription {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let retries = [self.hello_retry, self.challenge_retry].map(|retry| retry.map(|retry| retry.deadline));
-        find_earliest(retries.into_iter().chain([self.get_rejoin_deadline()]))
+        let anchor_deadline = self.membership.as_ref().and_then(|member| member.opener.anchor.get_challenge_deadline());
+        find_earliest(retries.into_iter().chain([anchor_deadline, self.get_rejoin_deadline()]))
     }
 }

@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use blindrelay_proto::Entropy;
-use blindrelay_proto::key_update::{LEAF_INDEX_BITS, NodeName, WrappedKey, iterate_children};
+use blindrelay_proto::key_update::{LEAF_INDEX_BITS, NodeName, UpdateBody, WrappedKey, iterate_children};
+use blindrelay_proto::{Entropy, Identity, KeyUpdate};
 use zeroize::Zeroize;
 
-use crate::audit::{Auditor, SecretName};
+use super::signal::{COMMITMENT_CONTEXT, encode_commitment};
+use crate::audit::{Auditor, Scope, SecretName};
 use crate::wrap::{SecretKey, wrap_key};
 
 /// The most nodes that one commit changes. At up to 97 bytes each, an update stays below 4 MB.
@@ -45,6 +46,23 @@ pub struct Commit {
     pub evicted_leaves: Vec<u32>,
     /// False if evictions remain for the next commit, so that evicted members can still unwrap this secret.
     pub is_complete: bool,
+}
+
+impl Commit {
+    /// Returns the key update of `generation`, with a commitment to its `secret`.
+    pub fn sign_update(&self, scope: Scope, generation: u64, secret: &SecretKey, identity: &Identity) -> KeyUpdate {
+        let body = UpdateBody {
+            generation,
+            height: self.height,
+            commitment: identity.sign(COMMITMENT_CONTEXT, &[&encode_commitment(scope, generation, secret)]),
+            wrapped_secret: self.wrapped_secret,
+            evicted_leaves: self.evicted_leaves.clone(),
+            masks: &self.masks,
+            wraps: self.wraps.as_flattened(),
+        };
+        KeyUpdate::sign(&body, &scope.stream, scope.incarnation, identity)
+            .expect("a commit is consistent and within the length limit")
+    }
 }
 
 pub struct KeyTree {
@@ -220,3 +238,6 @@ impl KeyTree {
         leaves
     }
 }
+
+#[cfg(test)]
+mod tests;

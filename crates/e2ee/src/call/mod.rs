@@ -222,6 +222,7 @@ impl CallSession {
 
     /// Seals `frame` into the open bundle and returns its counter. Without a session the call is paused.
     pub fn seal_frame(&mut self, now: Now, frame: &Frame) -> Result<u64, SealError> {
+        self.expire_sessions(now);
         let session = self.active.as_mut().ok_or(SealError::Paused);
         let result = session.and_then(|session| session.seal_frame(now.instant, frame));
         result.inspect_err(|error| self.context.output.counters.increment(*error))

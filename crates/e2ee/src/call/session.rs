@@ -251,7 +251,8 @@ impl Session {
             Renewal::Caller { deadline, .. } => Some(deadline),
             Renewal::Listener { .. } => None,
         };
-        let challenge_deadline = self.challenge.map(|(_, deadline)| deadline);
+        let challenge_deadline =
+            self.challenge.map(|(_, deadline)| deadline).or(self.opener.anchor.get_challenge_deadline());
         find_earliest([renewal_deadline, challenge_deadline, Some(self.last_sent + KEEP_ALIVE_INTERVAL)])
     }
 }

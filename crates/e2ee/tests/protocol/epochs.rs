@@ -1,0 +1,160 @@
+//! Rotations, and the sender's keys across restarts.
+
+use std::collections::HashSet;
+
+use blindrelay_e2ee::{BroadcastReceiver, BundleError, Frame, SealError, SliceError};
+use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
+use blindrelay_proto::{Bundle, Track};
+
+use crate::harness::{Broadcast, create_frame};
+
+#[test]
+fn viewer_decodes_through_70_000_rotations_with_distinct_keys() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    for subscriber in 1..=70_000 {
+        broadcast.time_ms += 390;
+        broadcast.remove(subscriber);
+        broadcast.run(10);
+    }
+    broadcast.assert_gapless(0);
+    assert_eq!(broadcast.viewers[0].admission_count, 1);
+    let seals = broadcast.recorder.seals.lock().unwrap();
+    let key_ids: HashSet<_> = seals.iter().map(|seal| seal.key_id).collect();
+    assert!(key_ids.len() >= 69_999);
+    assert_eq!(seals.iter().map(|seal| seal.key_fingerprint).collect::<HashSet<_>>().len(), key_ids.len());
+}
+
+#[test]
+fn burst_of_20_shuffled_and_duplicated_slices_opens_every_frame() {
+    let mut broadcast = Broadcast::with_viewers(5);
+    (broadcast.viewers[0].receives_slices, broadcast.viewers[0].receives_bundles) = (false, false);
+    broadcast.run_rotating(8000);
+    let (now, leaf) = (broadcast.now(), broadcast.viewers[0].receiver.key_cursor().unwrap().leaf);
+    let mut slices: Vec<_> =
+        broadcast.updates.iter().chain(&broadcast.updates).map(|update| update.slice(leaf)).collect();
+    assert!(slices.len() >= 40);
+    broadcast.entropy.shuffle(&mut slices);
+    broadcast.viewers[0].receives_bundles = true;
+    broadcast.run(10);
+    for slice in &slices {
+        assert_eq!(broadcast.viewers[0].receiver.handle_key_slice(now, slice), Ok(()));
+    }
+    broadcast.viewers[0].receives_slices = true;
+    broadcast.run_rotating(2000);
+    broadcast.assert_gapless(0);
+    assert_eq!(broadcast.viewers[0].admission_count, 1);
+}
+
+#[test]
+fn viewer_without_slices_handshakes_again_and_loses_no_frame_or_other_device() {
+    let mut broadcast = Broadcast::new(1);
+    let ticket = broadcast.issue_ticket(0, |_| {});
+    let devices = [(); 3].map(|()| broadcast.add_device(&ticket));
+    broadcast.run(1000);
+    broadcast.viewers[2].receives_slices = false;
+    broadcast.run_rotating(6000);
+    broadcast.viewers[2].receives_slices = true;
+    broadcast.run_rotating(1000);
+    assert!(broadcast.viewers[2].admission_count > 2);
+    devices.into_iter().for_each(|index| broadcast.assert_gapless(index));
+    assert_eq!(broadcast.sender.get_stats().session_count, 3);
+}
+
+#[test]
+fn slice_that_fails_the_commitment_changes_no_key_and_causes_a_new_handshake() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.viewers[0].receives_slices = false;
+    broadcast.run_rotating(10);
+    let (now, cursor) = (broadcast.now(), broadcast.viewers[0].receiver.key_cursor().unwrap());
+    let slice = broadcast.updates[cursor.next_generation as usize - 1].slice(cursor.leaf);
+    // The first four bytes hold the cursor and the height; the commitment follows.
+    for index in 4..slice.len() {
+        let mut altered = slice.to_vec();
+        altered[index] ^= 1;
+        let result = broadcast.viewers[0].receiver.handle_key_slice(now, &altered);
+        assert!(matches!(result, Err(SliceError::Unauthentic | SliceError::Malformed)));
+    }
+    assert_eq!(broadcast.viewers[0].receiver.key_cursor(), Some(cursor));
+    broadcast.run(700);
+    assert_eq!(broadcast.viewers[0].admission_count, 2);
+    broadcast.assert_gapless(0);
+}
+
+#[test]
+fn video_captured_500_ms_before_its_audio_decodes_across_rotations() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let mut expected = Vec::new();
+    for _ in 0..100 {
+        let frame = create_frame(Track::Video, false, broadcast.time_ms);
+        broadcast.run_rotating(500);
+        expected.push((broadcast.sender.seal_frame(broadcast.now(), &frame).unwrap(), frame));
+    }
+    broadcast.run(100);
+    let frames = &broadcast.viewers[0].frames;
+    assert_eq!(frames.len(), broadcast.recorder.seals.lock().unwrap().len());
+    assert!(expected.iter().all(|(counter, frame)| frames[*counter as usize].frame == *frame));
+}
+
+#[test]
+fn idle_stream_needs_one_small_update_in_10_seconds() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.run(60_000);
+    assert_eq!(broadcast.updates.len(), 7);
+    assert!(broadcast.updates.iter().all(|update| update.bytes().len() < 200));
+    assert_eq!(broadcast.viewer_signals.len(), 2);
+    broadcast.assert_gapless(0);
+}
+
+#[test]
+fn restarts_and_two_copies_repeat_no_nonce_and_old_frames_stay_rejected() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let (old_header, old_bundle) = (broadcast.sender.header(), broadcast.bundles.last().unwrap().clone());
+    // The second copy has the same number and clock readings. The recorder fails on a repeated key and nonce.
+    broadcast.time_ms -= 1000;
+    broadcast.restart_sender(1);
+    broadcast.run(1000);
+    broadcast.restart_sender(2);
+    broadcast.run(1000);
+    broadcast.assert_gapless(0);
+    let now = broadcast.now();
+    let receiver = &mut broadcast.viewers[0].receiver;
+    receiver.handle_header(now, &old_header);
+    assert_eq!(receiver.poll_signal(), None);
+    assert_eq!(receiver.handle_bundle(now, old_bundle), Err(BundleError::UnknownIncarnation));
+}
+
+#[test]
+fn frames_that_precede_the_handshake_with_a_restarted_publisher_are_kept() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.restart_sender(2);
+    broadcast.viewers[0].receives_signals = false;
+    broadcast.run_rotating(3000);
+    broadcast.viewers[0].receives_signals = true;
+    broadcast.run_rotating(1500);
+    broadcast.assert_gapless(0);
+    assert_eq!(broadcast.viewers[0].frames.len(), broadcast.recorder.seals.lock().unwrap().len());
+}
+
+#[test]
+fn restarted_viewer_continues_after_its_last_position() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let position = broadcast.viewers[0].frames[20].position;
+    let (ticket, identity) = broadcast.issue_ticket(1, |_| {});
+    let receiver = BroadcastReceiver::new(ticket, identity, Some(position), broadcast.entropy.fork());
+    let index = broadcast.add_receiver(receiver);
+    broadcast.run(200);
+    assert_eq!(broadcast.viewers[index].frames[0].position.counter, position.counter + 1);
+}
+
+#[test]
+fn frames_and_bundles_stay_within_their_limits() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    let now = broadcast.now();
+    let mut seal = |length| {
+        let frame = Frame { track: Track::Data, is_keyframe: false, payload: vec![0; length].into() };
+        broadcast.sender.seal_frame(now, &frame).map(drop)
+    };
+    assert_eq!(seal(MAX_FRAME_LENGTH + 1), Err(SealError::TooLarge));
+    assert_eq!([seal(500_000), seal(MAX_FRAME_LENGTH), seal(1)], [Ok(()), Ok(()), Err(SealError::BundleFull)]);
+    assert_eq!(Bundle::decode(&broadcast.sender.finish_bundle(now)).unwrap().entries.len(), 2);
+}

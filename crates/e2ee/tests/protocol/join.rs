@@ -1,0 +1,152 @@
+//! Admission, and what a joiner can read.
+
+use blindrelay_e2ee::{Refusal, SenderEvent};
+use blindrelay_proto::{Entropy, Identity, Route, StreamId, UnixTime};
+
+use crate::harness::{Broadcast, get_send_time_ms};
+use crate::organization::Organization;
+
+#[test]
+fn joiners_at_every_10_ms_of_a_rotation_start_at_a_keyframe_within_3_seconds() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    for subscriber in 0..200 {
+        let index = broadcast.add_viewer(subscriber);
+        // Hops repair signals, so 15% of the first attempts are lost and the retries arrive.
+        broadcast.viewers[index].receives_signals = subscriber % 20 >= 3;
+        if let Some(earlier_index) = index.checked_sub(50) {
+            broadcast.viewers[earlier_index].receives_signals = true;
+        }
+        broadcast.run_rotating(10);
+    }
+    broadcast.run_rotating(300);
+    broadcast.viewers.iter_mut().for_each(|viewer| viewer.receives_signals = true);
+    broadcast.run_rotating(700);
+    for index in 0..200 {
+        assert!(
+            broadcast.viewers[index].frames[0].frame.is_keyframe
+                || broadcast.viewers[index].frames[0].position.counter == 0
+        );
+        broadcast.assert_gapless(index);
+    }
+}
+
+#[test]
+fn lost_first_request_still_decrypts_the_whole_group_of_pictures() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    broadcast.run_rotating(4900);
+    broadcast.signal_loss_percent = 100;
+    let index = broadcast.add_viewer(0);
+    broadcast.run_rotating(100);
+    broadcast.signal_loss_percent = 0;
+    broadcast.run_rotating(800);
+    let first_frame = &broadcast.viewers[index].frames[0].frame;
+    assert!(first_frame.is_keyframe);
+    assert_eq!(get_send_time_ms(&first_frame.payload), 104_000);
+    broadcast.assert_gapless(index);
+}
+
+#[test]
+fn joiner_reads_nothing_before_the_documented_window() {
+    // The keyframe interval, and the start of the window: the keyframe or 5 s before the admission at 113,650 ms.
+    for (keyframe_interval_ms, window_start_ms) in [(2000, 112_000), (100_000, 108_650)] {
+        for is_rotating in [false, true] {
+            let mut broadcast = Broadcast::new(3);
+            broadcast.time_ms -= 10;
+            broadcast.keyframe_interval_ms = keyframe_interval_ms;
+            broadcast.add_viewer(0);
+            (if is_rotating { Broadcast::run_rotating } else { Broadcast::run })(&mut broadcast, 13_610);
+            let index = broadcast.add_viewer(1);
+            broadcast.run_rotating(2000);
+            let first_readable_ms = broadcast.find_readable_times(&[index])[0];
+            assert!((window_start_ms - 2000..=window_start_ms).contains(&first_readable_ms), "{first_readable_ms}");
+        }
+    }
+}
+
+#[test]
+fn duplicate_first_messages_run_one_job_and_get_the_same_reply() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    let (now, sender) = (broadcast.now(), &mut broadcast.sender);
+    let mut receiver = broadcast.organization.create_receiver(0, &mut broadcast.entropy);
+    receiver.handle_header(now, &sender.header());
+    let hello = receiver.poll_signal().unwrap();
+    sender.handle_signal(now, Route(vec![1]), &hello);
+    let job = sender.poll_job().unwrap();
+    sender.handle_signal(now, Route(vec![2]), &hello);
+    sender.handle_job_result(now, std::thread::spawn(|| job.run()).join().unwrap());
+    let (route, reply) = sender.poll_signal().unwrap();
+    assert_eq!(route, Route(vec![2]));
+    sender.handle_signal(now, Route(vec![3]), &hello);
+    assert_eq!(sender.poll_signal(), Some((Route(vec![3]), reply)));
+    assert!(sender.poll_job().is_none());
+}
+
+#[test]
+fn replayed_signals_evict_nobody_and_leave_nothing_behind() {
+    let mut broadcast = Broadcast::new(1);
+    let ticket = broadcast.issue_ticket(0, |_| {});
+    let devices = [(); 3].map(|()| broadcast.add_device(&ticket));
+    let leaver = broadcast.add_viewer(1);
+    broadcast.run(500);
+    let now = broadcast.now();
+    broadcast.viewers[leaver].receiver.leave(now);
+    broadcast.run(500);
+    let signals = broadcast.viewer_signals.clone();
+    for _ in 0..30 {
+        signals.iter().for_each(|signal| broadcast.sender.handle_signal(broadcast.now(), Route(vec![3]), signal));
+        broadcast.run(1000);
+        assert!(broadcast.sender.get_stats().unconfirmed_count <= 4);
+    }
+    broadcast.run(10_000);
+    let stats = broadcast.sender.get_stats();
+    assert_eq!((stats.session_count, stats.unconfirmed_count), (3, 0));
+    devices.into_iter().for_each(|index| broadcast.assert_gapless(index));
+}
+
+#[test]
+fn nobody_is_admitted_before_the_first_roster_view() {
+    let mut broadcast = Broadcast::new(1);
+    broadcast.has_roster = false;
+    let (admitted, removed) = (broadcast.add_viewer(0), broadcast.add_viewer(1));
+    broadcast.run(3000);
+    assert_eq!((broadcast.sender.get_stats().admission_count, broadcast.paused_frame_count), (0, 150));
+    broadcast.remove(1);
+    broadcast.has_roster = true;
+    broadcast.run(200);
+    broadcast.assert_gapless(admitted);
+    assert_eq!(broadcast.viewers[removed].refusal, Some(Refusal::Removed));
+}
+
+#[test]
+fn invalid_tickets_are_refused_with_their_reason() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    let mut entropy = Entropy::from_seed(99);
+    let copied_ticket = (broadcast.issue_ticket(0, |_| {}).0, Identity::generate(&mut entropy));
+    let foreign_ticket = Organization::new(&mut entropy).issue_ticket(1, &mut entropy, |_| {});
+    let expired_ticket = broadcast.issue_ticket(2, |ticket| ticket.expiry = UnixTime(5));
+    for ticket in [copied_ticket, foreign_ticket, expired_ticket] {
+        broadcast.add_device(&ticket);
+    }
+    let other_channel_ticket = broadcast.issue_ticket(3, |ticket| ticket.channel = StreamId([8; 16]));
+    broadcast.add_device(&other_channel_ticket);
+    broadcast.run(200);
+    let refusals: Vec<_> = broadcast.viewers.iter().map(|viewer| viewer.refusal).collect();
+    assert_eq!(refusals, [Some(Refusal::InvalidTicket), Some(Refusal::InvalidTicket), Some(Refusal::Expired), None]);
+    assert_eq!(broadcast.sender.get_stats().admission_count, 0);
+}
+
+#[test]
+fn admissions_long_after_a_keyframe_request_one_keyframe() {
+    let mut broadcast = Broadcast::with_viewers(2);
+    broadcast.run(1900);
+    broadcast.add_viewer(2);
+    while broadcast.sender.poll_event().is_some() {}
+    broadcast.run(100);
+    assert_eq!(broadcast.sender.poll_event(), None);
+    broadcast.keyframe_interval_ms = 1_000_000;
+    broadcast.run(2000);
+    broadcast.add_viewer(3);
+    broadcast.add_viewer(4);
+    broadcast.run(100);
+    assert_eq!([(); 2].map(|()| broadcast.sender.poll_event()), [Some(SenderEvent::KeyframeRequested), None]);
+}

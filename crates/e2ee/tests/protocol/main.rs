@@ -1,0 +1,10 @@
+//! Broadcasts and calls on virtual time, through the crate's public interface.
+
+mod calls;
+mod epochs;
+mod harness;
+mod join;
+mod organization;
+mod receiver;
+mod recorder;
+mod removal;

@@ -1,0 +1,143 @@
+//! What a viewer accepts from a faulty or hostile relay.
+
+use blindrelay_e2ee::audit;
+use blindrelay_e2ee::{BundleError, SignatureCache};
+use blindrelay_proto::bundle::Entry;
+use blindrelay_proto::{Bundle, Route, Track};
+use bytes::Bytes;
+
+use crate::harness::Broadcast;
+use crate::organization::CHANNEL;
+
+#[test]
+fn ten_thousand_forged_frames_change_nothing_with_or_without_the_signature_cache() {
+    let mut broadcast = Broadcast::with_viewers(3);
+    let cache = SignatureCache::new();
+    broadcast.viewers[1..].iter_mut().for_each(|viewer| viewer.receiver.set_signature_cache(cache.clone()));
+    for _ in 0..100 {
+        broadcast.run_rotating(40);
+        let (now, bytes) = (broadcast.now(), broadcast.bundles.last().unwrap().clone());
+        let genuine = Bundle::decode(&bytes).unwrap();
+        let (header, genuine_ciphertext) = genuine.frames().next().unwrap();
+        let (key_id, counter) = audit::decode_sframe_header(genuine_ciphertext).unwrap();
+        let epoch = broadcast.collect_known_epochs(&[0]).iter().find_map(|epoch| epoch.ratchet_to(key_id)).unwrap();
+        for index in 0..100 {
+            // A subscriber seals correctly under the real key, with a later or huge counter, or under a future key ID.
+            let epoch = audit::Epoch { key_id: key_id + (index % 3) * 1000, ..epoch.clone() };
+            let counter = if index % 2 == 0 { counter + 2 } else { u64::MAX - index };
+            let ciphertext = audit::seal_frame(broadcast.get_scope(), &epoch, counter, &header, b"forgery!");
+            let mut forged = genuine.clone();
+            forged.entries[0] = Entry::Frame(header, &ciphertext);
+            let result = broadcast.viewers[index as usize % 3].receiver.handle_bundle(now, forged.encode().into());
+            assert_eq!(result, Err(BundleError::BadSignature));
+        }
+    }
+    (0..3).for_each(|index| broadcast.assert_gapless(index));
+}
+
+#[test]
+fn reply_and_frames_delayed_by_the_same_time_are_stale() {
+    // After 12 s the handshake is still pending, so the frames' age rejects them. After 30 s it is abandoned.
+    for (delay_ms, expected_admission_count) in [(12_000, 1), (30_000, 0)] {
+        let mut broadcast = Broadcast::with_viewers(0);
+        broadcast.signal_loss_percent = 100;
+        let index = broadcast.add_viewer(0);
+        broadcast.viewers[index].receives_bundles = false;
+        broadcast.run(10);
+        let (now, sender) = (broadcast.now(), &mut broadcast.sender);
+        sender.handle_signal(now, Route(vec![0]), &broadcast.viewer_signals[0]);
+        let result = sender.poll_job().unwrap().run();
+        sender.handle_job_result(now, result);
+        let (_, reply) = sender.poll_signal().unwrap();
+        let first_bundle_index = broadcast.bundles.len();
+        broadcast.run(delay_ms);
+        let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[index]);
+        viewer.receiver.handle_signal(now, &reply);
+        for bytes in &broadcast.bundles[first_bundle_index..][..10] {
+            let result = viewer.receiver.handle_bundle(now, bytes.clone());
+            assert_eq!(result == Err(BundleError::Stale), expected_admission_count == 1);
+        }
+        viewer.drain_events();
+        assert_eq!((viewer.admission_count, viewer.frames.len()), (expected_admission_count, 0));
+    }
+}
+
+#[test]
+fn withheld_frames_are_accepted_only_within_the_window() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let frame_count = broadcast.viewers[0].frames.len();
+    broadcast.viewers[0].receives_bundles = false;
+    broadcast.run(15_000);
+    broadcast.viewers[0].receives_bundles = true;
+    broadcast.run(10);
+    let first_age_ms = broadcast.time_ms - 100_000 - broadcast.viewers[0].frames[frame_count].timestamp_ms;
+    assert!((9800..=10_000).contains(&first_age_ms), "{first_age_ms}");
+}
+
+#[test]
+fn loose_anchor_is_tightened_by_a_challenge() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    broadcast.signal_loss_percent = 100;
+    let index = broadcast.add_viewer(0);
+    broadcast.viewers[index].receives_bundles = false;
+    broadcast.run(3000);
+    broadcast.signal_loss_percent = 0;
+    broadcast.run(2000);
+    broadcast.viewers[index].next_bundle_index = broadcast.bundles.len();
+    broadcast.run(9500);
+    broadcast.viewers[index].receives_bundles = true;
+    broadcast.run(10);
+    assert!(broadcast.viewers[index].frames.len() > 470);
+    assert_eq!(broadcast.viewers[index].receiver.counters().get("frame_stale"), 0);
+}
+
+#[test]
+fn thousand_relay_switches_with_overlapping_caches_give_each_frame_once() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    for _ in 0..1000 {
+        let now = broadcast.now();
+        broadcast.viewers[0].receiver.handle_path_change(now);
+        broadcast.viewers[0].next_bundle_index -= broadcast.entropy.generate_u64() as usize % 10;
+        broadcast.run_rotating(50);
+    }
+    broadcast.assert_gapless(0);
+    assert_eq!(broadcast.viewers[0].admission_count, 1);
+    assert!(broadcast.viewers[0].receiver.counters().get("frame_duplicate") > 1000);
+}
+
+#[test]
+fn audio_verifies_when_video_is_omitted() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.viewers[0].receives_bundles = false;
+    broadcast.viewers[0].frames.clear();
+    broadcast.run_rotating(2000);
+    let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[0]);
+    for bytes in &broadcast.bundles[viewer.next_bundle_index..] {
+        let bundle = Bundle::decode(bytes).unwrap().omit_video(&CHANNEL);
+        assert_eq!(viewer.receiver.handle_bundle(now, bundle.encode().into()), Ok(bundle.sequence));
+    }
+    viewer.drain_events();
+    assert_eq!(viewer.frames.iter().map(|frame| frame.frame.track).collect::<Vec<_>>(), [Track::Audio; 50]);
+}
+
+#[test]
+fn truncated_and_altered_signals_are_counted_and_disturb_nobody() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let now = broadcast.now();
+    for signal in broadcast.viewer_signals.clone() {
+        for index in 0..signal.len() {
+            let mut altered = signal.to_vec();
+            altered[index] ^= 0x41;
+            for input in [Bytes::from(altered), signal.slice(..index)] {
+                broadcast.sender.handle_signal(now, Route(vec![0]), &input);
+                broadcast.viewers[0].receiver.handle_signal(now, &input);
+                assert!(broadcast.viewers[0].receiver.handle_bundle(now, input).is_err());
+            }
+        }
+    }
+    broadcast.run_rotating(1000);
+    let input_count = 2 * broadcast.viewer_signals.iter().map(Bytes::len).sum::<usize>() as u64;
+    assert_eq!(broadcast.sender.counters().iter().map(|(_, count)| count).sum::<u64>(), input_count);
+    assert_eq!(broadcast.sender.get_stats().admission_count, 1);
+    broadcast.assert_gapless(0);
+}

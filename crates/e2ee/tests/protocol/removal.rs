@@ -1,0 +1,150 @@
+//! Removals and evictions, judged by what the removed viewers can decrypt with all ciphertext and all updates.
+
+use blindrelay_e2ee::{Refusal, SealError};
+use blindrelay_proto::{Manifest, Serial, Signed, Track, Trust, UnixTime};
+
+use crate::harness::{Broadcast, create_frame};
+use crate::organization::DISTANT_EXPIRY;
+
+/// The generation interval, the activation lead and two steps of the harness.
+const MAX_LOCKOUT_MS: u64 = 870;
+
+#[test]
+fn removals_that_overlap_for_a_minute_wait_for_no_other() {
+    let mut broadcast = Broadcast::with_viewers(31);
+    let mut removal_times = Vec::new();
+    for subscriber in 0..30 {
+        removal_times.push(broadcast.time_ms);
+        broadcast.remove(subscriber);
+        broadcast.run_rotating(2030);
+    }
+    for (index, removal_ms) in removal_times.into_iter().enumerate() {
+        assert!(broadcast.measure_lockout_ms(&Vec::from_iter(0..=index), removal_ms) <= MAX_LOCKOUT_MS);
+        assert_eq!(broadcast.viewers[index].refusal, Some(Refusal::Removed));
+    }
+    assert_eq!(broadcast.paused_frame_count, 0);
+    broadcast.assert_gapless(30);
+}
+
+#[test]
+fn revocation_without_a_new_view_freezes_the_active_and_pending_generations() {
+    let mut broadcast = Broadcast::with_viewers(2);
+    broadcast.stores_updates = false;
+    broadcast.run_rotating(500);
+    broadcast.run(400);
+    let removal_ms = broadcast.time_ms;
+    broadcast.remove(0);
+    // Views continue, but no later generation is ever stored, so only the freeze ends the existing ones.
+    broadcast.run(8000);
+    assert!((2000..=2500).contains(&broadcast.measure_lockout_ms(&[0], removal_ms)));
+    broadcast.assert_gapless(1);
+}
+
+#[test]
+fn offline_subscriber_new_joiner_and_all_devices_are_locked_out_while_the_tree_grows() {
+    let mut broadcast = Broadcast::with_viewers(2);
+    let (first_ticket, second_ticket) = (broadcast.issue_ticket(2, |_| {}), broadcast.issue_ticket(2, |_| {}));
+    let mut removed = vec![1];
+    removed.extend([&first_ticket, &first_ticket, &second_ticket].map(|ticket| broadcast.add_device(ticket)));
+    broadcast.run_rotating(1000);
+    broadcast.viewers[1].receives_signals = false;
+    broadcast.viewers[1].receives_slices = false;
+    broadcast.run(500);
+    let others: Vec<_> = (10..80).map(|subscriber| broadcast.add_viewer(subscriber)).collect();
+    removed.push(broadcast.add_viewer(3));
+    let update_count = broadcast.updates.len();
+    broadcast.run(100);
+    assert_eq!((broadcast.updates.len(), broadcast.viewers.last().unwrap().admission_count), (update_count, 1));
+    let removal_ms = broadcast.time_ms;
+    (1..=3).for_each(|subscriber| broadcast.remove(subscriber));
+    broadcast.run(4000);
+    assert!(broadcast.measure_lockout_ms(&removed, removal_ms) <= MAX_LOCKOUT_MS);
+    assert_eq!(broadcast.paused_frame_count, 0);
+    others.into_iter().chain([0]).for_each(|index| broadcast.assert_gapless(index));
+}
+
+#[test]
+fn removed_ticket_is_refused_before_and_after_a_restart_and_a_new_ticket_is_admitted() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    let old_ticket = broadcast.issue_ticket(0, |_| {});
+    let new_ticket = broadcast.issue_ticket(0, |ticket| ticket.serial = Serial(2));
+    broadcast.remove(0);
+    for next_incarnation in [2, 3] {
+        let (refused, admitted) = (broadcast.add_device(&old_ticket), broadcast.add_device(&new_ticket));
+        broadcast.run(1000);
+        assert_eq!(broadcast.viewers[refused].refusal, Some(Refusal::Removed));
+        assert_eq!(broadcast.find_readable_times(&[refused]), []);
+        broadcast.assert_gapless(admitted);
+        broadcast.restart_sender(next_incarnation);
+    }
+}
+
+#[test]
+fn publisher_suspended_for_a_minute_seals_nothing_until_a_new_view() {
+    let mut broadcast = Broadcast::with_viewers(2);
+    broadcast.time_ms += 60_000;
+    let frame = create_frame(Track::Audio, false, broadcast.time_ms);
+    assert_eq!(broadcast.sender.seal_frame(broadcast.now(), &frame), Err(SealError::Paused));
+    broadcast.has_roster = false;
+    broadcast.run(1000);
+    assert!(broadcast.sender.is_paused(broadcast.now()));
+    broadcast.remove(0);
+    broadcast.has_roster = true;
+    broadcast.run(2000);
+    assert_eq!(broadcast.measure_lockout_ms(&[0], 101_000), 0);
+    assert!(!broadcast.sender.is_paused(broadcast.now()));
+    broadcast.assert_gapless(1);
+}
+
+#[test]
+fn publisher_without_the_roster_pauses_after_2500_ms() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.has_roster = false;
+    broadcast.run(15_000);
+    assert!((2400..=2500).contains(&broadcast.measure_lockout_ms(&[0], 101_000)));
+}
+
+#[test]
+fn fourth_device_replaces_the_oldest_which_stays_out_even_if_it_misses_the_notice() {
+    for receives_notice in [true, false] {
+        let mut broadcast = Broadcast::new(1);
+        let ticket = broadcast.issue_ticket(0, |_| {});
+        for index in 0..4 {
+            broadcast.add_device(&ticket);
+            broadcast.run(300);
+            broadcast.viewers[0].receives_signals = receives_notice || index == 3;
+        }
+        broadcast.run(5000);
+        assert_eq!((broadcast.viewers[0].refusal, broadcast.viewers[0].admission_count), (Some(Refusal::Replaced), 1));
+        assert!(broadcast.measure_lockout_ms(&[0], 101_200) <= MAX_LOCKOUT_MS);
+        (1..4).for_each(|index| broadcast.assert_gapless(index));
+    }
+}
+
+#[test]
+fn goodbye_and_expiry_evict_the_leaf() {
+    let mut broadcast = Broadcast::with_viewers(2);
+    let ticket = broadcast.issue_ticket(2, |ticket| ticket.expiry = UnixTime(103));
+    let expiring = broadcast.add_device(&ticket);
+    broadcast.run(2000);
+    let now = broadcast.now();
+    broadcast.viewers[0].receiver.leave(now);
+    broadcast.run(3000);
+    assert_eq!(broadcast.viewers[expiring].refusal, Some(Refusal::Expired));
+    assert!(broadcast.measure_lockout_ms(&[0, expiring], 103_000) <= MAX_LOCKOUT_MS);
+    assert_eq!(broadcast.sender.get_stats().session_count, 1);
+}
+
+#[test]
+fn revoking_an_administrator_evicts_and_refuses_its_tickets() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let organization = &broadcast.organization.identity;
+    let revoked = vec![broadcast.organization.administrator.identity.public().signing];
+    let manifest = Manifest { version: 1, expiry: DISTANT_EXPIRY, relays: Vec::new(), roster: Vec::new(), revoked };
+    let trust = Trust::with_manifest(organization.public().signing, Signed::new(manifest, organization), UnixTime(0));
+    broadcast.sender.set_trust(trust.unwrap());
+    broadcast.add_viewer(1);
+    broadcast.run(3000);
+    assert!(broadcast.viewers.iter().all(|viewer| viewer.refusal == Some(Refusal::IssuerRevoked)));
+    assert!(broadcast.measure_lockout_ms(&[0, 1], 101_000) <= MAX_LOCKOUT_MS);
+}
