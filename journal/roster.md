@@ -46,12 +46,13 @@ lists all runs of one series. Requests include the handshakes of a new client.
 | Confirmation at 100/s, maximum | 34, 44 ms | 44 ms | 492, 488 ms | 500 ms |
 | Oldest view in 20 s | 109, 109 ms | 113 ms | 482, 785 ms | 483 ms |
 
-The 7.28 s did not repeat: a later run took 2.29 s. The publisher received at most 1.01 revocations per stored one, so
+The start varied with the machine's load: later runs took 2.3–6.0 s. The publisher received at most 1.01 revocations per stored one, so
 digests do replace the other nodes' fetches.
 
 The first view against 1,000,000 removals is close to its bound of 3 s. The 17 MB arrive at the link's rate estimate,
 which stayed at 7.8–9.6 MB/s: it rises only to a train's length divided by its spread plus 10 ms, and a burst has at most
-128,000 B. A first guess, the 48,000 B that a flow sends per turn, was wrong: 128,000 B gave 2.39 s.
+128,000 B. A first guess, the 48,000 B that a flow sends per turn, was wrong: 128,000 B gave 2.39 s. Four
+overlapping runs at a load average of up to 79 took 2.72, 2.89, 2.95 and 3.35 s, so one missed the bound.
 
 ## The model
 
