@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use blindrelay_testbed::{bench, demo};
+use blindrelay_testbed::{bench, demo, sim};
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// End-to-end encrypted calls and broadcasts over blind relays.
@@ -19,6 +19,8 @@ enum Command {
     Demo(demo::DemoArgs),
     /// Run a scenario on real processes and sockets, and check every promise
     Bench(Box<bench::BenchArgs>),
+    /// Run a scenario, or random fault schedules, in the deterministic simulator.
+    Sim(sim::SimArgs),
     #[command(name = bench::WORKER_COMMAND, hide = true)]
     BenchWorker(bench::WorkerArgs),
     /// Print a completion script for a shell.
@@ -29,6 +31,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(arguments) => Ok(demo::run(&arguments)),
         Command::Bench(arguments) => Ok(bench::run(&arguments)),
+        Command::Sim(arguments) => Ok(sim::run(&arguments)),
         Command::BenchWorker(arguments) => Ok(bench::run_worker(&arguments)),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Arguments::command(), "blindrelay", &mut std::io::stdout());

@@ -48,6 +48,11 @@ pub struct Context {
 }
 
 impl Context {
+    /// Returns what the clocks of `member` read at the true time `now`.
+    pub fn get_local_now(&self, member: Member, now: Now) -> Now {
+        self.clocks.as_ref().map_or(now, |clocks| clocks.get_local_now(member, now))
+    }
+
     /// Returns the time since the origin, which is zero during the warm-up.
     pub fn get_elapsed(&self, now: Now) -> Duration {
         now.instant - self.origin

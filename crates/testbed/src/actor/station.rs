@@ -64,7 +64,7 @@ impl<N: Node> Station<N> {
     /// Wraps the result of `create_node`, which gets the local time. `instance` distinguishes lives and workers.
     pub fn new(context: &Context, member: Member, instance: u64, now: Now, create_node: impl FnOnce(Now) -> N) -> Self {
         let clocks = context.clocks.clone();
-        let node = create_node(clocks.as_ref().map_or(now, |clocks| clocks.get_local_now(member, now)));
+        let node = create_node(context.get_local_now(member, now));
         let seed = create_generator(context.plan.scenario.seed, &format!("links of {member}"), instance).random();
         Self(Impaired::new(Clocked { node, member, clocks, has_input: false }, seed))
     }

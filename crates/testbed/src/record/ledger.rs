@@ -39,8 +39,8 @@ pub(super) struct Ledger {
     due_end: RunTime,
     accepted: VecDeque<AcceptedFrame>,
     pending: VecDeque<PendingFrame>,
-    /// The incarnation and counter of the newest arrival.
-    newest_arrival: Option<(u64, u32)>,
+    /// For each incarnation, the counter after the highest that arrived. A call's incarnations have no order.
+    next_counters: SmallVec<[(u64, u32); 1]>,
     /// An incarnation, with the capture time in microseconds that corresponds to its timestamp 0.
     timestamp_origin: Option<(u64, i64)>,
     /// The counts over the whole run and over its steady part, for each of the receiver's series.
@@ -58,7 +58,7 @@ impl Ledger {
             due_end: RunTime::from_micros(u64::MAX),
             accepted: VecDeque::new(),
             pending: VecDeque::new(),
-            newest_arrival: None,
+            next_counters: SmallVec::new(),
             timestamp_origin: None,
             totals: Default::default(),
             missing_bytes: 0,
@@ -72,9 +72,12 @@ impl Ledger {
                     RunTime::from_micros((origin_us + i64::from(arrival.id.timestamp_ms) * 1000).max(0) as u64)
                 },
             );
-        let position = Some((arrival.incarnation, arrival.id.counter));
-        let is_new = if position > self.newest_arrival {
-            self.newest_arrival = position;
+        let index = self.next_counters.iter().rposition(|entry| entry.0 == arrival.incarnation).unwrap_or_else(|| {
+            self.next_counters.push((arrival.incarnation, 0));
+            self.next_counters.len() - 1
+        });
+        let is_new = if arrival.id.counter >= self.next_counters[index].1 {
+            self.next_counters[index].1 = arrival.id.counter.saturating_add(1);
             true
         } else {
             // A copy, or a frame that another relay skipped. Only the uncounted frames can tell which.
@@ -120,11 +123,6 @@ impl Ledger {
         if uncounted.start < final_end.min(uncounted.end) {
             self.count_until(recorder, final_end);
         }
-    }
-
-    /// Forgets the order of arrivals, because a restarted call party numbers its incarnations from the start.
-    pub fn reset_arrival_order(&mut self) {
-        self.newest_arrival = self.pending.back().map(|(arrival, _)| (arrival.incarnation, arrival.id.counter));
     }
 
     pub fn close(&mut self, now: RunTime) {

@@ -259,9 +259,6 @@ impl ReceiverRecorder {
             report(Check::OutOfOrder, &|| format!("(life, sequence) {position:?} after {newest:?}"));
             return None;
         }
-        if self.newest.is_some_and(|(life, _)| life != stamp.life) {
-            self.ledger.reset_arrival_order();
-        }
         self.newest = position;
         self.is_video_decodable &= track != Track::Video || stamp.index == expected_index;
         Some(stamp)

@@ -79,7 +79,8 @@ impl Report {
         let deliveries = deliveries.iter().filter(|row| row.1.frame_count > 0).map(|row| (row.0, row.1.to_string()));
         let distributions = distributions.iter().filter(|row| row.1.count > 0).map(|row| (row.0, row.1.to_string()));
         let numbers = numbers.iter().filter(|row| row.1.is_some()).map(|row| (row.0, format_number(row.1)));
-        let shards = (!self.missing_shards.is_empty()).then(|| ("missing shards", format!("{:?}", self.missing_shards)));
+        let shards =
+            (!self.missing_shards.is_empty()).then(|| ("missing shards", format!("{:?}", self.missing_shards)));
         deliveries.chain(distributions).chain(numbers).chain(shards).collect()
     }
 

@@ -1,0 +1,136 @@
+//! `blindrelay sim`: the scenarios, actors and state machines of `bench`, on virtual time.
+//!
+//! One seed gives one history, down to the bytes of every datagram. Nodes compute in no time, so the simulator
+//! measures protocols and not CPU cost.
+
+mod hazards;
+mod network;
+mod process;
+mod random;
+mod world;
+
+use std::io::{self, Write};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+
+pub use self::hazards::{ControlFaultPeriod, Hazards};
+pub use self::random::RandomSchedule;
+use crate::bench::convert_result;
+use crate::report::{OutputArgs, Report};
+use crate::scenario::Scenario;
+
+const EXAMPLES: &str = "\
+Examples:
+  blindrelay sim scenarios/key-faults.toml --report report.json --html report.html
+  blindrelay sim --random 2000             # seeds 0 to 1999, on all cores
+  blindrelay sim --random 1 --seed 1234    # one schedule again, with its scenario and report
+
+Exit codes: 0 if every promise and [expect] line holds, 1 if not, 2 for bad input.";
+
+/// The arguments of `sim`.
+#[derive(Clone, Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct SimArgs {
+    /// The scenario file
+    #[arg(value_name = "SCENARIO.toml", required_unless_present = "random", conflicts_with = "random")]
+    scenario: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArgs,
+    /// Use this seed instead of the scenario's. With --random, the first of consecutive seeds [default: 0]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(..1 << 53))]
+    seed: Option<u64>,
+    /// Scale the initial audience to this many viewers
+    #[arg(long, value_name = "COUNT", conflicts_with = "random")]
+    viewers: Option<u32>,
+    /// Run this many small random fault schedules instead of a scenario file
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    random: Option<u32>,
+}
+
+/// The result of one simulation.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Simulation {
+    /// As `bench` would write it, without CPU and memory.
+    pub report: Report,
+    /// A hash of the time, addresses and bytes of every datagram.
+    pub history_digest: u64,
+}
+
+/// Runs the validated `scenario` with `hazards`.
+pub fn simulate(scenario: &Scenario, hazards: &Hazards) -> Simulation {
+    let (record, history_digest) = world::World::new(scenario, hazards).run();
+    Simulation { report: Report::new(scenario, &record), history_digest }
+}
+
+/// Runs the random schedule of `seed`. It fails on a violation, or if a client has not recovered by its end.
+pub fn simulate_random(seed: u64) -> Simulation {
+    let schedule = RandomSchedule::generate(seed);
+    let scenario = Scenario::parse(&schedule.scenario_text).expect("a random scenario is valid");
+    let mut simulation = simulate(&scenario, &schedule.hazards);
+    let report = &mut simulation.report;
+    report.errors.extend(random::list_stalls(report));
+    report.is_passed &= report.errors.is_empty();
+    simulation
+}
+
+/// Runs the random schedules of `seeds` on all cores. Returns one line for each failure, which starts with its seed.
+pub fn run_random_batch(seeds: std::ops::Range<u64>, progress: &ProgressBar) -> Vec<String> {
+    let describe_failure = |seed| {
+        let failures = catch_unwind(AssertUnwindSafe(|| simulate_random(seed).report.list_failures()));
+        let failures = failures.unwrap_or_else(|_| vec!["a node panicked".to_owned()]);
+        progress.inc(1);
+        (!failures.is_empty()).then(|| format!("seed {seed}: {}", failures.join(" | ")))
+    };
+    seeds.into_par_iter().filter_map(describe_failure).collect()
+}
+
+fn run_batch(first_seed: u64, count: u64) -> io::Result<ExitCode> {
+    let progress = ProgressBar::new(count);
+    let failures = run_random_batch(first_seed..first_seed + count, &progress);
+    progress.finish_and_clear();
+    let mut output = io::stdout().lock();
+    failures.iter().try_for_each(|failure| writeln!(output, "{failure}"))?;
+    if failures.is_empty() {
+        writeln!(output, "PASSED: {count} random schedules from seed {first_seed}")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    writeln!(
+        output,
+        "FAILED: {} of {count} random schedules; repeat one with `sim --random 1 --seed SEED`",
+        failures.len()
+    )?;
+    Ok(ExitCode::FAILURE)
+}
+
+fn run_command(arguments: &SimArgs) -> anyhow::Result<ExitCode> {
+    let (output, first_seed) = (&arguments.output, arguments.seed.unwrap_or(0));
+    output.check_paths()?;
+    let simulation = match (&arguments.scenario, arguments.random) {
+        (Some(path), _) => {
+            let mut scenario = Scenario::load(path)?;
+            scenario.seed = arguments.seed.unwrap_or(scenario.seed);
+            arguments.viewers.map(|count| scenario.set_viewer_count(count)).transpose()?;
+            simulate(&scenario, &Hazards::default())
+        }
+        (None, Some(count @ 2..)) => {
+            anyhow::ensure!(output.report.is_none() && output.html.is_none(), "--report and --html need --random 1");
+            return Ok(run_batch(first_seed, count.into())?);
+        }
+        (None, _) => {
+            let schedule = RandomSchedule::generate(first_seed);
+            writeln!(io::stdout(), "{}\n# {:?}\n", schedule.scenario_text, schedule.hazards)?;
+            simulate_random(first_seed)
+        }
+    };
+    writeln!(io::stdout(), "{:<22}{:016x}", "history digest", simulation.history_digest)?;
+    Ok(output.write(&simulation.report)?)
+}
+
+/// Runs `sim` and returns its exit code.
+pub fn run(arguments: &SimArgs) -> ExitCode {
+    convert_result(run_command(arguments).map(Ok))
+}

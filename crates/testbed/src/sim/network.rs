@@ -1,0 +1,109 @@
+//! The simulated wire. It neither loses nor reorders, because the actors impair their own links.
+
+use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use blindrelay_proto::{Instant, Outbox};
+use rustc_hash::{FxHashMap, FxHasher};
+
+use crate::actor::{Network, SocketId};
+use crate::plan::Member;
+use crate::record::Record;
+
+/// The time that a datagram takes on a clean link.
+const LATENCY: Duration = Duration::from_micros(100);
+/// The first address of servers (10.0.0.0) and of clients (10.128.0.0). No datagram leaves the simulator.
+const FIRST_ADDRESSES: [u32; 2] = [0x0a00_0000, 0x0a80_0000];
+const PORT: u16 = 7000;
+
+/// An index in the simulator's table of processes.
+pub(super) type ProcessId = usize;
+
+/// Returns the address of server number `index`.
+pub(super) fn get_server_address(index: u32) -> SocketAddr {
+    (Ipv4Addr::from(FIRST_ADDRESSES[0] + 1 + index), PORT).into()
+}
+
+/// Consecutive datagrams in flight between two sockets.
+pub(super) struct Batch {
+    pub arrival: Instant,
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub segment_length: usize,
+    pub contents: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(super) struct Wire {
+    /// In the order of arrival, since every batch takes the same time.
+    pub batches: VecDeque<Batch>,
+    /// What processes have stored or handed over.
+    pub record: Record,
+    /// Covers the time, addresses and bytes of every datagram.
+    history: FxHasher,
+    owners: FxHashMap<SocketAddr, (ProcessId, SocketId)>,
+    addresses: FxHashMap<(ProcessId, SocketId), SocketAddr>,
+    client_count: u32,
+}
+
+impl Wire {
+    pub fn get_digest(&self) -> u64 {
+        self.history.finish()
+    }
+
+    pub fn find_owner(&self, address: SocketAddr) -> Option<(ProcessId, SocketId)> {
+        self.owners.get(&address).copied()
+    }
+
+    /// Binds a socket to `address`, or to a new client address.
+    pub fn bind_socket(&mut self, owner: (ProcessId, SocketId), address: Option<SocketAddr>) {
+        self.close_socket(owner);
+        self.client_count += 1;
+        let address = address.unwrap_or((Ipv4Addr::from(FIRST_ADDRESSES[1] + self.client_count), PORT).into());
+        self.addresses.insert(owner, address);
+        self.owners.insert(address, owner);
+    }
+
+    fn close_socket(&mut self, owner: (ProcessId, SocketId)) {
+        self.addresses.remove(&owner).map(|address| self.owners.remove(&address));
+    }
+}
+
+/// The wire as one process sees it at one instant.
+pub(super) struct Port<'a> {
+    pub wire: &'a mut Wire,
+    pub process: ProcessId,
+    pub now: Instant,
+}
+
+impl Network for Port<'_> {
+    fn open(&mut self, socket: SocketId, _member: Member) {
+        self.wire.bind_socket((self.process, socket), None);
+    }
+
+    fn close(&mut self, socket: SocketId) {
+        self.wire.close_socket((self.process, socket));
+    }
+
+    fn send(&mut self, socket: SocketId, outbox: &mut Outbox) {
+        for transmit in outbox.iter() {
+            let (source, destination) = (self.wire.addresses[&(self.process, socket)], transmit.destination);
+            (self.now, source, destination, transmit.contents).hash(&mut self.wire.history);
+            let (segment_length, contents) = (transmit.segment_length, transmit.contents.to_vec());
+            self.wire.batches.push_back(Batch {
+                arrival: self.now + LATENCY,
+                source,
+                destination,
+                segment_length,
+                contents,
+            });
+        }
+        outbox.clear();
+    }
+
+    fn save_record(&mut self, record: Record) {
+        self.wire.record.merge(record);
+    }
+}

@@ -1,0 +1,247 @@
+//! The simulator's counterparts of the processes of `bench`.
+
+use std::cell::RefCell;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox};
+use blindrelay_relay::{RelayConfig, RelayNode};
+use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
+
+use super::network::Port;
+use crate::actor::{Accomplice, Context, Generator, Network, ServerActor, SocketId};
+use crate::plan::{Fault, Member};
+use crate::record::{Record, RelaySample, lock};
+use crate::tamper::TapHandle;
+
+/// A draining relay exits after this time at the latest.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// An fsync takes between 1 ms and this time.
+const MAX_SYNC_DURATION_US: u64 = 30_000;
+/// A run keeps about this much of the relays' traffic for P1. A small run keeps all of it.
+const MAX_TRAFFIC_LENGTH: f64 = 1e9;
+
+/// The messages that relays received beneath link encryption. They are all that a relay can know.
+#[derive(Clone, Default)]
+pub(super) struct Traffic(pub Arc<Mutex<Vec<u8>>>);
+
+impl Write for Traffic {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        lock(&self.0).write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub(super) struct Relay {
+    pub workers: Vec<ServerActor<RelayNode>>,
+    index: u32,
+    life: u32,
+    drain_deadline: Option<Instant>,
+}
+
+impl Relay {
+    pub fn new(
+        context: &Arc<Context>,
+        index: u32,
+        life: u32,
+        now: Now,
+        traffic: &Traffic,
+        entropy: &mut Entropy,
+    ) -> Self {
+        let (member, deployment, scenario) = (Member::Relay(index), &context.deployment, &context.plan.scenario);
+        let worker_count = scenario.cluster.relay_thread_count;
+        let flow_count = 3.0 * f64::from(scenario.cluster.relay_count) * f64::from(worker_count);
+        let bytes_per_second = (MAX_TRAFFIC_LENGTH / flow_count / scenario.duration_s) as u64;
+        let create_worker = |worker_index| {
+            let config = RelayConfig {
+                identity: deployment.derive_identity(member),
+                trust: deployment.trust.clone(),
+                worker_index,
+                worker_count,
+                local_address: deployment.topology.relays[index as usize],
+                max_viewer_count: scenario.cluster.get_max_viewer_count().div_ceil(worker_count.into()),
+            };
+            let mut node = RelayNode::new(config, context.get_local_now(member, now), entropy.fork());
+            let tap = TapHandle::new(entropy.generate_u64());
+            node.set_tap(tap.create_tap(Box::new(traffic.clone()), bytes_per_second));
+            ServerActor::new(
+                context.clone(),
+                member,
+                u64::from(life) << 8 | u64::from(worker_index),
+                now,
+                node,
+                Some(tap),
+            )
+        };
+        Self { workers: (0..worker_count).map(create_worker).collect(), index, life, drain_deadline: None }
+    }
+
+    pub fn start_drain(&mut self, now: Now) {
+        self.drain_deadline.get_or_insert(now.instant + DRAIN_TIMEOUT);
+        for worker in &mut self.workers {
+            let local_now = worker.get_local_now(now);
+            worker.as_mut().start_drain(local_now);
+        }
+    }
+
+    pub fn has_exited(&mut self, now: Now) -> bool {
+        self.drain_deadline.is_some_and(|deadline| {
+            deadline <= now.instant || self.workers.iter_mut().all(|worker| worker.as_mut().is_drained())
+        })
+    }
+
+    pub fn take_sample(&mut self, context: &Context, now: Now) -> RelaySample {
+        let (index, life, time) = (self.index as u16, self.life, context.get_run_time(now));
+        let mut sample = RelaySample { index, worker: 0, life, time, viewer_count: 0, backbone_bytes: 0 };
+        for stats in self.workers.iter_mut().map(|worker| worker.as_mut().get_stats()) {
+            sample.viewer_count += stats.viewer_count as u32;
+            sample.backbone_bytes += stats.backbone_bytes;
+        }
+        sample
+    }
+}
+
+pub(super) struct Roster {
+    actor: ServerActor<RosterNode>,
+    /// Outlives the process.
+    disk: Rc<RefCell<MemoryStorage>>,
+    sync_end: Option<Instant>,
+    entropy: Entropy,
+}
+
+impl Roster {
+    pub fn new(
+        context: &Arc<Context>,
+        index: u32,
+        life: u32,
+        now: Now,
+        disk: Rc<RefCell<MemoryStorage>>,
+        mut entropy: Entropy,
+    ) -> Self {
+        let (member, deployment) = (Member::Roster(index), &context.deployment);
+        let config = RosterConfig::new(deployment.derive_identity(member), deployment.trust.clone());
+        let node =
+            RosterNode::new(config, disk.borrow_mut().load(), context.get_local_now(member, now), entropy.fork())
+                .expect("the deployment's manifest lists the node");
+        Self {
+            actor: ServerActor::new(context.clone(), member, life.into(), now, node, None),
+            disk,
+            sync_end: None,
+            entropy,
+        }
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        let (local_now, mut disk) = (self.actor.get_local_now(now), self.disk.borrow_mut());
+        if self.sync_end.take_if(|end| *end <= now.instant).is_some() {
+            disk.finish_write(local_now, self.actor.as_mut());
+        }
+        self.actor.advance(now, outbox);
+        if disk.start_write(local_now, self.actor.as_mut()) {
+            self.sync_end =
+                Some(now.instant + Duration::from_micros(1000 + self.entropy.generate_u64() % MAX_SYNC_DURATION_US));
+        }
+    }
+}
+
+/// Something that the simulator schedules, kills and pauses as a whole.
+pub(super) enum Process {
+    Relay(Relay),
+    Roster(Box<Roster>),
+    /// All clients, or one publisher.
+    Generator(Box<Generator>),
+    Accomplice(Box<Accomplice>),
+}
+
+impl Process {
+    pub fn handle_fault(&mut self, fault: &Fault) {
+        match self {
+            Self::Relay(relay) => relay.workers.iter_mut().for_each(|worker| worker.handle_fault(fault.clone())),
+            Self::Roster(roster) => roster.actor.handle_fault(fault.clone()),
+            Self::Generator(generator) => generator.handle_fault(fault.clone()),
+            Self::Accomplice(_) => {}
+        }
+    }
+
+    /// Processes the datagrams that arrived together at `socket`. The caller then calls [`advance`](Self::advance).
+    pub fn receive<'a>(
+        &mut self,
+        now: Now,
+        (socket, source): (SocketId, SocketAddr),
+        datagrams: impl Iterator<Item = &'a mut [u8]>,
+        port: &mut Port<'_>,
+    ) {
+        for datagram in datagrams {
+            match self {
+                Self::Relay(Relay { workers, .. }) => {
+                    let index = usize::from(datagram.get(1).copied().unwrap_or(0)) % workers.len();
+                    workers[index].handle_datagram(now, source, datagram);
+                }
+                Self::Roster(roster) => roster.actor.handle_datagram(now, source, datagram),
+                Self::Generator(generator) => generator.handle_datagram(now, socket, source, datagram),
+                Self::Accomplice(accomplice) => accomplice.handle_datagram(now, source, datagram),
+            }
+        }
+        if let Self::Generator(generator) = self {
+            generator.finish_receiving(now, socket, port);
+        }
+    }
+
+    pub fn advance(&mut self, now: Now, port: &mut Port<'_>, outbox: &mut Outbox) {
+        let is_due = |timeout: Option<Instant>| timeout.is_some_and(|timeout| timeout <= now.instant);
+        match self {
+            Self::Relay(relay) => {
+                for worker in relay.workers.iter_mut().filter(|worker| is_due(worker.poll_timeout())) {
+                    worker.advance(now, outbox);
+                    port.send(0, outbox);
+                }
+            }
+            Self::Roster(roster) => roster.advance(now, outbox),
+            Self::Generator(generator) => loop {
+                while let Some((stream, job)) = generator.poll_job() {
+                    generator.handle_job_result(now, stream, job.run());
+                }
+                if !is_due(generator.poll_timeout()) {
+                    break;
+                }
+                generator.advance(now, port);
+            },
+            Self::Accomplice(accomplice) => accomplice.advance(now, outbox),
+        }
+        port.send(0, outbox);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match self {
+            Self::Relay(relay) => {
+                find_earliest(relay.workers.iter().map(Node::poll_timeout).chain([relay.drain_deadline]))
+            }
+            Self::Roster(roster) => find_earliest([roster.actor.poll_timeout(), roster.sync_end]),
+            Self::Generator(generator) => generator.poll_timeout(),
+            Self::Accomplice(accomplice) => accomplice.poll_timeout(),
+        }
+    }
+
+    /// Adds the rest of the process's record to `record`.
+    pub fn finish(self, now: Now, record: &mut Record) {
+        match self {
+            Self::Relay(relay) => {
+                for mut worker in relay.workers {
+                    let mut counters = worker.as_mut().get_stats().counters;
+                    counters.add("keyed_forgery", worker.tap().map_or(0, TapHandle::get_keyed_forgery_count));
+                    record.add_counters("relay", &counters);
+                }
+            }
+            Self::Roster(mut roster) => record.add_counters("roster", &roster.actor.as_mut().get_stats().counters),
+            Self::Generator(generator) => record.merge(generator.finish(now)),
+            Self::Accomplice(_) => {}
+        }
+    }
+}

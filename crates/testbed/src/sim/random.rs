@@ -1,0 +1,246 @@
+//! Small random scenarios with dense faults. One seed gives one scenario file and one set of hazards.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::hazards::{ControlFaultPeriod, Hazards};
+use crate::plan::create_generator;
+use crate::report::{Report, TimelineEntry};
+use crate::tamper::ControlFault;
+
+/// Faults start within this range of seconds. It is short, so that they overlap.
+const FAULT_START_RANGE: std::ops::Range<f64> = 2.0..14.0;
+/// Every client must play again this long after the last fault has ended.
+const RECOVERY_S: f64 = 10.0;
+/// The seconds in which recovery is checked, and the run's uncounted tail.
+const FINAL_S: f64 = 5.0;
+
+/// A scenario file, and the faults that such a file cannot express.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RandomSchedule {
+    /// The text of the scenario.
+    pub scenario_text: String,
+    /// The other faults.
+    pub hazards: Hazards,
+}
+
+struct Builder {
+    generator: ChaCha8Rng,
+    relay_count: u32,
+    roster_count: u32,
+    has_calls: bool,
+    events: String,
+    last_end_s: f64,
+}
+
+impl Builder {
+    fn choose<T: Copy>(&mut self, options: &[T]) -> T {
+        *options.choose(&mut self.generator).expect("there is at least one option")
+    }
+
+    fn draw_seconds(&mut self, range: std::ops::Range<f64>) -> f64 {
+        (self.generator.random_range(range) * 100.0).round() / 100.0
+    }
+
+    /// Most faults are brief. Some outlast a generation, and a few outlast the freshness window and the caches.
+    fn draw_duration(&mut self) -> f64 {
+        let range = self.choose(&[(0.05, 1.0), (0.05, 1.0), (1.0, 5.0), (1.0, 5.0), (1.0, 5.0), (5.0, 13.0)]);
+        self.draw_seconds(range.0..range.1)
+    }
+
+    fn draw_relay_target(&mut self) -> String {
+        let selector = self.choose(&["random", "busiest", "ingest", "interior", "all"]);
+        let count = if self.generator.random_bool(0.7) { 1 } else { self.generator.random_range(1..=self.relay_count) };
+        format!("target = \"relay:{selector}\"\ncount = {count}")
+    }
+
+    fn draw_client_target(&mut self) -> String {
+        match self.generator.random_range(0..if self.has_calls { 4 } else { 3 }) {
+            0 | 1 => "target = \"publisher:b\"".to_owned(),
+            2 => format!("target = \"viewer:random\"\ncount = {}", self.generator.random_range(1..=4)),
+            _ => format!("target = \"caller:random\"\ncount = {}", self.generator.random_range(1..=2)),
+        }
+    }
+
+    fn draw_target(&mut self) -> String {
+        match self.generator.random_range(0..3) {
+            0 => self.draw_relay_target(),
+            1 => self.draw_client_target(),
+            _ => format!("target = \"roster:random\"\ncount = {}", self.generator.random_range(1..=self.roster_count)),
+        }
+    }
+
+    fn add_event(&mut self, at_s: f64, action: &str, keys: &str, duration_s: Option<f64>) {
+        let duration = duration_s.map(|duration_s| format!("duration_s = {duration_s}\n")).unwrap_or_default();
+        write!(self.events, "\n[[event]]\nat_s = {at_s}\naction = \"{action}\"\n{keys}\n{duration}")
+            .expect("a string grows as required");
+        self.last_end_s = self.last_end_s.max(at_s + duration_s.unwrap_or(0.0));
+    }
+
+    /// Adds one fault. `damaged_disk_count` counts the roster disks that were lost, which must stay a minority (I8).
+    fn add_fault(&mut self, damaged_disk_count: &mut u32) {
+        let at_s = self.draw_seconds(FAULT_START_RANGE);
+        let duration_s = Some(self.draw_duration());
+        let (action, keys) = match self.generator.random_range(0..12) {
+            0 if *damaged_disk_count < self.roster_count / 2 => {
+                *damaged_disk_count += 1;
+                let stale = format!("\"stale\"\ndisk_at_s = {}", self.draw_seconds(0.0..at_s - 0.1));
+                ("kill", format!("target = \"roster:random\"\ndisk = {}", self.choose(&["\"empty\"", &stale])))
+            }
+            0..=3 => ("kill", self.draw_target()),
+            4 | 5 => ("pause", self.draw_target()),
+            6 | 7 => {
+                let peer = self.choose(&[
+                    "",
+                    "",
+                    "\npeer = \"roster:all\"",
+                    "\npeer = \"relay:ingest\"",
+                    "\npeer = \"roster:random\"",
+                ]);
+                ("partition", format!("{}{peer}\none_way = {}", self.draw_target(), self.choose(&[false, true])))
+            }
+            8 => ("set_link", format!("{}\nlink = \"bad\"", self.draw_target())),
+            9 if self.generator.random_bool(0.5) => ("drain", self.draw_relay_target()),
+            9 => {
+                let target = self.draw_client_target();
+                return self.add_event(at_s, "rebind", &target, None);
+            }
+            _ => {
+                let mode = self.choose(&["alter", "replay", "forge", "delay"]);
+                if mode == "delay" {
+                    self.last_end_s = self.last_end_s.max(at_s + 8.0);
+                }
+                let (percent, replace) = (self.choose(&[10, 50, 100]), self.choose(&[false, true]));
+                let target = self.draw_relay_target();
+                ("tamper", format!("{target}\nmode = \"{mode}\"\npercent = {percent}\nreplace = {replace}"))
+            }
+        };
+        self.add_event(at_s, action, &keys, duration_s);
+        // A removal during a fault is the hardest case for P3.
+        if self.generator.random_bool(0.4) {
+            let removal_s = self.draw_seconds(at_s - 0.5..at_s + 1.0);
+            self.add_event(removal_s, "remove", "broadcast = \"b\"", None);
+        }
+    }
+
+    fn add_churn(&mut self) {
+        let at_s = self.draw_seconds(FAULT_START_RANGE);
+        let action = self.choose(&["join", "join", "leave", "remove"]);
+        let keys = format!(
+            "broadcast = \"b\"\ncount = {}",
+            self.generator.random_range(1..=if action == "join" { 6 } else { 2 })
+        );
+        let duration_s = (action != "remove").then(|| self.draw_seconds(0.0..2.0));
+        self.add_event(at_s, action, &keys, duration_s);
+    }
+
+    fn draw_link(&mut self, name: &str) -> String {
+        let (loss_percent, rtt_ms) = (self.choose(&[0, 5, 15, 20]), self.choose(&[2, 20, 80, 150]));
+        let (burst_length, jitter_ms) = (self.choose(&[1, 1, 3]), self.choose(&[0, 10]));
+        let (reorder_percent, duplicate_percent) = (self.choose(&[0, 0, 10]), self.choose(&[0, 0, 10]));
+        format!(
+            "[link.{name}]\nloss_percent = {loss_percent}\nmean_burst_length = {burst_length}\nrtt_ms = {rtt_ms}\n\
+             jitter_ms = {jitter_ms}\nreorder_percent = {reorder_percent}\nduplicate_percent = {duplicate_percent}\n"
+        )
+    }
+
+    fn draw_hazards(&mut self) -> Hazards {
+        let mut control_faults = Vec::new();
+        for _ in 0..self.choose(&[0, 0, 1, 2]) {
+            let start_s = self.draw_seconds(FAULT_START_RANGE);
+            let end_s = start_s + self.draw_duration();
+            self.last_end_s = self.last_end_s.max(end_s);
+            let [drop_percent, alter_percent, replay_percent] =
+                [(); 3].map(|()| self.choose(&[0.0, 10.0, 50.0, 100.0]));
+            control_faults.push(ControlFaultPeriod {
+                relay: self.generator.random_range(0..self.relay_count),
+                period: Duration::from_secs_f64(start_s)..Duration::from_secs_f64(end_s),
+                fault: ControlFault { drop_percent, alter_percent, replay_percent },
+            });
+        }
+        Hazards {
+            second_publisher_start: None,
+            max_drift_ppm: self.choose(&[0, 100, 500]),
+            max_wall_step: Duration::from_secs(self.choose(&[0, 3600, 30 * 86_400])),
+            is_kill_power_loss: self.choose(&[false, true, true]),
+            control_faults,
+        }
+    }
+}
+
+impl RandomSchedule {
+    /// Draws the schedule of `seed`.
+    pub fn generate(seed: u64) -> Self {
+        let mut generator = create_generator(seed, "random schedule", 0);
+        let (relay_count, has_calls) = (generator.random_range(1..=4), generator.random_bool(0.5));
+        let roster_count = [1, 3, 3, 5][generator.random_range(0..4)];
+        let mut builder =
+            Builder { generator, relay_count, roster_count, has_calls, events: String::new(), last_end_s: 0.0 };
+        let mut damaged_disk_count = 0;
+        (0..builder.generator.random_range(1..=6)).for_each(|_| builder.add_fault(&mut damaged_disk_count));
+        (0..builder.generator.random_range(1..=4)).for_each(|_| builder.add_churn());
+        let hazards = builder.draw_hazards();
+        let duration_s = (builder.last_end_s + RECOVERY_S + FINAL_S).ceil();
+        let links = [builder.draw_link("server"), builder.draw_link("client")].join("\n");
+        let (relay_thread_count, video_kbps) = (builder.choose(&[1, 1, 2]), builder.choose(&[0, 60, 60, 200]));
+        let (bad_loss_percent, bad_rtt_ms) = (builder.choose(&[20, 50]), builder.choose(&[80, 600, 3000]));
+        let (bad_kbps, viewer_count) = (builder.choose(&[0, 0, 100]), builder.generator.random_range(4..=10));
+        let calls = if has_calls { "\n[calls]\ncount = 1\nmedia = \"m\"\nvideo_share = 0.5\nramp_s = 1\n" } else { "" };
+        let scenario_text = format!(
+            r#"name = "random"
+seed = {seed}
+duration_s = {duration_s}
+
+[cluster]
+relay_count = {relay_count}
+roster_count = {roster_count}
+relay_thread_count = {relay_thread_count}
+
+[media.m]
+audio_kbps = 24
+video_kbps = {video_kbps}
+
+{links}
+[link.bad]
+loss_percent = {bad_loss_percent}
+rtt_ms = {bad_rtt_ms}
+bandwidth_kbps = {bad_kbps}
+
+[network]
+backbone = "server"
+publisher = "server"
+clients = {{ client = 1 }}
+
+[[broadcast]]
+name = "b"
+media = "m"
+viewer_count = {viewer_count}
+ramp_s = 1
+{calls}{events}"#,
+            events = builder.events,
+        );
+        Self { scenario_text, hazards }
+    }
+}
+
+/// Returns what had not recovered by the end of a random schedule. Safety is trivial in a system that has stopped.
+pub(super) fn list_stalls(report: &Report) -> Vec<String> {
+    let first_index = (report.duration_s - FINAL_S) as usize;
+    let find_stall = |(label, timeline): (&str, &[TimelineEntry])| {
+        let seconds = timeline.get(first_index..first_index + 2)?;
+        let is_stalled = |second: &TimelineEntry| {
+            second.playing_count < second.viewer_count || second.delivery.delivered_percent.is_some_and(|it| it < 50.0)
+        };
+        let (playing_count, count) = (seconds[1].playing_count, seconds[1].viewer_count);
+        let percent = seconds[1].delivery.delivered_percent.unwrap_or(0.0);
+        seconds.iter().all(is_stalled).then(|| {
+            format!("{RECOVERY_S} s after the last fault, {playing_count} of {count} {label} play, with {percent:.0}% delivered")
+        })
+    };
+    let timelines = [("viewers", &report.viewers.timeline[..]), ("call parties", &report.calls.audio.timeline)];
+    timelines.into_iter().filter_map(find_stall).collect()
+}

@@ -1,0 +1,371 @@
+//! Runs the processes of one scenario on a virtual clock, on one thread.
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Entropy, Instant, Now, Outbox, UnixTime};
+use blindrelay_roster::MemoryStorage;
+
+use super::hazards::{Hazards, SkewedClocks};
+use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
+use super::process::{Process, Relay, Roster, Traffic};
+use crate::actor::{Accomplice, Clocks, Context, Credentials, Generator, ServerActor, Share};
+use crate::check::leak::Searcher;
+use crate::media::{MediaPool, MediaSource};
+use crate::plan::{Deployment, Director, Fault, Member, Plan, Step, Topology, WARM_UP};
+use crate::record::{Record, RunTime, compute_marker, lock};
+use crate::scenario::{Disk, Scenario};
+
+/// The true time at which the processes start.
+const START: Instant = Instant::from_micros(1_000_000_000);
+/// The wall clock at the true time 0, in January 2030.
+const FIRST_UNIX_TIME: u64 = 1_893_456_000;
+/// A process whose timeout stays in the past runs again after this time, so that it cannot stop the clock.
+const MIN_STEP_INTERVAL: Duration = Duration::from_micros(20);
+/// A paused process queues this many batches, as a socket's receive buffer would.
+const MAX_PAUSED_BATCH_COUNT: usize = 2000;
+/// Relay load and hazards are updated at this interval.
+const TICK: Duration = Duration::from_millis(250);
+
+struct Slot {
+    process: Process,
+    /// The time of the slot's live entry in the timer heap. Other entries are stale.
+    deadline: Option<Instant>,
+    /// The batches that wait for a paused process.
+    paused_input: Option<Vec<Batch>>,
+}
+
+pub(super) struct World<'a> {
+    context: Arc<Context>,
+    hazards: &'a Hazards,
+    now: Now,
+    entropy: Entropy,
+    director: Director,
+    wire: Wire,
+    outbox: Outbox,
+    /// Every process that ever started. An ID is never reused.
+    slots: Vec<Option<Slot>>,
+    timers: BinaryHeap<Reverse<(Instant, ProcessId)>>,
+    /// The newest process of each member, and how often it has been restarted.
+    members: BTreeMap<Member, (ProcessId, u32)>,
+    /// The colluding viewers of each relay process.
+    accomplices: BTreeMap<ProcessId, Vec<ProcessId>>,
+    disks: Vec<Rc<RefCell<MemoryStorage>>>,
+    disk_copies: BTreeMap<Duration, Vec<MemoryStorage>>,
+    traffic: Traffic,
+    viewer_counts: Vec<u32>,
+}
+
+fn get_now(instant: Instant) -> Now {
+    Now { instant, wall: UnixTime(FIRST_UNIX_TIME + instant.as_micros() / 1_000_000) }
+}
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &Scenario, hazards: &'a Hazards) -> Self {
+        let (seed, cluster) = (scenario.seed, &scenario.cluster);
+        let topology = Topology {
+            relays: (0..cluster.relay_count).map(get_server_address).collect(),
+            rosters: (0..cluster.roster_count).map(|index| get_server_address(cluster.relay_count + index)).collect(),
+            zone_count: cluster.zone_count,
+        };
+        let Hazards { max_drift_ppm, max_wall_step, .. } = *hazards;
+        let is_skewed = max_drift_ppm > 0 || !max_wall_step.is_zero();
+        let clocks =
+            is_skewed.then(|| Arc::new(SkewedClocks { seed, max_drift_ppm, max_wall_step }) as Arc<dyn Clocks>);
+        let (plan, deployment) = (Plan::new(scenario.clone()), Deployment::new(topology, seed));
+        Self {
+            director: Director::new(&plan),
+            context: Arc::new(Context { plan, deployment, origin: START + WARM_UP, clocks }),
+            hazards,
+            now: get_now(START),
+            entropy: Entropy::from_seed(seed),
+            wire: Wire::default(),
+            outbox: Outbox::default(),
+            slots: Vec::new(),
+            timers: BinaryHeap::new(),
+            members: BTreeMap::new(),
+            accomplices: BTreeMap::new(),
+            disks: (0..cluster.roster_count).map(|_| Rc::default()).collect(),
+            disk_copies: BTreeMap::new(),
+            traffic: Traffic::default(),
+            viewer_counts: vec![0; cluster.relay_count as usize],
+        }
+    }
+
+    /// Runs the scenario. Returns its record, and a digest of every datagram.
+    pub fn run(mut self) -> (Record, u64) {
+        let context = self.context.clone();
+        let servers = context.deployment.topology.list_servers().map(|(member, _)| member);
+        servers
+            .chain((0..context.plan.streams.len() as u32).map(Member::Publisher))
+            .for_each(|member| self.start_member(member));
+        let clients = self.create_generator(&Share { clients: Some((0, 1)), streams: Vec::new() }, 0);
+        self.insert_process(clients);
+
+        let end = context.origin + context.plan.scenario.get_duration();
+        let mut second_publisher_start = self.hazards.second_publisher_start.map(|time| context.origin + time);
+        let mut next_tick = context.origin;
+        while self.now.instant < end {
+            let step_time = self.director.poll_timeout().map(|time| context.origin + time);
+            self.run_until(find_earliest([step_time, second_publisher_start, Some(next_tick)]).unwrap_or(end).min(end));
+            if self.now.instant >= next_tick {
+                next_tick += TICK;
+                self.observe_relays();
+            }
+            if second_publisher_start.take_if(|time| *time <= self.now.instant).is_some() {
+                self.start_member(Member::Publisher(0));
+            }
+            let time = context.get_elapsed(self.now);
+            while self.now.instant >= context.origin
+                && let Some(step) =
+                    self.director.poll_step(time, &context.plan, &context.deployment, &self.viewer_counts)
+            {
+                self.apply_step(step);
+            }
+        }
+        self.finish()
+    }
+
+    /// Delivers datagrams and fires timers, in the order of time, until `end`.
+    fn run_until(&mut self, end: Instant) {
+        loop {
+            let arrival = self.wire.batches.front().map(|batch| batch.arrival);
+            let timer = self.timers.peek().map(|Reverse(timer)| *timer);
+            let time = find_earliest([arrival, timer.map(|(time, _)| time)]).unwrap_or(end).min(end);
+            self.now = get_now(time.max(self.now.instant));
+            if time == end {
+                return;
+            }
+            if let Some(batch) = self.wire.batches.pop_front_if(|batch| batch.arrival == time) {
+                self.deliver_batch(batch);
+            } else if let Some(Reverse((_, id))) = self.timers.pop()
+                && let Some(slot) = self.slots[id].as_mut().filter(|slot| slot.deadline == Some(time))
+            {
+                slot.deadline = None;
+                self.advance_process(id);
+            }
+        }
+    }
+
+    fn deliver_batch(&mut self, mut batch: Batch) {
+        let Some((id, socket)) = self.wire.find_owner(batch.destination) else { return };
+        let Some(slot) = &mut self.slots[id] else { return };
+        if let Some(queue) = &mut slot.paused_input {
+            return queue.extend((queue.len() < MAX_PAUSED_BATCH_COUNT).then_some(batch));
+        }
+        let mut port = Port { wire: &mut self.wire, process: id, now: self.now.instant };
+        slot.process.receive(
+            self.now,
+            (socket, batch.source),
+            batch.contents.chunks_mut(batch.segment_length),
+            &mut port,
+        );
+        // The process runs after the other batches of this instant, as an event loop drains its socket first.
+        self.set_timer(id, self.now.instant);
+    }
+
+    fn set_timer(&mut self, id: ProcessId, time: Instant) {
+        if let Some(slot) = self.slots[id].as_mut().filter(|slot| slot.deadline.is_none_or(|deadline| time < deadline))
+        {
+            slot.deadline = Some(time);
+            self.timers.push(Reverse((time, id)));
+        }
+    }
+
+    fn advance_process(&mut self, id: ProcessId) {
+        let Some(slot) = self.slots[id].as_mut().filter(|slot| slot.paused_input.is_none()) else { return };
+        let now = self.now.instant;
+        slot.process.advance(self.now, &mut Port { wire: &mut self.wire, process: id, now }, &mut self.outbox);
+        if let Some(timeout) = slot.process.poll_timeout() {
+            self.set_timer(id, if timeout > now { timeout } else { now + MIN_STEP_INTERVAL });
+        }
+    }
+
+    fn create_generator(&mut self, share: &Share, life: u32) -> Process {
+        let credentials =
+            Credentials::prepare(&self.context.plan, &self.context.deployment, share, self.entropy.fork());
+        Process::Generator(Box::new(Generator::new(
+            self.context.clone(),
+            share,
+            life,
+            credentials,
+            self.entropy.fork(),
+        )))
+    }
+
+    fn insert_process(&mut self, mut process: Process) -> ProcessId {
+        self.director.faults().iter().for_each(|fault| process.handle_fault(fault));
+        self.slots.push(Some(Slot { process, deadline: None, paused_input: None }));
+        self.set_timer(self.slots.len() - 1, self.now.instant);
+        self.slots.len() - 1
+    }
+
+    fn start_member(&mut self, member: Member) {
+        let (context, life) = (self.context.clone(), self.members.get(&member).map_or(0, |(_, life)| life + 1));
+        let process = match member {
+            Member::Relay(index) => {
+                Process::Relay(Relay::new(&context, index, life, self.now, &self.traffic, &mut self.entropy))
+            }
+            Member::Roster(index) => {
+                let disk = self.disks[index as usize].clone();
+                Process::Roster(Box::new(Roster::new(&context, index, life, self.now, disk, self.entropy.fork())))
+            }
+            Member::Publisher(stream) => self.create_generator(&Share { clients: None, streams: vec![stream] }, life),
+            _ => unreachable!("{member} is not a process"),
+        };
+        let id = self.insert_process(process);
+        self.members.insert(member, (id, life));
+        if let Some(address) = context.deployment.topology.get_address(member) {
+            self.wire.bind_socket((id, 0), Some(address));
+            self.start_accomplices(member);
+        }
+    }
+
+    /// Gives each worker of the relay `member` a colluding viewer, if an announced fault makes it forge.
+    fn start_accomplices(&mut self, member: Member) {
+        let is_forging = self.director.faults().iter().any(|fault| fault.is_forged_by(member));
+        let Some(id) = self.find_process(member).filter(|id| is_forging && !self.accomplices.contains_key(id)) else {
+            return;
+        };
+        let Some(relay) = self.get_relay(id) else { return };
+        let taps: Vec<_> = relay.workers.iter().filter_map(ServerActor::tap).cloned().collect();
+        for tap in taps {
+            let accomplice =
+                Accomplice::new(&self.context, self.slots.len() as u32, &tap, self.now, self.entropy.fork());
+            let accomplice_id = self.insert_process(Process::Accomplice(Box::new(accomplice)));
+            self.wire.bind_socket((accomplice_id, 0), None);
+            self.accomplices.entry(id).or_default().push(accomplice_id);
+        }
+    }
+
+    fn find_process(&self, member: Member) -> Option<ProcessId> {
+        self.members.get(&member).map(|(id, _)| *id).filter(|id| self.slots[*id].is_some())
+    }
+
+    fn get_relay(&mut self, id: ProcessId) -> Option<&mut Relay> {
+        match &mut self.slots[id].as_mut()?.process {
+            Process::Relay(relay) => Some(relay),
+            _ => None,
+        }
+    }
+
+    fn kill_member(&mut self, member: Member) {
+        let Some(id) = self.find_process(member) else { return };
+        // A killed publisher hands over nothing: the checks get only what it had saved, as in `bench`.
+        if let Some(slot) = self.slots[id].take().filter(|_| member.is_server()) {
+            slot.process.finish(self.now, &mut self.wire.record);
+        }
+        self.accomplices.remove(&id).into_iter().flatten().for_each(|id| self.slots[id] = None);
+        if let (Member::Roster(index), true) = (member, self.hazards.is_kill_power_loss) {
+            self.disks[index as usize].borrow_mut().drop_unsynced();
+        }
+    }
+
+    fn announce_fault(&mut self, fault: &Fault) {
+        self.wire.record.faults.push(fault.create_record(fault.start));
+        for id in 0..self.slots.len() {
+            self.slots[id].iter_mut().for_each(|slot| slot.process.handle_fault(fault));
+            self.set_timer(id, self.now.instant);
+        }
+        fault.targets.iter().for_each(|member| self.start_accomplices(*member));
+    }
+
+    fn apply_step(&mut self, step: Step) {
+        match step {
+            Step::Announce(fault) => self.announce_fault(&fault),
+            Step::CopyDisks(time) => {
+                self.disk_copies.insert(time, self.disks.iter().map(|disk| disk.borrow().clone()).collect());
+            }
+            Step::Kill(member) => self.kill_member(member),
+            Step::Drain(member) => {
+                let (Some(id), now) = (self.find_process(member), self.now) else { return };
+                self.get_relay(id).into_iter().for_each(|relay| relay.start_drain(now));
+                self.set_timer(id, now.instant);
+            }
+            Step::Pause(member) => {
+                if let Some(slot) = self.find_process(member).and_then(|id| self.slots[id].as_mut()) {
+                    slot.paused_input.get_or_insert_default();
+                }
+            }
+            Step::Resume(member) => {
+                let Some(id) = self.find_process(member) else { return };
+                let batches = self.slots[id].as_mut().and_then(|slot| slot.paused_input.take());
+                // A resumed process may run its timers before it reads its socket, or after.
+                if self.entropy.generate_u64().is_multiple_of(2) {
+                    self.advance_process(id);
+                }
+                batches.into_iter().flatten().for_each(|batch| self.deliver_batch(batch));
+                self.set_timer(id, self.now.instant);
+            }
+            Step::Restart(member, _) if self.find_process(member).is_some() => {}
+            Step::Restart(member, disk) => {
+                match (member, disk) {
+                    (Member::Roster(index), Disk::Empty) => drop(self.disks[index as usize].take()),
+                    (Member::Roster(index), Disk::Stale(time)) => {
+                        self.disks[index as usize].replace(self.disk_copies[&time][index as usize].clone());
+                    }
+                    _ => {}
+                }
+                self.start_member(member);
+            }
+        }
+    }
+
+    /// Samples the load of each running relay, applies its hazards, and notices the end of its draining.
+    fn observe_relays(&mut self) {
+        let (context, hazards, now) = (self.context.clone(), self.hazards, self.now);
+        let time = context.get_elapsed(now);
+        for index in 0..self.viewer_counts.len() {
+            let member = Member::Relay(index as u32);
+            let Some(relay) = self.find_process(member).and_then(|id| self.get_relay(id)) else {
+                self.viewer_counts[index] = 0;
+                continue;
+            };
+            let period = hazards.control_faults.iter().find(|it| it.relay == index as u32 && it.period.contains(&time));
+            let taps = relay.workers.iter().filter_map(ServerActor::tap).filter(|_| !hazards.control_faults.is_empty());
+            taps.for_each(|tap| tap.set_control_fault(period.map(|period| period.fault)));
+            let (sample, has_exited) = (relay.take_sample(&context, now), relay.has_exited(now));
+            self.viewer_counts[index] = sample.viewer_count;
+            self.wire.record.relay_samples.extend((time.subsec_nanos() == 0).then_some(sample));
+            if has_exited {
+                self.kill_member(member);
+                self.director.handle_exit(time, member);
+            }
+        }
+    }
+
+    fn finish(mut self) -> (Record, u64) {
+        let mut record = std::mem::take(&mut self.wire.record);
+        self.slots.drain(..).flatten().for_each(|slot| slot.process.finish(self.now, &mut record));
+        if !self.hazards.control_faults.is_empty() {
+            record.availability_exemption = Some("a relay manipulated control messages".to_owned());
+        }
+        search_traffic(&self.context.plan.scenario, &self.traffic, &mut record);
+        (record, self.wire.get_digest())
+    }
+}
+
+/// Checks P1. All nodes share one address space, so the search covers what relays received and not their memory.
+///
+/// The control is a payload with the keys that a viewer learned, searched for the keys that senders made.
+fn search_traffic(scenario: &Scenario, traffic: &Traffic, record: &mut Record) {
+    let mut control = std::mem::take(&mut record.keys.viewer_secrets).into_flattened();
+    if control.is_empty() {
+        control.extend(record.keys.secrets.first().into_iter().flatten());
+    }
+    for profile in scenario.media.values() {
+        let mut source =
+            MediaSource::new(Arc::new(MediaPool::new(scenario.seed)), scenario.seed, 0, 0, profile, RunTime::ZERO);
+        let frames = std::iter::from_fn(|| source.poll_frame(source.poll_timeout()?));
+        frames.take(4).for_each(|frame| control.extend(frame.payload));
+    }
+    let searcher = Searcher::new(record, compute_marker(scenario.seed));
+    let search = |bytes: &[u8]| searcher.search(bytes).expect("reading a slice cannot fail");
+    search(&lock(&traffic.0)).record_for_relay(record, "traffic", "the relays");
+    search(&control).record_for_control(record);
+}
