@@ -27,10 +27,8 @@ use crate::record::{Histogram, Record, round_up_to_ms};
 
 /// Equals the granularity of the emulated links, so the tick adds nothing to the delay of an inbound datagram.
 const TICK: Duration = Duration::from_millis(2);
-/// An overloaded loop polls its sockets at least this often.
-const MAX_TIMER_PHASE_DURATION: Duration = Duration::from_millis(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_EVENT_COUNT: usize = 4096;
+const MAX_EVENT_COUNT: usize = 16_384;
 const MAX_HANDSHAKE_THREAD_COUNT: usize = 8;
 
 struct Sockets {
@@ -149,9 +147,8 @@ pub fn run_generator(
     let measured_times = context.origin..context.origin + context.plan.scenario.get_duration();
     let (mut lags, mut max_recent_lag) = (Histogram::default(), Duration::ZERO);
     let (mut turn_start, mut next_status) = (get_instant(), Instant::ZERO);
-    let mut backlog_time = None;
     loop {
-        let due_time = backlog_time.unwrap_or_else(|| wait_for_tick(turn_start));
+        let due_time = wait_for_tick(turn_start);
         turn_start = get_instant();
         match faults.try_recv() {
             Ok(fault) => generator.handle_fault(fault),
@@ -176,13 +173,11 @@ pub fn run_generator(
         pool.exchange_jobs(&mut generator);
         let timer_start = get_instant();
         let mut now = get_now();
-        backlog_time = loop {
-            match generator.poll_timeout().filter(|timeout| *timeout <= timer_start) {
-                Some(_) if now.instant < timer_start + MAX_TIMER_PHASE_DURATION => generator.advance(now, &mut network),
-                timeout => break timeout.map(|timeout| timeout.max(due_time)),
-            }
+        // Each turn serves every socket and every timer once, so neither starves the other in an overloaded loop.
+        while generator.poll_timeout().is_some_and(|timeout| timeout <= timer_start) {
+            generator.advance(now, &mut network);
             now = get_now();
-        };
+        }
         pool.exchange_jobs(&mut generator);
         network.error.take().map_or(Ok(()), Err)?;
 

@@ -32,6 +32,8 @@ use crate::scenario::Scenario;
 /// The name of the hidden subcommand under which the binary must mount [`run_worker`].
 pub const WORKER_COMMAND: &str = "bench-worker";
 const BAD_INPUT_EXIT_CODE: u8 = 2;
+/// From this lag on, a run measures the load generator and not the product.
+const MAX_VALID_LAG_MS: u64 = 50;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -167,6 +169,9 @@ impl BenchArgs {
             let run = RunId { workload, shard_count, server_host_count, start_at_s: self.start_at };
             let shard = ShardRecord { version: FormatVersion, run, shard_index: layout.shard_index, record };
             self.record.iter().try_for_each(|path| shard.save(path))?;
+            if let Some(lag_ms @ MAX_VALID_LAG_MS..) = shard.record.generator_lag_ms.get_quantile(0.99) {
+                eprintln!("warning: the load generator lagged by {lag_ms} ms at p99, so this machine limits the timings");
+            }
             if self.shard.is_none() {
                 return Ok(self.output.write(&Report::new(&options.scenario, &shard.record))?);
             }

@@ -14,7 +14,7 @@ use crate::plan::{Member, Plan};
 use crate::record::ProcessRole;
 
 /// The load at which another generator process pays off, in viewers.
-const VIEWERS_PER_GENERATOR: f64 = 400.0;
+const VIEWERS_PER_GENERATOR: f64 = 300.0;
 /// A call costs a generator as much as this many viewers.
 const VIEWERS_PER_CALL: f64 = 5.0;
 /// Stays below the descriptor limit of common systems' hard limits.

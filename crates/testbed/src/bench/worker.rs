@@ -25,14 +25,13 @@ use super::generator_loop::run_generator;
 use super::pipe::{Instruction, Job, Status, WorkerConfig, read_messages, write_message};
 use super::placement::pin_thread;
 use crate::actor::{Accomplice, Context, Credentials, Generator, ServerActor};
-use crate::plan::{Deployment, Fault, Member, Plan, create_generator};
+use crate::plan::{DRAIN_TIMEOUT, Deployment, Fault, Member, Plan, create_generator};
 use crate::record::{Record, RelaySample};
 use crate::tamper::{SAMPLED_BYTES_PER_SECOND, TapHandle};
 
 /// How often a relay's main thread reports the load and looks for SIGTERM.
 const RELAY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const LOAD_INTERVAL: Duration = Duration::from_millis(250);
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Lets the last datagrams of a drained relay pass its emulated links.
 const DRAIN_FLUSH_DURATION: Duration = Duration::from_millis(50);
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{Deployment, Member, Plan, create_generator};
+use super::{DRAIN_TIMEOUT, Deployment, Member, Plan, create_generator};
 use crate::record::{FaultRecord, RunTime};
 use crate::scenario::{Action, Disk, Effect, Selector, TamperMode, Target};
 
@@ -239,6 +239,10 @@ impl Resolver<'_> {
         self.plan.scenario.events[self.event_index].start
     }
 
+    fn is_drain(&self) -> bool {
+        matches!(self.plan.scenario.events[self.event_index].action, Action::Fault { effect: Effect::Drain, .. })
+    }
+
     fn is_running(&self, member: Member) -> bool {
         let is_disabled =
             |fault: &Fault| fault.is_disabling() && fault.is_active(self.get_time()) && fault.has_target(member);
@@ -286,6 +290,13 @@ impl Resolver<'_> {
                 });
             }
         }
+        // Only its own machine knows when a drained relay is back. Repeated random drains make a rolling restart.
+        let is_rolling = selector == Selector::Random && self.is_drain();
+        relays.sort_by_key(|relay| {
+            let drains = self.faults.iter().filter(|fault| fault.effect == Effect::Drain && fault.has_target(*relay));
+            let is_back = |fault: &Fault| fault.end.is_some_and(|end| end + DRAIN_TIMEOUT <= self.get_time());
+            (!drains.clone().all(is_back), if is_rolling { drains.count() } else { 0 })
+        });
         relays
     }
 

@@ -26,6 +26,8 @@ use crate::scenario::{LinkProfile, MediaProfile, Scenario};
 
 /// Servers, publishers and the first listeners start this long before run time 0.
 pub const WARM_UP: Duration = Duration::from_secs(3);
+/// A draining relay exits after this time even if it still has clients.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use super::*;
-use crate::scenario::Disk;
+use crate::scenario::{Disk, Effect};
 
 const BUSY_NIGHT_FAULTS: &str = include_str!("../../../../scenarios/busy-night-faults.toml");
 
@@ -82,4 +82,27 @@ fn tickets_and_invites_lead_to_the_zone() {
     let (_, invite, _) = deployment.issue_invite(27, &mut blindrelay_proto::Entropy::from_seed(1));
     assert_eq!(bootstrap.len(), 3);
     assert!(bootstrap.iter().chain(&invite.bootstrap[..1]).all(|contact| contact.address.port() % 20 == 7));
+}
+
+#[test]
+fn repeated_random_drains_reach_every_relay_once() {
+    let (head, _) = BUSY_NIGHT_FAULTS.split_once("[[event]]").unwrap();
+    let format_event =
+        |index: u32| format!("[[event]]\nat_s = {}\naction = 'drain'\ntarget = 'relay:random'\nduration_s = 1\n", 2 * index);
+    let steps = collect_steps(&create_plan(&(head.to_owned() + &(0..60).map(format_event).collect::<String>())), &[]);
+    assert!((0..60).all(|index| steps.iter().any(|(_, step)| *step == Step::Drain(Member::Relay(index)))));
+}
+
+#[test]
+fn a_partition_blocks_only_its_sides_and_directions() {
+    let (relay, roster, viewer) = (Member::Relay(0), Member::Roster(0), Member::Viewer(0));
+    let list_blocked_links = |is_one_way, peers| {
+        let (effect, start) = (Effect::Partition { is_one_way }, Duration::ZERO);
+        let fault = Fault { event_index: 0, effect, start, end: None, targets: vec![relay], peers, ingest_streams: vec![] };
+        [(relay, roster), (roster, relay), (relay, viewer), (viewer, relay), (viewer, roster)]
+            .map(|(sender, receiver)| fault.is_blocking(sender, receiver))
+    };
+    assert_eq!(list_blocked_links(false, None), [true, true, true, true, false]);
+    assert_eq!(list_blocked_links(true, None), [true, false, true, false, false]);
+    assert_eq!(list_blocked_links(false, Some(vec![roster])), [true, true, false, false, false]);
 }
