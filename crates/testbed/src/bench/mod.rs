@@ -130,7 +130,7 @@ impl BenchArgs {
             Workload { scenario_text, seed: self.seed, viewer_count: self.viewers, is_impaired: !self.no_impairment };
         let scenario = workload.parse_scenario()?;
         self.output.check_paths()?;
-        OutputArgs { report: self.record.clone(), html: None }.check_paths()?;
+        OutputArgs { report: self.record.clone(), html: None, json: false }.check_paths()?;
         placement::list_other_cpus(&self.relay_cpus)?;
         if let Some(directory) = &self.keep_files {
             ensure!(directory.is_dir(), "--keep-files {directory:?} is not a directory");

@@ -107,6 +107,9 @@ pub struct OutputArgs {
     /// Write the verdict and plots as one self-contained page to this file
     #[arg(long, value_name = "REPORT.html")]
     pub html: Option<PathBuf>,
+    /// Print the report as one line of JSON instead of the verdict
+    #[arg(long)]
+    pub json: bool,
 }
 
 impl OutputArgs {
@@ -134,7 +137,8 @@ impl OutputArgs {
         if let Some(path) = &self.html {
             write_file(path, report.render_html())?;
         }
-        write!(io::stdout().lock(), "{report}")?;
+        let text = if self.json { serde_json::to_string(report)? + "\n" } else { report.to_string() };
+        io::stdout().lock().write_all(text.as_bytes())?;
         Ok(if report.is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }

@@ -1,0 +1,174 @@
+//! `credential`: the credentials of administrators, publishers and reporters.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use blindrelay_client::store::{CredentialEntry, CredentialFile, OrganizationKey, Record, StagedFile};
+use blindrelay_net::get_now;
+use blindrelay_proto::{Entropy, Role};
+use clap::{Args, Subcommand, ValueEnum};
+use serde_json::json;
+
+use super::authority::{Authority, AuthorityOptions, load_credential_list};
+use super::channel::load_channel;
+use crate::context::{Context, EncryptionOptions, ORGANIZATION_KEY_PATH, check_absent, get_role_name};
+use crate::expiry::{describe_state, format_time, parse_duration};
+use crate::failure::failure;
+use crate::input::names::{parse_label, quote_with_suggestion};
+use crate::output::format_table;
+
+#[derive(Subcommand)]
+pub enum CredentialCommand {
+    /// Issue a credential and write it to NAME.key
+    #[command(after_help = "Examples:
+  blindrelay credential create administrator --encrypt
+  blindrelay credential create publisher --channel briefing
+  blindrelay credential create reporter --name desk-2 --valid-for 90d")]
+    Create(CreateOptions),
+    /// List the credentials that the organization has issued
+    #[command(after_help = "Examples:
+  blindrelay credential list")]
+    List {
+        /// The organization's key, beside which the list is kept; the key itself is not read
+        #[arg(long, value_name = "FILE", default_value = ORGANIZATION_KEY_PATH)]
+        organization: PathBuf,
+    },
+    /// Sign a new manifest that revokes a credential, with the tickets or invites that it issued
+    #[command(after_help = "Examples:
+  blindrelay credential revoke desk-2 && blindrelay manifest push")]
+    Revoke {
+        /// The credential's name, as `credential list` shows it
+        #[arg(value_parser = parse_label)]
+        name: String,
+        #[command(flatten)]
+        authority: AuthorityOptions,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum RoleName {
+    /// Issues tickets and removes subscribers
+    Administrator,
+    /// Broadcasts on one channel
+    Publisher,
+    /// Issues invites and receives calls
+    Reporter,
+}
+
+#[derive(Args)]
+pub struct CreateOptions {
+    /// What the holder may do
+    role: RoleName,
+    /// The channel of a publisher
+    #[arg(long, value_parser = parse_label)]
+    channel: Option<String>,
+    /// A unique name for the credential and its file [default: the role]
+    #[arg(long, value_parser = parse_label)]
+    name: Option<String>,
+    /// How long the credential is valid; tickets and invites expire with their issuer's credential
+    #[arg(long, value_name = "DURATION", default_value = "2y", value_parser = parse_duration)]
+    valid_for: Duration,
+    #[command(flatten)]
+    encryption: EncryptionOptions,
+    #[command(flatten)]
+    authority: AuthorityOptions,
+}
+
+impl CredentialCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Create(options) => run_create(context, options),
+            Self::List { organization } => list_credentials(context, organization),
+            Self::Revoke { name, authority } => revoke_credential(context, &name, &authority),
+        }
+    }
+}
+
+fn run_create(context: &Context, options: CreateOptions) -> Result<()> {
+    let mut authority = Authority::open(context, &options.authority)?;
+    let role = resolve_role(&authority.key, options.role, options.channel.as_deref())?;
+    let name = options.name.unwrap_or_else(|| get_role_name(role).to_owned());
+    let request = CredentialRequest { name: &name, role, channel_name: options.channel, validity: options.valid_for };
+    let expiry = format_time(create_credential(&mut authority, request, &options.encryption)?.credential().expiry);
+    let (role, path) = (get_role_name(role), get_credential_path(&name));
+    let text = format!("Wrote the {role} credential {path:?}, valid until {expiry}.");
+    Ok(context.output.print_result(json!({ "name": name, "role": role, "path": path, "expiry": expiry }), text)?)
+}
+
+fn resolve_role(key: &OrganizationKey, role: RoleName, channel_name: Option<&str>) -> Result<Role> {
+    match (role, channel_name) {
+        (RoleName::Administrator, None) => Ok(Role::Administrator),
+        (RoleName::Reporter, None) => Ok(Role::Reporter),
+        (RoleName::Publisher, Some(name)) => {
+            Ok(Role::Publisher(load_channel(name, Some(&key.public_key()))?.get_channel()))
+        }
+        (RoleName::Publisher, None) => Err(failure!(InvalidInput, "a publisher credential needs --channel")),
+        (_, Some(_)) => Err(failure!(InvalidInput, "--channel applies only to a publisher credential")),
+    }
+}
+
+fn get_credential_path(name: &str) -> PathBuf {
+    format!("{name}.key").into()
+}
+
+/// The contents of a new credential.
+pub struct CredentialRequest<'a> {
+    pub name: &'a str,
+    pub role: Role,
+    pub channel_name: Option<String>,
+    pub validity: Duration,
+}
+
+/// Issues a credential, records it in the organization's list and writes its file.
+pub fn create_credential(
+    authority: &mut Authority,
+    request: CredentialRequest<'_>,
+    encryption: &EncryptionOptions,
+) -> Result<CredentialFile> {
+    let CredentialRequest { name, role, channel_name, validity } = request;
+    if authority.credentials.entries.contains_key(name) {
+        return Err(failure!(InvalidInput, "a credential named {name:?} was already issued; choose another --name"));
+    }
+    let path = get_credential_path(name);
+    check_absent(&path)?;
+    let file = authority.key.issue_credential(role, get_now().wall + validity, &mut Entropy::from_system());
+    let staged_file = StagedFile::with_line(&path, &encryption.encode_secret(&file, &path)?)?;
+    let entry = CredentialEntry { credential: file.credential().clone(), channel_name, is_revoked: false };
+    authority.credentials.entries.insert(name.to_owned(), entry);
+    // The list is committed first, so that no credential exists that cannot be revoked by name.
+    authority.credentials.save(&authority.credentials_path)?;
+    staged_file.create()?;
+    Ok(file)
+}
+
+fn list_credentials(context: &Context, organization: PathBuf) -> Result<()> {
+    let (mut values, mut rows) = (Vec::new(), Vec::new());
+    for (name, entry) in load_credential_list(&organization)?.entries {
+        let (role, expiry) = (get_role_name(entry.credential.role), entry.credential.expiry);
+        if !entry.is_revoked {
+            context.warn_about_expiry(&format!("the credential {name}"), expiry);
+        }
+        let (state, expiry) = (describe_state(expiry, entry.is_revoked.then_some("revoked")), format_time(expiry));
+        values.push(
+            json!({ "name": name, "role": role, "channel": entry.channel_name, "state": state, "expiry": expiry }),
+        );
+        rows.push([name, role.to_owned(), entry.channel_name.unwrap_or_default(), state.to_owned(), expiry]);
+    }
+    Ok(context.output.print_result(values, format_table(["NAME", "ROLE", "CHANNEL", "STATE", "EXPIRY"], rows))?)
+}
+
+fn revoke_credential(context: &Context, name: &str, options: &AuthorityOptions) -> Result<()> {
+    let mut authority = Authority::open(context, options)?;
+    let Some(entry) = authority.credentials.entries.get_mut(name) else {
+        let quoted_name = quote_with_suggestion(name, authority.credentials.entries.keys());
+        return Err(failure!(UnknownName, "unknown credential {quoted_name}; nothing was revoked"));
+    };
+    entry.is_revoked = true;
+    let manifest = authority.manifest.clone().filter(|manifest| manifest.expiry > get_now().wall).ok_or_else(|| {
+        failure!(InvalidInput, "{:?} is missing or has expired; run `blindrelay manifest sign` first", options.manifest)
+    })?;
+    let version = authority.sign_manifest(manifest)?.version;
+    let text = format!("Manifest version {version} revokes {name}. It takes effect with `blindrelay manifest push`.");
+    Ok(context.output.print_result(json!({ "name": name, "manifest_version": version }), text)?)
+}

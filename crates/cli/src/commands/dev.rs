@@ -1,0 +1,138 @@
+//! `dev`: a cluster in one process on loopback, with the files of every role in a temporary directory.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use blindrelay_client::admin::Subscriber;
+use blindrelay_net::{Socket, get_now};
+use blindrelay_proto::{Contact, Entropy, Identity, RelayEntry, Role, RosterEntry, Trust};
+use blindrelay_relay::server::{Server, ServerConfig};
+use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
+use clap::Args;
+use serde_json::json;
+
+use super::authority::{Authority, AuthorityOptions};
+use super::channel::create_channel;
+use super::credential::{CredentialRequest, create_credential};
+use super::delivery::SecretDestination;
+use super::invite::create_invite;
+use super::manifest::create_manifest;
+use super::organization::create_organization;
+use super::subscriber::{ChannelOptions, TicketOptions};
+use super::tickets::Issuer;
+use crate::context::{
+    AdminOptions, Context, EncryptionOptions, MANIFEST_PATH, ORGANIZATION_KEY_PATH, StopSignals, get_role_name,
+    load_trust,
+};
+use crate::daemon::relay::DEFAULT_VIEWERS_PER_THREAD;
+use crate::daemon::roster::{DATABASE_PATH, RosterService};
+use crate::input::hosts::Hosts;
+
+const CHANNEL_NAME: &str = "demo";
+const SUBSCRIBER_NAME: &str = "viewer@example.org";
+/// The validity of the ticket and the invite. Credentials and the manifest have twice this.
+const VALIDITY: Duration = Duration::from_secs(366 * 24 * 3600);
+
+#[derive(Args)]
+pub struct DevOptions {
+    /// The number of relays
+    #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
+    relays: u8,
+}
+
+pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<()> {
+    let mut signals = StopSignals::register()?;
+    let directory = tempfile::TempDir::with_prefix("blindrelay-")?;
+    std::env::set_current_dir(&directory)?;
+    let organization =
+        create_organization(Path::new(ORGANIZATION_KEY_PATH), &EncryptionOptions::default())?.public_key();
+
+    let mut entropy = Entropy::from_system();
+    let bind_address = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+    let (mut hosts, mut relays) = (Hosts::default(), Vec::new());
+    for _ in 0..options.relays {
+        let identity = Identity::generate(&mut entropy);
+        let keys = *identity.public();
+        let (trust, max_viewer_count) = (Trust::new(organization), DEFAULT_VIEWERS_PER_THREAD);
+        let config =
+            ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count, on_manifest: None };
+        let relay = Server::start(config)?;
+        let contact = Contact { address: relay.local_address(), key: keys.exchange };
+        hosts.relays.push(RelayEntry { contact, signing_key: keys.signing, zone: String::new() });
+        relays.push(relay);
+    }
+    let (identity, socket) = (Identity::generate(&mut entropy), Socket::bind(bind_address)?);
+    let contact = Contact { address: socket.local_address(), key: identity.public().exchange };
+    hosts.roster.push(RosterEntry { contact, signing_key: identity.public().signing });
+
+    let trust = create_credentials(context, hosts)?;
+    for (relay, manifest) in relays.iter().zip(trust.signed_manifest().into_iter().cycle()) {
+        relay.update_manifest(manifest.clone())?;
+    }
+    let roster = RosterService::start(identity, trust, socket, Path::new(DATABASE_PATH))?;
+    create_ticket_and_invite(context).await?;
+    print_commands(context, directory.path(), relays.len())?;
+    signals.wait_for_signal().await;
+    roster.stop()
+}
+
+/// Writes the manifest, the channel and a credential for each role.
+fn create_credentials(context: &Context, hosts: Hosts) -> Result<Trust> {
+    let options = AuthorityOptions { organization: ORGANIZATION_KEY_PATH.into(), manifest: MANIFEST_PATH.into() };
+    let mut authority = Authority::open(context, &options)?;
+    authority.sign_manifest(create_manifest(hosts, 2 * VALIDITY))?;
+    create_channel(authority.key.public_key(), CHANNEL_NAME)?;
+    let publisher = (authority.key.get_publisher_role(CHANNEL_NAME), Some(CHANNEL_NAME.to_owned()));
+    for (role, channel_name) in [(Role::Administrator, None), publisher, (Role::Reporter, None)] {
+        let request = CredentialRequest { name: get_role_name(role), role, channel_name, validity: 2 * VALIDITY };
+        create_credential(&mut authority, request, &EncryptionOptions::default())?;
+    }
+    load_trust(&options.manifest)
+}
+
+async fn create_ticket_and_invite(context: &Context) -> Result<()> {
+    let admin = AdminOptions {
+        credential: "administrator.key".into(),
+        manifest: MANIFEST_PATH.into(),
+        timeout: DEFAULT_REQUEST_TIMEOUT,
+    };
+    let options =
+        TicketOptions { target: ChannelOptions { channel: CHANNEL_NAME.to_owned(), admin }, valid_for: VALIDITY };
+    let mut ticket = SecretDestination::new(Some("viewer.ticket".into()))?;
+    let subscriber = Subscriber { name: SUBSCRIBER_NAME.to_owned(), public_key: None };
+    Issuer::open(context, &options)?.issue_ticket(subscriber, &mut ticket).await?;
+    ticket.commit_file()?;
+
+    let credential_path = Path::new("reporter.key");
+    let (credential, trust) = context.load_credential(credential_path, Path::new(MANIFEST_PATH), "reporter")?;
+    let mut invite = SecretDestination::new(Some("source.invite".into()))?;
+    create_invite(credential_path, &credential, &trust, "source", get_now().wall + VALIDITY, &mut invite)?;
+    invite.commit_file().map(drop)
+}
+
+fn print_commands(context: &Context, directory: &Path, relay_count: usize) -> Result<()> {
+    // A relative path to the binary would not work from another directory.
+    let program = std::env::args().next().filter(|name| !name.contains('/'));
+    let program = program.map_or_else(|| std::env::current_exe().map(|path| path.display().to_string()), Ok)?;
+    let prefix = shlex::try_join([&*program, "-C", &directory.to_string_lossy()])?;
+    let removal = format!("subscriber remove {SUBSCRIBER_NAME} --channel {CHANNEL_NAME}");
+    let status = format!("status --channel {CHANNEL_NAME}");
+    let groups = [
+        ("Broadcast", ["publish", "watch viewer.ticket"]),
+        ("Call", ["call listen", "call dial source.invite"]),
+        ("Administer", [&status, &removal]),
+    ];
+    let relays = crate::output::format_count(relay_count, "relay");
+    let mut text =
+        format!("A cluster of {relays} and 1 roster node is running. Paste each line into another terminal.\n");
+    let mut commands = Vec::new();
+    for (title, arguments) in groups {
+        let [first, second] = arguments.map(|arguments| format!("{prefix} {arguments}"));
+        text += &format!("\n{title}:\n  {first}\n  {second}\n");
+        commands.extend([first, second]);
+    }
+    text += "\nCtrl-C stops the cluster and deletes its directory.";
+    Ok(context.output.print_result(json!({ "directory": directory, "commands": commands }), text)?)
+}

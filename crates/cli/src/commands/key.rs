@@ -1,0 +1,50 @@
+//! `key`: the key of a node, or of a subscriber who brings their own.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use blindrelay_client::store::{PrivateKey, Record, StagedFile};
+use blindrelay_proto::{Entropy, Identity};
+use clap::Subcommand;
+use serde_json::json;
+
+use crate::context::Context;
+
+/// The default path of a node's key.
+pub const NODE_KEY_PATH: &str = "node.key";
+
+#[derive(Subcommand)]
+pub enum KeyCommand {
+    /// Create a key on this machine and print its public key
+    #[command(after_help = "Examples:
+  blindrelay key create
+  echo \"relay 192.0.2.1:7400 $(ssh relay1 blindrelay key create)\" >> hosts.txt")]
+    Create {
+        /// Where to write the key
+        #[arg(default_value = NODE_KEY_PATH)]
+        file: PathBuf,
+    },
+    /// Print the public key of an existing key
+    #[command(after_help = "Examples:
+  blindrelay key show node.key")]
+    Show {
+        /// The key
+        #[arg(default_value = NODE_KEY_PATH)]
+        file: PathBuf,
+    },
+}
+
+impl KeyCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let key = match self {
+            Self::Create { file } => {
+                let key = PrivateKey(Identity::generate(&mut Entropy::from_system()));
+                StagedFile::with_line(&file, &key.to_text())?.create()?;
+                key
+            }
+            Self::Show { file } => PrivateKey::load(file)?,
+        };
+        let public_key = key.0.public().to_text();
+        Ok(context.output.print_result(json!({ "public_key": *public_key }), &*public_key)?)
+    }
+}

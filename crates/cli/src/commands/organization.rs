@@ -1,0 +1,43 @@
+//! `organization`: the key that signs everything else.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use blindrelay_client::store::{OrganizationKey, StagedFile};
+use blindrelay_proto::Entropy;
+use clap::Subcommand;
+use serde_json::json;
+
+use crate::context::{Context, EncryptionOptions, ORGANIZATION_KEY_PATH, check_absent};
+
+#[derive(Subcommand)]
+pub enum OrganizationCommand {
+    /// Create the organization's key, which signs manifests and credentials; keep it offline
+    #[command(after_help = "Examples:
+  blindrelay organization create
+  blindrelay organization create --encrypt")]
+    Create {
+        /// Where to write the key
+        #[arg(long, short, value_name = "FILE", default_value = ORGANIZATION_KEY_PATH)]
+        output: PathBuf,
+        #[command(flatten)]
+        encryption: EncryptionOptions,
+    },
+}
+
+impl OrganizationCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let Self::Create { output, encryption } = self;
+        let organization = create_organization(&output, &encryption)?.public_key().to_string();
+        let text = format!("Created the organization {organization} in {output:?}.");
+        Ok(context.output.print_result(json!({ "organization": organization, "path": output }), text)?)
+    }
+}
+
+/// Writes a new organization key to `path`.
+pub fn create_organization(path: &Path, encryption: &EncryptionOptions) -> Result<OrganizationKey> {
+    check_absent(path)?;
+    let key = OrganizationKey::generate(&mut Entropy::from_system());
+    StagedFile::with_line(path, &encryption.encode_secret(&key, path)?)?.create()?;
+    Ok(key)
+}

@@ -1,0 +1,232 @@
+//! What every command shares: the output mode, the passphrase source, and the loading of keys and manifests.
+
+use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use blindrelay_client::admin::Admin;
+use blindrelay_client::store::{CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text};
+use blindrelay_net::get_now;
+use blindrelay_proto::credential::Delegable;
+use blindrelay_proto::{Delegated, Role, Trust, TrustError, UnixTime, VerifyingKey};
+use clap::Args;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use zeroize::Zeroizing;
+
+use crate::expiry::{describe_expiry, format_time, parse_duration};
+use crate::failure::failure;
+use crate::output::Output;
+
+/// The default path of the manifest.
+pub const MANIFEST_PATH: &str = "manifest";
+/// The default path of the organization's key.
+pub const ORGANIZATION_KEY_PATH: &str = "organization.key";
+
+/// The global options.
+pub struct Context {
+    pub output: Output,
+    pub passphrase_file: Option<PathBuf>,
+}
+
+/// The options of commands that an administrator runs against the cluster.
+#[derive(Args)]
+pub struct AdminOptions {
+    /// The administrator's credential
+    #[arg(long, value_name = "FILE", default_value = "administrator.key")]
+    pub credential: PathBuf,
+    /// The signed manifest
+    #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
+    pub manifest: PathBuf,
+    /// How long to wait for the nodes to answer
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
+    pub timeout: Duration,
+}
+
+/// Returns the name of `role` as commands spell it.
+pub fn get_role_name(role: Role) -> &'static str {
+    match role {
+        Role::Administrator => "administrator",
+        Role::Publisher(_) => "publisher",
+        Role::Reporter => "reporter",
+    }
+}
+
+impl Context {
+    /// Reads the record at `path`, with a passphrase if it is encrypted.
+    pub fn load_secret<T: Record>(&self, path: &Path) -> Result<T> {
+        self.open_envelope(&Envelope::load(path)?, path)
+    }
+
+    /// Decodes `envelope`, which was read from `path`, with a passphrase if it is encrypted.
+    pub fn open_envelope<T: Record>(&self, envelope: &Envelope, path: &Path) -> Result<T> {
+        let needs_passphrase = envelope.is_encrypted() && envelope.kind() == T::KIND;
+        let passphrase =
+            needs_passphrase.then(|| read_passphrase(self.passphrase_file.as_deref(), path)).transpose()?;
+        Ok(envelope.open(passphrase.as_deref().map(String::as_str)).map_err(|cause| FileError::format(path, cause))?)
+    }
+
+    /// Prints a warning if `subject` expires soon.
+    pub fn warn_about_expiry(&self, subject: &str, expiry: UnixTime) {
+        if let Some(warning) = describe_expiry(subject, expiry) {
+            self.output.print_warning(warning);
+        }
+    }
+
+    /// Checks the signatures and expiry of the ticket or invite `subject`, and warns if it expires soon.
+    pub fn check_access<T: Delegable>(
+        &self,
+        subject: &str,
+        organization: VerifyingKey,
+        record: &Delegated<T>,
+    ) -> Result<()> {
+        let issuer_expiry = record.credential.get_unverified().expiry;
+        let expiry = record.get_unverified().get_expiry().map_or(issuer_expiry, |expiry| expiry.min(issuer_expiry));
+        match Trust::new(organization).verify(record, get_now().wall) {
+            Ok(_) => self.warn_about_expiry(subject, expiry),
+            Err(TrustError::Expired) => {
+                return Err(failure!(Expired, "{subject} has expired, at {}", format_time(expiry)));
+            }
+            Err(error) => return Err(error).context(format!("{subject} is not valid")),
+        }
+        Ok(())
+    }
+
+    /// Returns the time `validity` from now, or the expiry of `issuer` if that is earlier.
+    pub fn limit_expiry(&self, validity: Duration, issuer: &CredentialFile) -> UnixTime {
+        let (requested, limit) = (get_now().wall + validity, issuer.credential().expiry);
+        if requested > limit {
+            self.output
+                .print_warning(format_args!("the validity ends with the credential's, at {}", format_time(limit)));
+        }
+        requested.min(limit)
+    }
+
+    /// Reads and verifies a manifest and a credential of the role `role_name`, and warns if either expires soon.
+    pub fn load_credential(
+        &self,
+        path: &Path,
+        manifest_path: &Path,
+        role_name: &str,
+    ) -> Result<(CredentialFile, Trust)> {
+        let trust = load_trust(manifest_path)?;
+        let file: CredentialFile = self.load_secret(path)?;
+        let found_role = get_role_name(file.credential().role);
+        if found_role != role_name {
+            return Err(failure!(InvalidInput, "{path:?} has the role {found_role}; this command needs {role_name}"));
+        }
+        trust
+            .verify_credential(&file.signer.credential, get_now().wall)
+            .with_context(|| format!("the credential {path:?} is not valid under the manifest {manifest_path:?}"))?;
+        self.warn_about_expiry("the credential", file.credential().expiry);
+        trust.manifest().inspect(|manifest| self.warn_about_expiry("the manifest", manifest.expiry));
+        Ok((file, trust))
+    }
+
+    /// Returns the administrator's client and credential.
+    pub fn create_admin(&self, options: &AdminOptions) -> Result<(Admin, CredentialFile)> {
+        let (credential, trust) = self.load_credential(&options.credential, &options.manifest, "administrator")?;
+        Ok((Admin::start(credential.clone(), trust)?.with_timeout(options.timeout), credential))
+    }
+}
+
+/// Reads and verifies the manifest at `path`.
+pub fn load_trust(path: &Path) -> Result<Trust> {
+    ManifestFile::load(path)?.to_trust(get_now().wall).with_context(|| format!("the manifest {path:?} is not valid"))
+}
+
+/// The options of commands that write a new secret.
+#[derive(Args, Default)]
+pub struct EncryptionOptions {
+    /// Encrypt the new file under a passphrase that is typed at the terminal
+    #[arg(long)]
+    encrypt: bool,
+    /// Encrypt the new file under the first line of FILE (- for standard input)
+    #[arg(long, value_name = "FILE", conflicts_with = "encrypt")]
+    new_passphrase_file: Option<PathBuf>,
+}
+
+impl EncryptionOptions {
+    /// Encodes `record`, which will be written to `path`, encrypted if the options say so.
+    pub fn encode_secret(&self, record: &impl Record, path: &Path) -> Result<Zeroizing<String>> {
+        if !self.encrypt && self.new_passphrase_file.is_none() {
+            return Ok(record.to_text());
+        }
+        let passphrase = read_passphrase(self.new_passphrase_file.as_deref(), path)?;
+        if self.encrypt && passphrase != Zeroizing::new(rpassword::prompt_password("Repeat the passphrase: ")?) {
+            return Err(failure!(InvalidInput, "the two passphrases differ"));
+        }
+        Ok(record.to_encrypted_text(&passphrase))
+    }
+}
+
+/// Reads the passphrase of `secret_path` from `source`, or from the terminal.
+fn read_passphrase(source: Option<&Path>, secret_path: &Path) -> Result<Zeroizing<String>> {
+    let passphrase = Zeroizing::new(match source {
+        Some(source) => read_text(source)?.trim_start_matches('\u{feff}').lines().next().unwrap_or("").to_owned(),
+        None if std::io::stderr().is_terminal() => {
+            rpassword::prompt_password(format!("Passphrase for {secret_path:?}: "))?
+        }
+        None => {
+            return Err(failure!(
+                InvalidInput,
+                "{secret_path:?} needs a passphrase and there is no terminal; use --passphrase-file \
+                 (--new-passphrase-file for a new file)"
+            ));
+        }
+    });
+    if passphrase.is_empty() {
+        return Err(failure!(InvalidInput, "the passphrase for {secret_path:?} is empty"));
+    }
+    Ok(passphrase)
+}
+
+/// Reads the record at `path`, or returns `None` if the file does not exist.
+pub fn load_optional<T: Record>(path: &Path) -> Result<Option<T>, FileError> {
+    match T::load(path) {
+        Err(FileError::Read { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Fails if `path` exists. Commands call this before work that would otherwise be lost.
+pub fn check_absent(path: &Path) -> Result<(), FileError> {
+    if path.symlink_metadata().is_ok() { Err(FileError::Exists(path.to_owned())) } else { Ok(()) }
+}
+
+/// Fails, without repeating the argument, if it is a ticket or invite rather than a path.
+pub fn check_secret_path(path: &Path) -> Result<()> {
+    if path.to_string_lossy().parse::<Envelope>().is_err_and(|error| error == FormatError::Missing) {
+        return Ok(());
+    }
+    Err(failure!(
+        InvalidInput,
+        "other users can read a secret in an argument; save it in a file, or pass - and paste it"
+    ))
+}
+
+/// SIGINT and SIGTERM.
+pub struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    pub fn register() -> std::io::Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    pub async fn wait_for_signal(&mut self) {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
+}
+
+/// Runs `future` to completion on the current thread.
+pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(future);
+    // A blocked read of standard input must not delay the exit.
+    runtime.shutdown_background();
+    result
+}

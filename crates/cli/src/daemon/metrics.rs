@@ -1,0 +1,99 @@
+//! The HTTP endpoints `/metrics` (Prometheus) and `/health`. Labels are static strings, so they hold no user data.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use blindrelay_proto::Counters;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tiny_http::{Header, Response};
+
+/// A node whose newest sample is older than this is reported as unresponsive.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
+const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The state that `/health` reports. Only `Serving` has the status 200.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Health {
+    #[default]
+    Starting,
+    Serving,
+    Recovering,
+    Draining,
+    StorageError,
+    Unresponsive,
+}
+
+/// The name, help text and value of a metric.
+pub type Metric = (&'static str, &'static str, u64);
+
+/// One reading of a node.
+#[derive(Clone, Default)]
+pub struct Sample {
+    pub health: Health,
+    pub gauges: Vec<Metric>,
+    pub totals: Vec<Metric>,
+    pub events: Counters,
+}
+
+/// Serves the newest sample from a thread of its own, so that a slow HTTP client cannot delay the node.
+pub struct MetricsServer {
+    newest: Arc<Mutex<(Instant, Sample)>>,
+}
+
+impl MetricsServer {
+    pub fn start(address: SocketAddr) -> Result<Self> {
+        let server = tiny_http::Server::http(address)
+            .map_err(|cause| anyhow!("cannot serve metrics on TCP {address}: {cause}; choose another --metrics"))?;
+        let newest = Arc::new(Mutex::new((Instant::now(), Sample::default())));
+        let shared = newest.clone();
+        std::thread::Builder::new().name("blindrelay-metrics".into()).spawn(move || {
+            for request in server.incoming_requests() {
+                let (time, sample) = shared.lock().unwrap_or_else(PoisonError::into_inner).clone();
+                let health = if time.elapsed() < MAX_SAMPLE_AGE { sample.health } else { Health::Unresponsive };
+                let response = create_response(request.url(), Sample { health, ..sample });
+                // A client that disconnects early affects nobody else.
+                let _ = request.respond(response);
+            }
+        })?;
+        Ok(Self { newest })
+    }
+
+    pub fn set_sample(&self, sample: Sample) {
+        *self.newest.lock().unwrap_or_else(PoisonError::into_inner) = (Instant::now(), sample);
+    }
+}
+
+fn create_response(url: &str, sample: Sample) -> Response<std::io::Cursor<Vec<u8>>> {
+    match url.split('?').next() {
+        Some("/metrics") => Response::from_data(encode_metrics(sample))
+            .with_header(Header::from_bytes("Content-Type", OPENMETRICS_TYPE).expect("the header is ASCII")),
+        Some("/health") => Response::from_string(format!("{}\n", <&str>::from(sample.health)))
+            .with_status_code(if sample.health == Health::Serving { 200 } else { 503 }),
+        _ => Response::from_string("the paths are /metrics and /health\n").with_status_code(404),
+    }
+}
+
+fn encode_metrics(sample: Sample) -> String {
+    let mut registry = Registry::with_prefix("blindrelay");
+    let serving = ("serving", "1 if the node is serving, otherwise 0", u64::from(sample.health == Health::Serving));
+    for (name, help, value) in sample.gauges.into_iter().chain([serving]) {
+        registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
+    }
+    for (name, help, value) in sample.totals {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let events = Family::<[(&str, &str); 1], Counter>::default();
+    for (reason, count) in sample.events.iter() {
+        events.get_or_create(&[("reason", reason)]).inc_by(count);
+    }
+    registry.register("events", "Dropped input, refusals and other events, by reason", events);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string succeeds");
+    text
+}

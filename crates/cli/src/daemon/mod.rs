@@ -1,0 +1,186 @@
+//! `relay` and `roster`: the process around a node, with its signals, logs, metrics and stored manifest.
+
+mod metrics;
+pub mod relay;
+pub mod roster;
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use blindrelay_client::store::{ManifestFile, PrivateKey, Record};
+use blindrelay_proto::{Contact, Identity, Trust};
+use clap::Args;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tracing::{error, info, warn};
+
+use self::metrics::{Health, MetricsServer, Sample};
+use crate::commands::key::NODE_KEY_PATH;
+use crate::context::{Context, MANIFEST_PATH, load_trust};
+use crate::expiry::{format_time, is_expiring};
+use crate::failure::failure;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// The options that relays and roster nodes share.
+#[derive(Args)]
+pub struct NodeOptions {
+    /// This node's key
+    #[arg(long, value_name = "FILE", default_value = NODE_KEY_PATH)]
+    key: PathBuf,
+    /// The signed manifest; the node replaces the file when it receives a newer one
+    #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
+    manifest: PathBuf,
+    /// The UDP address to listen on, if it differs from the one that the manifest advertises
+    /// [default: the advertised port on all interfaces, or the advertised address if that is loopback]
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<SocketAddr>,
+    /// The TCP address of /metrics and /health [default: 127.0.0.1, with the number of the UDP port]
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
+}
+
+/// A running node.
+trait Service {
+    /// Returns the node's state and its newest manifest, or an error if it has failed.
+    fn get_sample(&self) -> Result<(Sample, Trust)>;
+}
+
+/// What a node needs to start.
+struct NodeSetup {
+    identity: Identity,
+    trust: Trust,
+    bind_address: SocketAddr,
+}
+
+impl NodeOptions {
+    /// Reads the node's files. `find_contacts` lists the manifest's nodes of the role `role_name`.
+    fn load_setup(
+        &self,
+        role_name: &str,
+        find_contacts: impl Fn(&blindrelay_proto::Manifest) -> Vec<Contact>,
+    ) -> Result<NodeSetup> {
+        let PrivateKey(identity) = PrivateKey::load(&self.key)?;
+        let trust = load_trust(&self.manifest)?;
+        let contacts = trust.manifest().map(find_contacts).unwrap_or_default();
+        let Some(contact) = contacts.into_iter().find(|contact| contact.key == identity.public().exchange) else {
+            return Err(failure!(
+                InvalidInput,
+                "the manifest {:?} lists no {role_name} with the key {:?}",
+                self.manifest,
+                self.key
+            ));
+        };
+        let bind_address = self.listen.unwrap_or_else(|| select_bind_address(contact.address));
+        Ok(NodeSetup { identity, trust, bind_address })
+    }
+}
+
+/// Prefers a dual-stack socket, since the node's peers may have either address family.
+fn select_bind_address(advertised: SocketAddr) -> SocketAddr {
+    if advertised.ip().is_loopback() {
+        advertised
+    } else if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() {
+        (Ipv6Addr::UNSPECIFIED, advertised.port()).into()
+    } else {
+        (Ipv4Addr::UNSPECIFIED, advertised.port()).into()
+    }
+}
+
+/// Publishes a node's metrics, logs its changes and stores its manifest.
+struct Monitor {
+    metrics: MetricsServer,
+    manifest_path: PathBuf,
+    manifest_version: u64,
+    is_manifest_stored: bool,
+    health: Health,
+    next_expiry_warning: Instant,
+    is_stop_requested: Arc<AtomicBool>,
+}
+
+impl Monitor {
+    fn start(context: &Context, options: &NodeOptions, setup: &NodeSetup) -> Result<Self> {
+        let logger =
+            tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
+        if context.output.is_json {
+            logger.json().flatten_event(true).init()
+        } else {
+            logger.init()
+        }
+        let is_stop_requested = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            // A second signal ends the process without waiting for a drain.
+            signal_hook::flag::register_conditional_default(signal, is_stop_requested.clone())?;
+            signal_hook::flag::register(signal, is_stop_requested.clone())?;
+        }
+        let default_address = (Ipv4Addr::LOCALHOST, setup.bind_address.port()).into();
+        Ok(Self {
+            metrics: MetricsServer::start(options.metrics.unwrap_or(default_address))?,
+            manifest_path: options.manifest.clone(),
+            manifest_version: setup.trust.manifest_version(),
+            is_manifest_stored: true,
+            health: Health::Starting,
+            next_expiry_warning: Instant::now(),
+            is_stop_requested,
+        })
+    }
+
+    /// Samples `service` until SIGTERM or SIGINT.
+    fn run_until_signal(&mut self, service: &impl Service) -> Result<()> {
+        let is_stop_requested = self.is_stop_requested.clone();
+        self.run_until(service, || is_stop_requested.load(Ordering::Relaxed))
+    }
+
+    /// Samples `service` until `is_finished` holds, and once more after that.
+    fn run_until(&mut self, service: &impl Service, is_finished: impl Fn() -> bool) -> Result<()> {
+        while !is_finished() {
+            self.update_state(service)?;
+            std::thread::sleep(SAMPLE_INTERVAL);
+        }
+        self.update_state(service)
+    }
+
+    fn update_state(&mut self, service: &impl Service) -> Result<()> {
+        let (mut sample, trust) = service.get_sample()?;
+        let file = ManifestFile::from_trust(&trust).expect("a node starts with a manifest");
+        self.store_manifest(&file);
+        let manifest = file.manifest.get_unverified();
+        if is_expiring(manifest.expiry) && Instant::now() >= self.next_expiry_warning {
+            warn!(expiry = format_time(manifest.expiry), "the manifest expires; sign and push a new one");
+            self.next_expiry_warning = Instant::now() + EXPIRY_WARNING_INTERVAL;
+        }
+        let health = sample.health;
+        sample.gauges.extend([
+            ("manifest_version", "The version of the node's manifest", manifest.version),
+            ("manifest_expiry_timestamp_seconds", "When the manifest expires", manifest.expiry.0),
+            ("manifest_stored", "1 if the node's manifest is on its disk", self.is_manifest_stored.into()),
+        ]);
+        self.metrics.set_sample(sample);
+        if std::mem::replace(&mut self.health, health) != health {
+            info!(state = <&str>::from(health), manifest_version = manifest.version, "the state changed");
+        }
+        Ok(())
+    }
+
+    /// Writes a newer manifest. A failed write is logged once and retried with every sample.
+    fn store_manifest(&mut self, file: &ManifestFile) {
+        let manifest_version = file.manifest.get_unverified().version;
+        let is_newer = std::mem::replace(&mut self.manifest_version, manifest_version) < manifest_version;
+        if is_newer || !self.is_manifest_stored {
+            // The operator may have copied a still newer manifest to the path.
+            let is_current =
+                load_trust(&self.manifest_path).is_ok_and(|stored| stored.manifest_version() >= manifest_version);
+            let result = if is_current { Ok(()) } else { file.save(&self.manifest_path) };
+            self.is_manifest_stored = result.is_ok();
+            match result {
+                Ok(()) => info!(manifest_version, "stored a newer manifest"),
+                Err(cause) if is_newer => error!(manifest_version, %cause, "cannot store the manifest"),
+                Err(_) => {}
+            }
+        }
+    }
+}

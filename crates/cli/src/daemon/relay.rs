@@ -1,0 +1,82 @@
+//! `relay`.
+
+use anyhow::{Context as _, Result, ensure};
+use blindrelay_proto::Trust;
+use blindrelay_relay::server::{Server, ServerConfig};
+use clap::Args;
+use tracing::info;
+
+use super::metrics::{Health, Sample};
+use super::{Monitor, NodeOptions, Service};
+use crate::context::Context;
+
+/// The default limit of viewers for each worker thread.
+pub const DEFAULT_VIEWERS_PER_THREAD: usize = 2500;
+
+#[derive(Args)]
+pub struct RelayOptions {
+    #[command(flatten)]
+    node: NodeOptions,
+    /// The number of worker threads; use at most one for each core
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    threads: u8,
+    /// Redirect newcomers above this number of viewers [default: 2500 for each thread]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    max_viewers: Option<u32>,
+}
+
+struct RelayService {
+    server: Server,
+    health: Health,
+}
+
+impl Service for RelayService {
+    fn get_sample(&self) -> Result<(Sample, Trust)> {
+        let trust = self.server.call_workers(|relay, _| relay.trust().clone()).into_iter().next();
+        let stats = self.server.get_stats();
+        ensure!(self.server.is_running(), "a worker thread panicked");
+        let sample = Sample {
+            health: self.health,
+            gauges: vec![
+                ("viewers", "Links of viewers", stats.viewer_count as u64),
+                ("calls", "Calls whose media passes through", stats.call_count as u64),
+                ("streams", "Broadcasts and reporters' lines, counted once for each worker", stats.stream_count as u64),
+                ("children", "Links of downstream relays and workers", stats.child_count as u64),
+                ("publishers", "Links of publishers, standby links included", stats.publisher_count as u64),
+            ],
+            totals: vec![
+                ("viewer_sent_bytes", "UDP payload sent to viewers", stats.viewer_bytes),
+                ("backbone_sent_bytes", "UDP payload sent to relays and publishers", stats.backbone_bytes),
+                ("call_sent_bytes", "UDP payload sent to the parties of calls", stats.call_bytes),
+            ],
+            events: stats.counters,
+        };
+        Ok((sample, trust.context("no worker thread is running")?))
+    }
+}
+
+pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
+    let setup =
+        options.node.load_setup("relay", |manifest| manifest.relays.iter().map(|relay| relay.contact).collect())?;
+    let default_viewer_count = DEFAULT_VIEWERS_PER_THREAD * usize::from(options.threads);
+    let server = Server::start(ServerConfig {
+        identity: setup.identity.clone(),
+        trust: setup.trust.clone(),
+        bind_address: setup.bind_address,
+        worker_count: options.threads,
+        max_viewer_count: options.max_viewers.map_or(default_viewer_count, |count| count as usize),
+        on_manifest: None,
+    })
+    .with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
+    let mut monitor = Monitor::start(context, &options.node, &setup)?;
+    info!(port = server.local_address().port(), thread_count = options.threads, "the relay started");
+    let mut service = RelayService { server, health: Health::Serving };
+    monitor.run_until_signal(&service)?;
+
+    service.server.start_drain();
+    service.health = Health::Draining;
+    monitor.run_until(&service, || service.server.is_drained())?;
+    let stats = service.server.get_stats();
+    info!(remaining_viewer_count = stats.viewer_count, remaining_call_count = stats.call_count, "the relay drained");
+    Ok(service.server.stop()?)
+}

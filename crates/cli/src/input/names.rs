@@ -1,0 +1,84 @@
+//! Names of subscribers, channels, credentials and invites.
+
+use blindrelay_proto::id::normalize_name;
+
+/// The longest address that SMTP carries (RFC 5321).
+const MAX_ADDRESS_LENGTH: usize = 254;
+const MAX_LABEL_LENGTH: usize = 64;
+/// The largest edit distance at which a name is suggested.
+const MAX_SUGGESTION_DISTANCE: usize = 2;
+
+/// Parses a subscriber's email address into its normalized form.
+pub fn parse_address(text: &str) -> Result<String, String> {
+    let address = normalize_name(text);
+    // `escape_debug` escapes control and invisible characters, which would make two equal-looking names differ.
+    let is_forbidden = |character: char| {
+        character.is_whitespace()
+            || "<>,;:\"\\@".contains(character)
+            || (character != '\'' && character.escape_debug().len() > 1 && !character.is_alphabetic())
+    };
+    let is_valid_part = |part: &str| !part.is_empty() && !part.contains(is_forbidden);
+    match address.split_once('@') {
+        Some((local, domain))
+            if address.len() <= MAX_ADDRESS_LENGTH && is_valid_part(local) && is_valid_part(domain) =>
+        {
+            Ok(address)
+        }
+        _ => Err(format!("{} is not an email address", quote_excerpt(text))),
+    }
+}
+
+/// Parses the name of a channel, credential or invite into lower case. It is safe as part of a file name.
+pub fn parse_label(text: &str) -> Result<String, String> {
+    let label = normalize_name(text);
+    let is_valid = label.len() <= MAX_LABEL_LENGTH
+        && label.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && label.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character));
+    is_valid.then_some(label).ok_or_else(|| {
+        format!("a name has 1 to {MAX_LABEL_LENGTH} ASCII letters, digits, '-', '_' or '.', and starts with a letter or digit")
+    })
+}
+
+/// Quotes the start of `text` for an error message.
+pub fn quote_excerpt(text: &str) -> String {
+    match text.char_indices().nth(60) {
+        Some((index, _)) => format!("{:?}...", &text[..index]),
+        None => format!("{text:?}"),
+    }
+}
+
+/// Quotes the unknown `name`, followed by the most similar of `candidates` if one is close.
+pub fn quote_with_suggestion<'a>(name: &str, candidates: impl IntoIterator<Item = &'a String>) -> String {
+    let closest = candidates
+        .into_iter()
+        .filter(|candidate| candidate.len().abs_diff(name.len()) <= MAX_SUGGESTION_DISTANCE)
+        .map(|candidate| (strsim::osa_distance(name, candidate), candidate))
+        .min();
+    match closest {
+        Some((distance, candidate)) if distance <= MAX_SUGGESTION_DISTANCE => {
+            format!("{name:?} (did you mean {candidate:?}?)")
+        }
+        _ => format!("{name:?}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn address_is_normalized() {
+        assert_eq!(parse_address("\u{a0} O'Neil+News@Example.ORG\t").unwrap(), "o'neil+news@example.org");
+        assert_eq!(parse_address("ÉLODIE@example.org").unwrap(), "élodie@example.org");
+    }
+
+    #[test]
+    fn malformed_and_invisible_characters_are_refused() {
+        for text in ["", "ada", "ada@", "a@b@c", "a b@c", "Ada <a@b>", "a\u{200b}@b", "a\u{202e}@b", "a\x1b[2J@b"] {
+            assert!(parse_address(text).is_err(), "{text:?}");
+        }
+        for text in ["", "../x", "a/b", ".hidden", "-flag", "a b"] {
+            assert!(parse_label(text).is_err(), "{text:?}");
+        }
+    }
+}

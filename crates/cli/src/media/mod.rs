@@ -1,0 +1,16 @@
+//! `publish`, `watch` and `call`: a client of the SDK between a source and a sink of frames.
+
+pub(crate) mod call;
+mod endpoint;
+pub mod framing;
+pub(crate) mod publish;
+mod session;
+mod sink;
+mod source;
+pub(crate) mod watch;
+
+/// The help text on inputs and outputs.
+pub const MEDIA_HELP: &str = "\
+Frames on standard input and output have a 4-byte big-endian prefix: one byte for the kind (0 data, 1 audio,
+2 video, 3 video keyframe) and three for the length, at most 1 MiB. Each UDP datagram is one data frame.
+Frames are sent as they arrive, so the input must be paced like a live source.";

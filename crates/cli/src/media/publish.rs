@@ -1,0 +1,78 @@
+//! `publish`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use blindrelay_client::node::{PublisherConfig, PublisherEnd, PublisherEvent, PublisherState};
+use blindrelay_client::{Error, Frame, Publisher};
+use clap::Args;
+
+use super::session::{Client, SessionOptions, State, Update, run_session};
+use super::sink::Sink;
+use super::source::{Source, SourceOptions};
+use crate::context::{Context, MANIFEST_PATH};
+use crate::failure::{FailureKind, classify_refusal};
+
+#[derive(Args)]
+pub struct PublishOptions {
+    /// The publisher's credential, which names the channel
+    #[arg(long, value_name = "FILE", default_value = "publisher.key")]
+    credential: PathBuf,
+    /// The signed manifest
+    #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
+    manifest: PathBuf,
+    #[command(flatten)]
+    source: SourceOptions,
+    #[command(flatten)]
+    session: SessionOptions,
+}
+
+pub async fn publish_channel(context: &Context, options: PublishOptions) -> Result<()> {
+    let (credential, trust) = context.load_credential(&options.credential, &options.manifest, "publisher")?;
+    let source = Source::open(&options.source).await?;
+    let config = PublisherConfig { signer: credential.signer, trust, audit: None };
+    let publisher = Publisher::start(config, &options.session.get_network_options())?;
+    run_session(context.output, &options.session, &publisher, Some(source), Sink::Discard).await
+}
+
+impl Client for Publisher {
+    fn get_unreached_message(&self) -> Option<&'static str> {
+        Some("the broadcast never started: no relay, or no majority of the roster, answered")
+    }
+
+    async fn next_update(&self) -> Option<Update> {
+        Some(match self.next_event().await? {
+            PublisherEvent::State(state) => Update::State(describe_state(state)),
+            PublisherEvent::KeyframeRequested => Update::KeyframeRequested,
+            PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
+        })
+    }
+
+    async fn close(&self) {
+        self.close().await;
+    }
+
+    async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
+        self.send_frame(frame).await
+    }
+}
+
+fn describe_state(state: PublisherState) -> State {
+    match state {
+        PublisherState::Starting => State::new("starting", "waiting for the roster and a relay"),
+        PublisherState::Live => State::established("live", "subscribers can watch"),
+        PublisherState::Paused => State::new(
+            "paused",
+            "the roster does not answer, so removals cannot be checked; sending resumes when it does",
+        ),
+        PublisherState::Ended(reason) => {
+            let failure_kind = match reason {
+                PublisherEnd::Stopped => None,
+                PublisherEnd::Superseded => Some(FailureKind::Superseded),
+                PublisherEnd::Refused(error) => Some(classify_refusal(error)),
+                PublisherEnd::NotRegistered(_) => Some(FailureKind::Denied),
+            };
+            State::ended(reason, failure_kind)
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! The loop that `publish`, `watch` and `call` share: it moves frames, prints states and stops on a signal.
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Result;
+use blindrelay_client::{Error, Frame, NetworkOptions, SealError};
+use blindrelay_net::LinkProfile;
+use clap::Args;
+use indicatif::ProgressBar;
+use serde::Serialize;
+use serde_json::json;
+
+use super::sink::Sink;
+use super::source::Source;
+use crate::context::StopSignals;
+use crate::expiry::parse_duration;
+use crate::failure::{FailureKind, failure};
+use crate::output::Output;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a frame from standard input is offered again during a pause.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a stopping session may take to deliver the frames that it has already received.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Args)]
+pub struct SessionOptions {
+    /// Stop after this long [default: run until Ctrl-C]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// For testing, drop this share of the packets to and from the cluster
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..100))]
+    loss_percent: u8,
+}
+
+impl SessionOptions {
+    pub fn get_network_options(&self) -> NetworkOptions {
+        let link = LinkProfile { loss_percent: self.loss_percent.into(), ..LinkProfile::default() };
+        NetworkOptions { link, ..NetworkOptions::default() }
+    }
+}
+
+/// A client's state in plain terms.
+#[derive(Default, Serialize)]
+pub struct State {
+    #[serde(rename = "state")]
+    pub name: &'static str,
+    pub message: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub safety_code: Option<String>,
+    /// The command's failure if this is the client's last state.
+    #[serde(skip)]
+    pub failure_kind: Option<FailureKind>,
+    /// Whether the state shows that the client has reached the other end.
+    #[serde(skip)]
+    pub is_established: bool,
+}
+
+impl State {
+    pub fn new(name: &'static str, message: impl ToString) -> Self {
+        Self { name, message: message.to_string(), ..Self::default() }
+    }
+
+    pub fn established(name: &'static str, message: impl ToString) -> Self {
+        Self { is_established: true, ..Self::new(name, message) }
+    }
+
+    pub fn ended(reason: impl ToString, failure_kind: Option<FailureKind>) -> Self {
+        Self { failure_kind, ..Self::new("ended", reason) }
+    }
+}
+
+/// An event of any client.
+pub enum Update {
+    State(State),
+    Frame(Frame),
+    Gap { frame_count: u64 },
+    KeyframeRequested,
+    Bitrate { bits_per_second: u64 },
+    RelayChanged { address: SocketAddr },
+}
+
+/// A publisher, viewer or call party.
+pub trait Client {
+    /// The error of a session that stops before any state with [`State::is_established`], if that is a failure.
+    fn get_unreached_message(&self) -> Option<&'static str>;
+    async fn next_update(&self) -> Option<Update>;
+    async fn close(&self);
+
+    async fn send_frame(&self, _frame: Frame) -> Result<u64, Error> {
+        Err(Error::Closed)
+    }
+}
+
+#[derive(Default, Serialize)]
+struct Totals {
+    sent_frame_count: u64,
+    /// Frames of the input that were dropped during a pause.
+    unsent_frame_count: u64,
+    received_frame_count: u64,
+    received_byte_count: u64,
+    missing_frame_count: u64,
+}
+
+impl std::fmt::Display for Totals {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let sent = format!("sent {} frames", self.sent_frame_count);
+        let bytes = indicatif::HumanBytes(self.received_byte_count);
+        let received =
+            format!("received {} frames ({bytes}), {} missing", self.received_frame_count, self.missing_frame_count);
+        match (self.sent_frame_count, self.received_frame_count) {
+            (0, 0) => write!(formatter, "no frames"),
+            (_, 0) => write!(formatter, "{sent}"),
+            (0, _) => write!(formatter, "{received}"),
+            _ => write!(formatter, "{sent}, {received}"),
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct Event<T> {
+    event: &'static str,
+    #[serde(flatten)]
+    fields: T,
+}
+
+struct Session<'a, C> {
+    client: &'a C,
+    output: Output,
+    spinner: ProgressBar,
+    totals: RefCell<Totals>,
+    is_keyframe_requested: Cell<bool>,
+    is_established: Cell<bool>,
+}
+
+/// Runs `client` until it ends, `source` ends, the duration passes or a stop signal arrives.
+pub async fn run_session(
+    output: Output,
+    options: &SessionOptions,
+    client: &impl Client,
+    source: Option<Source>,
+    sink: Sink,
+) -> Result<()> {
+    let mut signals = StopSignals::register()?;
+    let session = Session {
+        client,
+        output,
+        spinner: output.create_spinner(),
+        totals: RefCell::default(),
+        is_keyframe_requested: Cell::new(false),
+        is_established: Cell::new(false),
+    };
+    let mut updates = pin!(session.handle_updates(sink));
+    let mut has_updates_ended = false;
+    let mut result = tokio::select! {
+        result = &mut updates => {
+            has_updates_ended = true;
+            result
+        }
+        result = session.send_frames(source) => result,
+        () = signals.wait_for_signal() => Ok(()),
+        () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
+        () = session.report_progress() => Ok(()),
+    };
+    client.close().await;
+    if !has_updates_ended {
+        result = result.and(tokio::time::timeout(FLUSH_TIMEOUT, updates).await.unwrap_or(Ok(())));
+    }
+    session.spinner.finish_and_clear();
+    let totals = session.totals.borrow();
+    if output.is_json || session.is_established.get() {
+        output.print_notice(Event { event: "summary", fields: &*totals }, format_args!("summary: {totals}"));
+    }
+    result
+}
+
+impl<C: Client> Session<'_, C> {
+    fn check_established(&self) -> Result<()> {
+        let message = self.client.get_unreached_message().filter(|_| !self.is_established.get());
+        message.map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}")))
+    }
+
+    /// Prints an event that only programs need.
+    fn print_json_event(&self, event: &'static str, fields: impl Serialize) {
+        if self.output.is_json {
+            self.output.print_notice(Event { event, fields }, "");
+        }
+    }
+
+    async fn report_progress(&self) {
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            self.print_json_event("progress", &*self.totals.borrow());
+            self.spinner.set_message(self.totals.borrow().to_string());
+        }
+    }
+
+    /// Returns at the end of the input. If the client ends first, its last update gives the reason.
+    async fn send_frames(&self, source: Option<Source>) -> Result<()> {
+        let Some(mut source) = source else { return pending().await };
+        while let Some(frame) = source.read_frame().await? {
+            loop {
+                match self.client.send_frame(frame.clone()).await {
+                    Ok(_) => self.totals.borrow_mut().sent_frame_count += 1,
+                    Err(Error::Seal(SealError::Paused)) if source.supports_backpressure() => {
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                        continue;
+                    }
+                    Err(Error::Seal(SealError::Paused)) => {
+                        self.totals.borrow_mut().unsent_frame_count += 1;
+                        source.request_keyframe();
+                    }
+                    Err(Error::Closed) => pending().await,
+                    Err(error) => return Err(error.into()),
+                }
+                break;
+            }
+            if self.is_keyframe_requested.take() {
+                source.request_keyframe();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns when the client has ended, with the failure of its last state.
+    async fn handle_updates(&self, mut sink: Sink) -> Result<()> {
+        let mut last_state = State::default();
+        while let Some(update) = self.client.next_update().await {
+            match update {
+                Update::State(state) => {
+                    self.is_established.set(self.is_established.get() || state.is_established);
+                    // A person reads the reason for a failure once, in the error line.
+                    if self.output.is_json || state.failure_kind.is_none() {
+                        let text = format_args!("{}: {}", state.name, state.message);
+                        self.spinner
+                            .suspend(|| self.output.print_notice(Event { event: "state", fields: &state }, text));
+                    }
+                    last_state = state;
+                }
+                Update::Frame(frame) => {
+                    sink.write_frame(&frame).await?;
+                    let mut totals = self.totals.borrow_mut();
+                    totals.received_frame_count += 1;
+                    totals.received_byte_count += frame.payload.len() as u64;
+                }
+                Update::Gap { frame_count } => {
+                    self.totals.borrow_mut().missing_frame_count += frame_count;
+                    self.print_json_event("gap", json!({ "frame_count": frame_count }));
+                }
+                Update::KeyframeRequested => {
+                    self.is_keyframe_requested.set(true);
+                    self.print_json_event("keyframe_requested", json!({}));
+                }
+                Update::Bitrate { bits_per_second } => {
+                    self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
+                }
+                Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),
+            }
+        }
+        let State { failure_kind, message, .. } = last_state;
+        failure_kind.map_or(Ok(()), |kind| Err(crate::failure::Failure { kind, message }.into()))
+    }
+}

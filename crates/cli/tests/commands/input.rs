@@ -1,0 +1,87 @@
+use std::os::unix::fs::PermissionsExt;
+
+use crate::support::{Cluster, Workspace};
+
+#[test]
+fn bad_input_gets_one_line_and_changes_nothing() {
+    let cluster = Cluster::create(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let invite = cluster.read_file("source.invite");
+    cluster.write_file("truncated", &invite[..200]);
+    cluster.write_file("damaged", format!("{}{}", &invite[..100], &invite[108..]));
+    cluster.write_file("binary", [0xff, 0xfe, b'a', 0]);
+    cluster.write_file("members.csv", "name,email\nAda,ada@example.org\nBen,ben\x1b[2J\n");
+    cluster.write_file("bad-hosts.txt", "# nodes\nrelay 127.0.0.1:7400\n");
+    cluster.run_command("key create");
+    for (arguments, cause) in [
+        ("publsh", "similar subcommand"),
+        ("watch", "<TICKET>"),
+        ("relay --threads 0", "--threads"),
+        ("publish --input tcp://127.0.0.1:1", "--input"),
+        ("publish --loss-percent 101", "--loss-percent"),
+        ("publish --credential reporter.key", "has the role reporter"),
+        ("-C missing status", "\"missing\""),
+        ("watch missing", "cannot read \"missing\""),
+        ("watch source.invite", "expected a record of kind \"ticket\", found \"invite\""),
+        ("watch hosts.txt", "more than one"),
+        ("call dial truncated", "truncated"),
+        ("call dial damaged", "checksum"),
+        ("call dial binary", "UTF-8"),
+        ("organization create", "already exists"),
+        ("key create", "already exists"),
+        ("channel create news", "already exists"),
+        ("channel create ../news", "ASCII letters"),
+        ("credential create reporter", "already issued"),
+        ("credential create publisher --name second", "needs --channel"),
+        ("credential create reporter --name second --valid-for 5", "--valid-for"),
+        ("invite create second --output source.invite", "already exists"),
+        ("manifest sign bad-hosts.txt", "line 2"),
+        ("relay", "lists no relay"),
+        ("roster", "lists no roster node"),
+        ("subscriber add ada --channel news", "not an email address"),
+        ("subscriber import members.csv --channel news --output tickets.csv", "row 3: \"ben\\u{1b}[2J\""),
+    ] {
+        cluster.assert_failure(arguments, 2, cause);
+    }
+    cluster.assert_failure("invite create second --output missing/invite", 1, "cannot write");
+}
+
+#[test]
+fn files_of_another_organization_are_refused() {
+    let (cluster, other) = (Cluster::create(1, 1), Cluster::create(1, 1));
+    cluster.write_file("other.manifest", other.read_file("manifest"));
+    cluster.assert_failure("status --manifest other.manifest", 2, "another organization");
+    cluster.assert_failure("manifest sign hosts.txt --manifest other.manifest", 2, "another organization");
+    cluster.write_file("news.subscribers", other.read_file("news.subscribers"));
+    cluster.assert_failure("subscriber add ada@example.org --channel news", 2, "another organization");
+}
+
+#[test]
+fn passphrases_protect_organization_and_administrator_keys() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("first", "correct horse\r\n");
+    cluster.write_file("second", "battery staple");
+    cluster.run_command("credential create administrator --name locked --new-passphrase-file second");
+    cluster.assert_failure("status --credential locked.key", 2, "--passphrase-file");
+    cluster.assert_failure("status --credential locked.key --passphrase-file first", 2, "passphrase is incorrect");
+    cluster.run_command("status --credential locked.key --passphrase-file second");
+
+    cluster.run_command("organization create --output other.key --new-passphrase-file first");
+    let sign_manifest = "manifest sign hosts.txt --organization other.key --manifest other.manifest";
+    cluster.assert_failure(&format!("{sign_manifest} --passphrase-file second"), 2, "passphrase is incorrect");
+    let mut process = cluster.spawn_process(&format!("{sign_manifest} --passphrase-file -"));
+    process.write_stdin(b"correct horse\n");
+    process.assert_exit(0);
+
+    for name in ["organization.key", "locked.key", "publisher.key", "news.subscribers"] {
+        assert_eq!(cluster.get_path(name).metadata().unwrap().permissions().mode() & 0o777, 0o600, "{name}");
+    }
+}
+
+#[test]
+fn completions_cover_subcommands_and_flags() {
+    for shell in ["bash", "fish", "zsh"] {
+        let script = Workspace::new().run_command(&format!("completions {shell}"));
+        assert!(script.contains("readmit") && script.contains("dry-run"), "{shell}");
+    }
+}

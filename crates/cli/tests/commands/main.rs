@@ -1,0 +1,10 @@
+//! Each job of an operator, administrator, publisher and reporter, through the real binary.
+
+mod broadcast;
+mod calls;
+mod input;
+mod media;
+mod operations;
+mod subscribers;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,116 @@
+use std::net::{Ipv4Addr, UdpSocket};
+use std::time::Duration;
+
+use crate::support::{Cluster, Port, Process, wait_until};
+
+/// Returns 40 frames of all four kinds and of lengths from 0 to 39,000 bytes, with their prefixes.
+fn create_frames(seed: u8) -> Vec<u8> {
+    let encode_frame = |index: u8| {
+        let length = u32::from(index) * 1000;
+        let prefix = (u32::from(3 - index % 4) << 24 | length).to_be_bytes();
+        prefix.into_iter().chain((0..length).map(move |offset| (offset as u8) ^ index ^ seed))
+    };
+    (0..40).flat_map(encode_frame).collect()
+}
+
+/// Writes `bytes` at about 1.6 Mbit/s, like a live source.
+fn write_paced(process: &mut Process, bytes: &[u8]) {
+    for chunk in bytes.chunks(4000) {
+        process.write_stdin(chunk);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Calls `send_padding` until `viewer` has joined, so that it receives every later frame.
+#[track_caller]
+fn wait_for_playback(viewer: &Process, mut send_padding: impl FnMut()) {
+    let is_playing = || {
+        send_padding();
+        viewer.get_events("state").iter().any(|event| event["state"] == "playing")
+    };
+    wait_until(is_playing, || viewer.get_stderr());
+}
+
+#[track_caller]
+fn wait_for_stdout(process: &Process, expected: &[u8]) {
+    let describe_failure =
+        || format!("{} of {} bytes:\n{}", process.get_stdout().len(), expected.len(), process.get_stderr());
+    wait_until(|| process.get_stdout().ends_with(expected), describe_failure);
+}
+
+#[test]
+fn broadcast_copies_frames_from_stdin_to_stdout() {
+    let cluster = Cluster::start(2, 1);
+    let mut publisher = cluster.start_publisher("--input -");
+    let viewer = cluster.start_viewer("ada", "--output -");
+    wait_for_playback(&viewer, || publisher.write_stdin(&[0; 4]));
+    let frames = create_frames(0);
+    write_paced(&mut publisher, &frames);
+    publisher.assert_exit(0);
+    wait_for_stdout(&viewer, &frames);
+}
+
+#[test]
+fn call_copies_frames_from_stdin_to_stdout_both_ways() {
+    let cluster = Cluster::start(1, 1);
+    let (mut listener, mut caller) = cluster.start_call("--input - --output -", "--input - --output -");
+    write_paced(&mut listener, &create_frames(1));
+    write_paced(&mut caller, &create_frames(2));
+    wait_for_stdout(&caller, &create_frames(1));
+    wait_for_stdout(&listener, &create_frames(2));
+    caller.assert_exit(0);
+}
+
+#[test]
+fn malformed_stdin_ends_the_publisher() {
+    let cluster = Cluster::start(1, 1);
+    let mut publisher = cluster.start_publisher("--input -");
+    publisher.write_stdin(b"GET / HTTP/1.0");
+    publisher.assert_exit(2);
+    assert!(publisher.get_stderr().contains("frame prefix 0x47455420"));
+}
+
+/// Needs ffmpeg. Without it the test is skipped, except in CI.
+#[test]
+fn mpeg_ts_decodes_after_15_percent_loss_on_both_client_links() {
+    if std::process::Command::new("ffmpeg").arg("-version").output().is_err() {
+        assert!(std::env::var_os("CI").is_none(), "CI requires ffmpeg");
+        return eprintln!("skipped: ffmpeg is not installed");
+    }
+    let cluster = Cluster::start(3, 1);
+    let run_ffmpeg = |arguments: &str| {
+        Process::spawn(&mut cluster.create_command("ffmpeg", &format!("-nostdin -loglevel error {arguments}")))
+    };
+    let source = "-f lavfi -i testsrc2=size=320x240:rate=30 -f lavfi -i sine -t 8";
+    run_ffmpeg(&format!("{source} -c:v mpeg2video -b:v 800k -c:a mp2 source.ts")).assert_exit(0);
+    let hash_frames = "-map 0:v -f framemd5 -";
+    let mut reference = run_ffmpeg(&format!("-i source.ts {hash_frames}"));
+    reference.assert_exit(0);
+
+    let ports = [Port::reserve(), Port::reserve()];
+    let [input, output] = ports.each_ref().map(|port| format!("udp://127.0.0.1:{}", port.number));
+    let _publisher = cluster.start_publisher(&format!("--input {input} --loss-percent 15"));
+    let viewer = cluster.start_viewer("ada", &format!("--output {output} --loss-percent 15"));
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let null_packet = [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; 184]].concat();
+    wait_for_playback(&viewer, || drop(socket.send_to(&null_packet, (Ipv4Addr::LOCALHOST, ports[0].number))));
+    let mut decoder = run_ffmpeg(&format!("-f mpegts -i {output}?timeout=10000000 {hash_frames}"));
+    let is_bound = || std::fs::read_to_string("/proc/net/udp").unwrap().contains(&format!(":{:04X} ", ports[1].number));
+    wait_until(is_bound, || decoder.get_stderr());
+    run_ffmpeg(&format!("-re -i source.ts -c copy -f mpegts {input}?pkt_size=1316")).assert_exit(0);
+    decoder.wait_for_exit();
+
+    let list_hashes = |process: &Process| -> Vec<String> {
+        let text = process.get_stdout_text();
+        text.lines().filter(|line| !line.starts_with('#')).map(|line| line.rsplit(' ').next().unwrap().into()).collect()
+    };
+    let (expected, decoded) = (list_hashes(&reference), list_hashes(&decoder));
+    assert_eq!(expected.len(), 240);
+    assert!(
+        decoded == expected,
+        "decoded {} pictures:\n{}{}",
+        decoded.len(),
+        decoder.get_stderr(),
+        viewer.get_stderr()
+    );
+}

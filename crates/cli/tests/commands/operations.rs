@@ -1,0 +1,231 @@
+use std::net::{Ipv4Addr, Ipv6Addr, UdpSocket};
+
+use blindrelay_net::process::Signal;
+
+use crate::support::{BINARY, Cluster, Node, Process, Workspace, wait_until};
+
+#[test]
+fn dev_prints_commands_that_work_and_cleans_up() {
+    let workspace = Workspace::new();
+    let mut dev = Process::spawn(&mut workspace.create_command(BINARY, "dev"));
+    wait_until(|| dev.get_stdout_text().contains("Ctrl-C"), || dev.get_stderr());
+    let text = dev.get_stdout_text();
+    let start_command = |name: &str| {
+        let line = text.lines().find(|line| line.contains(" -C ") && line.contains(&format!(" {name}"))).unwrap();
+        Process::spawn(workspace.create_command("sh", "-c").arg(format!("exec {line} --json")))
+    };
+    let [_publisher, mut viewer, listener, caller] =
+        ["publish", "watch", "call listen", "call dial"].map(start_command);
+    [&viewer, &listener, &caller].into_iter().for_each(Process::wait_for_frames);
+    start_command("status").assert_exit(0);
+    start_command("subscriber remove").assert_exit(0);
+    viewer.assert_exit(4);
+
+    let directory = text.split(" -C ").nth(1).unwrap().split(' ').next().unwrap();
+    assert!(std::path::Path::new(directory).exists());
+    dev.terminate();
+    assert!(!std::path::Path::new(directory).exists());
+}
+
+#[test]
+fn rolling_restart_of_all_relays_loses_no_frame() {
+    let mut cluster = Cluster::start(3, 1);
+    let _publisher = cluster.start_publisher("");
+    let (listener, caller) = cluster.start_call("", "");
+    let receivers = [cluster.start_viewer("ada", ""), cluster.start_viewer("ben", ""), listener, caller];
+    receivers.iter().for_each(Process::wait_for_frames);
+    for relay in &mut cluster.relays {
+        relay.process().terminate();
+        relay.process().wait_for_stderr("\"remaining_viewer_count\":0");
+        relay.start_process("");
+        receivers[0].wait_for_frames();
+    }
+    for receiver in &receivers {
+        receiver.wait_for_frames();
+        assert!(receiver.get_events("relay").len() >= 2, "{}", receiver.get_stderr());
+        assert_eq!(receiver.get_progress("missing_frame_count"), 0, "{}", receiver.get_stderr());
+    }
+}
+
+#[test]
+fn draining_relay_is_unhealthy_and_exits_at_its_timeout() {
+    let mut cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("");
+    let viewer = cluster.start_viewer("ada", "");
+    viewer.wait_for_frames();
+    let relay = &mut cluster.relays[0];
+    relay.process().send_signal(Signal::Terminate);
+    relay.process().wait_for_state("draining");
+    assert_eq!(relay.fetch_path("/health"), (503, "draining\n".to_owned()));
+    relay.process().assert_exit(0);
+    relay.process().wait_for_stderr("\"remaining_viewer_count\":1");
+}
+
+#[test]
+fn removal_survives_the_replacement_of_every_roster_node() {
+    let mut cluster = Cluster::start(1, 3);
+    let [_, viewer] = ["ada", "ben"].map(|name| cluster.start_viewer(name, ""));
+    cluster.run_command("subscriber remove ada@example.org --channel news");
+    for index in 0..3 {
+        cluster.roster[index] = Node::new("roster", Ipv4Addr::LOCALHOST.into());
+        cluster.write_hosts();
+        cluster.assert_failure("manifest sign hosts.txt", 2, "--change-roster");
+        cluster.run_command("manifest sign hosts.txt --change-roster");
+        cluster.copy_manifest(&cluster.roster[index]);
+        cluster.roster[index].start_process("");
+        cluster.run_command("manifest push");
+        cluster.wait_for_status(|status| status["healthy"] == true);
+    }
+    let _publisher = cluster.start_publisher("");
+    viewer.wait_for_frames();
+    cluster.spawn_process("watch ada.ticket").assert_exit(4);
+}
+
+#[test]
+fn pushed_manifest_adds_and_drops_relays_and_is_stored() {
+    let mut cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("");
+    let viewer = cluster.start_viewer("ada", "");
+    viewer.wait_for_frames();
+    let first_manifest = cluster.read_file("manifest");
+
+    cluster.relays.push(Node::new("relay", Ipv4Addr::LOCALHOST.into()));
+    cluster.write_hosts();
+    assert_eq!(cluster.run_json("manifest sign hosts.txt")["version"], 2);
+    cluster.assert_failure("manifest push --timeout 5s", 3, "1 of 3 nodes did not confirm");
+    cluster.copy_manifest(&cluster.relays[1]);
+    cluster.relays[1].start_process("");
+    cluster.run_command("manifest push");
+    viewer.wait_for_frames();
+
+    let mut dropped_relay = cluster.relays.remove(0);
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    dropped_relay.process().terminate();
+    viewer.wait_for_frames();
+    for node in cluster.iter_nodes() {
+        wait_until(|| node.workspace.read_file("manifest") == cluster.read_file("manifest"), || node.role.to_owned());
+    }
+
+    cluster.write_file("old.manifest", first_manifest);
+    cluster.assert_failure("manifest push --manifest old.manifest --timeout 5s", 2, "a node has manifest version 3");
+    let listing = cluster.run_command("manifest show");
+    assert!(listing.ends_with(&cluster.read_file("hosts.txt")), "{listing}");
+}
+
+#[test]
+fn pushed_revocation_stops_a_publisher_and_an_administrator() {
+    let cluster = Cluster::start(2, 1);
+    let mut publisher = cluster.start_publisher("");
+    let mut viewer = cluster.start_viewer("ada", "");
+    viewer.wait_for_frames();
+    cluster.write_file("stolen.manifest", cluster.read_file("manifest"));
+
+    cluster.run_command("credential create administrator --name successor");
+    cluster.assert_failure("credential revoke adminstrator", 6, "did you mean \"administrator\"");
+    cluster.run_command("credential revoke administrator");
+    cluster.assert_failure("manifest push", 4, "revoked");
+    cluster.run_command("manifest push --credential successor.key");
+    viewer.assert_exit(4);
+    let (exit_code, _) =
+        cluster.run_to_exit("subscriber add eve@example.org --channel news --manifest stolen.manifest");
+    assert_eq!(exit_code, 4);
+
+    cluster.run_command("credential revoke publisher");
+    cluster.run_command("manifest push --credential successor.key");
+    publisher.assert_exit(4);
+    cluster.run_command("manifest sign hosts.txt");
+    assert_eq!(cluster.run_json("manifest show")["revoked"].as_array().unwrap().len(), 2);
+    assert_eq!(cluster.run_json("credential list")[0]["state"], "revoked");
+}
+
+#[test]
+fn cluster_runs_on_ipv6_with_several_threads() {
+    if UdpSocket::bind((Ipv6Addr::LOCALHOST, 0)).is_err() {
+        return eprintln!("skipped: this machine has no IPv6 loopback address");
+    }
+    let create_node = |role| Node::new(role, Ipv6Addr::LOCALHOST.into());
+    let mut cluster =
+        Cluster::with_nodes(vec![create_node("relay"), create_node("relay")], vec![create_node("roster")]);
+    cluster.start_nodes("--threads 3");
+    let _publisher = cluster.start_publisher("");
+    let viewers = ["ada", "ben", "eve"].map(|name| cluster.start_viewer(name, ""));
+    viewers.iter().for_each(Process::wait_for_frames);
+    cluster.wait_for_status(|status| status["channel"]["viewer_count"] == 3 && status["channel"]["state"] == "live");
+    cluster.start_call("", "").1.wait_for_frames();
+}
+
+#[test]
+fn relay_listens_behind_a_separate_advertised_address() {
+    let mut cluster = Cluster::create(1, 1);
+    let (public_socket, private_port) =
+        (UdpSocket::bind(cluster.relays[0].address).unwrap(), crate::support::Port::reserve());
+    let private_address = std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, private_port.number));
+    // Forwards between the relay and the newest client, like a port mapping.
+    std::thread::spawn(move || {
+        let (mut buffer, mut client) = ([0; 2048], private_address);
+        while let Ok((length, source)) = public_socket.recv_from(&mut buffer) {
+            let destination = if source == private_address { client } else { private_address };
+            client = if source == private_address { client } else { source };
+            let _ = public_socket.send_to(&buffer[..length], destination);
+        }
+    });
+    cluster.start_nodes(&format!("--listen {private_address}"));
+    assert_eq!(cluster.run_json("status")["nodes"][0]["address"], cluster.relays[0].address.to_string());
+}
+
+#[test]
+fn metrics_status_and_logs_report_health_without_private_data() {
+    let mut cluster = Cluster::start(1, 1);
+    assert_eq!(cluster.run_json("status --channel news")["channel"]["state"], "offline");
+    let _publisher = cluster.start_publisher("");
+    let viewer = cluster.start_viewer("subscriber-name", "");
+    viewer.wait_for_frames();
+    cluster.wait_for_status(|status| status["channel"]["state"] == "live" && status["nodes"][0]["viewer_count"] == 1);
+
+    let relay = &cluster.relays[0];
+    wait_until(|| relay.get_metric("viewers ") == 1, || relay.fetch_path("/metrics").1);
+    assert!(relay.get_metric("viewer_sent_bytes_total") > 0);
+    let event_count = relay.get_metric("events_total");
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    (1..=100).for_each(|length| drop(socket.send_to(&vec![0xa5; length], relay.address)));
+    wait_until(|| relay.get_metric("events_total") >= event_count + 100, || relay.fetch_path("/metrics").1);
+    viewer.wait_for_frames();
+
+    for node in cluster.relays.iter_mut().chain(&mut cluster.roster) {
+        assert_eq!(node.fetch_path("/health"), (200, "serving\n".to_owned()));
+        let limits = std::fs::read_to_string(format!("/proc/{}/limits", node.process().id())).unwrap();
+        assert!(limits.lines().any(|line| line.split_whitespace().eq("Max core file size 0 0 bytes".split(' '))));
+        let (_, metrics) = node.fetch_path("/metrics");
+        node.process().send_signal(Signal::Kill);
+        let log = node.process().get_stderr();
+        assert!(log.lines().all(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()["level"].is_string()));
+        for private_text in ["127.0.0.1", "subscriber-name", "news", "blindrelay-"] {
+            assert!(!log.contains(private_text) && !metrics.contains(private_text), "{private_text}:\n{log}{metrics}");
+        }
+    }
+}
+
+#[test]
+fn commands_and_nodes_warn_before_an_expiry() {
+    let mut cluster = Cluster::start(1, 1);
+    assert_eq!(cluster.run_to_exit("status").1.get_stderr(), "");
+    cluster.run_command("credential create administrator --name temporary --valid-for 20d");
+    cluster.run_command("manifest sign hosts.txt --valid-for 10d");
+    let warnings = cluster.run_to_exit("manifest push --credential temporary.key").1.get_stderr();
+    assert!(
+        warnings.contains("the credential expires at") && warnings.contains("the manifest expires at"),
+        "{warnings}"
+    );
+    cluster.relays[0].process().wait_for_stderr("the manifest expires");
+    cluster.roster[0].process().wait_for_stderr("the manifest expires");
+
+    let (_, process) =
+        cluster.run_to_exit("subscriber add ada@example.org --channel news --credential temporary.key -o ticket");
+    assert!(process.get_stderr().contains("the validity ends with the credential's"));
+    cluster.spawn_process("watch ticket").wait_for_stderr("the ticket expires at");
+    assert!(
+        cluster.run_to_exit("subscriber list --channel news").1.get_stderr().contains("1 ticket expired or expiring")
+    );
+}
