@@ -69,6 +69,11 @@ impl KeySchedule {
         self.view_time.is_some()
     }
 
+    /// Returns whether the newest view is recent enough for a new generation to be valid at `now`.
+    pub fn is_view_fresh(&self, now: Instant) -> bool {
+        now < self.compute_valid_until()
+    }
+
     pub fn is_paused(&self, now: Instant) -> bool {
         now >= self.sealer.valid_until && self.pending.iter().all(|generation| now >= generation.valid_until)
     }

@@ -71,7 +71,7 @@ pub struct BroadcastSender {
     tree: KeyTree,
     sessions: SessionTable,
     hellos: HelloTable,
-    /// Finished handshakes that wait for the first roster view or for room in the next key update.
+    /// Finished handshakes that wait for a fresh roster view or for room in the next key update.
     deferred: VecDeque<(HelloId, Box<FinishedHandshake>)>,
     revoked_serials: FxHashMap<SubscriberId, Serial>,
     generation: u64,
@@ -174,6 +174,7 @@ impl BroadcastSender {
         if self.generation == 0 {
             self.advance(now);
         }
+        self.answer_handshakes(now);
     }
 
     /// Processes a viewer's signal. Replies go back along `route`.
@@ -279,7 +280,9 @@ impl BroadcastSender {
     }
 
     fn answer_handshakes(&mut self, now: Now) {
+        // A ticket may have been removed since a stale view, so its handshake waits like the frames do.
         while self.generation > 0
+            && self.schedule.is_view_fresh(now.instant)
             && self.tree.can_insert()
             && let Some((hello_id, handshake)) = self.deferred.pop_front()
         {

@@ -118,6 +118,21 @@ fn nobody_is_admitted_before_the_first_roster_view() {
 }
 
 #[test]
+fn nobody_is_admitted_while_the_roster_view_is_stale() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    broadcast.has_roster = false;
+    broadcast.run(2600);
+    let (admitted, removed) = (broadcast.add_viewer(0), broadcast.add_viewer(1));
+    broadcast.run(1000);
+    assert_eq!(broadcast.sender.get_stats().admission_count, 0);
+    broadcast.remove(1);
+    broadcast.has_roster = true;
+    broadcast.run(1500);
+    broadcast.assert_gapless(admitted);
+    assert_eq!(broadcast.viewers[removed].refusal, Some(Refusal::Removed));
+}
+
+#[test]
 fn invalid_tickets_are_refused_with_their_reason() {
     let mut broadcast = Broadcast::with_viewers(0);
     let mut entropy = Entropy::from_seed(99);
