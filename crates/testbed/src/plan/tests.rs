@@ -87,8 +87,9 @@ fn tickets_and_invites_lead_to_the_zone() {
 #[test]
 fn repeated_random_drains_reach_every_relay_once() {
     let (head, _) = BUSY_NIGHT_FAULTS.split_once("[[event]]").unwrap();
-    let format_event =
-        |index: u32| format!("[[event]]\nat_s = {}\naction = 'drain'\ntarget = 'relay:random'\nduration_s = 1\n", 2 * index);
+    let format_event = |index: u32| {
+        format!("[[event]]\nat_s = {}\naction = 'drain'\ntarget = 'relay:random'\nduration_s = 1\n", 2 * index)
+    };
     let steps = collect_steps(&create_plan(&(head.to_owned() + &(0..60).map(format_event).collect::<String>())), &[]);
     assert!((0..60).all(|index| steps.iter().any(|(_, step)| *step == Step::Drain(Member::Relay(index)))));
 }
@@ -98,7 +99,8 @@ fn a_partition_blocks_only_its_sides_and_directions() {
     let (relay, roster, viewer) = (Member::Relay(0), Member::Roster(0), Member::Viewer(0));
     let list_blocked_links = |is_one_way, peers| {
         let (effect, start) = (Effect::Partition { is_one_way }, Duration::ZERO);
-        let fault = Fault { event_index: 0, effect, start, end: None, targets: vec![relay], peers, ingest_streams: vec![] };
+        let fault =
+            Fault { event_index: 0, effect, start, end: None, targets: vec![relay], peers, ingest_streams: vec![] };
         [(relay, roster), (roster, relay), (relay, viewer), (viewer, relay), (viewer, roster)]
             .map(|(sender, receiver)| fault.is_blocking(sender, receiver))
     };
