@@ -1,0 +1,198 @@
+//! The two ends of a broadcast or a call exchange signals, key slices and bundles.
+//!
+//! A sealed signal is edited either as it is or beneath its encryption, as a hostile subscriber or caller can.
+
+use std::sync::{Arc, Mutex};
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use blindrelay_e2ee::audit::{Scope, SecretName};
+use blindrelay_e2ee::{
+    BroadcastReceiver, BroadcastSender, CallEvent, CallSession, KeyLog, ReceivedFrame, ReceiverEvent,
+};
+use blindrelay_proto::noise::encode_nonce;
+use blindrelay_proto::{Entropy, KeyUpdate, Now, Route, codec};
+use bytes::Bytes;
+
+use super::mutator::Mutator;
+use crate::fixture::{CHANNEL, FIXTURE, create_frame, get_time};
+
+/// The keys of all signal channels.
+#[derive(Default)]
+struct SignalKeys(Mutex<Vec<LessSafeKey>>);
+
+impl KeyLog for SignalKeys {
+    fn log_secret(&self, _scope: Scope, name: SecretName, secret: &[u8]) {
+        if let (SecretName::Session, Ok(key)) = (name, UnboundKey::new(&AES_128_GCM, secret)) {
+            self.0.lock().unwrap().push(LessSafeKey::new(key));
+        }
+    }
+}
+
+impl SignalKeys {
+    /// Edits the plaintext of the sealed field that ends `signal`, if it has one, and then the whole signal.
+    fn edit_signal(&self, mutator: &Mutator, signal: &[u8]) -> Vec<Vec<u8>> {
+        let keys = self.0.lock().unwrap();
+        let reseal_field = |offset: usize| {
+            let (counter, ciphertext): (u64, _) = codec::decode_prefix(codec::decode(&signal[offset..]).ok()?).ok()?;
+            let (key, plaintext) = keys.iter().find_map(|key| {
+                Some((
+                    key,
+                    key.open_in_place(encode_nonce(counter), Aad::empty(), &mut ciphertext.to_vec()).ok()?.to_vec(),
+                ))
+            })?;
+            let seal_plaintext = |mut body: Vec<u8>| {
+                key.seal_in_place_append_tag(encode_nonce(counter), Aad::empty(), &mut body).unwrap();
+                [&signal[..offset], &codec::encode(&[codec::encode(&counter), body].concat())].concat()
+            };
+            Some(mutator.edit_message(&plaintext).into_iter().map(seal_plaintext).collect())
+        };
+        let signals: Vec<_> = (0..signal.len()).find_map(reseal_field).unwrap_or_else(|| vec![signal.to_vec()]);
+        signals.iter().flat_map(|signal| mutator.edit_message(signal)).collect()
+    }
+}
+
+/// Checks that a receiver accepts only frames that were sent, each once and in order.
+#[derive(Default)]
+struct FrameChecker {
+    last_index: Option<u64>,
+}
+
+impl FrameChecker {
+    fn check_frame(&mut self, received: &ReceivedFrame) {
+        let index = u64::from_be_bytes(*received.frame.payload.first_chunk().expect("the payload was sent"));
+        assert_eq!(received.frame, create_frame(index));
+        assert!(self.last_index.replace(index) < Some(index), "frame {index} is repeated or out of order");
+    }
+}
+
+struct Viewer {
+    receiver: BroadcastReceiver,
+    checker: FrameChecker,
+    is_refused: bool,
+}
+
+impl Viewer {
+    fn receive_content(&mut self, now: Now, mutator: &Mutator, updates: &[KeyUpdate], bundle: &[u8]) {
+        let cursor = self.receiver.key_cursor();
+        for update in updates {
+            if let Some(cursor) = cursor.filter(|cursor| update.generation() >= cursor.next_generation) {
+                for slice in mutator.edit_message(&update.slice(cursor.leaf)) {
+                    let _ = self.receiver.handle_key_slice(now, &slice);
+                }
+            }
+        }
+        for bundle in mutator.edit_message(bundle) {
+            let _ = self.receiver.handle_bundle(now, bundle.into());
+        }
+        self.receiver.advance(now);
+        while let Some(event) = self.receiver.poll_event() {
+            match event {
+                ReceiverEvent::Frame(frame) => self.checker.check_frame(&frame),
+                event => self.is_refused |= matches!(event, ReceiverEvent::Refused(_)),
+            }
+        }
+    }
+}
+
+/// Two viewers join. The second is removed, and the first plays on and then leaves.
+pub fn run_broadcast(mutator: &Mutator) -> bool {
+    const STEP_COUNT: u64 = 18;
+    const REMOVAL_STEP: u64 = 6;
+    /// The first step at which every generation from before the removal has expired.
+    const LOCKOUT_STEP: u64 = REMOVAL_STEP + 9;
+    let (keys, mut entropy, start) = (Arc::new(SignalKeys::default()), Entropy::from_seed(4), get_time(0));
+    let identity = FIXTURE.publisher.identity.clone();
+    let mut sender = BroadcastSender::new(start, CHANNEL, 1, identity, FIXTURE.trust.clone(), entropy.fork());
+    sender.set_key_log(keys.clone());
+    let mut viewers = [0, 1].map(|index| {
+        let access = FIXTURE.viewers[index].clone();
+        let mut receiver = BroadcastReceiver::new(access.ticket, access.identity, None, entropy.fork());
+        receiver.set_key_log(keys.clone());
+        receiver.handle_header(start, &sender.header());
+        Viewer { receiver, checker: FrameChecker::default(), is_refused: false }
+    });
+    let mut updates = Vec::new();
+    for step in 0..STEP_COUNT {
+        let now = get_time(step * 300);
+        sender.handle_view_time(now, now.instant);
+        if step == REMOVAL_STEP {
+            let ticket = FIXTURE.viewers[1].ticket.get_unverified();
+            sender.handle_revocations(now, &[(ticket.subscriber, ticket.serial)]);
+        }
+        if step == STEP_COUNT - 1 {
+            viewers[0].receiver.leave(now);
+        }
+        for (token, viewer) in (0..).zip(&mut viewers) {
+            for signal in std::iter::from_fn(|| viewer.receiver.poll_signal()) {
+                keys.edit_signal(mutator, &signal)
+                    .iter()
+                    .for_each(|signal| sender.handle_signal(now, Route(vec![token]), signal));
+            }
+        }
+        while let Some(job) = sender.poll_job() {
+            sender.handle_job_result(now, job.run());
+        }
+        sender.advance(now);
+        while let Some((route, signal)) = sender.poll_signal() {
+            let receiver = &mut viewers[route.0[0] as usize].receiver;
+            keys.edit_signal(mutator, &signal).iter().for_each(|signal| receiver.handle_signal(now, signal));
+        }
+        while let Some(update) = sender.poll_key_update() {
+            sender.handle_update_stored(now, update.generation());
+            updates.push(update);
+        }
+        let _ = sender.seal_frame(now, &create_frame(step));
+        let bundle = sender.finish_bundle(now);
+        viewers.iter_mut().for_each(|viewer| viewer.receive_content(now, mutator, &updates, &bundle));
+        assert!(
+            viewers[1].checker.last_index < Some(LOCKOUT_STEP),
+            "the removed viewer accepted a frame after the lockout"
+        );
+    }
+    viewers[0].checker.last_index == Some(STEP_COUNT - 2) && viewers[1].is_refused
+}
+
+/// A call connects, changes its path, renews its keys after 30 s and is hung up.
+pub fn run_call(mutator: &Mutator) -> bool {
+    const STEP_COUNT: u64 = 48;
+    let (keys, mut entropy) = (Arc::new(SignalKeys::default()), Entropy::from_seed(5));
+    let mut listener = CallSession::new_listener(FIXTURE.reporter.identity.clone(), entropy.fork());
+    let entry = FIXTURE.invite_entry.clone();
+    listener.set_invites(vec![(entry.id, entry.psk, entry.expiry)]);
+    let mut parties = [CallSession::new_caller(&FIXTURE.invite, entropy), listener];
+    parties.iter_mut().for_each(|party| party.set_key_log(keys.clone()));
+    let (mut checkers, mut has_ended) = ([0, 1].map(|_| FrameChecker::default()), false);
+    for step in 0..STEP_COUNT {
+        let now = get_time(step * 800);
+        match step {
+            4 => parties[0].handle_path_change(now),
+            6 => parties[1].request_keyframe(now),
+            46 => parties[0].hang_up(now),
+            _ => {}
+        }
+        for sender_index in [0, 1, 0, 1] {
+            let [sender, receiver] = parties.get_disjoint_mut([sender_index, 1 - sender_index]).unwrap();
+            sender.advance(now);
+            while let Some((_, signal)) = sender.poll_signal() {
+                keys.edit_signal(mutator, &signal)
+                    .iter()
+                    .for_each(|signal| receiver.handle_signal(now, Route(vec![1]), signal));
+            }
+        }
+        let sender_index = step as usize % 2;
+        if parties[sender_index].seal_frame(now, &create_frame(step)).is_ok() {
+            for bundle in mutator.edit_message(&parties[sender_index].finish_bundle(now)) {
+                let _ = parties[1 - sender_index].handle_bundle(now, Bytes::from(bundle));
+            }
+        }
+        for (party, checker) in parties.iter_mut().zip(&mut checkers) {
+            while let Some(event) = party.poll_event() {
+                match event {
+                    CallEvent::Frame(frame) => checker.check_frame(&frame),
+                    event => has_ended |= matches!(event, CallEvent::Ended(_)),
+                }
+            }
+        }
+    }
+    has_ended && checkers.iter().all(|checker| checker.last_index >= Some(44))
+}

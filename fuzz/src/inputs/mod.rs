@@ -1,0 +1,4 @@
+//! Targets whose input goes directly to a parser.
+
+pub mod binary;
+pub mod text;
