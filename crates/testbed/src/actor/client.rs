@@ -91,7 +91,10 @@ pub trait Client {
         None
     }
 
-    fn handle_datagram(&mut self, _shared: &Shared, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+    fn handle_datagram(&mut self, shared: &Shared, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        if let Some(sink) = self.sink_mut() {
+            sink.recorder.record_wire_bytes(&shared.recorder, shared.context.get_run_time(now), datagram.len());
+        }
         self.links_mut().handle_datagram(now, source, datagram);
     }
 

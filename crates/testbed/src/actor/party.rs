@@ -1,6 +1,5 @@
 //! One party of a call.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_client::node::{CallEvent, CallNode, CallState};
@@ -70,11 +69,6 @@ impl Client for Party {
 
     fn sink_mut(&mut self) -> Option<&mut Sink> {
         Some(&mut self.sink)
-    }
-
-    fn handle_datagram(&mut self, shared: &Shared, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.sink.recorder.record_wire_bytes(&shared.recorder, shared.context.get_run_time(now), datagram.len());
-        self.station.handle_datagram(now, source, datagram);
     }
 
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {

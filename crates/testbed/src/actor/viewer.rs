@@ -1,6 +1,5 @@
 //! A planned viewer, and a removed viewer's attempt to return.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
@@ -80,11 +79,6 @@ impl Client for Viewer {
 
     fn sink_mut(&mut self) -> Option<&mut Sink> {
         Some(&mut self.sink)
-    }
-
-    fn handle_datagram(&mut self, shared: &Shared, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.sink.recorder.record_wire_bytes(&shared.recorder, shared.context.get_run_time(now), datagram.len());
-        self.station.handle_datagram(now, source, datagram);
     }
 
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
