@@ -170,7 +170,9 @@ impl BenchArgs {
             let shard = ShardRecord { version: FormatVersion, run, shard_index: layout.shard_index, record };
             self.record.iter().try_for_each(|path| shard.save(path))?;
             if let Some(lag_ms @ MAX_VALID_LAG_MS..) = shard.record.generator_lag_ms.get_quantile(0.99) {
-                eprintln!("warning: the load generator lagged by {lag_ms} ms at p99, so this machine limits the timings");
+                eprintln!(
+                    "warning: the load generator lagged by {lag_ms} ms at p99, so this machine limits the timings"
+                );
             }
             if self.shard.is_none() {
                 return Ok(self.output.write(&Report::new(&options.scenario, &shard.record))?);
