@@ -17,9 +17,9 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
 /// After the first answer of a race, the other answers are awaited this long to compare loads.
 const COMPARISON_DELAY: Duration = Duration::from_millis(25);
-/// A candidate that failed is not tried again for this long, unless it was the only one.
+/// A candidate that failed or was full is not tried again for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The same for a candidate that refused service or sent invalid data.
+/// The same for a candidate that distrusts this side, is draining or sent invalid data.
 const REJECTION_DELAY: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_STALL_BACKOFF_EXPONENT: u32 = 3;
@@ -183,6 +183,7 @@ impl Selector {
             Some(attempt) if refusal == Refusal::Draining && attempt.phase == Phase::Proven => {
                 (attempt.is_retiring, self.next_check) = (true, now)
             }
+            _ if refusal == Refusal::Full => self.close_link(now, link, RETRY_DELAY, endpoint),
             _ => self.reject(now, link, endpoint),
         }
     }
@@ -194,9 +195,13 @@ impl Selector {
 
     /// Closes `link` at once and avoids its relay for a while.
     pub fn reject(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
+        self.close_link(now, link, REJECTION_DELAY, endpoint);
+    }
+
+    fn close_link(&mut self, now: Instant, link: LinkId, retry_delay: Duration, endpoint: &mut Endpoint) {
         if let Some(index) = self.attempts.iter().position(|attempt| attempt.link == link) {
             endpoint.close(link);
-            self.remove_attempt(index, now + REJECTION_DELAY);
+            self.remove_attempt(index, now + retry_delay);
             (self.next_attempt, self.next_check) = (now, now);
         }
     }

@@ -21,8 +21,8 @@ use super::GapDetector;
 use super::sending::{FLUSH_DURATION, Outgoing};
 use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
-/// The frames of this period share a bundle and a send. It is just below the interval of audio frames.
-const BUNDLE_INTERVAL: Duration = Duration::from_millis(19);
+/// The frames of this period share a bundle and a send. It is just below the interval of two audio frames.
+const BUNDLE_INTERVAL: Duration = Duration::from_millis(39);
 /// The source takes the other path after this much silence from the reporter, plus three round trips to the relay.
 const PATH_TIMEOUT: Duration = Duration::from_millis(650);
 /// The call counts as reconnecting after this much silence.

@@ -15,6 +15,10 @@ pub(crate) use sender::{FlowSender, Urgency};
 
 /// The most blocks between a flow's oldest undelivered block and its newest.
 const WINDOW_BLOCK_COUNT: usize = 256;
+/// What a viewer's last hop may spend on batching and repair together.
+const VIEWER_DELAY_BUDGET: Duration = Duration::from_millis(360);
+/// The publisher's bundle interval. Send intervals are multiples of it, so that a batch leaves as a bundle arrives.
+const INTERVAL_STEP: Duration = Duration::from_millis(40);
 
 /// One of the three flows that a link has in each direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,19 +54,24 @@ impl MediaProfile {
     }
 
     /// Returns the accepted probability that a block's first burst does not decode.
-    pub(crate) fn get_failure_target(self, rtt: Duration) -> f64 {
+    pub(crate) fn get_failure_target(self, rtt: Duration, loss: f64) -> f64 {
         match self {
-            Self::Viewer if rtt < Duration::from_millis(150) => 0.3,
-            Self::Viewer | Self::Call => 0.045,
+            // A repair request costs a round trip and a send. Avoiding it costs few bytes at low loss, and many at high.
+            Self::Viewer if rtt < Duration::from_millis(150) => (7.0 * loss * loss).clamp(0.03, 0.3),
+            Self::Viewer | Self::Call => 0.03,
             Self::Backbone => 0.005,
         }
     }
 
     /// Returns the least time between two batches.
-    pub(crate) fn get_send_interval(self, _rtt: Duration, _loss: f64) -> Duration {
-        match self {
-            Self::Viewer => Duration::from_millis(80),
-            Self::Backbone | Self::Call => Duration::ZERO,
+    ///
+    /// A relay's cost is mostly per send, so a viewer gets the longest interval that leaves time for two repairs.
+    pub(crate) fn get_send_interval(self, rtt: Duration, loss: f64) -> Duration {
+        if self != Self::Viewer {
+            return Duration::ZERO;
         }
+        let repair_duration = if loss > 0.01 { rtt * 2 } else { rtt };
+        let step_count = VIEWER_DELAY_BUDGET.saturating_sub(repair_duration).div_duration_f32(INTERVAL_STEP) as u32;
+        INTERVAL_STEP * step_count.clamp(3, 5)
     }
 }

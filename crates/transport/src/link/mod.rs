@@ -181,7 +181,7 @@ impl Link {
     }
 
     pub fn push_media(&mut self, now: Instant, batch: &Batch) {
-        let failure_target = self.profile.get_failure_target(self.path.rtt());
+        let failure_target = self.profile.get_failure_target(self.path.rtt(), self.path.loss());
         self.senders[Flow::Media as usize].push_batch(now, batch, self.path.loss(), failure_target);
     }
 
