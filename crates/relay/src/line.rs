@@ -118,6 +118,7 @@ impl Line {
     pub fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         find_earliest(self.directions.iter_mut().map(|direction| {
             direction.fanout.advance(context.now.instant, context.endpoint);
+            direction.fanout.discard_sent();
             direction.fanout.poll_timeout()
         }))
     }

@@ -27,7 +27,7 @@ const OVERFLOW_LOSS: f64 = 0.4;
 const CONGESTION_PERIOD: Duration = Duration::from_millis(200);
 /// The loss estimate covers about this much time.
 const LOSS_WINDOW_S: f64 = 4.0;
-/// Assumed with the weight of a few packets, so that a new or quiet link protects its messages.
+/// Assumed with the weight of a few packets, which fades on a busy link, so that a new or quiet link protects its messages.
 const PRIOR_LOSS: f64 = 0.15;
 const PRIOR_COUNT: f64 = 10.0;
 /// Redundancy stops growing here, so that repair cannot feed a collapse.
@@ -83,7 +83,8 @@ impl Path {
     }
 
     pub fn loss(&self) -> f64 {
-        ((self.lost_weight + PRIOR_COUNT * PRIOR_LOSS) / (self.expected_weight + PRIOR_COUNT))
+        let prior_count = (PRIOR_COUNT - self.expected_weight / 20.0).max(0.0);
+        ((self.lost_weight + prior_count * PRIOR_LOSS) / (self.expected_weight + prior_count))
             .clamp(0.0, MAX_PROTECTED_LOSS)
     }
 
@@ -162,6 +163,12 @@ impl Path {
         let rate = (self.rate * 0.85).min(delivery_rate).max(period.fastest_train.get_rate_bound() / 4.0);
         if period.first_report.expected_count > 0 && (has_overflowed || has_standing_queue) && rate < self.rate {
             self.set_rate(rate, true);
+        } else if !self.is_rate_measured
+            && period.greatest_delay_ms < MIN_TRAIN_SPREAD_MS
+            && delivery_rate > self.rate * 0.6
+        {
+            // Trains are too short to show more than about 12 MB/s.
+            self.set_rate(self.rate * 2.0, false);
         }
     }
 

@@ -41,6 +41,7 @@ pub struct Cache {
     /// Exponentially decayed totals of the appended bytes and of the time.
     rate_length: f64,
     rate_duration_s: f64,
+    last_arrival: Option<Instant>,
     /// The batches made since the last bundle arrived, by index range and whether they omit video.
     batches: Vec<((Range<u64>, bool), Batch)>,
 }
@@ -54,12 +55,13 @@ impl Cache {
             cached_length: 0,
             rate_length: 0.0,
             rate_duration_s: 0.0,
+            last_arrival: None,
             batches: Vec::new(),
         }
     }
 
     pub fn append(&mut self, now: Instant, bytes: Bytes, bundle: &Bundle<'_>, origin: Option<LinkId>) {
-        let elapsed_s = self.bundles.back().map_or(0.0, |newest| (now - newest.arrival).as_secs_f64());
+        let elapsed_s = self.last_arrival.replace(now).map_or(0.0, |last_arrival| (now - last_arrival).as_secs_f64());
         let decay = RATE_WINDOW_S / (RATE_WINDOW_S + elapsed_s);
         self.rate_length = self.rate_length * decay + bytes.len() as f64;
         self.rate_duration_s = self.rate_duration_s * decay + elapsed_s;
@@ -78,11 +80,17 @@ impl Cache {
                 || self.cached_length > MAX_CACHED_LENGTH
                 || self.bundles.len() > MAX_CACHED_COUNT)
         {
-            self.cached_length -= oldest.bytes.len();
-            self.bundles.pop_front();
-            self.first_index += 1;
+            self.discard_before(self.first_index + 1);
         }
         self.batches.clear();
+    }
+
+    /// Drops the bundles before `index`.
+    pub fn discard_before(&mut self, index: u64) {
+        while let Some(oldest) = self.bundles.pop_front_if(|_| self.first_index < index) {
+            self.cached_length -= oldest.bytes.len();
+            self.first_index += 1;
+        }
     }
 
     pub fn first_index(&self) -> u64 {

@@ -48,6 +48,10 @@ impl Feed {
             self.next_index = end_index;
             return;
         };
+        if now - status.last_received > SILENCE_LIMIT + status.rtt {
+            self.next_send = now + PROBE_INTERVAL;
+            return;
+        }
         if self.next_index < cache.first_index() {
             endpoint.counters_mut().add("bundle_expired_unsent", cache.first_index() - self.next_index);
             self.next_index = cache.first_index();
@@ -57,10 +61,6 @@ impl Feed {
             self.next_index += 1;
         }
         if self.next_index == end_index {
-            return;
-        }
-        if now - status.last_received > SILENCE_LIMIT + status.rtt {
-            self.next_send = now + PROBE_INTERVAL;
             return;
         }
         let max_length = (status.rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;

@@ -86,6 +86,11 @@ impl Fanout {
         self.next_scan = next_scan;
     }
 
+    /// Drops the bundles that every feed has sent, for an owner that expects no more subscriptions.
+    pub fn discard_sent(&mut self) {
+        self.cache.discard_before(self.feeds.values().map(|feed| feed.next_index).min().unwrap_or(u64::MAX));
+    }
+
     /// Returns when [`advance`](Self::advance) has work.
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.next_scan
