@@ -118,6 +118,7 @@ pub struct ViewerNode {
     relay: Option<SocketAddr>,
     /// The arrival of the oldest frame that no accepted frame has followed.
     unreadable_since: Option<Instant>,
+    first_admission: Option<Instant>,
     last_frame: Option<Instant>,
     is_video_omitted: bool,
     is_source_lost: bool,
@@ -157,6 +158,7 @@ impl ViewerNode {
             relay: None,
 
             unreadable_since: None,
+            first_admission: None,
             last_frame: None,
             is_video_omitted: false,
             is_source_lost: false,
@@ -409,13 +411,12 @@ impl ViewerNode {
                     Refusal::IssuerRevoked => ViewerEnd::Refused(TrustError::Revoked),
                     Refusal::InvalidTicket => ViewerEnd::Refused(TrustError::InvalidSignature),
                 }),
-                ReceiverEvent::Admitted => self
-                    .uplink
-                    .selector
-                    .active_links()
-                    .collect::<Vec<_>>()
-                    .into_iter()
-                    .for_each(|link| self.send_subscription(link)),
+                ReceiverEvent::Admitted => {
+                    self.first_admission.get_or_insert(now);
+                    for link in self.uplink.selector.active_links().collect::<Vec<_>>() {
+                        self.send_subscription(link);
+                    }
+                }
             }
         }
     }
@@ -437,7 +438,11 @@ impl ViewerNode {
         self.set_state(match (self.last_frame, has_relay) {
             (Some(_), true) => ViewerState::Paused,
             (Some(_), false) => ViewerState::Reconnecting,
-            (None, true) if self.is_source_lost => ViewerState::Paused,
+            (None, true)
+                if self.is_source_lost || self.first_admission.is_some_and(|time| now >= time + PLAYING_TIMEOUT) =>
+            {
+                ViewerState::Paused
+            }
             (None, _) => ViewerState::Connecting,
         });
     }
