@@ -171,7 +171,9 @@ impl Endpoint {
             Some(established) => established.start_close(now),
             None => self.remove_link(link),
         }
-        self.output.events.retain(|event| event.link() != link);
+        // Media is authenticated end to end, so what has arrived stays useful even if the peer is being rejected.
+        let is_media = |event: &Event| matches!(event, Event::Message { flow: Flow::Media, .. });
+        self.output.events.retain(|event| event.link() != link || is_media(event));
     }
 
     /// Calls [`close`](Self::close) on every link.
@@ -267,14 +269,22 @@ impl Endpoint {
     }
 
     /// Sends the bundles that `batch` was made of. A rewriting tap gets them from `get_bundles`.
-    pub(crate) fn send_media(&mut self, link: LinkId, batch: &Batch, get_bundles: impl FnOnce() -> Vec<Bytes>) {
+    pub(crate) fn send_media(
+        &mut self,
+        link: LinkId,
+        batch: &Batch,
+        is_constrained: bool,
+        get_bundles: impl FnOnce() -> Vec<Bytes>,
+    ) {
         let now = self.output.now;
         let rewritten = self.output.get_rewriting_tap().map(|tap| {
             let bundles: Vec<_> =
                 get_bundles().into_iter().flat_map(|bundle| tap.rewrite(now, link, Flow::Media, bundle)).collect();
             Batch::new(bundles.iter())
         });
-        self.get_link_mut(link).into_iter().for_each(|link| link.push_media(now, rewritten.as_ref().unwrap_or(batch)));
+        self.get_link_mut(link)
+            .into_iter()
+            .for_each(|link| link.push_media(now, rewritten.as_ref().unwrap_or(batch), is_constrained));
     }
 
     /// Sends a train of about `length` bytes of padding, which measures the rate of `link`.

@@ -128,14 +128,18 @@ impl Path {
     /// A train sets the rate if the bottleneck spread it, and otherwise gives a lower bound.
     fn apply_train(&mut self, train: Train) {
         let is_conclusive = train.spread_ms >= MIN_TRAIN_SPREAD_MS
-            && (train.length >= 6_000 || train.spread_ms >= 3 * MIN_TRAIN_SPREAD_MS);
+            && (train.length >= 6_000 || train.spread_ms >= 2 * MIN_TRAIN_SPREAD_MS);
         let rate = if is_conclusive {
             f64::from(train.length) * 950.0 / f64::from(train.spread_ms)
         } else {
             train.get_rate_bound()
         };
         if is_conclusive || rate > self.rate {
-            self.set_rate(rate.min(self.rate * 4.0), is_conclusive);
+            // A bound near the measured rate confirms the bottleneck.
+            self.set_rate(
+                rate.min(self.rate * 4.0),
+                is_conclusive || (self.is_rate_measured && rate < self.rate * 1.5),
+            );
         }
     }
 

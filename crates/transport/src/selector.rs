@@ -21,6 +21,8 @@ const COMPARISON_DELAY: Duration = Duration::from_millis(25);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The same for a candidate that distrusts this side, is draining or sent invalid data.
 const REJECTION_DELAY: Duration = Duration::from_secs(3);
+/// When no other candidate is left, a link that answers but has been useless for this long is made anew.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_STALL_BACKOFF_EXPONENT: u32 = 3;
 
@@ -340,7 +342,11 @@ impl Selector {
     fn start_attempts(&mut self, now: Instant, lacks_links: bool, rank_limit: usize, endpoint: &mut Endpoint) {
         let attempt_count = if lacks_links { self.policy.race_count.max(self.policy.link_count) } else { 1 };
         for _ in 0..attempt_count {
-            let Some(index) = self.find_candidate(now, rank_limit, endpoint) else { break };
+            let Some(index) = self.find_candidate(now, rank_limit, endpoint) else {
+                return if lacks_links {
+                    self.close_stalled_link(now, endpoint)
+                };
+            };
             let connecting =
                 || self.attempts.iter().enumerate().filter(|(_, attempt)| attempt.phase == Phase::Connecting);
             if connecting().count() > MAX_ATTEMPT_COUNT {
@@ -357,6 +363,20 @@ impl Selector {
             self.attempts.push(Attempt { link, candidate, phase: Phase::Connecting, since: now, is_retiring: false });
             self.cursor = if self.policy.prefers_earlier && index + 1 < MAX_ATTEMPT_COUNT { 0 } else { index + 1 };
             self.next_attempt = now + ATTEMPT_INTERVAL;
+        }
+    }
+
+    /// A relay that withheld one message may wait forever for the answer to it, and only a new link starts over.
+    fn close_stalled_link(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        let is_stalled = |attempt: &Attempt| {
+            let expects_progress = attempt.phase == Phase::Activated
+                || (attempt.phase == Phase::Proven && self.policy.stall_timeout.is_some());
+            let status = endpoint.get_status(attempt.link).filter(|_| expects_progress);
+            status.is_some_and(|status| now >= attempt.since + RECONNECT_TIMEOUT + status.rtt * 4)
+        };
+        if let Some(index) = self.attempts.iter().position(is_stalled) {
+            endpoint.close(self.attempts[index].link);
+            self.remove_attempt(index, now);
         }
     }
 

@@ -388,7 +388,10 @@ impl CallNode {
             !healthy_links.contains(&link) && (status.is_none() || self.uplink.selector.is_proven(link))
         });
         let is_refused = self.is_peer_absent && now >= self.path_since + 2 * CHECK_INTERVAL;
-        if !(is_peer_silent || has_relay_failed || is_refused) {
+        let is_unbridged = self.connected_state.is_some()
+            && now >= self.path_since + path_timeout
+            && self.path.is_some_and(|link| !self.outgoing.fanout.is_subscribed(link));
+        if !(is_peer_silent || has_relay_failed || is_refused || is_unbridged) {
             return false;
         }
         let other_link = healthy_links.iter().find(|link| self.path != Some(**link));

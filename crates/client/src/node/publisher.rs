@@ -26,6 +26,8 @@ const BUNDLE_INTERVAL: Duration = Duration::from_millis(40);
 /// An idle or paused publisher sends an empty bundle at this interval.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 const UPDATE_RETENTION: Duration = Duration::from_secs(10);
+/// An ingest relay that has not subscribed after this long is replaced.
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Replies are dropped while this much waits on their link. Viewers retry.
 const MAX_QUEUED_LENGTH: usize = 8 * 1024 * 1024;
 
@@ -103,6 +105,8 @@ pub struct PublisherNode {
     broadcast: Option<Broadcast>,
     outgoing: Outgoing,
     primary_link: Option<LinkId>,
+    /// Since when the ingest relay has not been taking the stream.
+    unsubscribed_since: Option<Instant>,
     state: PublisherState,
     /// Set by `stop`: the links close at this time, after the last bundles.
     close_time: Option<Instant>,
@@ -139,6 +143,7 @@ impl PublisherNode {
             broadcast: None,
             outgoing: Outgoing::new(stream, BUNDLE_INTERVAL),
             primary_link: None,
+            unsubscribed_since: None,
             state: PublisherState::Starting,
             close_time: None,
             events: VecDeque::from([PublisherEvent::State(PublisherState::Starting)]),
@@ -365,6 +370,12 @@ impl PublisherNode {
     /// Makes the best healthy relay the ingest relay.
     fn update_primary_link(&mut self, now: Instant) {
         let Some(best_link) = self.uplink.get_healthy_links(now).first().copied() else { return };
+        if self.primary_link != Some(best_link) || self.outgoing.fanout.is_subscribed(best_link) {
+            self.unsubscribed_since = None;
+        } else if self.broadcast.is_some() && now >= *self.unsubscribed_since.get_or_insert(now) + SUBSCRIPTION_TIMEOUT
+        {
+            return self.uplink.selector.reject(now, best_link, &mut self.uplink.endpoint);
+        }
         if self.primary_link != Some(best_link) {
             self.primary_link
                 .replace(best_link)

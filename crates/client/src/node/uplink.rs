@@ -108,8 +108,9 @@ impl Uplink {
                 None => {}
             }
             let uplink_event = match self.endpoint.poll_event()? {
-                event if !self.selector.links().any(|link| link == event.link()) => Some(UplinkEvent::Foreign(event)),
+                // Bundles prove themselves, so those behind one that got their link rejected are still of use.
                 Event::Message { link, flow: Flow::Media, payload } => Some(UplinkEvent::Bundle(link, payload)),
+                event if !self.selector.links().any(|link| link == event.link()) => Some(UplinkEvent::Foreign(event)),
                 Event::Message { link, payload, .. } => {
                     self.endpoint.decode_message(&payload).and_then(|message| self.handle_message(now, link, message))
                 }

@@ -17,6 +17,8 @@ const MAX_LAG: Duration = Duration::from_millis(1500);
 const CATCH_UP_DURATION: Duration = Duration::from_secs(3);
 /// Video returns when the link's rate exceeds the stream's by this factor.
 const RESUME_HEADROOM: f64 = 1.08;
+/// Below this factor a link gets less redundancy.
+const CONSTRAINED_HEADROOM: f64 = 2.5;
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A rate probe occupies the bottleneck for this long.
 const PROBE_DURATION_S: f64 = 0.05;
@@ -85,7 +87,9 @@ impl Feed {
         }
         let indexes = start_index..self.next_index;
         let position = cache.prepare_batch(indexes.clone(), omits_video);
-        endpoint.send_media(link, cache.get_batch(position), || {
+        let is_constrained =
+            omits_video || status.get_media_rate() < cache.get_rate() * CONSTRAINED_HEADROOM && status.is_rate_measured;
+        endpoint.send_media(link, cache.get_batch(position), is_constrained, || {
             indexes.map(|index| cache.get_bytes(index, omits_video).clone()).collect()
         });
 

@@ -21,12 +21,16 @@ use crate::{DropReason, MAX_MESSAGE_LENGTH};
 
 /// A link closes after this much silence.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A viewer that vanished frees its share of the relay sooner.
+const VIEWER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An accepted link closes unless its owner authorizes it within this time.
 const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A closing link waits this long for the acknowledgement of its last messages.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most bytes that may wait in one flow.
 const MAX_QUEUED_LENGTH: usize = 4 * MAX_MESSAGE_LENGTH;
+/// On a link with little headroom, redundancy would cause more delay in the queue than it saves in repairs.
+const CONSTRAINED_FAILURE_TARGET: f64 = 0.35;
 const MAX_QUEUED_PACKET_COUNT: usize = 64;
 
 /// A snapshot of an established link.
@@ -180,8 +184,12 @@ impl Link {
         Ok(())
     }
 
-    pub fn push_media(&mut self, now: Instant, batch: &Batch) {
-        let failure_target = self.profile.get_failure_target(self.path.rtt(), self.path.loss());
+    pub fn push_media(&mut self, now: Instant, batch: &Batch, is_constrained: bool) {
+        let failure_target = if is_constrained {
+            CONSTRAINED_FAILURE_TARGET
+        } else {
+            self.profile.get_failure_target(self.path.rtt(), self.path.loss())
+        };
         self.senders[Flow::Media as usize].push_batch(now, batch, self.path.loss(), failure_target);
     }
 
@@ -200,6 +208,10 @@ impl Link {
 
     fn schedule_feedback(&mut self, deadline: Instant) {
         self.feedback_deadline = Some(self.feedback_deadline.map_or(deadline, |current| current.min(deadline)));
+    }
+
+    fn get_idle_time(&self) -> Instant {
+        self.last_received + if self.profile == MediaProfile::Viewer { VIEWER_IDLE_TIMEOUT } else { IDLE_TIMEOUT }
     }
 
     fn get_media_deadline(&self) -> Duration {

@@ -7,7 +7,7 @@ use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
-use super::{Delivery, IDLE_TIMEOUT, Link};
+use super::{Delivery, Link};
 use crate::cipher::PacketSealer;
 use crate::flow::{Flow, FlowReceiver, FlowSender};
 use crate::packet::{BodyType, DATA_OVERHEAD, Feedback, Preamble};
@@ -78,7 +78,7 @@ impl Link {
         let feedback = if is_feedback_due { self.take_feedback(now) } else { Vec::new() };
         let has_ended = self.get_end_time() <= now || self.sealer.is_exhausted();
 
-        let address = self.address;
+        let (address, is_peer_alive) = (self.address, self.get_idle_time() > now);
         let mut writer =
             PacketWriter { sealer: &mut self.sealer, outbox, sent_length: &mut self.sent_length, feedback };
         // The short packets come last, so that they can end the segmented send of a media batch.
@@ -112,8 +112,8 @@ impl Link {
         if is_ping_due {
             self.last_ping = now;
         }
-        // Three copies, because nothing acknowledges a close. A peer that never spoke gets none.
-        for _ in 0..if has_ended && self.last_received + IDLE_TIMEOUT > now { 3 } else { 0 } {
+        // Three copies, because nothing acknowledges a close. A silent peer gets none.
+        for _ in 0..if has_ended && is_peer_alive { 3 } else { 0 } {
             writer.write_packet(address, Preamble::new(now, BodyType::Close), false, [&[], &[]]);
         }
         !has_ended
@@ -177,7 +177,7 @@ impl Link {
     pub fn get_end_time(&self) -> Instant {
         let is_flushed = || self.senders[..Flow::Media as usize].iter().all(FlowSender::is_idle);
         let close_time = self.close_deadline.map(|deadline| if is_flushed() { Instant::ZERO } else { deadline });
-        let idle_time = self.last_received + IDLE_TIMEOUT;
+        let idle_time = self.get_idle_time();
         find_earliest([close_time, self.authorization_deadline]).map_or(idle_time, |deadline| deadline.min(idle_time))
     }
 
