@@ -194,15 +194,16 @@ pub fn check_absent(path: &Path) -> Result<(), FileError> {
     if path.symlink_metadata().is_ok() { Err(FileError::Exists(path.to_owned())) } else { Ok(()) }
 }
 
-/// Fails, without repeating the argument, if it is a ticket or invite rather than a path.
-pub fn check_secret_path(path: &Path) -> Result<()> {
-    if path.to_string_lossy().parse::<Envelope>().is_err_and(|error| error == FormatError::Missing) {
-        return Ok(());
+/// Reads the ticket or invite at `path`. One that is passed in place of a path is refused, without being repeated.
+pub fn load_access_envelope(path: &Path) -> Result<Envelope> {
+    if !matches!(path.to_string_lossy().parse::<Envelope>(), Err(FormatError::Missing)) {
+        let message = "other users can read a secret in an argument; save it in a file, or pass - and paste it";
+        return Err(failure!(InvalidInput, "{message}"));
     }
-    Err(failure!(
-        InvalidInput,
-        "other users can read a secret in an argument; save it in a file, or pass - and paste it"
-    ))
+    if path == Path::new("-") && std::io::stdin().is_terminal() {
+        eprintln!("Paste the text, then press Enter and Ctrl-D.");
+    }
+    Ok(Envelope::load(path)?)
 }
 
 /// SIGINT and SIGTERM.

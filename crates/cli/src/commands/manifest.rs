@@ -84,16 +84,8 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     let hosts = hosts.map_err(|cause| failure!(InvalidInput, "{:?}: {cause}", options.hosts))?;
     let manifest = create_manifest(hosts, options.valid_for);
     let mut authority = Authority::open(context, &options.authority)?;
-    let list_roster_keys =
-        |manifest: &Manifest| manifest.roster.iter().map(|node| node.signing_key).collect::<Vec<_>>();
-    let is_roster_changed =
-        authority.manifest.as_ref().is_some_and(|previous| list_roster_keys(previous) != list_roster_keys(&manifest));
-    if is_roster_changed && !options.change_roster {
-        return Err(failure!(
-            InvalidInput,
-            "the roster nodes' keys, number or order differ from the previous manifest; follow \"Roster\" in \
-             docs/operations.md, then pass --change-roster"
-        ));
+    if let Some(previous) = &authority.manifest {
+        check_roster_change(context, previous, &manifest, options.change_roster)?;
     }
     let manifest = authority.sign_manifest(manifest)?;
     let (version, expiry) = (manifest.version, format_time(manifest.expiry));
@@ -107,6 +99,24 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     let value =
         json!({ "version": version, "expiry": expiry, "relay_count": relay_count, "roster_count": roster_count });
     Ok(context.output.print_result(value, text)?)
+}
+
+fn check_roster_change(context: &Context, previous: &Manifest, next: &Manifest, is_allowed: bool) -> Result<()> {
+    let [previous_keys, next_keys] =
+        [previous, next].map(|manifest| manifest.roster.iter().map(|node| node.signing_key).collect::<Vec<_>>());
+    if previous_keys != next_keys && !is_allowed {
+        return Err(failure!(
+            InvalidInput,
+            "the roster nodes' keys, number or order differ from the previous manifest; follow \"Roster\" in \
+             docs/operations.md, then pass --change-roster"
+        ));
+    }
+    if previous_keys.iter().filter(|key| next_keys.contains(key)).count() <= previous_keys.len() / 2 {
+        context.output.print_warning(
+            "no majority of the previous roster nodes remains, so removed subscribers may be able to watch again",
+        );
+    }
+    Ok(())
 }
 
 fn show_manifest(context: &Context, path: &Path) -> Result<()> {

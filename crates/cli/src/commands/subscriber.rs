@@ -20,7 +20,7 @@ use crate::input::spreadsheet::{Spreadsheet, parse_spreadsheet};
 use crate::output::{escape_cell, format_count, format_table};
 
 /// The most unknown names that an error message lists.
-const MAX_REPORTED_NAME_COUNT: usize = 10;
+const MAX_REPORTED_NAME_COUNT: usize = 5;
 
 #[derive(Subcommand)]
 pub enum SubscriberCommand {

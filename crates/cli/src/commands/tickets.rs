@@ -42,7 +42,9 @@ impl Issuer {
         let result = self.admin.issue_tickets(self.list.get_channel(), &subscribers, self.expiry).await;
         let tickets = result.context("no ticket was issued")?;
         for Subscriber { name, public_key } in subscribers {
-            self.list.entries.insert(name, SubscriberEntry { expiry: self.expiry, is_removed: false, public_key });
+            let active_entry = self.list.entries.get(&name).filter(|entry| !entry.is_removed);
+            let expiry = active_entry.map_or(self.expiry, |entry| entry.expiry.max(self.expiry));
+            self.list.entries.insert(name, SubscriberEntry { expiry, is_removed: false, public_key });
         }
         Ok(tickets)
     }

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use blindrelay_net::{Socket, get_now};
@@ -18,6 +19,7 @@ use crate::context::Context;
 
 /// The default path of the database.
 pub const DATABASE_PATH: &str = "roster.redb";
+const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Args)]
 pub struct RosterOptions {
@@ -36,6 +38,7 @@ pub struct RosterService {
 }
 
 impl RosterService {
+    /// Returns once the node has opened its database.
     pub fn start(identity: Identity, trust: Trust, socket: Socket, database_path: &Path) -> Result<Self> {
         let config =
             ServerConfig { node: RosterConfig::new(identity, trust.clone()), database_path: database_path.to_owned() };
@@ -49,7 +52,15 @@ impl RosterService {
                 .update_manifest(manifest.clone(), get_now().wall);
         };
         let run_server = move || server::run(config, socket, &thread_handle, share_manifest);
-        Ok(Self { handle, trust, thread: thread::Builder::new().name("roster".into()).spawn(run_server)? })
+        let service = Self { handle, trust, thread: thread::Builder::new().name("roster".into()).spawn(run_server)? };
+        // The node publishes its limit once it has opened the database.
+        while service.handle.get_stats().status.max_entry_count == 0 {
+            if service.thread.is_finished() {
+                return service.stop().and(Err(anyhow!("the roster thread has exited")));
+            }
+            thread::sleep(START_POLL_INTERVAL);
+        }
+        Ok(service)
     }
 
     /// Stops the node, and returns the error that ended it earlier, if any.
@@ -95,8 +106,8 @@ pub fn run_roster(context: &Context, options: RosterOptions) -> Result<()> {
     let socket =
         Socket::bind(setup.bind_address).with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
-    info!(port = socket.local_address().port(), "the roster node started");
     let service = RosterService::start(setup.identity, setup.trust, socket, &options.database)?;
+    info!(port = setup.bind_address.port(), "the roster node started");
     let result = monitor.run_until_signal(&service);
     service.stop().and(result)
 }

@@ -52,7 +52,7 @@ pub fn quote_with_suggestion<'a>(name: &str, candidates: impl IntoIterator<Item 
     let closest = candidates
         .into_iter()
         .filter(|candidate| candidate.len().abs_diff(name.len()) <= MAX_SUGGESTION_DISTANCE)
-        .map(|candidate| (strsim::osa_distance(name, candidate), candidate))
+        .map(|candidate| (compute_distance(name, candidate), candidate))
         .min();
     match closest {
         Some((distance, candidate)) if distance <= MAX_SUGGESTION_DISTANCE => {
@@ -60,6 +60,20 @@ pub fn quote_with_suggestion<'a>(name: &str, candidates: impl IntoIterator<Item 
         }
         _ => format!("{name:?}"),
     }
+}
+
+/// Returns the edit distance. Addresses share long prefixes and suffixes, which the quadratic step need not see.
+fn compute_distance(first: &str, second: &str) -> usize {
+    let (mut first, mut second) = (first.chars(), second.chars());
+    while first.clone().next().is_some_and(|character| second.as_str().starts_with(character)) {
+        first.next();
+        second.next();
+    }
+    while first.clone().next_back().is_some_and(|character| second.as_str().ends_with(character)) {
+        first.next_back();
+        second.next_back();
+    }
+    strsim::osa_distance(first.as_str(), second.as_str())
 }
 
 #[cfg(test)]

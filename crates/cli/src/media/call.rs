@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::node::{CallEnd, CallEvent, CallState};
-use blindrelay_client::store::{InviteList, Record};
+use blindrelay_client::store::InviteList;
 use blindrelay_client::{Call, Error, Frame};
 use blindrelay_e2ee::CallEnd as SessionEnd;
 use blindrelay_proto::Invite;
@@ -18,7 +18,7 @@ use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{Source, SourceOptions};
 use crate::commands::invite::{ReporterOptions, load_invites};
-use crate::context::{Context, MANIFEST_PATH, check_secret_path};
+use crate::context::{Context, MANIFEST_PATH, load_access_envelope};
 use crate::failure::{FailureKind, classify_refusal};
 
 /// How often a listener reads its invites again.
@@ -86,8 +86,7 @@ impl CallCommand {
                 }
             }
             Self::Dial { invite: path, media } => {
-                check_secret_path(&path)?;
-                let invite = Invite::load(&path)?;
+                let invite: Invite = context.open_envelope(&load_access_envelope(&path)?, &path)?;
                 context.check_access("the invite", invite.organization, &invite.pass)?;
                 let call = Call::dial(invite, &media.session.get_network_options())?;
                 Party { call, invites: None }.run_call(context, &media).await

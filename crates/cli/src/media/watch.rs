@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use blindrelay_client::Viewer;
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerState};
-use blindrelay_client::store::{Envelope, KeylessTicket, Kind, PrivateKey, Record};
+use blindrelay_client::store::{KeylessTicket, Kind, PrivateKey, Record};
 use blindrelay_proto::ViewerAccess;
 use clap::Args;
 
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
-use crate::context::{Context, check_secret_path};
+use crate::context::{Context, load_access_envelope};
 use crate::failure::{FailureKind, classify_refusal, failure};
 use crate::input::names::parse_label;
 
@@ -41,8 +41,7 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
 }
 
 fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Result<ViewerAccess> {
-    check_secret_path(path)?;
-    let envelope = Envelope::load(path)?;
+    let envelope = load_access_envelope(path)?;
     if envelope.kind() != Kind::KeylessTicket {
         return context.open_envelope(&envelope, path);
     }

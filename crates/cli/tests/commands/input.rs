@@ -43,7 +43,9 @@ fn bad_input_gets_one_line_and_changes_nothing() {
     ] {
         cluster.assert_failure(arguments, 2, cause);
     }
+    cluster.assert_failure(&format!("call dial {}", invite.trim()), 2, "a secret in an argument");
     cluster.assert_failure("invite create second --output missing/invite", 1, "cannot write");
+    cluster.roster[0].workspace.assert_failure("roster --database missing/roster.redb", 1, "cannot open");
 }
 
 #[test]
@@ -84,4 +86,17 @@ fn completions_cover_subcommands_and_flags() {
         let script = Workspace::new().run_command(&format!("completions {shell}"));
         assert!(script.contains("readmit") && script.contains("dry-run"), "{shell}");
     }
+}
+
+#[test]
+fn json_flag_applies_to_errors_and_reports() {
+    let workspace = Workspace::new();
+    let (exit_code, process) = workspace.run_to_exit("--json status --unknown");
+    let error: serde_json::Value = serde_json::from_str(&process.get_stderr()).unwrap();
+    assert_eq!((exit_code, &error["exit_code"]), (2, &2.into()));
+
+    workspace.write_file("smoke.toml", include_str!("../../../../scenarios/smoke.toml"));
+    let report = workspace.run_command("--json sim smoke.toml --viewers 5 --html report.html");
+    assert!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["violations"].is_object());
+    assert!(workspace.read_file("report.html").contains("<svg"));
 }

@@ -79,6 +79,11 @@ fn removal_survives_the_replacement_of_every_roster_node() {
     let _publisher = cluster.start_publisher("");
     viewer.wait_for_frames();
     cluster.spawn_process("watch ada.ticket").assert_exit(4);
+
+    cluster.roster.truncate(1);
+    cluster.write_hosts();
+    let (_, process) = cluster.run_to_exit("manifest sign hosts.txt --change-roster");
+    assert!(process.get_stderr().contains("no majority of the previous roster nodes remains"));
 }
 
 #[test]

@@ -55,7 +55,7 @@ impl SubscriberList {
 /// One subscriber of a [`SubscriberList`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubscriberEntry {
-    /// The expiry of the newest ticket.
+    /// The latest expiry among the tickets issued since the last removal.
     pub expiry: UnixTime,
     /// Whether the roster has confirmed a removal since the newest ticket was issued.
     pub is_removed: bool,
