@@ -109,6 +109,7 @@ fn run_batch(first_seed: u64, count: u64) -> io::Result<ExitCode> {
 fn run_command(arguments: &SimArgs) -> anyhow::Result<ExitCode> {
     let (output, first_seed) = (&arguments.output, arguments.seed.unwrap_or(0));
     output.check_paths()?;
+    let mut details: Box<dyn Write> = if output.json { Box::new(io::stderr()) } else { Box::new(io::stdout()) };
     let simulation = match (&arguments.scenario, arguments.random) {
         (Some(path), _) => {
             let mut scenario = Scenario::load(path)?;
@@ -117,16 +118,19 @@ fn run_command(arguments: &SimArgs) -> anyhow::Result<ExitCode> {
             simulate(&scenario, &Hazards::default())
         }
         (None, Some(count @ 2..)) => {
-            anyhow::ensure!(output.report.is_none() && output.html.is_none(), "--report and --html need --random 1");
+            anyhow::ensure!(
+                output.report.is_none() && output.html.is_none() && !output.json,
+                "--report, --html and --json need --random 1"
+            );
             return Ok(run_batch(first_seed, count.into())?);
         }
         (None, _) => {
             let schedule = RandomSchedule::generate(first_seed);
-            writeln!(io::stdout(), "{}\n# {:?}\n", schedule.scenario_text, schedule.hazards)?;
+            writeln!(details, "{}\n# {:?}\n", schedule.scenario_text, schedule.hazards)?;
             simulate_random(first_seed)
         }
     };
-    writeln!(io::stdout(), "{:<22}{:016x}", "history digest", simulation.history_digest)?;
+    writeln!(details, "{:<22}{:016x}", "history digest", simulation.history_digest)?;
     Ok(output.write(&simulation.report)?)
 }
 
