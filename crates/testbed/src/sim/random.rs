@@ -55,14 +55,14 @@ impl Builder {
     fn draw_relay_target(&mut self) -> String {
         let selector = self.choose(&["random", "busiest", "ingest", "interior", "all"]);
         let count = if self.generator.random_bool(0.7) { 1 } else { self.generator.random_range(1..=self.relay_count) };
-        format!("target = \"relay:{selector}\"\ncount = {count}")
+        format!("target = \"relay:{selector}\", count = {count}")
     }
 
     fn draw_client_target(&mut self) -> String {
         match self.generator.random_range(0..if self.has_calls { 4 } else { 3 }) {
             0 | 1 => "target = \"publisher:b\"".to_owned(),
-            2 => format!("target = \"viewer:random\"\ncount = {}", self.generator.random_range(1..=4)),
-            _ => format!("target = \"caller:random\"\ncount = {}", self.generator.random_range(1..=2)),
+            2 => format!("target = \"viewer:random\", count = {}", self.generator.random_range(1..=4)),
+            _ => format!("target = \"caller:random\", count = {}", self.generator.random_range(1..=2)),
         }
     }
 
@@ -70,13 +70,13 @@ impl Builder {
         match self.generator.random_range(0..3) {
             0 => self.draw_relay_target(),
             1 => self.draw_client_target(),
-            _ => format!("target = \"roster:random\"\ncount = {}", self.generator.random_range(1..=self.roster_count)),
+            _ => format!("target = \"roster:random\", count = {}", self.generator.random_range(1..=self.roster_count)),
         }
     }
 
     fn add_event(&mut self, at_s: f64, action: &str, keys: &str, duration_s: Option<f64>) {
-        let duration = duration_s.map(|duration_s| format!("duration_s = {duration_s}\n")).unwrap_or_default();
-        write!(self.events, "\n[[event]]\nat_s = {at_s}\naction = \"{action}\"\n{keys}\n{duration}")
+        let duration = duration_s.map(|duration_s| format!(", duration_s = {duration_s}")).unwrap_or_default();
+        writeln!(self.events, "    {{ at_s = {at_s}, action = \"{action}\", {keys}{duration} }},")
             .expect("a string grows as required");
         self.last_end_s = self.last_end_s.max(at_s + duration_s.unwrap_or(0.0));
     }
@@ -88,8 +88,8 @@ impl Builder {
         let (action, keys) = match self.generator.random_range(0..12) {
             0 if *damaged_disk_count < self.roster_count / 2 => {
                 *damaged_disk_count += 1;
-                let stale = format!("\"stale\"\ndisk_at_s = {}", self.draw_seconds(0.0..at_s - 0.1));
-                ("kill", format!("target = \"roster:random\"\ndisk = {}", self.choose(&["\"empty\"", &stale])))
+                let stale = format!("\"stale\", disk_at_s = {}", self.draw_seconds(0.0..at_s - 0.1));
+                ("kill", format!("target = \"roster:random\", disk = {}", self.choose(&["\"empty\"", &stale])))
             }
             0..=3 => ("kill", self.draw_target()),
             4 | 5 => ("pause", self.draw_target()),
@@ -97,13 +97,13 @@ impl Builder {
                 let peer = self.choose(&[
                     "",
                     "",
-                    "\npeer = \"roster:all\"",
-                    "\npeer = \"relay:ingest\"",
-                    "\npeer = \"roster:random\"",
+                    ", peer = \"roster:all\"",
+                    ", peer = \"relay:ingest\"",
+                    ", peer = \"roster:random\"",
                 ]);
-                ("partition", format!("{}{peer}\none_way = {}", self.draw_target(), self.choose(&[false, true])))
+                ("partition", format!("{}{peer}, one_way = {}", self.draw_target(), self.choose(&[false, true])))
             }
-            8 => ("set_link", format!("{}\nlink = \"bad\"", self.draw_target())),
+            8 => ("set_link", format!("{}, link = \"bad\"", self.draw_target())),
             9 if self.generator.random_bool(0.5) => ("drain", self.draw_relay_target()),
             9 => {
                 let target = self.draw_client_target();
@@ -116,7 +116,7 @@ impl Builder {
                 }
                 let (percent, replace) = (self.choose(&[10, 50, 100]), self.choose(&[false, true]));
                 let target = self.draw_relay_target();
-                ("tamper", format!("{target}\nmode = \"{mode}\"\npercent = {percent}\nreplace = {replace}"))
+                ("tamper", format!("{target}, mode = \"{mode}\", percent = {percent}, replace = {replace}"))
             }
         };
         self.add_event(at_s, action, &keys, duration_s);
@@ -131,7 +131,7 @@ impl Builder {
         let at_s = self.draw_seconds(FAULT_START_RANGE);
         let action = self.choose(&["join", "join", "leave", "remove"]);
         let keys = format!(
-            "broadcast = \"b\"\ncount = {}",
+            "broadcast = \"b\", count = {}",
             self.generator.random_range(1..=if action == "join" { 6 } else { 2 })
         );
         let duration_s = (action != "remove").then(|| self.draw_seconds(0.0..2.0));
@@ -194,6 +194,8 @@ impl RandomSchedule {
             r#"name = "random"
 seed = {seed}
 duration_s = {duration_s}
+event = [
+{events}]
 
 [cluster]
 relay_count = {relay_count}
@@ -220,7 +222,7 @@ name = "b"
 media = "m"
 viewer_count = {viewer_count}
 ramp_s = 1
-{calls}{events}"#,
+{calls}"#,
             events = builder.events,
         );
         Self { scenario_text, hazards }
