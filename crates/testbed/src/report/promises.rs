@@ -2,7 +2,7 @@
 
 use super::fields::{PromiseReport, Report, Status};
 use crate::record::{Check, LeakSearch, Outcomes, Record};
-use crate::scenario::{Action, Effect, Event, LinkProfile, Scenario, Selector, Target};
+use crate::scenario::{Action, Effect, Event, LinkProfile, Scenario, Selector, TamperMode, Target};
 
 const MIN_DECODED_PERCENT: f64 = 99.0;
 const MAX_RESUME_MS: u64 = 3000;
@@ -54,16 +54,25 @@ fn judge_blindness(outcomes: &Outcomes, search: &LeakSearch) -> PromiseReport {
     promise
 }
 
+/// Returns why no part of P5 applies to `scenario`, if none does.
+fn find_exemption(scenario: &Scenario) -> Option<String> {
+    if let Some((name, _)) = scenario.links.iter().find(|(_, link)| link.loss_percent > MAX_LOSS_PERCENT) {
+        return Some(format!("link {name} loses over {MAX_LOSS_PERCENT}%"));
+    }
+    let is_reordering = |event: &&Event| {
+        matches!(event.action, Action::Fault { effect: Effect::Tamper(tamper), .. }
+            if tamper.is_replacing && matches!(tamper.mode, TamperMode::Replay | TamperMode::Delay))
+    };
+    let event = scenario.events.iter().find(is_reordering)?;
+    Some(format!("`{event}` makes genuine frames arrive after later ones, and P4 forbids accepting those"))
+}
+
 /// Returns why P5's time bound does not apply to `scenario`, if it does not.
 fn find_timing_exemption(scenario: &Scenario) -> Option<String> {
-    let is_covered = |link: &LinkProfile| {
-        link.loss_percent <= MAX_LOSS_PERCENT
-            && link.rtt_ms <= MAX_RTT_MS
-            && link.bandwidth_kbps == 0.0
-            && link.mean_burst_ms == 0.0
-    };
+    let is_covered =
+        |link: &LinkProfile| link.rtt_ms <= MAX_RTT_MS && link.bandwidth_kbps == 0.0 && link.mean_burst_ms == 0.0;
     if let Some((name, _)) = scenario.links.iter().find(|(_, link)| !is_covered(link)) {
-        return Some(format!("link {name} is too lossy, slow or narrow"));
+        return Some(format!("link {name} is slow, narrow or has outages"));
     }
     let count_failed_relays = |event: &Event| match &event.action {
         Action::Fault { effect: Effect::Rebind | Effect::SetLink(_), .. } => Some(0),
@@ -87,8 +96,7 @@ fn judge_availability(scenario: &Scenario, record: &Record, report: &Report) -> 
     let title = "viewers decode 99% of arriving frames, and join and resume within 3 s";
     let mut promise = PromiseReport { name: "P5", title, status: Status::NotExamined, details: Vec::new() };
     let viewers = &report.viewers.total;
-    let is_lossy = scenario.links.values().any(|link| link.loss_percent > MAX_LOSS_PERCENT);
-    let exemption = record.availability_exemption.clone().or_else(|| is_lossy.then(|| "a link loses over 20%".into()));
+    let exemption = record.availability_exemption.clone().or_else(|| find_exemption(scenario));
     let timing_exemption = exemption.clone().or_else(|| find_timing_exemption(scenario));
     if let Some(percent) = viewers.deliveries.all.decoded_percent {
         promise.details.push(format!("decoded {percent:.3}% of arriving frames"));
