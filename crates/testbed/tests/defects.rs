@@ -15,7 +15,7 @@ use strum::IntoEnumIterator;
 
 const SELECTOR_VARIABLE: &str = "BLINDRELAY_ACTIVE_DEFECT";
 /// What a build of the binary needs from the workspace.
-const SOURCE_PATHS: [&str; 3] = ["Cargo.toml", "Cargo.lock", "crates"];
+const SOURCE_PATHS: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "experiments"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
