@@ -171,9 +171,7 @@ impl Endpoint {
             Some(established) => established.start_close(now),
             None => self.remove_link(link),
         }
-        // Media is authenticated end to end, so what has arrived stays useful even if the peer is being rejected.
-        let is_media = |event: &Event| matches!(event, Event::Message { flow: Flow::Media, .. });
-        self.output.events.retain(|event| event.link() != link || is_media(event));
+        self.output.events.retain(|event| event.link() != link);
     }
 
     /// Calls [`close`](Self::close) on every link.

@@ -108,9 +108,8 @@ impl Uplink {
                 None => {}
             }
             let uplink_event = match self.endpoint.poll_event()? {
-                // Bundles prove themselves, so those behind one that got their link rejected are still of use.
-                Event::Message { link, flow: Flow::Media, payload } => Some(UplinkEvent::Bundle(link, payload)),
                 event if !self.selector.links().any(|link| link == event.link()) => Some(UplinkEvent::Foreign(event)),
+                Event::Message { link, flow: Flow::Media, payload } => Some(UplinkEvent::Bundle(link, payload)),
                 Event::Message { link, payload, .. } => {
                     self.endpoint.decode_message(&payload).and_then(|message| self.handle_message(now, link, message))
                 }
