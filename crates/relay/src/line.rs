@@ -12,6 +12,7 @@ use crate::admission::PeerRole;
 use crate::{Context, signal};
 
 const MAX_SOURCE_COUNT: usize = 64;
+const MAX_REPORTER_LINK_COUNT: usize = 8;
 const RATE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One direction of a call.
@@ -24,7 +25,8 @@ struct Direction {
 
 pub struct Line {
     stream: StreamId,
-    reporter: Option<LinkId>,
+    /// Oldest first. A reporter that reconnects has several for a while, and may keep any of them.
+    reporters: Vec<LinkId>,
     sources: Vec<LinkId>,
     /// Empty, or the two directions of the bridged call.
     directions: Vec<Direction>,
@@ -32,7 +34,7 @@ pub struct Line {
 
 impl Line {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, reporter: None, sources: Vec::new(), directions: Vec::new() }
+        Self { stream, reporters: Vec::new(), sources: Vec::new(), directions: Vec::new() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -40,7 +42,7 @@ impl Line {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.reporter.is_none() && self.sources.is_empty()
+        self.reporters.is_empty() && self.sources.is_empty()
     }
 
     pub fn is_bridged(&self) -> bool {
@@ -52,13 +54,16 @@ impl Line {
         context.endpoint.set_authorized(link);
         context.endpoint.set_media_profile(link, MediaProfile::Call);
         match role {
-            PeerRole::Reporter => self.reporter = Some(link),
+            PeerRole::Reporter => {
+                self.reporters.drain(..(self.reporters.len() + 1).saturating_sub(MAX_REPORTER_LINK_COUNT));
+                self.reporters.push(link);
+            }
             _ => self.sources.push(link),
         }
     }
 
     pub fn remove_peer(&mut self, context: &mut Context<'_>, link: LinkId) {
-        self.reporter.take_if(|reporter| *reporter == link);
+        self.reporters.retain(|reporter| *reporter != link);
         self.sources.retain(|source| *source != link);
         if let Some(direction) = self.directions.iter().find(|direction| direction.sender == link) {
             context.endpoint.send(direction.receiver, &Message::PeerAbsent);
@@ -68,11 +73,11 @@ impl Line {
 
     pub fn handle_message(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole, message: Message) {
         match (role, message) {
-            (PeerRole::Source, Message::Request { .. }) if self.reporter.is_none() => {
+            (PeerRole::Source, Message::Request { .. }) if self.reporters.is_empty() => {
                 context.endpoint.send(link, &Message::PeerAbsent)
             }
             (PeerRole::Source, Message::Request { route, payload }) => {
-                signal::forward_request(context, link, self.reporter, route, payload)
+                signal::forward_request(context, link, self.reporters.last().copied(), route, payload)
             }
             (PeerRole::Reporter, Message::Reply { route, payload }) => {
                 signal::forward_reply(context, route, payload, |link| self.sources.contains(&link));
