@@ -219,10 +219,9 @@ impl ReceiverRecorder {
         if now >= recorder.schedule.ramp_end {
             self.media_bytes += received.frame.payload.len() as u64;
         }
-        if self.playing_second.replace(get_second(now)) != Some(get_second(now)) {
-            for series in self.get_present_series() {
-                recorder.record.timeline.get_mut(series, get_second(now)).playing_count += 1;
-            }
+        if self.playing_second != Some(get_second(now)) {
+            self.count_playing_second(recorder, now);
+            self.playing_second = Some(get_second(now));
         }
         if !self.attempts.is_empty() {
             self.advance_attempts(recorder, now, stamp.send_time, is_video && !is_frozen);
@@ -312,10 +311,9 @@ impl ReceiverRecorder {
                 self.record_resumption(recorder, &attempt, end, is_video_known);
             }
         }
-        let half_second = Duration::from_millis(500);
+        self.count_playing_second(recorder, end);
         for series in self.get_present_series() {
-            let seconds = (get_second(self.start)..=get_second(end))
-                .filter(|second| (self.start..end).contains(&(get_second_start(*second) + half_second)));
+            let seconds = (get_second(self.start)..=get_second(end)).filter(|second| self.is_present(*second, end));
             seconds.for_each(|second| recorder.record.timeline.get_mut(series, second).client_count += 1);
         }
         for &series in self.info.role.get_series() {
@@ -332,6 +330,18 @@ impl ReceiverRecorder {
             Check::StaleAccepted,
         ];
         frame_checks.into_iter().for_each(|check| recorder.record.outcomes.add_cases(check, self.frame_count));
+    }
+
+    /// Returns whether the receiver, which stayed at least until `end`, was there in the middle of `second`.
+    fn is_present(&self, second: u32, end: RunTime) -> bool {
+        (self.start..end).contains(&(get_second_start(second) + Duration::from_millis(500)))
+    }
+
+    fn count_playing_second(&self, recorder: &mut Recorder, end: RunTime) {
+        if let Some(second) = self.playing_second.filter(|second| self.is_present(*second, end)) {
+            self.get_present_series()
+                .for_each(|series| recorder.record.timeline.get_mut(series, second).playing_count += 1);
+        }
     }
 
     fn get_present_series(&self) -> impl Iterator<Item = Series> + use<> {

@@ -59,6 +59,13 @@ fn find_exemption(scenario: &Scenario) -> Option<String> {
     if let Some((name, _)) = scenario.links.iter().find(|(_, link)| link.loss_percent > MAX_LOSS_PERCENT) {
         return Some(format!("link {name} loses over {MAX_LOSS_PERCENT}%"));
     }
+    let count_hostile_relays = |event: &Event| match event.action {
+        Action::Fault { effect: Effect::Tamper(_), .. } => count_hit_relays(event),
+        _ => 0,
+    };
+    if let Some(event) = find_total_failure(scenario, count_hostile_relays) {
+        return Some(format!("`{event}` leaves no honest relay to deliver keys"));
+    }
     let is_reordering = |event: &&Event| {
         matches!(event.action, Action::Fault { effect: Effect::Tamper(tamper), .. }
             if tamper.is_replacing && matches!(tamper.mode, TamperMode::Replay | TamperMode::Delay))
@@ -75,21 +82,31 @@ fn find_timing_exemption(scenario: &Scenario) -> Option<String> {
         return Some(format!("link {name} is slow, narrow or has outages"));
     }
     let count_failed_relays = |event: &Event| match &event.action {
-        Action::Fault { effect: Effect::Rebind | Effect::SetLink(_), .. } => Some(0),
-        Action::Fault { target: Target::Relay(Selector::All), .. } => None,
-        Action::Fault { target: Target::Relay(_), .. } => Some(event.count),
-        Action::Fault { .. } => None,
-        Action::Join(_) | Action::Leave(_) | Action::Remove(_) => Some(0),
+        Action::Fault { effect: Effect::Rebind | Effect::SetLink(_), .. } => 0,
+        Action::Fault { .. } => count_hit_relays(event),
+        Action::Join(_) | Action::Leave(_) | Action::Remove(_) => 0,
     };
-    let leaves_a_relay = |event: &Event| {
+    let event = find_total_failure(scenario, count_failed_relays)?;
+    Some(format!("`{event}` is more than a failure of some relays"))
+}
+
+/// Returns how many relays the fault `event` hits. A fault of any other target counts as hitting all of them.
+fn count_hit_relays(event: &Event) -> u32 {
+    match &event.action {
+        Action::Fault { target: Target::Relay(selector), .. } if *selector != Selector::All => event.count,
+        _ => u32::MAX,
+    }
+}
+
+/// Returns an event at whose start the active events, by `count_relays`, may leave no relay untouched.
+fn find_total_failure(scenario: &Scenario, count_relays: impl Fn(&Event) -> u32) -> Option<&Event> {
+    scenario.events.iter().find(|event| {
         let is_active = |other: &&Event| {
             other.start <= event.start && other.duration.is_none_or(|duration| event.start <= other.start + duration)
         };
-        let failed_count: Option<u32> = scenario.events.iter().filter(is_active).map(count_failed_relays).sum();
-        failed_count.is_some_and(|count| count < scenario.cluster.relay_count)
-    };
-    let event = scenario.events.iter().find(|event| !leaves_a_relay(event))?;
-    Some(format!("`{event}` is more than a failure of some relays"))
+        scenario.events.iter().filter(is_active).map(&count_relays).fold(0, u32::saturating_add)
+            >= scenario.cluster.relay_count
+    })
 }
 
 fn judge_availability(scenario: &Scenario, record: &Record, report: &Report) -> PromiseReport {
