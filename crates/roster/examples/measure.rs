@@ -1,6 +1,6 @@
 //! Measures the roster with real servers, database files and loopback sockets.
 //!
-//! Usage: `measure [NODE_COUNT [STORED_REMOVAL_COUNT [LOSS_PERCENT RTT_MS]]]`. The files go to `$TMPDIR`.
+//! Usage: `measure [ROSTER_SIZE [STORED_REMOVAL_COUNT [LOSS_PERCENT RTT_MS]]]`. The files go to `$TMPDIR`.
 
 #[allow(dead_code)]
 #[path = "../tests/roster/fixture.rs"]
