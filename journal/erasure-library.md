@@ -73,3 +73,4 @@ the wire.
 `fec-rs` is at version 0.1 and has SIMD for x86-64 only; other processors use its table loop, which is not measured.
 Only three of its functions are used (`mul`, `div`, `mul_slice_xor`), the field is the common 0x11D one, and a test
 checks the output against bitwise arithmetic. Replacing it would not change the wire format.
+It has no dependencies of its own. The advisory database was not reachable when this was written, so that check is open.
