@@ -20,6 +20,6 @@ impl GapDetector {
     /// Returns how many frames of the same incarnation precede `position` and were not accepted, if any.
     fn record_position(&mut self, position: Position) -> Option<u64> {
         let previous = self.0.replace(position).filter(|previous| previous.incarnation == position.incarnation)?;
-        Some(position.counter - previous.counter - 1).filter(|frame_count| *frame_count > 0)
+        position.counter.checked_sub(previous.counter + 1).filter(|frame_count| *frame_count > 0)
     }
 }

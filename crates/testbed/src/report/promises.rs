@@ -1,5 +1,7 @@
 //! Turns the checks' outcomes into a verdict on each promise.
 
+use std::time::Duration;
+
 use super::fields::{PromiseReport, Report, Status};
 use crate::record::{Check, LeakSearch, Outcomes, Record};
 use crate::scenario::{Action, Effect, Event, LinkProfile, Scenario, Selector, TamperMode, Target};
@@ -9,6 +11,8 @@ const MAX_RESUME_MS: u64 = 3000;
 const MAX_LOSS_PERCENT: f64 = 20.0;
 /// A join takes several round trips, so its bound is judged only up to this round-trip time.
 const MAX_RTT_MS: f64 = 200.0;
+/// A draining relay refuses newcomers for up to this long before it exits.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(10);
 
 fn judge_checks(outcomes: &Outcomes, name: &'static str, title: &'static str, checks: &[Check]) -> PromiseReport {
     let mut promise = PromiseReport { name, title, status: Status::NotExamined, details: Vec::new() };
@@ -59,12 +63,11 @@ fn find_exemption(scenario: &Scenario) -> Option<String> {
     if let Some((name, _)) = scenario.links.iter().find(|(_, link)| link.loss_percent > MAX_LOSS_PERCENT) {
         return Some(format!("link {name} loses over {MAX_LOSS_PERCENT}%"));
     }
-    let count_hostile_relays = |event: &Event| match event.action {
-        Action::Fault { effect: Effect::Tamper(_), .. } => count_hit_relays(event),
-        _ => 0,
-    };
-    if let Some(event) = find_total_failure(scenario, count_hostile_relays) {
-        return Some(format!("`{event}` leaves no honest relay to deliver keys"));
+    let mut tampering =
+        scenario.events.iter().filter(|event| matches!(event.action, Action::Fault { effect: Effect::Tamper(_), .. }));
+    if let Some(event) = tampering.find(|event| count_unusable_relays(scenario, event) >= scenario.cluster.relay_count)
+    {
+        return Some(format!("`{event}` may leave no honest relay to deliver keys"));
     }
     let is_reordering = |event: &&Event| {
         matches!(event.action, Action::Fault { effect: Effect::Tamper(tamper), .. }
@@ -81,32 +84,37 @@ fn find_timing_exemption(scenario: &Scenario) -> Option<String> {
     if let Some((name, _)) = scenario.links.iter().find(|(_, link)| !is_covered(link)) {
         return Some(format!("link {name} is slow, narrow or has outages"));
     }
-    let count_failed_relays = |event: &Event| match &event.action {
-        Action::Fault { effect: Effect::Rebind | Effect::SetLink(_), .. } => 0,
-        Action::Fault { .. } => count_hit_relays(event),
-        Action::Join(_) | Action::Leave(_) | Action::Remove(_) => 0,
+    let is_beyond_relays = |event: &&Event| match &event.action {
+        Action::Fault { effect: Effect::Rebind | Effect::SetLink(_), .. } => false,
+        Action::Fault { target: Target::Relay(_), .. } => {
+            count_unusable_relays(scenario, event) >= scenario.cluster.relay_count
+        }
+        Action::Fault { .. } => true,
+        Action::Join(_) | Action::Leave(_) | Action::Remove(_) => false,
     };
-    let event = find_total_failure(scenario, count_failed_relays)?;
+    let event = scenario.events.iter().find(is_beyond_relays)?;
     Some(format!("`{event}` is more than a failure of some relays"))
 }
 
-/// Returns how many relays the fault `event` hits. A fault of any other target counts as hitting all of them.
-fn count_hit_relays(event: &Event) -> u32 {
-    match &event.action {
-        Action::Fault { target: Target::Relay(selector), .. } if *selector != Selector::All => event.count,
-        _ => u32::MAX,
-    }
-}
-
-/// Returns an event at whose start the active events, by `count_relays`, may leave no relay untouched.
-fn find_total_failure(scenario: &Scenario, count_relays: impl Fn(&Event) -> u32) -> Option<&Event> {
-    scenario.events.iter().find(|event| {
-        let is_active = |other: &&Event| {
-            other.start <= event.start && other.duration.is_none_or(|duration| event.start <= other.start + duration)
-        };
-        scenario.events.iter().filter(is_active).map(&count_relays).fold(0, u32::saturating_add)
-            >= scenario.cluster.relay_count
-    })
+/// Returns an upper bound on the relays that are failed or hostile at some time during `event`.
+fn count_unusable_relays(scenario: &Scenario, event: &Event) -> u32 {
+    let get_end = |event: &Event| {
+        let is_drain = matches!(event.action, Action::Fault { effect: Effect::Drain, .. });
+        let drain_duration = if is_drain { MAX_DRAIN_DURATION } else { Duration::ZERO };
+        event.duration.map_or(Duration::MAX, |duration| event.start + drain_duration + duration)
+    };
+    let count_relays = |other: &Event| match &other.action {
+        Action::Fault { effect: Effect::SetLink(_), .. } => 0,
+        Action::Fault { target: Target::Relay(Selector::All), .. } => scenario.cluster.relay_count,
+        Action::Fault { target: Target::Relay(_), .. } => other.count,
+        _ => 0,
+    };
+    scenario
+        .events
+        .iter()
+        .filter(|other| other.start <= get_end(event) && event.start <= get_end(other))
+        .map(count_relays)
+        .sum()
 }
 
 fn judge_availability(scenario: &Scenario, record: &Record, report: &Report) -> PromiseReport {
@@ -154,4 +162,20 @@ pub(super) fn judge_promises(
         judge_checks(outcomes, "P4", "receivers accept only genuine, fresh frames, once and in order", &frame_checks),
         judge_availability(scenario, record, report),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relay_faults_that_spare_a_relay_are_not_exempt() {
+        let find_exemptions =
+            |text| Scenario::parse(text).map(|it| find_exemption(&it).or_else(|| find_timing_exemption(&it))).unwrap();
+        assert_eq!(find_exemptions(include_str!("../../../../scenarios/relay-faults.toml")), None);
+        assert_eq!(find_exemptions(include_str!("../../../../scenarios/smoke.toml")), None);
+        let key_faults = include_str!("../../../../scenarios/key-faults.toml");
+        assert_eq!(find_exemption(&Scenario::parse(key_faults).unwrap()), None);
+        assert!(find_exemptions(key_faults).is_some());
+    }
 }
