@@ -26,9 +26,14 @@ pub struct SignalChannel {
 
 impl SignalChannel {
     pub fn new(secrets: &SessionSecrets) -> Self {
+        Self::from_secrets(&secrets.sending, &secrets.receiving)
+    }
+
+    /// No other channel may send with `sending_secret`.
+    pub fn from_secrets(sending_secret: &[u8; 32], receiving_secret: &[u8; 32]) -> Self {
         Self {
-            sending_key: derive_secret(&*secrets.sending, KEY_LABEL),
-            receiving_key: derive_secret(&*secrets.receiving, KEY_LABEL),
+            sending_key: derive_secret(sending_secret, KEY_LABEL),
+            receiving_key: derive_secret(receiving_secret, KEY_LABEL),
             sent_count: 0,
             received_count: 0,
         }

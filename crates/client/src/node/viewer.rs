@@ -109,6 +109,8 @@ pub struct ViewerNode {
     entropy: Entropy,
     zone: Option<String>,
     header: Option<Box<Delegated<StreamHeader>>>,
+    /// The header of the incarnation that admitted this viewer last. It plays on until a higher one has done so.
+    admitted_header: Option<Box<Delegated<StreamHeader>>>,
     /// The newest authentic bundle of the header's incarnation.
     last_sequence: Option<u64>,
     /// The link that carries signals.
@@ -152,6 +154,7 @@ impl ViewerNode {
             entropy,
             zone: config.zone,
             header: None,
+            admitted_header: None,
             last_sequence: None,
             signal_link: None,
             media_link: None,
@@ -277,7 +280,11 @@ impl ViewerNode {
     /// A publisher whose credential is revoked is no longer listened to.
     fn handle_manifest_change(&mut self, now: Now) {
         self.select_relays(Vec::new());
-        self.header.take_if(|header| self.uplink.trust.verify(header, now.wall).is_err());
+        for slot in [&mut self.header, &mut self.admitted_header] {
+            if let Some(header) = slot.take_if(|header| self.uplink.trust.verify(header, now.wall).is_err()) {
+                self.receiver.revoke_incarnation(header.get_unverified().incarnation);
+            }
+        }
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
@@ -413,6 +420,7 @@ impl ViewerNode {
                 }),
                 ReceiverEvent::Admitted => {
                     self.first_admission.get_or_insert(now);
+                    self.admitted_header = self.header.clone().or(self.admitted_header.take());
                     for link in self.uplink.selector.active_links().collect::<Vec<_>>() {
                         self.send_subscription(link);
                     }

@@ -49,6 +49,7 @@ pub struct Applicant {
     pub ticket_key: ExchangeKey,
     pub device: u64,
     pub is_resuming: bool,
+    pub attempt: u64,
 }
 
 impl HandshakeJob {
@@ -82,6 +83,7 @@ impl HandshakeJob {
             ticket_key: peer_key,
             device: application.device,
             is_resuming: application.is_resuming,
+            attempt: application.attempt,
         })
     }
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use blindrelay_proto::{Bundle, Counters, Delegated, Entropy, Identity, Instant, KeyCursor, Now, StreamHeader, Ticket};
+use blindrelay_proto::{
+    Bundle, Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket,
+};
 use bytes::Bytes;
 
 use super::path::{SliceError, decode_slice};
@@ -12,6 +14,9 @@ use super::subscription::{Context, Subscription};
 use crate::audit::KeyLog;
 use crate::frame::{BundleError, Position, ReceivedFrame};
 use crate::output::{Output, SignalError, decode_signal};
+
+/// Exceeds the rate at which a viewer starts handshakes.
+const ATTEMPTS_PER_SECOND: u64 = 1000;
 
 /// What a viewer's application should act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +51,7 @@ impl BroadcastReceiver {
             ticket,
             identity,
             device: entropy.generate_u64(),
+            attempt: 0,
             initial_position: last_position,
             entropy,
             signature_cache: None,
@@ -77,8 +83,19 @@ impl BroadcastReceiver {
             && Some(header.incarnation) > newest_incarnation
             && self.context.initial_position.is_none_or(|position| header.incarnation >= position.incarnation)
         {
+            // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
+            self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
             self.announced = Some(Box::new(Subscription::new(header.clone(), &self.context)));
             self.advance(now);
+        }
+    }
+
+    /// Erases the keys and waiting frames of `incarnation`, whose credential is revoked, and accepts no more of it.
+    /// If it had admitted this viewer, only higher incarnations are accepted afterwards (I6).
+    pub fn revoke_incarnation(&mut self, incarnation: Incarnation) {
+        self.announced.take_if(|announced| announced.header.incarnation == incarnation);
+        if self.adopted.take_if(|adopted| adopted.header.incarnation == incarnation).is_some() {
+            self.context.initial_position = Some(Position { incarnation, counter: u64::MAX });
         }
     }
 

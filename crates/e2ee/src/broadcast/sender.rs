@@ -311,8 +311,12 @@ impl BroadcastSender {
     fn answer_handshake(&mut self, now: Now, hello_id: HelloId, route: Route, handshake: FinishedHandshake) {
         let FinishedHandshake { reply, mut channel, leaf_key, applicant } = handshake;
         let applicant = applicant.and_then(|applicant| self.check_applicant(now, applicant));
-        if applicant.is_ok_and(|applicant| !self.sessions.has_room(&applicant)) {
-            return self.output.counters.increment("unconfirmed_sessions_full");
+        if let Ok(applicant) = applicant
+            && !self.sessions.has_room(&applicant)
+        {
+            self.output.counters.increment("unconfirmed_sessions_full");
+            let Some(leaf) = self.sessions.find_earlier_attempt(&applicant) else { return };
+            self.evict(leaf, None);
         }
         let verdict: Verdict = applicant.map(|applicant| self.create_grant(now.instant, &applicant, &leaf_key));
         channel.log_keys(&self.schedule.sealer.auditor);

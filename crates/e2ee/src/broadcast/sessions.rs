@@ -91,6 +91,12 @@ impl SessionTable {
             && self.iter_ticket(applicant, false).count() < MAX_TICKET_UNCONFIRMED_COUNT
     }
 
+    /// Returns the leaf of the ticket's unconfirmed session with the lowest attempt, if that is below the applicant's.
+    pub fn find_earlier_attempt(&self, applicant: &Applicant) -> Option<u32> {
+        let session = self.iter_ticket(applicant, false).min_by_key(|session| session.applicant.attempt)?;
+        (session.applicant.attempt < applicant.attempt).then_some(session.leaf)
+    }
+
     /// Adds an unconfirmed session.
     pub fn insert(&mut self, session: Session) {
         let index = get_index(session.leaf);

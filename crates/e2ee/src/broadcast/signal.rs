@@ -67,6 +67,8 @@ pub struct Application {
     pub device: u64,
     /// Whether this incarnation confirmed an earlier session of the device.
     pub is_resuming: bool,
+    /// Increases with each handshake of the ticket, so that replays of earlier ones cannot occupy its sessions.
+    pub attempt: u64,
 }
 
 #[derive(Serialize, Deserialize)]

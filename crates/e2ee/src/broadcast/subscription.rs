@@ -47,6 +47,8 @@ pub struct Context {
     pub ticket: Delegated<Ticket>,
     pub identity: Identity,
     pub device: u64,
+    /// The `attempt` of the newest handshake.
+    pub attempt: u64,
     pub initial_position: Option<Position>,
     pub entropy: Entropy,
     pub signature_cache: Option<SignatureCache>,
@@ -255,8 +257,13 @@ impl Subscription {
         if self.hellos.last().is_none_or(|hello| now - hello.first_sent_at >= HELLO_LIFETIME) {
             let pattern = Pattern::IkInitiator { identity: &context.identity, responder: &self.header.exchange_key };
             let mut handshake = Handshake::new(pattern, &encode_prologue(&self.header), &mut context.entropy);
-            let application =
-                Application { ticket: context.ticket.clone(), device: context.device, is_resuming: self.was_confirmed };
+            context.attempt = context.attempt.saturating_add(1);
+            let application = Application {
+                attempt: context.attempt,
+                ticket: context.ticket.clone(),
+                device: context.device,
+                is_resuming: self.was_confirmed,
+            };
             let Ok(message) = handshake.write_message(&codec::encode(&application)) else {
                 return context.output.counters.increment("header_exchange_key_invalid");
             };

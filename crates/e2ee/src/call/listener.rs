@@ -12,9 +12,12 @@ use super::session::{Context, Session};
 use super::signal::{CallEnd, CallSignal, HelloId, REFUSAL_CONTEXT, compute_hello_id, encode_prologue, encode_refusal};
 use crate::output::SignalError;
 
-const MAX_CANDIDATE_COUNT: usize = 32;
+const MAX_CANDIDATE_COUNT: usize = 64;
+/// The limit for one link, so that replays through one relay displace no candidate of another.
+const MAX_LINK_CANDIDATE_COUNT: usize = 16;
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most first messages that are processed in a second, for each known invite and for all others together.
+/// The most first messages of one link that are processed in a second, for each known invite and for all others
+/// together. They are counted before authentication, so a limit over all links would let one relay block the invite.
 const MAX_HELLO_RATE: u32 = 20;
 
 /// A session that waits for key confirmation. It affects nothing until then.
@@ -32,9 +35,14 @@ pub struct Listener {
     identity: Identity,
     /// `None` until the application has supplied them, so that no valid invite is refused as revoked.
     invites: Option<InviteTable>,
-    /// The first messages since `rate_window_start`, by invite. `None` stands for all unknown invites.
-    hello_counts: BTreeMap<Option<InviteId>, u32>,
+    /// The first messages since `rate_window_start`, by link and invite. `None` stands for all unknown invites.
+    hello_counts: BTreeMap<(Option<u64>, Option<InviteId>), u32>,
     rate_window_start: Instant,
+}
+
+/// Returns the last token of `route`, which names the listener's own link. No relay can choose it.
+fn get_link(route: &Route) -> Option<u64> {
+    route.0.last().copied()
 }
 
 impl Listener {
@@ -58,13 +66,13 @@ impl Listener {
         while self.candidates.pop_front_if(|candidate| candidate.expiry <= now).is_some() {}
     }
 
-    fn check_rate(&mut self, now: Instant, invite: InviteId) -> Result<(), SignalError> {
+    fn check_rate(&mut self, now: Instant, link: Option<u64>, invite: InviteId) -> Result<(), SignalError> {
         let is_known = self.invites.as_ref().ok_or(SignalError::OverLimit)?.contains_key(&invite);
         if now - self.rate_window_start >= Duration::from_secs(1) {
             self.rate_window_start = now;
             self.hello_counts.clear();
         }
-        let count = self.hello_counts.entry(is_known.then_some(invite)).or_default();
+        let count = self.hello_counts.entry((link, is_known.then_some(invite))).or_default();
         *count = count.saturating_add(1);
         if *count <= MAX_HELLO_RATE { Ok(()) } else { Err(SignalError::OverLimit) }
     }
@@ -78,7 +86,8 @@ impl Listener {
         active_invite: Option<InviteId>,
         context: &mut Context,
     ) -> Result<(), SignalError> {
-        self.check_rate(now.instant, invite)?;
+        let link = get_link(&route);
+        self.check_rate(now.instant, link, invite)?;
         let hello_id = compute_hello_id(&invite, message);
         if let Some(candidate) = self.candidates.iter().find(|candidate| candidate.hello_id == hello_id) {
             context.output.push_encoded_signal(route, candidate.reply.clone());
@@ -101,13 +110,23 @@ impl Listener {
         let message = handshake.write_message(&[]).map_err(|_| SignalError::Unauthentic)?;
         let reply = Bytes::from(codec::encode(&CallSignal::Reply { hello_id, handshake: &message }));
         context.output.push_encoded_signal(route.clone(), reply.clone());
-        if self.candidates.len() == MAX_CANDIDATE_COUNT {
-            self.candidates.pop_front();
+        if let Some(index) = self.find_excess_candidate(link) {
+            self.candidates.remove(index);
             context.output.counters.increment("unconfirmed_sessions_full");
         }
         let session = Session::new(now.instant, now.instant, false, (invite, route), &handshake.split(), context);
         self.candidates.push_back(Candidate { session, hello_id, reply, expiry: now.instant + CANDIDATE_TIMEOUT });
         Ok(())
+    }
+
+    /// Returns the index of the candidate that a new one from `link` displaces.
+    fn find_excess_candidate(&self, link: Option<u64>) -> Option<usize> {
+        let mut indices =
+            (0..self.candidates.len()).filter(|index| get_link(&self.candidates[*index].session.route) == link);
+        if indices.clone().count() >= MAX_LINK_CANDIDATE_COUNT {
+            return indices.next();
+        }
+        (self.candidates.len() == MAX_CANDIDATE_COUNT).then_some(0)
     }
 
     fn send_refusal(&self, hello_id: HelloId, route: Route, reason: CallEnd, context: &mut Context) {

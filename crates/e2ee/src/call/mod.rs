@@ -95,7 +95,8 @@ impl CallSession {
         }
     }
 
-    /// Processes a signal from the peer. A listener's replies go back along `route`.
+    /// Processes a signal from the peer. A listener's replies go back along `route`, whose last token
+    /// must name the link on which the signal arrived.
     pub fn handle_signal(&mut self, now: Now, route: Route, signal: &[u8]) {
         self.expire_sessions(now);
         if let Err(error) = self.dispatch_signal(now, route, signal) {

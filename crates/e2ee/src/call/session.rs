@@ -78,6 +78,8 @@ pub struct Session {
     /// When the newest fresh, authentic frame or signal arrived.
     pub last_heard: Instant,
     channel: SignalChannel,
+    /// The listener's channel of the newest generation, until the caller has used it.
+    next_channel: Option<SignalChannel>,
     /// Determines the newest generation's secrets, and is mixed into the next.
     chain_key: Zeroizing<[u8; 32]>,
     generation: u64,
@@ -118,6 +120,7 @@ impl Session {
             opener: FrameOpener::new(create_auditor(!is_caller), anchor, unnumbered, None),
             last_heard: now,
             channel: SignalChannel::new(secrets),
+            next_channel: None,
             chain_key: derive_secret(&**caller_secret, "blindrelay call chain"),
             generation: 0,
             renewal: match is_caller {
@@ -147,10 +150,22 @@ impl Session {
         sending
     }
 
-    /// Mixes a new shared secret into the chain key, and starts the next generation.
+    /// Mixes a new shared secret into the chain key, and derives the signal keys and frame keys of the next generation.
     fn renew(&mut self, shared_secret: &[u8; 32]) -> Epoch {
         let input = Zeroizing::new([*self.chain_key, *shared_secret]);
         self.chain_key = derive_secret(input.as_flattened(), "blindrelay call chain");
+        let [from_caller, from_listener] = ["blindrelay caller signals", "blindrelay listener signals"]
+            .map(|label| derive_secret(&*self.chain_key, label));
+        let channel = match self.renewal {
+            Renewal::Caller { .. } => {
+                self.channel = SignalChannel::from_secrets(&from_caller, &from_listener);
+                &self.channel
+            }
+            Renewal::Listener { .. } => {
+                self.next_channel.insert(SignalChannel::from_secrets(&from_listener, &from_caller))
+            }
+        };
+        channel.log_keys(&self.sealer.auditor);
         self.start_generation()
     }
 
@@ -178,7 +193,13 @@ impl Session {
 
     /// Authenticates a signal, and returns it with whether it is fresh.
     pub fn open_message(&mut self, now: Instant, sealed: &[u8]) -> Result<(Message, bool), SignalError> {
-        let message: Message = self.channel.open(sealed)?;
+        let message: Message = match self.next_channel.as_mut().map(|channel| channel.open(sealed)) {
+            Some(Ok(message)) => {
+                self.channel = self.next_channel.take().expect("next_channel has just opened a message");
+                message
+            }
+            _ => self.channel.open(sealed)?,
+        };
         if let Body::Response { challenge_timestamp_ms } = message.body {
             self.opener.anchor.tighten(now, self.sealer.get_instant(challenge_timestamp_ms), message.timestamp_ms);
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
@@ -210,7 +231,8 @@ impl Session {
                 self.renewal = Renewal::Caller { deadline: started_at + RENEWAL_INTERVAL, offer: None };
                 self.send_challenge(now, context);
             }
-            Renewal::Listener { .. } if is_next => {
+            // Only the holder of the newest signal keys may start the next exchange.
+            Renewal::Listener { .. } if is_next && self.next_channel.is_none() => {
                 let secret = ExchangeSecret::generate(&mut context.entropy);
                 let Ok(shared_secret) = secret.agree(peer_key) else { return };
                 let (key, epoch) = (secret.public_key(), self.renew(&shared_secret));

@@ -3,9 +3,11 @@
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
-use blindrelay_e2ee::audit::split_key_id;
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use blindrelay_e2ee::audit::{SecretName, split_key_id};
 use blindrelay_e2ee::{BundleError, CallEnd, CallEvent, CallSession, SafetyCode};
 use blindrelay_proto::{Bundle, Entropy, Identity, Invite, InviteId, Pass, Role, Route, Signer, Track, UnixTime};
+use blindrelay_proto::{codec, noise::encode_nonce};
 use bytes::Bytes;
 
 use crate::harness::{STEP_MS, create_frame};
@@ -338,4 +340,50 @@ fn path_change_and_keyframe_request_reach_the_listener() {
     caller.request_keyframe(now);
     line.run(100);
     assert_eq!(line.parties[LISTENER].events, [CallEvent::PathConfirmed(Route(vec![1])), CallEvent::KeyframeRequested]);
+}
+
+#[test]
+fn stolen_signal_keys_stop_working_after_a_renewal() {
+    for (delay_ms, expected_end) in [(0, Some(CallEnd::HungUp)), (31_000, None)] {
+        let mut line = Line::connect();
+        let secrets = line.recorder.secrets.lock().unwrap().clone();
+        line.run(delay_ms);
+        for (_, key) in secrets.iter().filter(|(name, key)| *name == SecretName::Session && key.len() == 16) {
+            // Timestamp 0, generation 1 and `End(HungUp)`, under a counter above the peer's.
+            let (counter, mut message) = (100_000, vec![0, 1, 5, 0]);
+            let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).unwrap());
+            key.seal_in_place_append_tag(encode_nonce(counter), Aad::empty(), &mut message).unwrap();
+            let signal = codec::encode(&(3u8, [codec::encode(&counter), message].concat()));
+            for party in &mut line.parties {
+                party.session.handle_signal(get_now(line.time_ms), Route(vec![1]), &signal);
+            }
+        }
+        line.run(STEP_MS);
+        assert_eq!([line.parties[LISTENER].get_end(), line.parties[1].get_end()], [expected_end; 2]);
+    }
+}
+
+#[test]
+fn replayed_handshakes_on_one_link_do_not_block_the_invite_on_another() {
+    let mut line = Line::new();
+    let first_caller = line.add_caller(1, 1);
+    let mut hellos = Vec::new();
+    for _ in 0..100 {
+        let session = &mut line.parties[first_caller].session;
+        session.handle_path_change(get_now(line.time_ms));
+        hellos.push(session.poll_signal().unwrap().1);
+    }
+    line.parties[first_caller].session.hang_up(get_now(line.time_ms));
+    let second_caller = line.add_caller(1, 1);
+    for _ in 0..100 {
+        for hello in &hellos {
+            line.parties[LISTENER].session.handle_signal(
+                get_now(line.time_ms),
+                Route(vec![first_caller as u64]),
+                hello,
+            );
+        }
+        line.run(STEP_MS);
+    }
+    assert!(line.parties[second_caller].count_frames() > 50);
 }

@@ -165,3 +165,37 @@ fn admissions_long_after_a_keyframe_request_one_keyframe() {
     broadcast.run(100);
     assert_eq!([(); 2].map(|()| broadcast.sender.poll_event()), [Some(SenderEvent::KeyframeRequested), None]);
 }
+
+#[test]
+fn replays_of_earlier_handshakes_do_not_lock_a_ticket_out() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    let ticket = broadcast.issue_ticket(0, |_| {});
+    let first_run = broadcast.add_device(&ticket);
+    broadcast.signal_loss_percent = 100;
+    broadcast.run(120_000);
+    let (now, hellos) = (broadcast.now(), broadcast.viewer_signals.clone());
+    broadcast.viewers[first_run].receiver.leave(now);
+    broadcast.signal_loss_percent = 0;
+    broadcast.run(1000);
+    let second_run = broadcast.add_device(&ticket);
+    for _ in 0..100 {
+        let (now, route) = (broadcast.now(), Route(vec![first_run as u64]));
+        hellos.iter().for_each(|hello| broadcast.sender.handle_signal(now, route.clone(), hello));
+        broadcast.run(10);
+    }
+    assert!(broadcast.sender.counters().get("unconfirmed_sessions_full") > 0);
+    assert_eq!(broadcast.sender.get_stats().session_count, 1);
+    broadcast.assert_gapless(second_run);
+}
+
+#[test]
+fn revoked_incarnation_is_not_accepted_again_and_its_successor_is() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let frame_count = broadcast.viewers[0].frames.len();
+    broadcast.viewers[0].receiver.revoke_incarnation(broadcast.sender.header().incarnation);
+    broadcast.run(2000);
+    assert_eq!(broadcast.viewers[0].frames.len(), frame_count);
+    broadcast.restart_sender(2);
+    broadcast.run(1000);
+    broadcast.assert_gapless(0);
+}
