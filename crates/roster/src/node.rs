@@ -26,6 +26,10 @@ const DATAGRAM_PAGE_ENTRY_COUNT: usize = 46;
 /// The most revocations in a reply to a reliable probe.
 const FETCH_PAGE_ENTRY_COUNT: usize = 65_536;
 
+/// An incarnation number may exceed the Unix time by this much. The limit rises every second, so a stolen credential
+/// cannot register a number that no later publisher can exceed.
+const INCARNATION_NUMBER_MARGIN: u64 = 1 << 32;
+
 /// The settings of a [`RosterNode`].
 #[derive(Clone, Debug)]
 pub struct RosterConfig {
@@ -292,7 +296,11 @@ impl RosterNode {
         if matches!(update, Update::Revocations(revocations) if revocations.len() > MAX_BATCH_ENTRY_COUNT) {
             return Err(DropReason::MalformedMessage);
         }
+        let max_number = now.wall.0.saturating_add(INCARNATION_NUMBER_MARGIN);
         let result = match self.trust().verify(batch, now.wall) {
+            Ok(_) if matches!(update, Update::Incarnation(incarnation) if incarnation.number > max_number) => {
+                Err(Refusal::Untrusted(TrustError::Unauthorized))
+            }
             Ok(_) => self.replica.start_write((link, tag), *channel, update).ok_or(DropReason::Recovering)?,
             Err(error) => Err(Refusal::Untrusted(error)),
         };

@@ -2,7 +2,9 @@
 
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::id::{hash_parts, truncate};
-use blindrelay_proto::{Identity, Node, Outbox, Role, Serial, Signed, Signer, StreamId, TrustError, UnixTime};
+use blindrelay_proto::{
+    Identity, Incarnation, Node, Outbox, Role, Serial, Signed, Signer, StreamId, TrustError, UnixTime,
+};
 use blindrelay_roster::message::{
     Batch, HELLO_CONTEXT, Hello, MembershipHash, PageRequest, Principal, Reply, Request, SyncRequest, Update, WriteTag,
 };
@@ -213,4 +215,14 @@ fn batch_or_link_of_another_membership_is_dropped() {
         assert!(client.send_removal(&signer, batch_membership).is_empty());
         assert_eq!(client.get_count("roster_membership_mismatch"), 1);
     }
+}
+
+#[test]
+fn publisher_cannot_register_a_number_that_no_successor_can_exceed() {
+    let mut client = RawClient::connect();
+    let signer = client.authenticate(Role::Publisher(CHANNEL));
+    let update = Update::Incarnation(Incarnation { number: u64::MAX, signing_key: signer.identity.public().signing });
+    let batch = Box::new(signer.sign(Batch { membership: client.membership, channel: CHANNEL, update }));
+    client.send_request(&Request::Write { tag: WriteTag { operation: 0, nonce: 0 }, batch });
+    assert_eq!(client.cluster.start_publisher().incarnation.unwrap().number, 1);
 }
