@@ -11,6 +11,9 @@ use bytes::Bytes;
 
 use crate::packet::{MAX_SYMBOL_LENGTH, SymbolHeader};
 
+/// The most messages in a batch. Each costs its receiver an event, however short it is.
+pub const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
+
 /// Source symbols of one length, with the repair symbols that any link has asked for so far.
 pub struct Block {
     source: Bytes,
@@ -37,10 +40,12 @@ impl Block {
         mut visit: impl FnMut(usize, SymbolHeader, &[u8]),
     ) {
         let (source_count, length) = (self.source_count(), self.symbol_length);
+        // Repair symbols stay in memory, so their number is proportional to the block.
+        let repair_count = MAX_REPAIR_COUNT.min(4 * source_count + 8);
         let mut repair = self.repair.lock().unwrap_or_else(PoisonError::into_inner);
         for position in positions {
             // A single source symbol is simply repeated.
-            let index = if source_count == 1 { 0 } else { position % (source_count + MAX_REPAIR_COUNT) };
+            let index = if source_count == 1 { 0 } else { position % (source_count + repair_count) };
             let symbol = match index.checked_sub(source_count) {
                 None => &self.source[index * length..][..length],
                 Some(repair_index) => {
@@ -95,7 +100,9 @@ impl Batch {
 /// Calls `deliver` with each message in the `contents` of a batch.
 pub fn split_messages(contents: &Bytes, mut deliver: impl FnMut(Bytes)) -> Result<(), DecodeError> {
     let mut remainder = &contents[..];
+    let mut allowed_count = MAX_BATCH_MESSAGE_COUNT;
     while remainder.first().is_some_and(|byte| *byte != 0) {
+        allowed_count = allowed_count.checked_sub(1).ok_or(DecodeError)?;
         let (prefix, after_prefix): (usize, _) = codec::decode_prefix(remainder)?;
         let message;
         (message, remainder) =

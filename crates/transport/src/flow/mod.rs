@@ -4,6 +4,8 @@ mod block;
 mod receiver;
 mod redundancy;
 mod sender;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

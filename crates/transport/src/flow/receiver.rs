@@ -24,12 +24,16 @@ const MAX_REQUEST_COUNT: usize = 64;
 pub struct ReceiveLimits {
     pub max_batch_length: usize,
     pub max_buffered_length: usize,
+    pub max_block_count: usize,
 }
 
 impl ReceiveLimits {
-    pub const SMALL: Self = Self { max_batch_length: 4096, max_buffered_length: 8192 };
-    pub const LARGE: Self =
-        Self { max_batch_length: MAX_MESSAGE_LENGTH + 8192, max_buffered_length: MAX_MESSAGE_LENGTH };
+    pub const SMALL: Self = Self { max_batch_length: 4096, max_buffered_length: 8192, max_block_count: 32 };
+    pub const LARGE: Self = Self {
+        max_batch_length: MAX_MESSAGE_LENGTH + 8192,
+        max_buffered_length: MAX_MESSAGE_LENGTH,
+        max_block_count: WINDOW_BLOCK_COUNT,
+    };
 }
 
 /// A block of which at least one symbol has arrived.
@@ -148,7 +152,7 @@ impl FlowReceiver {
             return Err(DropReason::MalformedDatagram);
         }
         let Some(offset) = self.get_offset(header.block) else { return Ok(()) };
-        if offset >= WINDOW_BLOCK_COUNT {
+        if offset >= limits.max_block_count {
             return Err(DropReason::ReceiveBufferFull);
         }
         while self.slots.len() <= offset {
@@ -209,10 +213,13 @@ impl FlowReceiver {
         Ok(())
     }
 
-    /// Gives up the next block.
-    pub fn skip_block(&mut self) {
+    /// Gives up the next block, or `max_count` blocks at once if the window is empty. Returns how many it gave up.
+    pub fn skip_blocks(&mut self, max_count: usize) -> usize {
+        let count = if self.slots.is_empty() { max_count } else { 1 };
         self.remove_oldest_slot();
+        self.next_sequence = self.next_sequence.wrapping_add(count as u16 - 1);
         self.partial_batch = None;
+        count
     }
 
     fn remove_oldest_slot(&mut self) -> Option<PartialBlock> {

@@ -8,13 +8,17 @@ use blindrelay_proto::Instant;
 use bytes::Bytes;
 
 use super::WINDOW_BLOCK_COUNT;
-use super::block::{Batch, Block};
+use super::block::{Batch, Block, MAX_BATCH_MESSAGE_COUNT};
 use super::redundancy::get_symbol_count;
 use crate::packet::{DATA_OVERHEAD, RepairRequest, SYMBOL_HEADER_LENGTH, SymbolHeader};
 use crate::path::Path;
 
 /// The accepted probability that the answer to a repair request does not complete the block.
 const REPAIR_FAILURE_TARGET: f64 = 0.045;
+/// After this many answers for one block, further ones are `LATE_REPAIR_INTERVAL` apart. The peer controls the
+/// estimates of round trip and rate, so they do not limit what its requests cost.
+const MAX_PROMPT_ANSWER_COUNT: u8 = 6;
+const LATE_REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 /// Queued messages are joined into batches of up to this length.
 const MAX_JOINED_LENGTH: usize = 40_000;
 /// Added to the round trip before an unacknowledged block is probed. It covers the receiver's acknowledgement delay.
@@ -37,6 +41,7 @@ struct SentBlock {
     last_sent: Instant,
     queued: Instant,
     answered_round: u8,
+    answer_count: u8,
 }
 
 impl SentBlock {
@@ -85,6 +90,7 @@ impl FlowSender {
                 last_sent: Instant::ZERO,
                 queued: now,
                 answered_round: 0,
+                answer_count: 0,
             };
             self.due_length += block.get_due_length();
             self.blocks.push_back(block);
@@ -101,7 +107,8 @@ impl FlowSender {
                 length += message.len() + 1;
                 length <= max_length
             };
-            let message_count = self.messages.iter().take_while(is_within_limit).count().max(1);
+            let message_count =
+                self.messages.iter().take(MAX_BATCH_MESSAGE_COUNT).take_while(is_within_limit).count().max(1);
             let batch = Batch::new(self.messages.range(..message_count));
             self.message_length -= self.messages.drain(..message_count).map(|message| message.len()).sum::<usize>();
             self.push_batch(now, &batch, loss, if self.is_urgent { failure_target } else { 1.0 });
@@ -131,6 +138,12 @@ impl FlowSender {
     /// Returns the bytes that wait to be sent.
     pub fn get_queued_length(&self) -> usize {
         self.message_length + self.due_length
+    }
+
+    /// Returns the bytes of the messages that are not acknowledged, sent or not.
+    pub fn get_unacknowledged_length(&self) -> usize {
+        let lengths = self.blocks.iter().map(|sent| sent.block.source_count() * sent.block.symbol_length());
+        self.message_length + lengths.sum::<usize>()
     }
 
     /// Returns the bytes that only the pacer holds back.
@@ -167,10 +180,13 @@ impl FlowSender {
         let Some(block) = self.blocks.get_mut(usize::from(request.block.wrapping_sub(self.oldest_sequence))) else {
             return false;
         };
+        let min_interval =
+            if block.answer_count < MAX_PROMPT_ANSWER_COUNT { Duration::ZERO } else { LATE_REPAIR_INTERVAL };
         // A request that crossed the block's last symbols on the wire overstates what is missing.
-        let is_current = block.sent_count == block.planned_count && now - block.last_sent >= path.rtt() / 2;
+        let is_current =
+            block.sent_count == block.planned_count && now - block.last_sent >= min_interval.max(path.rtt() / 2);
         if is_current && request.round != block.answered_round {
-            block.answered_round = request.round;
+            (block.answered_round, block.answer_count) = (request.round, block.answer_count.saturating_add(1));
             let source_count = block.block.source_count();
             let missing_count = match usize::from(request.missing_count) {
                 0 => source_count,

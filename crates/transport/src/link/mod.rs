@@ -170,14 +170,16 @@ impl Link {
         message: Bytes,
         urgency: Urgency,
     ) -> Result<(), DropReason> {
-        // A peer that may only send small messages is also owed few, so it cannot make this side queue many.
-        let max_queued_length =
-            if self.limits == ReceiveLimits::SMALL { MAX_QUEUED_LENGTH / 32 } else { MAX_QUEUED_LENGTH };
         let sender = &mut self.senders[flow as usize];
         if message.len() > MAX_MESSAGE_LENGTH {
             return Err(DropReason::MessageTooLong);
         }
-        if sender.get_queued_length() > max_queued_length {
+        // A peer that may only send small messages is also owed few, so it cannot make this side hold many.
+        let is_full = match self.limits {
+            ReceiveLimits::SMALL => sender.get_unacknowledged_length() > MAX_QUEUED_LENGTH / 32,
+            _ => sender.get_queued_length() > MAX_QUEUED_LENGTH,
+        };
+        if is_full {
             return Err(DropReason::SendQueueFull);
         }
         sender.push_message(now, message, urgency);

@@ -131,18 +131,22 @@ impl Link {
     }
 
     fn skip_media_before(&mut self, sequence: u16, counters: &mut Counters, deliver: &mut impl FnMut(Delivery)) {
-        // A peer with small limits sends no media, and must not be able to demand 32,000 steps with one packet.
+        // A peer with small limits sends no media.
         while self.limits == ReceiveLimits::LARGE
-            && self.receivers[Flow::Media as usize].get_offset(sequence).is_some_and(|offset| offset > 0)
+            && let Some(offset @ 1..) = self.receivers[Flow::Media as usize].get_offset(sequence)
         {
-            self.skip_media_block(counters, deliver);
+            self.skip_media_blocks(offset, counters, deliver);
         }
     }
 
-    pub(super) fn skip_media_block(&mut self, counters: &mut Counters, deliver: &mut impl FnMut(Delivery)) {
-        counters.increment(DropReason::MediaBlockSkipped);
+    pub(super) fn skip_media_blocks(
+        &mut self,
+        max_count: usize,
+        counters: &mut Counters,
+        deliver: &mut impl FnMut(Delivery),
+    ) {
         let receiver = &mut self.receivers[Flow::Media as usize];
-        receiver.skip_block();
+        counters.add(DropReason::MediaBlockSkipped, receiver.skip_blocks(max_count) as u64);
         while let Err(reason) =
             receiver.deliver_messages(self.limits, |message| deliver(Delivery::Message(Flow::Media, message)))
         {

@@ -61,7 +61,7 @@ impl Link {
         deliver: &mut impl FnMut(Delivery),
     ) -> bool {
         while self.get_skip_time().is_some_and(|skip_time| skip_time <= now) {
-            self.skip_media_block(counters, deliver);
+            self.skip_media_blocks(1, counters, deliver);
         }
         let media_cutoff = now - (self.get_media_deadline() + self.path.rtt());
         self.senders[Flow::Media as usize].expire_blocks(media_cutoff);

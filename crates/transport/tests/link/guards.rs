@@ -72,3 +72,14 @@ fn unauthorized_link_gets_no_large_messages_and_is_closed() {
     let events: Vec<_> = std::iter::from_fn(|| pair.server.poll_event()).collect();
     assert!(matches!(events[..], [Event::Accepted { .. }, Event::Closed { .. }]), "{events:?}");
 }
+
+#[test]
+fn small_peer_that_acknowledges_nothing_is_closed() {
+    let mut pair = Pair::connect(create_profile(0.0, 20.0), 5);
+    pair.server.set_authorized_for_small_messages(pair.server_link);
+    for _ in 0..30 {
+        pair.server.send_message(pair.server_link, Flow::Control, vec![1; 20_000].into());
+        pair.server.advance(pair.now, &mut Outbox::default());
+    }
+    assert_eq!(pair.server.poll_event(), Some(Event::Closed { link: pair.server_link }));
+}

@@ -1,0 +1,57 @@
+//! The work and memory that an authenticated peer can cause in a flow (I9).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindrelay_proto::{DecodeError, Instant};
+use bytes::Bytes;
+
+use super::block::{MAX_BATCH_MESSAGE_COUNT, split_messages};
+use super::{Batch, Flow, FlowReceiver, FlowSender, ReceiveLimits};
+use crate::DropReason;
+use crate::packet::{RepairRequest, SymbolHeader};
+use crate::path::Path;
+
+#[test]
+fn batch_of_empty_messages_delivers_a_bounded_number() {
+    let mut message_count = 0;
+    assert_eq!(split_messages(&vec![1; 1 << 20].into(), |_| message_count += 1), Err(DecodeError));
+    assert_eq!(message_count, MAX_BATCH_MESSAGE_COUNT);
+}
+
+#[test]
+fn distant_skip_takes_one_step_after_the_window() {
+    let (mut receiver, now) = (FlowReceiver::default(), Instant::ZERO);
+    let header = SymbolHeader { block: 2, source_count: 2, starts_batch: true, ends_batch: true, index: 0 };
+    receiver.handle_symbol(now, header, &[0], now, ReceiveLimits::LARGE).unwrap();
+    let mut counts = Vec::new();
+    while let Some(offset @ 1..) = receiver.get_offset(32_000) {
+        counts.push(receiver.skip_blocks(offset));
+    }
+    assert_eq!(counts, [1, 1, 1, 31_997]);
+}
+
+#[test]
+fn symbol_of_an_unauthorized_peer_allocates_no_large_window() {
+    let (mut receiver, now) = (FlowReceiver::default(), Instant::ZERO);
+    let header = SymbolHeader { block: 255, source_count: 1, starts_batch: true, ends_batch: true, index: 0 };
+    assert_eq!(
+        receiver.handle_symbol(now, header, &[0], now, ReceiveLimits::SMALL),
+        Err(DropReason::ReceiveBufferFull)
+    );
+}
+
+#[test]
+fn repair_request_in_every_millisecond_gets_a_bounded_answer() {
+    let (mut sender, mut path) = (FlowSender::default(), Path::new(Duration::from_millis(1)));
+    sender.push_batch(Instant::ZERO, &Batch::new([Bytes::from(vec![1; 2000])].iter()), 0.0, 0.01);
+    let mut indexes = Vec::new();
+    for time_ms in 0..20_000 {
+        let now = Instant::from_micros(time_ms * 1000);
+        let request = RepairRequest { flow: Flow::Control, block: 0, missing_count: 0, round: time_ms as u8 };
+        sender.handle_request(now, &request, &path);
+        sender.send_symbols(now, &mut path, false, usize::MAX, |header, _, _| indexes.push(header.index));
+    }
+    assert!((100..400).contains(&indexes.len()), "{} symbols", indexes.len());
+    assert_eq!(indexes.iter().collect::<BTreeSet<_>>().len(), 2 + 16);
+}
