@@ -85,8 +85,15 @@ impl RelayStats {
     }
 }
 
+/// A relay may ask for any ID as a broadcast, so lines have a separate namespace.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum StreamKey {
+    Broadcast(StreamId),
+    Line(StreamId),
+}
+
 struct Peer {
-    stream: StreamId,
+    stream: StreamKey,
     grant: Grant,
     message_limit: RateLimit,
 }
@@ -110,8 +117,8 @@ pub struct RelayNode {
     peers: BTreeMap<LinkId, Peer>,
     link_counts: BTreeMap<VerifyingKey, usize>,
     viewer_count: usize,
-    streams: BTreeMap<StreamId, Stream>,
-    timers: BTreeSet<(Instant, StreamId)>,
+    streams: BTreeMap<StreamKey, Stream>,
+    timers: BTreeSet<(Instant, StreamKey)>,
     /// The stream of each link to a parent.
     parent_streams: BTreeMap<LinkId, StreamId>,
     load_meter: LoadMeter,
@@ -208,7 +215,7 @@ impl RelayNode {
     }
 
     /// Runs `update` on the service of `id`, if it exists, and schedules the service for the next `advance`.
-    fn update_stream(&mut self, now: Now, id: StreamId, update: impl FnOnce(&mut Service, &mut Context<'_>)) {
+    fn update_stream(&mut self, now: Now, id: StreamKey, update: impl FnOnce(&mut Service, &mut Context<'_>)) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
         update(&mut stream.service, &mut Context { now, config: &self.config, endpoint: &mut self.endpoint });
         if stream.timer != Some(Instant::ZERO) {
@@ -231,7 +238,7 @@ impl RelayNode {
 
     fn handle_parent_event(&mut self, now: Now, event: &Event) {
         let link = event.link();
-        let Some(stream) = self.parent_streams.get(&link).copied() else { return };
+        let Some(stream) = self.parent_streams.get(&link).copied().map(StreamKey::Broadcast) else { return };
         self.update_stream(now, stream, |service, _| {
             if let Service::Broadcast(broadcast) = service {
                 broadcast.handle_parent_event(now.instant, event);
@@ -248,7 +255,7 @@ impl RelayNode {
                 }
                 Some((peer.stream, peer.grant.role))
             }
-            None => self.parent_streams.get(&link).map(|stream| (*stream, PeerRole::Parent)),
+            None => self.parent_streams.get(&link).map(|stream| (StreamKey::Broadcast(*stream), PeerRole::Parent)),
         };
         if let (Some((stream, _)), Flow::Media) = (membership, flow) {
             return self.update_stream(now, stream, |service, context| match service {
@@ -289,16 +296,20 @@ impl RelayNode {
         let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
         let grant = Grant::verify(hello, &binding, &self.config.trust, now.wall)?;
         let role = grant.role;
+        let stream = match role {
+            PeerRole::Reporter | PeerRole::Source => StreamKey::Line(hello.stream),
+            _ => StreamKey::Broadcast(hello.stream),
+        };
         if role == PeerRole::Administrator {
             self.endpoint.set_authorized(link);
         } else {
-            self.prepare_stream(now, hello.stream, &grant)?;
+            self.prepare_stream(now, stream, &grant)?;
         }
-        self.peers.insert(link, Peer { stream: hello.stream, grant, message_limit: RateLimit::default() });
+        self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
         *self.link_counts.entry(grant.key).or_default() += 1;
         self.viewer_count += usize::from(role == PeerRole::Viewer);
         self.endpoint.send(link, &Message::Welcome { manifest_version: self.config.trust.manifest_version() });
-        self.update_stream(now, hello.stream, |service, context| match service {
+        self.update_stream(now, stream, |service, context| match service {
             _ if role == PeerRole::Administrator => {}
             Service::Broadcast(broadcast) => broadcast.add_peer(context, link, role),
             Service::Line(line) => line.add_peer(context, link, role),
@@ -308,12 +319,12 @@ impl RelayNode {
     }
 
     /// Checks that there is room for `grant` on stream `id`, and creates the stream's service if necessary.
-    fn prepare_stream(&mut self, now: Now, id: StreamId, grant: &Grant) -> Result<(), Refusal> {
+    fn prepare_stream(&mut self, now: Now, id: StreamKey, grant: &Grant) -> Result<(), Refusal> {
         if self.drain_deadline.is_some() {
             return Err(Refusal::Draining);
         }
         let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);
-        let is_call = matches!(grant.role, PeerRole::Reporter | PeerRole::Source);
+
         if (grant.role == PeerRole::Viewer && self.is_full())
             || (is_client && self.link_counts.get(&grant.key).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
             || (self.streams.len() >= MAX_STREAM_COUNT && !self.streams.contains_key(&id))
@@ -322,16 +333,15 @@ impl RelayNode {
         }
         let context = Context { now, config: &self.config, endpoint: &mut self.endpoint };
         let stream = self.streams.entry(id).or_insert_with(|| {
-            let service = if is_call {
-                Service::Line(Line::new(id))
-            } else {
-                Service::Broadcast(Box::new(Broadcast::new(&context, id)))
+            let service = match id {
+                StreamKey::Line(id) => Service::Line(Line::new(id)),
+                StreamKey::Broadcast(id) => Service::Broadcast(Box::new(Broadcast::new(&context, id))),
             };
             Stream { service, timer: None }
         });
         match &stream.service {
             Service::Line(line) if is_client && line.is_full() => Err(Refusal::Full),
-            service if matches!(service, Service::Line(_)) != is_call => Err(TrustError::Unauthorized.into()),
+
             _ => Ok(()),
         }
     }
@@ -368,7 +378,7 @@ impl RelayNode {
         }
     }
 
-    fn get_status(&self, now: Instant, stream: &StreamId) -> RelayStatus {
+    fn get_status(&self, now: Instant, stream: &StreamKey) -> RelayStatus {
         let mut status = RelayStatus {
             manifest_version: self.config.trust.manifest_version(),
             worker_count: self.config.worker_count,
@@ -383,7 +393,7 @@ impl RelayNode {
         status
     }
 
-    fn advance_stream(&mut self, now: Now, id: StreamId) {
+    fn advance_stream(&mut self, now: Now, id: StreamKey) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
         let context = &mut Context { now, config: &self.config, endpoint: &mut self.endpoint };
         let (deadline, is_unused) = match &mut stream.service {
@@ -418,7 +428,8 @@ impl Node for RelayNode {
             self.next_grant_check = now.instant + GRANT_CHECK_INTERVAL;
             self.remove_lapsed_peers(now);
         }
-        let due_timers: Vec<_> = self.timers.extract_if(..=(now.instant, StreamId([u8::MAX; 16])), |_| true).collect();
+        let due_timers: Vec<_> =
+            self.timers.extract_if(..=(now.instant, StreamKey::Line(StreamId([u8::MAX; 16]))), |_| true).collect();
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
         self.endpoint.advance(now, outbox);
         self.process_events(now);

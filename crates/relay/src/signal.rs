@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crate::Context;
 
 const MAX_REQUEST_LENGTH: usize = 2048;
+const MAX_REPLY_LENGTH: usize = 4096;
 /// Signals are dropped while this much waits on the next link. Their senders retry.
 const MAX_QUEUED_LENGTH: usize = 2 * 1024 * 1024;
 
@@ -28,6 +29,9 @@ pub fn forward_request(
 
 /// Forwards a reply along its route, if `is_member` holds for the next link.
 pub fn forward_reply(context: &mut Context<'_>, mut route: Route, payload: Bytes, is_member: impl Fn(LinkId) -> bool) {
+    if route.0.len() > Route::MAX_LENGTH || payload.len() > MAX_REPLY_LENGTH {
+        return context.count_drop("signal_too_long");
+    }
     let next_hop = route.0.pop().map(LinkId).filter(|link| is_member(*link));
     send_signal(context, next_hop, &Message::Reply { route, payload });
 }

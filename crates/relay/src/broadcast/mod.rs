@@ -27,7 +27,7 @@ const PARENT_POLICY: SelectorPolicy = SelectorPolicy {
     prefers_earlier: true,
     stall_timeout: Some(Duration::from_millis(550)),
 };
-/// Without a new bundle for this long, the relay takes the stream from a standby publisher link.
+/// Without a new bundle for this long, the relay takes the stream from a standby publisher link or a child.
 const STANDBY_TIMEOUT: Duration = Duration::from_millis(350);
 /// It gives that up once a parent has delivered for this long again.
 const STANDBY_RELEASE_DELAY: Duration = Duration::from_secs(5);
@@ -41,7 +41,8 @@ const LINGER_DURATION: Duration = Duration::from_secs(2);
 /// A publisher, parent or child.
 struct Neighbor {
     role: PeerRole,
-    /// Whether this is a publisher's standby link.
+    /// Whether this is a publisher's standby link or a child. Any relay may connect as a child, so it supplies a
+    /// stream only while no other neighbor does.
     is_standby: bool,
     /// The incarnation that the neighbor announced.
     offer: Option<Incarnation>,
@@ -49,12 +50,27 @@ struct Neighbor {
     is_source: bool,
     /// Whether this relay has announced the current incarnation to the neighbor.
     is_informed: bool,
+    /// Whether this relay has forwarded a request to the neighbor. No other neighbor may send replies.
+    has_received_request: bool,
     last_sequence: u64,
 }
 
 impl Neighbor {
     fn new(role: PeerRole) -> Self {
-        Self { role, is_standby: false, offer: None, is_source: false, is_informed: false, last_sequence: 0 }
+        Self {
+            role,
+            is_standby: role == PeerRole::Child,
+            has_received_request: false,
+            offer: None,
+            is_source: false,
+            is_informed: false,
+            last_sequence: 0,
+        }
+    }
+
+    /// A bundle that arrives early or without its video excludes the right ones, so a child must have been asked.
+    fn may_supply(&self) -> bool {
+        self.role != PeerRole::Child || self.is_source
     }
 }
 
@@ -176,15 +192,24 @@ impl Broadcast {
                 let next_hop = self
                     .source
                     .or_else(|| self.neighbors.iter().find(|(_, neighbor)| neighbor.is_source).map(|(link, _)| *link));
+                if let Some(neighbor) =
+                    next_hop.filter(|next_hop| *next_hop != link).and_then(|next_hop| self.neighbors.get_mut(&next_hop))
+                {
+                    neighbor.has_received_request = true;
+                }
                 signal::forward_request(context, link, next_hop, route, payload);
             }
-            (Publisher | Parent | Child, Message::Reply { route, payload }) => {
+            (Publisher | Parent | Child, Message::Reply { route, payload })
+                if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.has_received_request) =>
+            {
                 signal::forward_reply(context, route, payload, |link| {
                     self.audience.contains(link) || self.neighbors.contains_key(&link)
                 });
             }
             (Publisher | Parent | Child, Message::Announce(header)) => self.handle_announcement(context, link, header),
-            (Publisher | Parent | Child, Message::KeyUpdate(bytes)) => {
+            (Publisher | Parent | Child, Message::KeyUpdate(bytes))
+                if self.neighbors.get(&link).is_some_and(Neighbor::may_supply) =>
+            {
                 self.handle_key_update(context, link, role, bytes)
             }
             (Publisher, Message::SetPrimary(is_primary)) => {
@@ -203,7 +228,9 @@ impl Broadcast {
 
     pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
         let now = context.now.instant;
-        let (Some(content), Some(neighbor)) = (&mut self.content, self.neighbors.get_mut(&link)) else {
+        let (Some(content), Some(neighbor)) =
+            (&mut self.content, self.neighbors.get_mut(&link).filter(|neighbor| neighbor.may_supply()))
+        else {
             return context.count_drop("unexpected_bundle");
         };
         let previous_sequence = content.fanout.get_last_sequence().unwrap_or(0);
@@ -308,7 +335,7 @@ impl Broadcast {
         let is_needed =
             self.audience.len() > 0 || self.neighbors.values().any(|neighbor| neighbor.role != PeerRole::Parent);
         self.unused_since = if is_needed { None } else { self.unused_since.or(Some(now)) };
-        let has_standby = self.neighbors.values().any(|neighbor| neighbor.is_standby);
+        let has_standby = self.neighbors.values().any(|neighbor| neighbor.is_standby && neighbor.offer.is_some());
         if std::mem::take(&mut self.has_topology_changed) || has_standby {
             self.update_subscriptions(context);
         }

@@ -1,0 +1,196 @@
+//! What another relay of the manifest can do to the clients of an honest one, on virtual time.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::{
+    Bundle, Contact, Entropy, Identity, Incarnation, Manifest, Node, Now, Outbox, RelayEntry, Role, Route, Serial,
+    Signed, Signer, StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime,
+};
+use blindrelay_relay::{RelayConfig, RelayNode};
+use blindrelay_transport::message::{Admission, Message, Start};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Fanout, Flow, LinkId};
+use bytes::Bytes;
+
+const CHANNEL: StreamId = StreamId([7; 16]);
+const EXPIRY: UnixTime = UnixTime(u64::MAX);
+
+/// One relay, and one endpoint that holds the links of all its peers.
+struct Network {
+    now: Now,
+    entropy: Entropy,
+    organization: Identity,
+    hostile_identity: Identity,
+    contact: Contact,
+    relay: RelayNode,
+    peers: Endpoint,
+    messages: Vec<(LinkId, Message)>,
+    sequences: Vec<(LinkId, u64)>,
+}
+
+impl Network {
+    fn new() -> Self {
+        let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
+        let [organization, identity, hostile_identity] = [(); 3].map(|()| Identity::generate(&mut entropy));
+        let create_entry = |identity: &Identity, port| RelayEntry {
+            contact: Contact { address: SocketAddr::from(([127, 0, 0, 1], port)), key: identity.public().exchange },
+            signing_key: identity.public().signing,
+            zone: String::new(),
+        };
+        let relays = vec![create_entry(&identity, 1), create_entry(&hostile_identity, 2)];
+        let contact = relays[0].contact;
+        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, roster: vec![], revoked: vec![] };
+        let trust = Trust::with_manifest(organization.public().signing, Signed::new(manifest, &organization), now.wall)
+            .unwrap();
+        let config = RelayConfig {
+            identity,
+            trust,
+            worker_index: 0,
+            worker_count: 1,
+            local_address: contact.address,
+            max_viewer_count: 10,
+        };
+        let relay = RelayNode::new(config, now, entropy.fork());
+        let peers = Endpoint::new(EndpointConfig::default(), entropy.fork());
+        Self {
+            now,
+            entropy,
+            organization,
+            hostile_identity,
+            contact,
+            relay,
+            peers,
+            messages: vec![],
+            sequences: vec![],
+        }
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        let exchange = |now, sender: &mut dyn Node, receiver: &mut dyn Node| {
+            let mut outbox = Outbox::default();
+            sender.advance(now, &mut outbox);
+            for datagram in outbox.iter().flat_map(|transmit| transmit.datagrams()) {
+                receiver.handle_datagram(now, ([127, 0, 0, 1], 3).into(), &mut datagram.to_vec());
+            }
+        };
+        for _ in 0..duration_ms {
+            self.now.instant += Duration::from_millis(1);
+            exchange(self.now, &mut self.peers, &mut self.relay);
+            exchange(self.now, &mut self.relay, &mut self.peers);
+            while let Some(event) = self.peers.poll_event() {
+                match event {
+                    Event::Message { link, flow: Flow::Media, payload } => {
+                        self.sequences.push((link, Bundle::decode(&payload).unwrap().sequence));
+                    }
+                    Event::Message { link, payload, .. } => {
+                        self.messages.push((link, self.peers.decode_message(&payload).unwrap()));
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn issue_signer(&mut self, role: Role) -> Signer {
+        Signer::issue(&self.organization, Identity::generate(&mut self.entropy), role, EXPIRY)
+    }
+
+    /// Returns a link that the relay has welcomed.
+    #[track_caller]
+    fn connect(&mut self, stream: StreamId, admission: Admission, identity: &Identity) -> LinkId {
+        let link = self.peers.connect(self.now.instant, self.contact, 0);
+        self.run_for(5);
+        self.peers.send_hello(link, stream, self.relay.trust(), admission, identity);
+        self.run_for(5);
+        assert!(self.messages.contains(&(link, Message::Welcome { manifest_version: 1 })), "{:?}", self.messages);
+        link
+    }
+
+    fn connect_hostile_relay(&mut self, stream: StreamId) -> LinkId {
+        let identity = self.hostile_identity.clone();
+        self.connect(stream, Admission::Relay(identity.public().signing), &identity)
+    }
+
+    fn connect_viewer(&mut self) -> LinkId {
+        let identity = Identity::generate(&mut self.entropy);
+        let (subscriber, serial) = (SubscriberId([1; 16]), Serial(1));
+        let ticket = Ticket { channel: CHANNEL, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
+        let ticket = self.issue_signer(Role::Administrator).sign(ticket);
+        self.connect(CHANNEL, Admission::Ticket(ticket), &identity)
+    }
+
+    /// Returns the link of a publisher that has announced its incarnation, and the incarnation's keys.
+    fn connect_publisher(&mut self) -> (LinkId, Identity, Incarnation) {
+        let Signer { credential, identity } = self.issue_signer(Role::Publisher(CHANNEL));
+        let link = self.connect(CHANNEL, Admission::Credential(credential.clone()), &identity);
+        let incarnation = Incarnation { number: 1, signing_key: identity.public().signing };
+        let header = StreamHeader { channel: CHANNEL, incarnation, exchange_key: identity.public().exchange };
+        let header = Signer { credential, identity: identity.clone() }.sign(header);
+        self.send_message(link, &Message::Announce(Box::new(header)));
+        (link, identity, incarnation)
+    }
+
+    fn send_message(&mut self, link: LinkId, message: &Message) {
+        self.peers.send(link, message);
+        self.run_for(5);
+    }
+
+    fn send_heartbeat(&mut self, link: LinkId, identity: &Identity, sequence: u64) {
+        let mut bundle = Bundle { incarnation: 1, sequence, signature: None, entries: Vec::new() };
+        bundle.sign(&CHANNEL, identity);
+        let mut fanout = Fanout::new(CHANNEL);
+        fanout.subscribe(self.now.instant, link, Start::Backfill);
+        fanout.append(self.now.instant, bundle.encode().into(), &bundle, None);
+        fanout.advance(self.now.instant, &mut self.peers);
+        self.run_for(5);
+    }
+
+    fn find_messages(&self, link: LinkId) -> impl Iterator<Item = &Message> {
+        self.messages.iter().filter(move |(receiver, _)| *receiver == link).map(|(_, message)| message)
+    }
+}
+
+#[test]
+fn child_that_names_a_line_as_a_broadcast_does_not_exclude_the_reporter() {
+    let mut network = Network::new();
+    let Signer { credential, identity } = network.issue_signer(Role::Reporter);
+    let line = StreamId::for_line(&identity.public().signing);
+    network.connect_hostile_relay(line);
+    network.connect(line, Admission::Credential(credential), &identity);
+    assert_eq!(network.relay.get_stats().counters.get("refused_untrusted"), 0);
+}
+
+#[test]
+fn only_short_replies_of_the_neighbor_that_got_a_request_reach_a_viewer() {
+    let mut network = Network::new();
+    let (publisher, ..) = network.connect_publisher();
+    let (viewer, child) = (network.connect_viewer(), network.connect_hostile_relay(CHANNEL));
+    network.send_message(viewer, &Message::Request { route: Route::default(), payload: Bytes::new() });
+    let Some(Message::Request { route, .. }) = network.find_messages(publisher).last().cloned() else {
+        panic!("the publisher's last message is not the request");
+    };
+    for (link, length) in [(child, 1), (publisher, 4097), (publisher, 2)] {
+        network.send_message(link, &Message::Reply { route: route.clone(), payload: vec![0; length].into() });
+    }
+    let get_length =
+        |message: &Message| if let Message::Reply { payload, .. } = message { Some(payload.len()) } else { None };
+    assert_eq!(network.find_messages(viewer).filter_map(get_length).collect::<Vec<_>>(), [2]);
+}
+
+#[test]
+fn child_supplies_bundles_only_after_the_source_has_stalled() {
+    let mut network = Network::new();
+    let (publisher, identity, incarnation) = network.connect_publisher();
+    let (viewer, child) = (network.connect_viewer(), network.connect_hostile_relay(CHANNEL));
+    network.send_message(viewer, &Message::Subscribe { incarnation, start: Start::Keyframe, next_generation: None });
+    network.send_heartbeat(publisher, &identity, 1);
+    let announcement = network.find_messages(child).last().cloned().unwrap();
+    network.send_message(child, &announcement);
+    network.send_heartbeat(child, &identity, 3);
+    network.send_heartbeat(publisher, &identity, 2);
+    network.run_for(400);
+    assert!(matches!(network.find_messages(child).last(), Some(Message::Subscribe { .. })));
+    network.send_heartbeat(child, &identity, 3);
+    network.run_for(400);
+    assert_eq!(network.sequences, [1, 2, 3].map(|sequence| (viewer, sequence)));
+}
