@@ -25,7 +25,7 @@ const MAX_NON_VIEWER_LINK_COUNT: usize = 32_768;
 /// Links of one ticket or pass.
 const MAX_LINK_COUNT_PER_KEY: usize = 16;
 /// Messages per second from a viewer or source.
-const MAX_CLIENT_MESSAGE_RATE: f64 = 60.0;
+const MAX_CLIENT_MESSAGE_RATE: f64 = 20.0;
 const GRANT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A draining relay stops after this time even if peers remain.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(4);

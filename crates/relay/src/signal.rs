@@ -10,7 +10,8 @@ use crate::Context;
 const MAX_REQUEST_LENGTH: usize = 2048;
 const MAX_REPLY_LENGTH: usize = 4096;
 /// Signals are dropped while this much waits on the next link. Their senders retry.
-const MAX_QUEUED_LENGTH: usize = 2 * 1024 * 1024;
+/// It holds the handshakes of about 25,000 viewers, which all arrive together when a publisher restarts.
+const MAX_QUEUED_LENGTH: usize = 12 * 1024 * 1024;
 
 /// Forwards a request that arrived on `from` to `next_hop`.
 pub fn forward_request(

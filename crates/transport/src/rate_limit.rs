@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-/// A token bucket that holds half a second of its rate.
+/// A token bucket that holds two seconds of its rate.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RateLimit {
     /// When the bucket is full again.
@@ -14,7 +14,7 @@ pub struct RateLimit {
 impl RateLimit {
     /// Returns the used share of the bucket.
     pub fn get_usage(self, now: Instant) -> f64 {
-        (self.full_time - now).as_secs_f64() * 2.0
+        (self.full_time - now).as_secs_f64() / 2.0
     }
 
     /// Takes a token from a bucket that refills at `rate` per second. Returns false if it is empty.

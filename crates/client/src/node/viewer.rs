@@ -23,6 +23,8 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Bundles stop counting as progress when none of their frames has opened for this long, because a relay that
 /// withholds signals or keys is as useless as one that withholds media.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same after a publisher's restart, when it has to admit all its viewers again.
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(6);
 /// The viewer is no longer playing after this long without a frame.
 const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CANDIDATE_COUNT: usize = 24;
@@ -315,6 +317,10 @@ impl ViewerNode {
                 return;
             }
             self.receiver.handle_header(now, header);
+            if self.media_link == Some(link) {
+                // The silence was the publisher's, so the search for another relay ends.
+                self.uplink.selector.report_progress(now.instant, link);
+            }
             (self.header, self.last_sequence, self.unreadable_since, self.signal_link) =
                 (Some(signed), None, None, Some(link));
         } else if self.signal_link.is_none_or(|current| !self.uplink.get_healthy_links(now.instant).contains(&current))
@@ -369,7 +375,9 @@ impl ViewerNode {
                 || (self.is_video_omitted && !has_video);
         }
         self.is_source_lost = false;
-        if self.unreadable_since.is_none_or(|since| now.instant < since + UNREADABLE_TIMEOUT) {
+        let is_rejoining = self.receiver.key_cursor().is_some_and(|cursor| cursor.incarnation != bundle.incarnation);
+        let unreadable_timeout = if is_rejoining { REJOIN_TIMEOUT } else { UNREADABLE_TIMEOUT };
+        if self.unreadable_since.is_none_or(|since| now.instant < since + unreadable_timeout) {
             self.uplink.selector.report_progress(now.instant, link);
             self.follow_best_link(now, link);
         }

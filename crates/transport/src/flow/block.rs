@@ -28,6 +28,10 @@ impl Block {
         self.symbol_length
     }
 
+    pub fn get_length(&self) -> usize {
+        self.source.len()
+    }
+
     pub fn source_count(&self) -> usize {
         self.source.len() / self.symbol_length
     }

@@ -59,7 +59,7 @@ impl MediaProfile {
     pub(crate) fn get_failure_target(self, rtt: Duration, loss: f64) -> f64 {
         match self {
             // A repair request costs a round trip and a send. Avoiding it costs few bytes at low loss, and many at high.
-            Self::Viewer if rtt < Duration::from_millis(150) => (7.0 * loss * loss).clamp(0.03, 0.3),
+            Self::Viewer if rtt < Duration::from_millis(150) => (7.0 * loss * loss).clamp(0.08, 0.3),
             Self::Viewer | Self::Call => 0.03,
             Self::Backbone => 0.005,
         }

@@ -21,6 +21,8 @@ const MAX_PROMPT_ANSWER_COUNT: u8 = 6;
 const LATE_REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 /// Queued messages are joined into batches of up to this length.
 const MAX_JOINED_LENGTH: usize = 40_000;
+/// No more messages are encoded while this much is unacknowledged, which the peer's buffers can hold.
+const MAX_OUTSTANDING_LENGTH: usize = 1_500_000;
 /// Added to the round trip before an unacknowledged block is probed. It covers the receiver's acknowledgement delay.
 const PROBE_MARGIN: Duration = Duration::from_millis(30);
 
@@ -60,6 +62,8 @@ pub struct FlowSender {
     message_length: usize,
     /// Blocks that are neither acknowledged nor expired, from `oldest_sequence` on.
     blocks: VecDeque<SentBlock>,
+    /// The bytes of their source symbols.
+    block_length: usize,
     oldest_sequence: u16,
     has_sent: bool,
     /// The bytes of all due datagrams.
@@ -93,6 +97,7 @@ impl FlowSender {
                 answer_count: 0,
             };
             self.due_length += block.get_due_length();
+            self.block_length += block.block.get_length();
             self.blocks.push_back(block);
         }
     }
@@ -116,7 +121,10 @@ impl FlowSender {
     }
 
     fn can_encode(&self) -> bool {
-        !self.messages.is_empty() && self.blocks.len() < WINDOW_BLOCK_COUNT && self.due_length < 4 * MAX_JOINED_LENGTH
+        !self.messages.is_empty()
+            && self.blocks.len() < WINDOW_BLOCK_COUNT
+            && self.block_length < MAX_OUTSTANDING_LENGTH
+            && self.due_length < 4 * MAX_JOINED_LENGTH
     }
 
     pub fn is_idle(&self) -> bool {
@@ -171,6 +179,7 @@ impl FlowSender {
     fn remove_oldest_block(&mut self) {
         if let Some(block) = self.blocks.pop_front() {
             self.due_length -= block.get_due_length();
+            self.block_length -= block.block.get_length();
             self.oldest_sequence = self.oldest_sequence.wrapping_add(1);
         }
     }

@@ -16,7 +16,8 @@ use crate::link::Link;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
 use crate::{DropReason, RateLimit};
 
-/// Handshakes per second. Above half of this rate, initiators need a cookie and each source gets a share.
+/// Handshakes per second. After a burst of one second's worth, such as the viewers of a failed relay,
+/// initiators need a cookie and each source gets a share.
 const MAX_HANDSHAKE_RATE: f64 = 2000.0;
 const MAX_SOURCE_RATE: f64 = 400.0;
 const SOURCE_BUCKET_COUNT: usize = 256;
