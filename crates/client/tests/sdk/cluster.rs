@@ -1,4 +1,4 @@
-//! Two relays and three roster nodes in this process, on loopback.
+//! Relays and three roster nodes in this process, on loopback.
 
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -36,21 +36,28 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Starts two relays, one of which has two workers on Linux.
     pub fn start() -> Self {
+        Self::start_with(&[1, if cfg!(target_os = "linux") { 2 } else { 1 }], 100)
+    }
+
+    /// Starts one relay for each of `worker_counts`.
+    pub fn start_with(worker_counts: &[u8], max_viewer_count: usize) -> Self {
         let organization = OrganizationKey::generate(&mut Entropy::from_system());
         let bind_address = ([127, 0, 0, 1], 0).into();
         let mut manifest =
             Manifest { version: 1, expiry: get_expiry(), relays: vec![], roster: vec![], revoked: vec![] };
-        let relays = [1, if cfg!(target_os = "linux") { 2 } else { 1 }].map(|worker_count| {
+        let relays = worker_counts.iter().map(|&worker_count| {
             let (identity, trust) = (generate_identity(), Trust::new(organization.public_key()));
             let keys = *identity.public();
             let config =
-                ServerConfig { identity, trust, bind_address, worker_count, max_viewer_count: 100, on_manifest: None };
+                ServerConfig { identity, trust, bind_address, worker_count, max_viewer_count, on_manifest: None };
             let relay = Server::start(config).unwrap();
             let contact = Contact { address: relay.local_address(), key: keys.exchange };
             manifest.relays.push(RelayEntry { contact, signing_key: keys.signing, zone: String::new() });
             relay
         });
+        let relays: Vec<_> = relays.collect();
         let roster_nodes = [(); 3].map(|()| {
             let (identity, socket) = (generate_identity(), Socket::bind(bind_address).unwrap());
             let contact = Contact { address: socket.local_address(), key: identity.public().exchange };
@@ -68,7 +75,7 @@ impl Cluster {
             let handle = roster::ServerHandle::default();
             (handle.clone(), std::thread::spawn(move || roster::run(config, socket, &handle, |_| {}).unwrap()))
         });
-        Self { trust, relays: relays.into(), organization, roster: roster.into(), _directory: directory }
+        Self { trust, relays, organization, roster: roster.into(), _directory: directory }
     }
 
     pub fn issue_signer(&self, role: Role) -> Signer {

@@ -4,6 +4,7 @@ mod broadcast;
 mod call;
 mod cluster;
 mod driver;
+mod flood;
 
 use std::time::Duration;
 
