@@ -174,6 +174,14 @@ impl Endpoint {
         self.output.events.retain(|event| event.link() != link);
     }
 
+    /// Iterates over the media messages of `link` that have not been polled. [`close`](Self::close) discards them.
+    pub fn peek_media(&self, link: LinkId) -> impl Iterator<Item = &Bytes> {
+        self.output.events.iter().filter_map(move |event| match event {
+            Event::Message { flow: Flow::Media, payload, .. } if event.link() == link => Some(payload),
+            _ => None,
+        })
+    }
+
     /// Calls [`close`](Self::close) on every link.
     pub fn close_all(&mut self) {
         self.slots.iter().map(|(_, slot)| slot.id).collect::<Vec<_>>().into_iter().for_each(|link| self.close(link));

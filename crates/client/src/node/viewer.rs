@@ -27,6 +27,9 @@ const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(3);
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(6);
 /// The viewer is no longer playing after this long without a frame.
 const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
+/// The bundles that arrived behind an invalid one wait this long for another relay to fill the gap before them.
+const HOLD_DURATION: Duration = Duration::from_millis(1500);
+const MAX_HELD_BUNDLE_COUNT: usize = 256;
 const MAX_CANDIDATE_COUNT: usize = 24;
 
 /// The settings of a [`ViewerNode`].
@@ -124,6 +127,8 @@ pub struct ViewerNode {
     unreadable_since: Option<Instant>,
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
+    /// Unverified bundles of rejected relays, each with the time at which it is used anyway.
+    held_bundles: VecDeque<(Instant, Bytes)>,
     is_video_omitted: bool,
     is_source_lost: bool,
     state: ViewerState,
@@ -165,6 +170,7 @@ impl ViewerNode {
             unreadable_since: None,
             first_admission: None,
             last_frame: None,
+            held_bundles: VecDeque::new(),
             is_video_omitted: false,
             is_source_lost: false,
             state: ViewerState::Connecting,
@@ -354,6 +360,9 @@ impl ViewerNode {
         let sequence = match self.receiver.handle_bundle(now, bytes.clone()) {
             Ok(sequence) => sequence,
             Err(BundleError::Malformed | BundleError::BadSignature) => {
+                let later_bundles =
+                    self.uplink.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT - self.held_bundles.len());
+                self.held_bundles.extend(later_bundles.map(|bytes| (now.instant + HOLD_DURATION, bytes.clone())));
                 return self.uplink.selector.reject(now.instant, link, &mut self.uplink.endpoint);
             }
             Err(_) => return,
@@ -472,6 +481,10 @@ impl Node for ViewerNode {
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if !self.has_ended() {
+            while let Some((_, bytes)) = self.held_bundles.pop_front_if(|(time, _)| *time <= now.instant) {
+                // The receiver counts those that are invalid or already superseded.
+                let _ = self.receiver.handle_bundle(now, bytes);
+            }
             self.receiver.advance(now);
             self.process_receiver_output(now.instant);
             self.uplink.advance_selector(now.instant);
@@ -484,6 +497,7 @@ impl Node for ViewerNode {
 
     fn poll_timeout(&self) -> Option<Instant> {
         let receiver_time = self.receiver.poll_timeout().filter(|_| !self.has_ended());
-        find_earliest([self.uplink.poll_timeout(), receiver_time, self.get_playing_deadline()])
+        let release_time = self.held_bundles.front().map(|(time, _)| *time).filter(|_| !self.has_ended());
+        find_earliest([self.uplink.poll_timeout(), receiver_time, release_time, self.get_playing_deadline()])
     }
 }
