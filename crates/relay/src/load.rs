@@ -4,44 +4,46 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-const PERIOD: Duration = Duration::from_millis(500);
-/// A worker that has a backlog for more than this share of a period is overloaded.
-const MAX_BACKLOG_SHARE: f64 = 0.8;
+/// Long enough to average over the peak that a keyframe causes.
+const TIME_CONSTANT_S: f64 = 0.7;
+/// A worker that has a backlog for more than this share of the time is overloaded.
+const MAX_BACKLOG_SHARE: f64 = 0.85;
+/// So is one whose backlog has lasted this long, which stops a flash crowd sooner than the average would.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(400);
+/// A longer turn is a pause of the process, not work.
+const MAX_TURN_DURATION: Duration = Duration::from_millis(20);
 
-/// Measures how long a worker has sends left over after filling its outbox.
+/// Measures the share of time in which a worker has work left over from its previous turn.
 #[derive(Default)]
 pub struct LoadMeter {
-    period_start: Instant,
+    last_turn: Instant,
+    has_backlog: bool,
+    backlog_share: f64,
     backlog_duration: Duration,
-    backlog_since: Option<Instant>,
-    is_overloaded: bool,
 }
 
 impl LoadMeter {
     /// Records the end of one turn of the event loop.
     pub fn record_turn(&mut self, now: Instant, has_backlog: bool) {
-        if let Some(since) = std::mem::replace(&mut self.backlog_since, has_backlog.then_some(now)) {
-            self.backlog_duration += now - since;
-        }
-        let elapsed = now - self.period_start;
-        if elapsed >= PERIOD {
-            self.is_overloaded = std::mem::take(&mut self.backlog_duration) > elapsed.mul_f64(MAX_BACKLOG_SHARE);
-            self.period_start = now;
-        }
+        let elapsed = now - std::mem::replace(&mut self.last_turn, now);
+        let had_backlog = std::mem::replace(&mut self.has_backlog, has_backlog);
+        let (elapsed, sample) = if had_backlog { (elapsed.min(MAX_TURN_DURATION), 1.0) } else { (elapsed, 0.0) };
+        self.backlog_duration = if had_backlog { self.backlog_duration + elapsed } else { Duration::ZERO };
+        self.backlog_share += (sample - self.backlog_share) * (elapsed.as_secs_f64() / TIME_CONSTANT_S).min(1.0);
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.is_overloaded
+        self.backlog_share > MAX_BACKLOG_SHARE || self.backlog_duration > MAX_BACKLOG_DURATION
     }
 }
 
 #[test]
 fn overload_follows_the_backlog() {
     let mut meter = LoadMeter::default();
-    for (second, idle_interval, is_overloaded) in [(0, 2, false), (1, 20, true), (2, 3, false)] {
-        (0..1000).for_each(|turn| {
-            meter.record_turn(Instant::from_micros((second * 1000 + turn) * 1000), turn % idle_interval != 0)
-        });
-        assert_eq!(meter.is_overloaded(), is_overloaded, "second {second}");
+    for (period, idle_interval, is_overloaded) in [(0, 4, false), (1, 20, true), (2, 3, false)] {
+        for turn in 0..4000 {
+            meter.record_turn(Instant::from_micros((period * 4000 + turn) * 1000), turn % idle_interval != 0);
+        }
+        assert_eq!(meter.is_overloaded(), is_overloaded, "period {period}");
     }
 }

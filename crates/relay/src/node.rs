@@ -9,7 +9,7 @@ use blindrelay_proto::{
     Counters, Entropy, Identity, Instant, Manifest, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
     VerifyingKey,
 };
-use blindrelay_transport::message::{Hello, Message, Refusal, RelayStatus};
+use blindrelay_transport::message::{Admission, Hello, Message, Refusal, RelayStatus};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile, RateLimit, Tap};
 use bytes::Bytes;
 
@@ -293,6 +293,10 @@ impl RelayNode {
     }
 
     fn admit_peer(&mut self, now: Now, link: LinkId, hello: &Hello) -> Result<(), Refusal> {
+        // An overloaded worker refuses before it spends time on signatures.
+        if matches!(hello.admission, Admission::Ticket(_) | Admission::Pass(_)) && self.load_meter.is_overloaded() {
+            return Err(Refusal::Full);
+        }
         let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
         let grant = Grant::verify(hello, &binding, &self.config.trust, now.wall)?;
         let role = grant.role;
@@ -325,7 +329,7 @@ impl RelayNode {
         }
         let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);
 
-        if (grant.role == PeerRole::Viewer && self.is_full())
+        if (grant.role == PeerRole::Viewer && self.viewer_count >= self.config.max_viewer_count)
             || (is_client && self.link_counts.get(&grant.key).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
             || (self.streams.len() >= MAX_STREAM_COUNT && !self.streams.contains_key(&id))
         {
@@ -433,7 +437,7 @@ impl Node for RelayNode {
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
         self.endpoint.advance(now, outbox);
         self.process_events(now);
-        self.load_meter.record_turn(now.instant, outbox.is_full());
+        self.load_meter.record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));
         let is_refusing = self.is_full() || self.drain_deadline.is_some();
         self.endpoint.set_load(if is_refusing { u32::MAX } else { self.viewer_count as u32 });
         self.is_drained = self.drain_deadline.is_some_and(|deadline| self.peers.is_empty() || now.instant >= deadline);

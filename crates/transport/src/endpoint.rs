@@ -301,6 +301,11 @@ impl Endpoint {
         });
     }
 
+    /// Returns how many links wait for the next `advance`.
+    pub(crate) fn get_ready_count(&self) -> usize {
+        self.ready.len()
+    }
+
     pub(crate) fn get_media_profile(&self, link: LinkId) -> Option<MediaProfile> {
         self.get_link(link).map(|link| link.profile)
     }

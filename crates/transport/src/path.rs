@@ -46,7 +46,8 @@ struct Period {
 
 pub struct Path {
     rtt: Duration,
-    has_rtt_sample: bool,
+    /// The least recent sample; `None` before the first.
+    base_rtt: Option<Duration>,
     /// Exponentially decayed packet counts.
     expected_weight: f64,
     lost_weight: f64,
@@ -65,7 +66,7 @@ impl Path {
     pub fn new(rtt: Duration) -> Self {
         Self {
             rtt: rtt.min(MAX_RTT),
-            has_rtt_sample: false,
+            base_rtt: None,
             expected_weight: 0.0,
             lost_weight: 0.0,
             last_report: ArrivalReport::default(),
@@ -80,6 +81,10 @@ impl Path {
 
     pub fn rtt(&self) -> Duration {
         self.rtt
+    }
+
+    pub fn base_rtt(&self) -> Duration {
+        self.base_rtt.unwrap_or(self.rtt)
     }
 
     pub fn loss(&self) -> f64 {
@@ -110,10 +115,12 @@ impl Path {
     fn update_rtt(&mut self, sample_ms: i16) {
         let sample = Duration::from_millis(sample_ms.max(1) as u64).min(MAX_RTT);
         // One sample can at most double the estimate's target, so a stalled peer does not stretch every timer.
-        self.rtt = match std::mem::replace(&mut self.has_rtt_sample, true) {
-            true => (self.rtt * 3 + sample.min(self.rtt * 2 + Duration::from_millis(100))) / 4,
-            false => sample,
+        self.rtt = match self.base_rtt {
+            Some(_) => (self.rtt * 3 + sample.min(self.rtt * 2 + Duration::from_millis(100))) / 4,
+            None => sample,
         };
+        // It rises slowly, so that it follows a route change.
+        self.base_rtt = Some(self.base_rtt.map_or(sample, |base_rtt| sample.min(base_rtt + Duration::from_millis(2))));
     }
 
     fn update_loss(&mut self, now: Instant, report: &ArrivalReport) {

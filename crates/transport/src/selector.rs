@@ -9,7 +9,7 @@ use crate::message::Refusal;
 use crate::{Endpoint, Event, LinkId};
 
 /// A relay is suspect after this much silence plus one and a half round trips. Pings start well before.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(350);
 /// While links are lacking, more candidates are tried at this interval.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ATTEMPT_COUNT: usize = 3;

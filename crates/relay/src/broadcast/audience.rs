@@ -53,10 +53,10 @@ impl Audience {
         }
     }
 
-    /// Sends each viewer its slices of the updates that it lacks, along with its next media batch.
-    pub fn distribute_updates(&mut self, endpoint: &mut Endpoint, content: &mut Content) {
-        for (link, cursor) in &mut self.viewers {
-            send_slices(content, *link, cursor, |message| endpoint.send_deferred_message(*link, message.encode()));
+    /// Adds the slices that `link` lacks to the media batch that it is about to send.
+    pub fn attach_slices(&mut self, endpoint: &mut Endpoint, content: &mut Content, link: LinkId) {
+        if let Some(cursor) = self.viewers.get_mut(&link) {
+            send_slices(content, link, cursor, |message| endpoint.send_deferred_message(link, message.encode()));
         }
     }
 }

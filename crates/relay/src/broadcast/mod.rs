@@ -324,7 +324,6 @@ impl Broadcast {
             for link in self.neighbors.keys().filter(|link| **link != origin && content.fanout.is_subscribed(**link)) {
                 context.endpoint.send(*link, &message);
             }
-            self.audience.distribute_updates(context.endpoint, content);
         }
     }
 
@@ -344,7 +343,9 @@ impl Broadcast {
             self.audience.send_to_all(context.endpoint, &Message::SourceLost);
         }
         let fanout_time = self.content.as_mut().and_then(|content| {
-            content.fanout.advance(now, context.endpoint);
+            for link in content.fanout.advance(now, context.endpoint) {
+                self.audience.attach_slices(context.endpoint, content, link);
+            }
             content.fanout.poll_timeout()
         });
         let standby_time = Some(self.last_progress + STANDBY_TIMEOUT).filter(|time| has_standby && *time > now);

@@ -43,16 +43,16 @@ impl Feed {
         Self { next_index: cache.find_start(now, start), held_sequence, next_send: now, started: now, next_probe: None }
     }
 
-    /// Sends the next bundles to `link` if it has room. The cache must hold a bundle at or after `next_index`.
-    pub fn send_batch(&mut self, now: Instant, link: LinkId, cache: &mut Cache, endpoint: &mut Endpoint) {
+    /// Sends the next bundles to `link` if it has room, and returns whether it did.
+    pub fn send_batch(&mut self, now: Instant, link: LinkId, cache: &mut Cache, endpoint: &mut Endpoint) -> bool {
         let end_index = cache.get_end_index();
         let (Some(status), Some(profile)) = (endpoint.get_status(link), endpoint.get_media_profile(link)) else {
             self.next_index = end_index;
-            return;
+            return false;
         };
         if now - status.last_received > SILENCE_LIMIT + status.rtt {
             self.next_send = now + PROBE_INTERVAL;
-            return;
+            return false;
         }
         if self.next_index < cache.first_index() {
             endpoint.counters_mut().add("bundle_expired_unsent", cache.first_index() - self.next_index);
@@ -63,12 +63,12 @@ impl Feed {
             self.next_index += 1;
         }
         if self.next_index == end_index {
-            return;
+            return false;
         }
         let max_length = (status.rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;
         if status.queued_media_length > max_length / 2 {
             self.next_send = now;
-            return;
+            return false;
         }
 
         let can_resume_video = self.select_tracks(now, &status, cache);
@@ -101,8 +101,9 @@ impl Feed {
             }
         }
         if self.next_index == end_index {
-            self.schedule_next_send(now, profile.get_send_interval(status.rtt, status.loss));
+            self.schedule_next_send(now, profile.get_send_interval(status.base_rtt, status.loss));
         }
+        true
     }
 
     /// Starts or stops omitting video. Returns whether omitted video resumes at the next keyframe.

@@ -5,6 +5,7 @@ mod feed;
 
 use std::time::Duration;
 
+use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Bundle, Instant, StreamId};
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -17,6 +18,9 @@ use crate::{Endpoint, LinkId};
 
 /// A new bundle triggers the feeds that are due within this time, so that they need not wait for the next.
 const EARLY_MARGIN: Duration = Duration::from_millis(20);
+/// One call serves this many links even if the endpoint is busy, and more until this many wait there.
+const MIN_TURN_COUNT: usize = 2;
+const MAX_READY_COUNT: usize = 6;
 
 /// Caches one incarnation of a stream and sends it to subscribed links, each at its own position and rate.
 ///
@@ -26,12 +30,14 @@ pub struct Fanout {
     feeds: IndexMap<LinkId, Feed, FxBuildHasher>,
     /// When the feeds are examined next.
     next_scan: Option<Instant>,
+    /// The next feed of the scan that is in progress.
+    scan_index: Option<usize>,
 }
 
 impl Fanout {
     /// Returns an empty fan-out for `stream`.
     pub fn new(stream: StreamId) -> Self {
-        Self { cache: Cache::new(stream), feeds: IndexMap::default(), next_scan: None }
+        Self { cache: Cache::new(stream), feeds: IndexMap::default(), next_scan: None, scan_index: None }
     }
 
     /// Appends `bytes`, which decode to `bundle`. It is never sent back to the link of its `origin`.
@@ -58,7 +64,10 @@ impl Fanout {
 
     /// Stops feeding `link`.
     pub fn unsubscribe(&mut self, link: LinkId) {
-        self.feeds.swap_remove(&link);
+        // The feed that fills the gap may be one that the current scan has yet to reach.
+        if self.feeds.swap_remove(&link).is_some() && self.scan_index.is_some() {
+            self.next_scan = Some(Instant::ZERO);
+        }
     }
 
     /// Returns whether `link` is being fed.
@@ -66,24 +75,36 @@ impl Fanout {
         self.feeds.contains_key(&link)
     }
 
-    /// Hands a batch to each link that is due.
-    pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) {
-        if self.next_scan.is_none_or(|next_scan| next_scan > now) {
-            return;
+    /// Hands a batch to the next few links that are due, and returns those links.
+    ///
+    /// Taking few at a time keeps their state in the CPU cache until they send, and lets repairs pass between them.
+    /// When the owner falls behind, the remaining feeds get larger batches instead of more, which costs less.
+    pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) -> Vec<LinkId> {
+        if self.scan_index.is_none() && self.next_scan.take_if(|next_scan| *next_scan <= now).is_some() {
+            self.scan_index = Some(0);
         }
+        let mut served_links = Vec::new();
         let end_index = self.cache.get_end_index();
-        let mut next_scan = None;
-        for (link, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.next_index < end_index) {
-            if feed.next_send <= now + EARLY_MARGIN {
-                feed.send_batch(now, *link, &mut self.cache, endpoint);
+        while let Some(index) = self.scan_index
+            && (served_links.len() < MIN_TURN_COUNT || endpoint.get_ready_count() < MAX_READY_COUNT)
+        {
+            let Some((link, feed)) = self.feeds.get_index_mut(index) else {
+                self.scan_index = None;
+                break;
+            };
+            self.scan_index = Some(index + 1);
+            if feed.next_index < end_index
+                && feed.next_send <= now + EARLY_MARGIN
+                && feed.send_batch(now, *link, &mut self.cache, endpoint)
+            {
+                served_links.push(*link);
             }
             if feed.next_index < end_index {
                 // The next bundle normally triggers the feed first. The timer covers a stream that stops.
-                let deadline = feed.next_send + EARLY_MARGIN;
-                next_scan = Some(next_scan.map_or(deadline, |earliest: Instant| earliest.min(deadline)));
+                self.next_scan = find_earliest([self.next_scan, Some(feed.next_send + EARLY_MARGIN)]);
             }
         }
-        self.next_scan = next_scan;
+        served_links
     }
 
     /// Drops the bundles that every feed has sent, for an owner that expects no more subscriptions.
@@ -93,6 +114,6 @@ impl Fanout {
 
     /// Returns when [`advance`](Self::advance) has work.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.next_scan
+        self.scan_index.map(|_| Instant::ZERO).or(self.next_scan)
     }
 }

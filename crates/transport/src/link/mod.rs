@@ -40,6 +40,8 @@ pub struct LinkStatus {
     pub address: SocketAddr,
     /// The smoothed round trip.
     pub rtt: Duration,
+    /// The round trip without queues.
+    pub base_rtt: Duration,
     /// When the last authentic packet arrived.
     pub last_received: Instant,
     /// The share of sent packets that the path loses.
@@ -136,6 +138,7 @@ impl Link {
         LinkStatus {
             address: self.address,
             rtt: self.path.rtt(),
+            base_rtt: self.path.base_rtt(),
             last_received: self.last_received,
             loss: self.path.loss(),
             rate: self.path.rate(),
@@ -190,7 +193,7 @@ impl Link {
         let failure_target = if is_constrained {
             CONSTRAINED_FAILURE_TARGET
         } else {
-            self.profile.get_failure_target(self.path.rtt(), self.path.loss())
+            self.profile.get_failure_target(self.path.base_rtt(), self.path.loss())
         };
         self.senders[Flow::Media as usize].push_batch(now, batch, self.path.loss(), failure_target);
     }
