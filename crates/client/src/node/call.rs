@@ -18,6 +18,7 @@ use blindrelay_transport::{LinkId, MediaProfile, Tap};
 use zeroize::Zeroizing;
 
 use super::GapDetector;
+use super::deficit::FrameDeficit;
 use super::sending::{FLUSH_DURATION, Outgoing};
 use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
@@ -116,6 +117,7 @@ pub struct CallNode {
     /// Set once the node has ended: the links close at this time.
     close_time: Option<Instant>,
     gaps: GapDetector,
+    frame_deficit: FrameDeficit,
     events: VecDeque<CallEvent>,
 }
 
@@ -164,6 +166,7 @@ impl CallNode {
             connected_state: None,
             close_time: None,
             gaps: GapDetector::default(),
+            frame_deficit: FrameDeficit::default(),
             events: VecDeque::from([CallEvent::State(CallState::Waiting)]),
         }
     }
@@ -332,9 +335,9 @@ impl CallNode {
         match event {
             e2ee::CallEvent::Frame(frame) => {
                 self.last_frame = now;
-                self.events.extend(
-                    self.gaps.record_position(frame.position).map(|frame_count| CallEvent::Gap { frame_count }),
-                );
+                let missing_count = self.gaps.record_position(frame.position);
+                self.frame_deficit.record_frame(now, missing_count, self.path, &mut self.uplink);
+                self.events.extend(missing_count.map(|frame_count| CallEvent::Gap { frame_count }));
                 self.events.push_back(CallEvent::Frame(frame));
             }
             e2ee::CallEvent::Connected { invite, safety_code } => {

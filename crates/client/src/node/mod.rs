@@ -1,6 +1,7 @@
 //! The clients as sans-IO state machines. The SDK, the load generator and the simulator all drive these.
 
 mod call;
+mod deficit;
 mod publisher;
 mod sending;
 mod uplink;

@@ -16,6 +16,7 @@ use blindrelay_transport::{Candidate, LinkId, MediaProfile, SelectorPolicy, Tap}
 use bytes::Bytes;
 
 use super::GapDetector;
+use super::deficit::FrameDeficit;
 use super::uplink::{Membership, Uplink, UplinkEvent};
 
 /// Longer than a relay's timeout for its parent, so that a fault upstream does not move the viewers.
@@ -133,6 +134,7 @@ pub struct ViewerNode {
     is_source_lost: bool,
     state: ViewerState,
     gaps: GapDetector,
+    frame_deficit: FrameDeficit,
     events: VecDeque<ViewerEvent>,
 }
 
@@ -175,6 +177,7 @@ impl ViewerNode {
             is_source_lost: false,
             state: ViewerState::Connecting,
             gaps: GapDetector(config.last_position),
+            frame_deficit: FrameDeficit::default(),
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
         viewer.select_relays(bootstrap);
@@ -423,9 +426,9 @@ impl ViewerNode {
                 ReceiverEvent::Frame(frame) => {
                     (self.last_frame, self.unreadable_since) = (Some(now), None);
                     self.set_state(if self.is_video_omitted { ViewerState::AudioOnly } else { ViewerState::Playing });
-                    self.events.extend(
-                        self.gaps.record_position(frame.position).map(|frame_count| ViewerEvent::Gap { frame_count }),
-                    );
+                    let missing_count = self.gaps.record_position(frame.position);
+                    self.frame_deficit.record_frame(now, missing_count, self.media_link, &mut self.uplink);
+                    self.events.extend(missing_count.map(|frame_count| ViewerEvent::Gap { frame_count }));
                     self.events.push_back(ViewerEvent::Frame(frame));
                 }
                 ReceiverEvent::Refused(reason) => self.end(match reason {

@@ -9,9 +9,9 @@ use blindrelay_proto::Role;
 use crate::cluster::{CHANNEL, Cluster, get_loopback_options};
 use crate::{build_frame, get_lossy_options, run_while_sending, verify_frame, wait_for_event};
 
-const FRAME_INTERVAL: Duration = Duration::from_millis(10);
+pub const FRAME_INTERVAL: Duration = Duration::from_millis(10);
 
-async fn start_publisher(cluster: &Cluster) -> Publisher {
+pub async fn start_publisher(cluster: &Cluster) -> Publisher {
     let signer = cluster.issue_signer(Role::Publisher(CHANNEL));
     let config = PublisherConfig { signer, trust: cluster.trust.clone(), audit: None };
     let publisher = Publisher::start(config, &get_loopback_options()).unwrap();
@@ -29,7 +29,7 @@ async fn receive_frames(viewer: &Viewer, frame_count: usize) -> u64 {
     indices[frame_count - 1]
 }
 
-async fn wait_for_session_count(publisher: &Publisher, expected_count: usize) {
+pub async fn wait_for_session_count(publisher: &Publisher, expected_count: usize) {
     while publisher.get_stats().await.unwrap().session_count != expected_count {
         tokio::time::sleep(FRAME_INTERVAL).await;
     }

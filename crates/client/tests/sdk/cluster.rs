@@ -30,7 +30,7 @@ fn generate_identity() -> Identity {
 pub struct Cluster {
     pub trust: Trust,
     pub relays: Vec<Server>,
-    organization: OrganizationKey,
+    pub organization: OrganizationKey,
     roster: Vec<(roster::ServerHandle, JoinHandle<()>)>,
     _directory: tempfile::TempDir,
 }

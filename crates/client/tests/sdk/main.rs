@@ -5,6 +5,7 @@ mod call;
 mod cluster;
 mod driver;
 mod flood;
+mod hostile_relay;
 
 use std::time::Duration;
 
