@@ -309,3 +309,28 @@ impl Cipher for AesGcm {
         Ok(ciphertext.len())
     }
 }
+
+#[test]
+fn genuine_reply_is_accepted_after_altered_and_truncated_ones() {
+    let mut entropy = Entropy::from_seed(1);
+    let [identity, other] = [(); 2].map(|()| Identity::generate(&mut entropy));
+    let (responder, psk) = (&identity.public().exchange, Some(&[7; 32]));
+    for patterns in [
+        [Pattern::NkInitiator { responder, psk: None }, Pattern::NkResponder { identity: &identity, psk: None }],
+        [Pattern::NkInitiator { responder, psk }, Pattern::NkResponder { identity: &identity, psk }],
+        [Pattern::IkInitiator { identity: &other, responder }, Pattern::IkResponder { identity: &identity }],
+    ] {
+        let [mut first, mut second] = patterns.map(|pattern| Handshake::new(pattern, b"test", &mut entropy));
+        second.read_message(&first.write_message(&[]).unwrap()).unwrap();
+        let reply = second.write_message(b"payload").unwrap();
+        for index in 0..reply.len() {
+            let mut altered = reply.clone();
+            altered[index] ^= 0x80;
+            assert!(first.read_message(&altered).is_err() && first.read_message(&reply[..index]).is_err());
+        }
+        // An all-zero ephemeral key has low order.
+        assert!(first.read_message(&vec![0; reply.len()]).is_err());
+        assert_eq!(*first.read_message(&reply).unwrap(), b"payload");
+        assert_eq!(first.split().sending, second.split().receiving);
+    }
+}

@@ -1,0 +1,57 @@
+# Review of the cryptography
+
+The reviewer is a language model that wrote none of the code. This is not an outside audit. It read the source of `proto`,
+`sframe`, `e2ee`, `transport`, `relay`, `roster`, `net`, `erasure` and `client` against RFC 9605, the Noise specification
+and invariants I1 to I9. It knew the two specifications from memory; the conformance tests compare SFrame with the
+published vectors and another implementation.
+
+It found no way for relays and subscribers to read or forge a frame, repeat a nonce or outlast a removal. Most findings let
+one hostile party deny service to others.
+
+## Fixed
+
+Each test was run against the code before its fix, and failed. Where a fix added a function, the old behavior was put
+behind that name.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| Call renewal kept the signal keys. Whoever stole them once could end the call or take over any later renewal | Renewal derives new signal keys from the chain key | `stolen_signal_keys_stop_working_after_a_renewal` |
+| A viewer accepted frames of a revoked publisher until a successor admitted it, which a relay could prevent | A manifest that revokes a publisher erases that incarnation's keys | `viewer_accepts_nothing_from_a_revoked_publisher_…`, `revoked_incarnation_is_not_accepted_again_…` |
+| A stolen publisher credential could register incarnation 2⁶⁴ − 1. No revocation undid that, so the channel was unusable for good | Roster nodes refuse numbers above the Unix time plus 2³² | `publisher_cannot_register_a_number_…` |
+| A relay that had collected 16 first messages of a viewer could replay them to fill the ticket's unconfirmed sessions, and so lock it out on every relay | Handshakes are numbered, and a later one displaces the earliest | `replays_of_earlier_handshakes_do_not_lock_a_ticket_out` |
+| A listener counted first messages against an invite before authentication. Its standby relay could block that invite on the honest relay too | The rate and the candidates are limited for each link | `replayed_handshakes_on_one_link_…` |
+| Any relay could subscribe to a reporter's line ID as a broadcast. Honest relays then refused the reporter as unauthorized, which ends a listener | Lines and broadcasts have separate namespaces | `child_that_names_a_line_as_a_broadcast_…` |
+| Any relay could send replies of 4 MiB to the viewers of an honest relay, overflowing their queues | Replies are at most 4 KiB, from a neighbor that was sent a request | `only_short_replies_of_the_neighbor_…` |
+| Any relay could push an authentic bundle early or without video, which excluded the right ones from an honest relay's cache | A child supplies a stream only on request, during a stall | `child_supplies_bundles_only_after_the_source_has_stalled` |
+| A relay could hold a viewer or a call with one bundle in every timeout | A client rejects a relay that delivers under a quarter of the frames | `viewer_leaves_a_relay_that_…`, `call_leaves_a_relay_that_…` |
+| One packet of a source could demand 32,767 skip steps | An empty window moves in one step | `distant_skip_takes_one_step_after_the_window` |
+| A 4 MiB batch of empty messages became four million events | At most 4,096 messages in a batch | `batch_of_empty_messages_…` |
+| A viewer that reported a round trip of 1 ms could have each block resent every millisecond, and 128 repair symbols cached for it | After six answers, one in 250 ms. At most 4k + 8 repair symbols for k source symbols | `repair_request_in_every_millisecond_…` |
+| The 512 KiB limit of a viewer's queue left out blocks that were sent and unacknowledged: up to 10 MB more | They count | `small_peer_that_acknowledges_nothing_is_closed` |
+| One symbol of an anonymous peer allocated a window of 256 blocks | 32 blocks until it is authorized for more | `symbol_of_an_unauthorized_peer_…` |
+
+## Left
+
+The [threat model](../docs/threat-model.md#what-a-hostile-party-can-still-disrupt) lists these.
+
+- **`KeyUpdateStored` is unauthenticated.** It moves only the activation time. Expiry comes from the roster view, so P3 holds.
+- **An unconfirmed removal can void a later ticket.** That is a removal taking effect late, which its error allows.
+- **A dead publisher's unconfirmed incarnation can supersede its successor.** The roster cannot tell it from a live
+  publisher that registered at the same time, and stopping one of those two matters more.
+- **The quarter of frames is a threshold, not a guarantee of quality.** A relay that omits video looks like a thin link. A
+  relay relies on timeouts alone for its parent.
+- A viewer discards a handshake whose Noise reply is authentic but whose sealed verdict is not. A relay gains only what
+  dropping the reply gains.
+
+## Checked without a finding
+
+| Subject | Result |
+| --- | --- |
+| SFrame | Header, labels, nonce, associated data and ratchet follow sections 4.3, 4.4 and 5.1. The counter continues across keys, and a step cannot carry into the generation bits |
+| Noise | Prologues bind the version and the header, invite or connection ID. Keys come from `Split()`, never the handshake hash. Low-order points fail. A ticket's key must be the static key |
+| Key separation | Every signature, hash and derivation has its own label. The link's proofs sign the handshake hash, which includes the responder's key |
+| Nonces | Signal and link keys own their counters. A repeated first message gets stored bytes or a new ephemeral key |
+| Removal | Revocations precede the view time that relies on them. A freeze is permanent. An incomplete commit seals nothing. Vacated paths get random keys |
+| Freshness | Every anchor is a send time of the receiver's own request, so delay only increases an age |
+| Secrets | These crates have one log statement, for a storage error. `Identity` and `Invite` print no secret, and other key types have no `Debug` |
+| Amplification | A response or cookie is about as long as its initiation or shorter. A new address gets one 37-byte challenge for a packet of at least 29 bytes |
