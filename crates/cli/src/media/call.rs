@@ -169,4 +169,8 @@ impl Client for Party {
     async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
         self.call.send_frame(frame).await
     }
+
+    fn has_fixed_recipients(&self) -> bool {
+        self.invites.is_none()
+    }
 }

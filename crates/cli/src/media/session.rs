@@ -22,7 +22,7 @@ use crate::failure::{FailureKind, failure};
 use crate::output::Output;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-/// How often a frame from standard input is offered again during a pause.
+/// How often a frame from standard input is offered again before the session is established.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a stopping session may take to deliver the frames that it has already received.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -93,6 +93,11 @@ pub trait Client {
 
     async fn send_frame(&self, _frame: Frame) -> Result<u64, Error> {
         Err(Error::Closed)
+    }
+
+    /// Returns whether the recipients of the input are known before the session is established.
+    fn has_fixed_recipients(&self) -> bool {
+        true
     }
 }
 
@@ -202,11 +207,17 @@ impl<C: Client> Session<'_, C> {
     /// Returns at the end of the input. If the client ends first, its last update gives the reason.
     async fn send_frames(&self, source: Option<Source>) -> Result<()> {
         let Some(mut source) = source else { return pending().await };
+        // Input waits only for the start of a session. A backlog from a later pause would be sealed as fresh, and a
+        // listener's backlog would reach the next caller.
+        let mut may_wait = source.supports_backpressure() && self.client.has_fixed_recipients();
         while let Some(frame) = source.read_frame().await? {
             loop {
                 match self.client.send_frame(frame.clone()).await {
-                    Ok(_) => self.totals.borrow_mut().sent_frame_count += 1,
-                    Err(Error::Seal(SealError::Paused)) if source.supports_backpressure() => {
+                    Ok(_) => {
+                        self.totals.borrow_mut().sent_frame_count += 1;
+                        may_wait = false;
+                    }
+                    Err(Error::Seal(SealError::Paused)) if may_wait => {
                         tokio::time::sleep(RETRY_INTERVAL).await;
                         continue;
                     }

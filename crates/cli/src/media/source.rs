@@ -57,7 +57,7 @@ impl Source {
         })
     }
 
-    /// Returns whether the producer can be made to wait. Other sources lose their frames during a pause.
+    /// Returns whether the producer can be made to wait.
     pub fn supports_backpressure(&self) -> bool {
         matches!(self, Self::Stdin(_))
     }

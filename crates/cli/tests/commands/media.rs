@@ -61,6 +61,47 @@ fn call_copies_frames_from_stdin_to_stdout_both_ways() {
     caller.assert_exit(0);
 }
 
+/// Writes one data frame, and waits until `process` has dropped `expected_count` frames in total.
+#[track_caller]
+fn write_dropped_frame(process: &mut Process, expected_count: u64) {
+    process.write_stdin(b"\0\0\0\x05stale");
+    wait_until(|| process.get_progress("unsent_frame_count") == expected_count, || process.get_stderr());
+}
+
+#[test]
+fn listener_input_from_before_a_call_does_not_reach_the_caller() {
+    const FRAME: &[u8] = b"\0\0\0\x04live";
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let mut listener = cluster.spawn_process("call listen --input -");
+    for call_count in 1..=2 {
+        write_dropped_frame(&mut listener, call_count);
+        let mut caller = cluster.spawn_process("call dial source.invite --output -");
+        caller.wait_for_state("connected");
+        wait_until(|| get_last_state(&listener) == "connected", || listener.get_stderr());
+        listener.write_stdin(FRAME);
+        wait_for_stdout(&caller, FRAME);
+        assert_eq!(caller.get_stdout(), FRAME);
+        caller.terminate();
+        wait_until(|| get_last_state(&listener) == "waiting", || listener.get_stderr());
+    }
+}
+
+fn get_last_state(process: &Process) -> serde_json::Value {
+    process.get_events("state").pop().unwrap_or_default()["state"].take()
+}
+
+#[test]
+fn publisher_input_is_dropped_during_a_pause() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut publisher = cluster.start_publisher("--input -");
+    let viewer = cluster.start_viewer("ada", "");
+    wait_for_playback(&viewer, || publisher.write_stdin(&[0; 4]));
+    cluster.roster[0].kill_process();
+    publisher.wait_for_state("paused");
+    write_dropped_frame(&mut publisher, 1);
+}
+
 #[test]
 fn malformed_stdin_ends_the_publisher() {
     let cluster = Cluster::start(1, 1);
