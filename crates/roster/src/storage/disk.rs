@@ -1,6 +1,7 @@
 //! The database file. Revocations are appended in chunks, so the cost of a commit does not depend on earlier ones.
 
 use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use blindrelay_proto::codec::{decode, encode};
@@ -19,6 +20,7 @@ const REVOCATIONS: TableDefinition<u64, &[u8]> = TableDefinition::new("revocatio
 const INCARNATIONS: TableDefinition<[u8; 16], &[u8]> = TableDefinition::new("incarnations");
 /// The node reads the file only when it starts, so the cache has to hold little.
 const CACHE_LENGTH: usize = 16 << 20;
+const FILE_MODE: u32 = 0o600;
 
 /// Why the database cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -74,6 +76,7 @@ fn begin_durable_write(database: &Database) -> Result<WriteTransaction, StorageE
 
 /// The commit here also syncs whatever a killed process left in the page cache, which the node will treat as durable.
 fn open_database(path: &Path) -> Result<Database, StorageError> {
+    File::options().append(true).create(true).mode(FILE_MODE).open(path)?;
     let database = Database::builder().set_cache_size(CACHE_LENGTH).set_check_integrity_on_open(true).create(path)?;
     let transaction = begin_durable_write(&database)?;
     let stored_version = transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?.map(|old| old.value());

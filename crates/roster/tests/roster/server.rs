@@ -1,5 +1,6 @@
 //! The database file, and the server on a loopback socket.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use blindrelay_net::{EventLoop, Socket, get_now};
@@ -31,6 +32,14 @@ fn sample_of_format_version_1_opens_and_accepts_writes() {
     drop(storage);
     records.append(create_records(3..5));
     assert_eq!(DiskStorage::open(&path).unwrap().1, records);
+}
+
+#[test]
+fn new_database_is_readable_only_by_its_owner() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("roster.redb");
+    DiskStorage::open(&path).unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]
