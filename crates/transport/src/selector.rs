@@ -19,7 +19,8 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
 const COMPARISON_DELAY: Duration = Duration::from_millis(25);
 /// A candidate that failed or was full is not tried again for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The same for a candidate that distrusts this side, is draining or sent invalid data.
+/// The same for a candidate that distrusts this side, is draining or sent invalid data. It drops to
+/// [`RETRY_DELAY`] once another candidate has failed too and no link is healthy.
 const REJECTION_DELAY: Duration = Duration::from_secs(3);
 /// When no other candidate is left, a link that answers but has been useless for this long is made anew.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -233,7 +234,12 @@ impl Selector {
         self.next_check = now + CHECK_INTERVAL;
         let mut healthy: Vec<_> =
             self.attempts.iter().filter(|attempt| self.is_healthy(now, attempt, endpoint)).collect();
-        healthy.sort_by_key(|attempt| self.get_rank(attempt));
+        // A relay that answers again after a silence has two links, and the second is no standby.
+        healthy.sort_by_key(|it| (self.get_rank(it), it.phase != Phase::Proven, self.pinned != Some(it.link)));
+        healthy.dedup_by_key(|attempt| attempt.candidate.contact);
+        if healthy.is_empty() && self.fruitless_count > 0 {
+            self.candidates.iter_mut().for_each(|(_, time)| *time = (*time).min(now + RETRY_DELAY));
+        }
         let lacks_links = healthy.len() < self.policy.link_count;
         // Only a candidate below this rank can improve the selection.
         let rank_limit = healthy.get(self.policy.link_count - 1).map_or(usize::MAX, |attempt| self.get_rank(attempt));
@@ -286,16 +292,17 @@ impl Selector {
         Some(silence_time.min(attempt.since + stall_timeout))
     }
 
-    /// Closes all but `kept_links` and the attempts on better candidates than `worst_rank`.
+    /// Closes all but `kept_links` and the attempts on other, better candidates than `worst_rank`.
     fn close_surplus(&mut self, now: Instant, kept_links: &[LinkId], worst_rank: usize, endpoint: &mut Endpoint) {
+        let kept_attempts = self.attempts.iter().filter(|attempt| kept_links.contains(&attempt.link));
+        let kept_ranks: Vec<_> = kept_attempts.map(|attempt| self.get_rank(attempt)).collect();
         for index in (0..self.attempts.len()).rev() {
             let attempt = &self.attempts[index];
             let is_pending = matches!(attempt.phase, Phase::Connecting | Phase::Connected)
                 || self.is_healthy(now, attempt, endpoint);
-            if !(kept_links.contains(&attempt.link)
-                || self.pinned == Some(attempt.link)
-                || is_pending && self.get_rank(attempt) < worst_rank)
-            {
+            let rank = self.get_rank(attempt);
+            let is_improvement = is_pending && rank < worst_rank && !kept_ranks.contains(&rank);
+            if !(kept_links.contains(&attempt.link) || self.pinned == Some(attempt.link) || is_improvement) {
                 endpoint.close(attempt.link);
                 self.remove_attempt(index, now + if is_pending { Duration::ZERO } else { RETRY_DELAY });
             }
