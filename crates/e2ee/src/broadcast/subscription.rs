@@ -30,13 +30,16 @@ const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
 /// Every hop repairs signals, so a retry matters only when the path has vanished or the publisher is overloaded.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(700);
 const RETRY_INTERVAL_INCREMENT: Duration = Duration::from_millis(200);
+/// The interval stays constant for this many retries, so that a joiner whose first three requests were lost in a
+/// relay's failover still plays within 3 s.
+const CONSTANT_RETRY_COUNT: u32 = 3;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// After this long a first message is replaced, because its first send would anchor frame ages too loosely.
 const HELLO_LIFETIME: Duration = Duration::from_secs(5);
 /// The most first messages whose replies are awaited.
 const MAX_HELLO_COUNT: usize = 3;
 /// After this many unanswered challenges the session is presumed lost.
-const MAX_CHALLENGE_COUNT: u32 = 5;
+const MAX_CHALLENGE_COUNT: u32 = 6;
 /// How long the correct slice may take after a rejected or premature one, before a new handshake.
 const SLICE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a frame may wait for its slice before a new handshake.
@@ -70,7 +73,8 @@ impl Retry {
     fn poll_send(&mut self, now: Instant) -> bool {
         let is_due = self.deadline <= now;
         if is_due {
-            let interval = FIRST_RETRY_INTERVAL + RETRY_INTERVAL_INCREMENT * self.send_count;
+            let increment_count = (self.send_count + 1).saturating_sub(CONSTANT_RETRY_COUNT);
+            let interval = FIRST_RETRY_INTERVAL + RETRY_INTERVAL_INCREMENT * increment_count;
             *self = Self { deadline: now + interval.min(MAX_RETRY_INTERVAL), send_count: self.send_count + 1 };
         }
         is_due

@@ -46,6 +46,19 @@ fn lost_first_request_still_decrypts_the_whole_group_of_pictures() {
 }
 
 #[test]
+fn joiner_plays_within_2500_ms_when_its_first_three_requests_are_lost() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    broadcast.run_rotating(1000);
+    broadcast.signal_loss_percent = 100;
+    let index = broadcast.add_viewer(0);
+    broadcast.run_rotating(1900);
+    assert!(broadcast.viewers[index].frames.is_empty());
+    broadcast.signal_loss_percent = 0;
+    broadcast.run_rotating(600);
+    assert!(!broadcast.viewers[index].frames.is_empty());
+}
+
+#[test]
 fn joiner_reads_nothing_before_the_documented_window() {
     // The keyframe interval, and the start of the window: the keyframe or 5 s before the admission at 113,650 ms.
     for (keyframe_interval_ms, window_start_ms) in [(2000, 112_000), (100_000, 108_650)] {
