@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::fields::{PromiseReport, Report, Status};
+use super::fields::{AudienceReport, PromiseReport, Report, Status};
 use crate::record::{Check, LeakSearch, Outcomes, Record};
 use crate::scenario::{Action, Effect, Event, LinkProfile, Scenario, Selector, TamperMode, Target};
 
@@ -58,9 +58,24 @@ fn judge_blindness(outcomes: &Outcomes, search: &LeakSearch) -> PromiseReport {
     promise
 }
 
-/// Returns why no part of P5 applies to `scenario`, if none does.
-fn find_exemption(scenario: &Scenario) -> Option<String> {
-    if let Some((name, _)) = scenario.links.iter().find(|(_, link)| link.loss_percent > MAX_LOSS_PERCENT) {
+/// Returns the name of a profile that satisfies `is_selected` and can affect the viewers with the profile `client_link`.
+fn find_link<'a>(
+    scenario: &'a Scenario,
+    client_link: &str,
+    is_selected: impl Fn(&LinkProfile) -> bool,
+) -> Option<&'a str> {
+    let is_on_path = |name: &String| {
+        let is_set = |event: &Event| matches!(&event.action, Action::Fault { effect: Effect::SetLink(link), .. } if link == name);
+        name == client_link
+            || scenario.network.backbone.iter().chain(&scenario.network.publisher).any(|link| link == name)
+            || scenario.events.iter().any(is_set)
+    };
+    scenario.links.iter().find(|(name, link)| is_on_path(name) && is_selected(link)).map(|(name, _)| name.as_str())
+}
+
+/// Returns why no part of P5 applies to the viewers with the profile `client_link`, if none does.
+fn find_exemption(scenario: &Scenario, client_link: &str) -> Option<String> {
+    if let Some(name) = find_link(scenario, client_link, |link| link.loss_percent > MAX_LOSS_PERCENT) {
         return Some(format!("link {name} loses over {MAX_LOSS_PERCENT}%"));
     }
     let mut tampering =
@@ -77,18 +92,28 @@ fn find_exemption(scenario: &Scenario) -> Option<String> {
     Some(format!("`{event}` makes genuine frames arrive after later ones, and P4 forbids accepting those"))
 }
 
-/// Returns why P5's time bound does not apply to `scenario`, if it does not.
-fn find_timing_exemption(scenario: &Scenario) -> Option<String> {
+/// Returns why P5's time bound does not apply to the viewers with the profile `client_link`, if it does not.
+fn find_timing_exemption(scenario: &Scenario, client_link: &str) -> Option<String> {
     let is_covered =
         |link: &LinkProfile| link.rtt_ms <= MAX_RTT_MS && link.bandwidth_kbps == 0.0 && link.mean_burst_ms == 0.0;
-    if let Some((name, _)) = scenario.links.iter().find(|(_, link)| !is_covered(link)) {
+    if let Some(name) = find_link(scenario, client_link, |link| !is_covered(link)) {
         return Some(format!("link {name} is slow, narrow or has outages"));
     }
+    let count_failed_roster_nodes = |event: &Event| match &event.action {
+        Action::Fault { effect: Effect::Rebind | Effect::SetLink(_), .. } => 0,
+        Action::Fault { target: Target::RandomRoster, .. } => event.count,
+        _ => 0,
+    };
+    // A restarted node recovers for an unknown time, so roster faults are summed over the whole run.
+    let has_roster_majority = scenario.events.iter().map(count_failed_roster_nodes).fold(0, u32::saturating_add)
+        < scenario.cluster.roster_count.div_ceil(2);
     let is_beyond_relays = |event: &&Event| match &event.action {
         Action::Fault { effect: Effect::Rebind | Effect::SetLink(_), .. } => false,
         Action::Fault { target: Target::Relay(_), .. } => {
             count_unusable_relays(scenario, event) >= scenario.cluster.relay_count
         }
+        Action::Fault { target: Target::RandomCaller, .. } => false,
+        Action::Fault { target: Target::RandomRoster, .. } => !has_roster_majority,
         Action::Fault { .. } => true,
         Action::Join(_) | Action::Leave(_) | Action::Remove(_) => false,
     };
@@ -121,26 +146,30 @@ fn judge_availability(scenario: &Scenario, record: &Record, report: &Report) -> 
     let title = "viewers decode 99% of arriving frames, and join and resume within 3 s";
     let mut promise = PromiseReport { name: "P5", title, status: Status::NotExamined, details: Vec::new() };
     let viewers = &report.viewers.total;
-    let exemption = record.availability_exemption.clone().or_else(|| find_exemption(scenario));
-    let timing_exemption = exemption.clone().or_else(|| find_timing_exemption(scenario));
-    if let Some(percent) = viewers.deliveries.all.decoded_percent {
-        promise.details.push(format!("decoded {percent:.3}% of arriving frames"));
-        if exemption.is_none() {
+    let decoded_percent = viewers.deliveries.all.decoded_percent;
+    promise.details.extend(decoded_percent.map(|percent| format!("decoded {percent:.3}% of arriving frames")));
+    for (label, distribution) in [("joins", &viewers.join_ms), ("resumptions", &viewers.resume_ms)] {
+        let count = distribution.count;
+        promise.details.extend(distribution.max.map(|max| format!("the slowest of {count} {label} took {max} ms")));
+    }
+    // Each link profile is judged alone, so that one that P5 does not cover exempts no other.
+    let mut judge_audience = |link: &str, audience: &AudienceReport| {
+        let exemption = record.availability_exemption.clone().or_else(|| find_exemption(scenario, link));
+        let timing_exemption = exemption.clone().or_else(|| find_timing_exemption(scenario, link));
+        if let Some(percent) = audience.deliveries.all.decoded_percent.filter(|_| exemption.is_none()) {
             promise.add_result(percent >= MIN_DECODED_PERCENT);
         }
-    }
-    for (label, distribution) in [("joins", &viewers.join_ms), ("resumptions", &viewers.resume_ms)] {
-        if let Some(max) = distribution.max {
-            promise.details.push(format!("the slowest of {} {label} took {max} ms", distribution.count));
-            if timing_exemption.is_none() {
-                promise.add_result(max <= MAX_RESUME_MS);
-            }
+        if let Some(reason) = timing_exemption {
+            let subject = if exemption.is_some() { "figures" } else { "times" };
+            promise.details.push(format!("only [expect] bounds the {subject} on link {link}, because {reason}"));
+        } else if let Some(max) = audience.join_ms.max.max(audience.resume_ms.max) {
+            promise.add_result(max <= MAX_RESUME_MS);
         }
+    };
+    if report.viewers.by_link.is_empty() {
+        judge_audience("default", viewers);
     }
-    if let Some(reason) = timing_exemption {
-        let subject = if exemption.is_some() { "these figures" } else { "these times" };
-        promise.details.push(format!("only [expect] bounds {subject}, because {reason}"));
-    }
+    report.viewers.by_link.iter().for_each(|(link, audience)| judge_audience(link, audience));
     promise
 }
 
@@ -170,12 +199,40 @@ mod tests {
 
     #[test]
     fn relay_faults_that_spare_a_relay_are_not_exempt() {
-        let find_exemptions =
-            |text| Scenario::parse(text).map(|it| find_exemption(&it).or_else(|| find_timing_exemption(&it))).unwrap();
+        let find_exemptions = |text| {
+            Scenario::parse(text)
+                .map(|it| find_exemption(&it, "fringe").or_else(|| find_timing_exemption(&it, "fringe")))
+                .unwrap()
+        };
         assert_eq!(find_exemptions(include_str!("../../../../scenarios/relay-faults.toml")), None);
         assert_eq!(find_exemptions(include_str!("../../../../scenarios/smoke.toml")), None);
         let key_faults = include_str!("../../../../scenarios/key-faults.toml");
-        assert_eq!(find_exemption(&Scenario::parse(key_faults).unwrap()), None);
+        assert_eq!(find_exemption(&Scenario::parse(key_faults).unwrap(), "fringe"), None);
         assert!(find_exemptions(key_faults).is_some());
+    }
+
+    #[test]
+    fn time_bound_is_waived_only_for_viewers_that_a_link_or_fault_can_delay() {
+        let is_exempt = |link: &str, event: &str| {
+            let text = format!(
+                "name = 'case'\nseed = 1\nduration_s = 20\ncluster = {{ relay_count = 3, roster_count = 3 }}\n\
+                 media.m = {{ audio_kbps = 32 }}\nlink = {{ near = {{ rtt_ms = 20 }}, far = {{ rtt_ms = 600 }} }}\n\
+                 network.clients = {{ near = 1, far = 1 }}\ncalls = {{ count = 1, media = 'm' }}\n\
+                 broadcast = [{{ name = 'b', media = 'm', viewer_count = 4 }}]\n\
+                 event = [{{ at_s = 5, duration_s = 1, {event} }}]"
+            );
+            find_timing_exemption(&Scenario::parse(&text).unwrap(), link).is_some()
+        };
+        for target in ["relay:ingest", "caller:random", "roster:random"] {
+            let event = format!("action = 'kill', target = '{target}'");
+            assert!(!is_exempt("near", &event) && is_exempt("far", &event), "{event}");
+        }
+        for event in [
+            "action = 'kill', target = 'roster:random', count = 2",
+            "action = 'kill', target = 'publisher:b'",
+            "action = 'set_link', target = 'relay:random', link = 'far'",
+        ] {
+            assert!(is_exempt("near", event), "{event}");
+        }
     }
 }
