@@ -16,7 +16,7 @@ use source::Traffic;
 const VIEWER_COUNT: usize = 200;
 const SOURCE_COUNT: u8 = 16;
 /// Stays below the relay's limit on the messages of one link.
-const LINK_MESSAGE_RATE: f64 = 50.0;
+const LINK_MESSAGE_RATE: f64 = 16.0;
 
 fn parse_flood(arguments: &[String]) -> Option<Flood> {
     let [kind, rate] = arguments else { return None };

@@ -21,6 +21,8 @@ use crate::{DropReason, RateLimit};
 const MAX_HANDSHAKE_RATE: f64 = 2000.0;
 const MAX_SOURCE_RATE: f64 = 400.0;
 const SOURCE_BUCKET_COUNT: usize = 256;
+/// Replaces `MAX_SOURCE_RATE` near the total limit, so that a few sources cannot use all of it.
+const FAIR_SOURCE_RATE: f64 = MAX_HANDSHAKE_RATE / SOURCE_BUCKET_COUNT as f64;
 const COOKIE_LIFETIME_S: u64 = 60;
 /// A repeated initiation gets the same response for this long.
 const RESPONSE_LIFETIME: Duration = Duration::from_secs(3);
@@ -93,7 +95,8 @@ impl Responder {
                 ));
             }
             let bucket_index = self.get_bucket_index(source.ip());
-            if !self.source_limits[bucket_index].consume_token(now, MAX_SOURCE_RATE) {
+            let source_rate = if self.rate_limit.get_usage(now) > 0.75 { FAIR_SOURCE_RATE } else { MAX_SOURCE_RATE };
+            if !self.source_limits[bucket_index].consume_token(now, source_rate) {
                 return Err(DropReason::HandshakeRateExceeded);
             }
         }
@@ -122,4 +125,35 @@ impl Responder {
         };
         usize::from(tag.as_ref()[0]) % SOURCE_BUCKET_COUNT
     }
+}
+
+#[test]
+fn a_flood_from_few_addresses_leaves_handshakes_for_other_addresses() {
+    let mut entropy = Entropy::from_seed(1);
+    let mut responder = Responder::new(Identity::generate(&mut entropy), &mut entropy);
+    // The Noise message is invalid, which the responder finds only after the rate limits.
+    let mut is_processed = |now, host: u8| {
+        let (source, id) = (SocketAddr::from(([127, 0, 0, host], 1)), ConnectionId::default());
+        let mut send_initiation = |cookie| {
+            let initiation =
+                Initiation { version: PROTOCOL_VERSION, initiator_id: id, cookie, noise_message: &[0; 32] };
+            responder.handle_initiation(now, source, &codec::encode(&initiation), Some(id), &mut entropy)
+        };
+        let result = match send_initiation(Cookie::default()) {
+            Ok(Verdict::Reply(reply)) => send_initiation(*reply.last_chunk().unwrap()),
+            result => result,
+        };
+        matches!(result, Err(DropReason::UnauthenticatedDatagram))
+    };
+    let (mut flood_count, mut newcomer_count) = (0, 0);
+    for millisecond in 0..5000 {
+        let now = Instant::from_micros(millisecond * 1000);
+        flood_count += (0..16).filter(|host| is_processed(now, *host)).count();
+        if millisecond >= 3000 && millisecond % 20 == 0 {
+            newcomer_count += usize::from(is_processed(now, (millisecond / 20) as u8));
+        }
+    }
+    assert!(flood_count <= 7 * MAX_HANDSHAKE_RATE as usize + 1, "{flood_count} handshakes in 5 s");
+    // About one newcomer in 16 shares a bucket with a flooding address.
+    assert!(newcomer_count >= 85, "{newcomer_count} of 100 newcomers");
 }

@@ -48,10 +48,11 @@ pub struct Source {
 }
 
 impl Source {
-    /// Binds to 127.0.0.(`index` + 1), because responders limit each source address.
+    /// Binds to 127.0.0.(`index` + 2) on Linux, apart from the viewers, because responders limit each source address.
     pub fn new(index: u8, traffic: Traffic, target: Contact, tickets: Vec<ViewerAccess>) -> Self {
         assert!(target.address.ip().is_loopback(), "target {} is not a loopback address", target.address);
-        let event_loop = EventLoop::new(Socket::bind(([127, 0, 0, index + 1], 0).into()).unwrap()).unwrap();
+        let host = if cfg!(target_os = "linux") { index + 2 } else { 1 };
+        let event_loop = EventLoop::new(Socket::bind(([127, 0, 0, host], 0).into()).unwrap()).unwrap();
         let mut entropy = Entropy::from_system();
         let endpoint = Endpoint::new(EndpointConfig::default(), entropy.fork());
         Self { traffic, target, tickets, event_loop, endpoint, entropy, links: vec![], totals: SourceTotals::default() }
