@@ -150,8 +150,7 @@ impl FlowSender {
 
     /// Returns the bytes of the messages that are not acknowledged, sent or not.
     pub fn get_unacknowledged_length(&self) -> usize {
-        let lengths = self.blocks.iter().map(|sent| sent.block.source_count() * sent.block.symbol_length());
-        self.message_length + lengths.sum::<usize>()
+        self.message_length + self.block_length
     }
 
     /// Returns the bytes that only the pacer holds back.
