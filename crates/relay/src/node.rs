@@ -159,7 +159,7 @@ impl RelayNode {
         }
     }
 
-    /// Returns whether a drain has ended, because every peer has left or its time is over.
+    /// Returns whether a drain has ended, because no peer depends on this worker or its time is over.
     pub fn is_drained(&self) -> bool {
         self.is_drained
     }
@@ -382,6 +382,26 @@ impl RelayNode {
         }
     }
 
+    /// The second-ranked relay has no other parent than the root, so it stays connected while the root drains.
+    fn has_dependent_peers(&self) -> bool {
+        self.peers.iter().any(|(link, peer)| match (peer.grant.role, self.streams.get(&peer.stream)) {
+            (PeerRole::Child, Some(Stream { service: Service::Broadcast(broadcast), .. })) => {
+                broadcast.is_supplying(*link)
+            }
+            (role, _) => role != PeerRole::Administrator,
+        })
+    }
+
+    fn update_drain(&mut self, now: Instant) {
+        let Some(deadline) = self.drain_deadline.filter(|_| !self.is_drained) else { return };
+        if !self.has_dependent_peers() {
+            self.is_drained = true;
+        } else if now >= deadline {
+            self.is_drained = true;
+            self.endpoint.counters_mut().increment("drain_timeout");
+        }
+    }
+
     fn get_status(&self, now: Instant, stream: &StreamKey) -> RelayStatus {
         let mut status = RelayStatus {
             manifest_version: self.config.trust.manifest_version(),
@@ -404,7 +424,7 @@ impl RelayNode {
             Service::Line(line) => (line.advance(context), line.is_unused()),
             Service::Broadcast(broadcast) => {
                 let deadline = broadcast.advance(context);
-                let is_unused = broadcast.is_unused(now.instant);
+                let is_unused = broadcast.is_unused(now.instant, self.drain_deadline.is_some());
                 if is_unused {
                     broadcast.close_parents(context);
                 }
@@ -440,13 +460,13 @@ impl Node for RelayNode {
         self.load_meter.record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));
         let is_refusing = self.is_full() || self.drain_deadline.is_some();
         self.endpoint.set_load(if is_refusing { u32::MAX } else { self.viewer_count as u32 });
-        self.is_drained = self.drain_deadline.is_some_and(|deadline| self.peers.is_empty() || now.instant >= deadline);
+        self.update_drain(now.instant);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         let stream_time = self.timers.first().map(|(deadline, _)| *deadline);
         let drain_time =
-            self.drain_deadline.map(|deadline| if self.peers.is_empty() { Instant::ZERO } else { deadline });
+            self.drain_deadline.map(|deadline| if self.has_dependent_peers() { deadline } else { Instant::ZERO });
         find_earliest([
             self.endpoint.poll_timeout(),
             stream_time,

@@ -24,6 +24,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const REJECTION_DELAY: Duration = Duration::from_secs(3);
 /// When no other candidate is left, a link that answers but has been useless for this long is made anew.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// A draining relay's link is closed after this long if one other link is healthy, even if the policy requires more.
+const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_STALL_BACKOFF_EXPONENT: u32 = 3;
 
@@ -76,6 +78,8 @@ struct Attempt {
     since: Instant,
     /// The relay is draining, so the link is used only until it is replaced.
     is_retiring: bool,
+    /// When the relay announced its drain.
+    draining_since: Option<Instant>,
 }
 
 /// Chooses and replaces the links of a viewer, publisher, call party or child relay.
@@ -184,6 +188,7 @@ impl Selector {
     pub fn handle_refusal(&mut self, now: Instant, link: LinkId, refusal: Refusal, endpoint: &mut Endpoint) {
         match self.attempts.iter_mut().find(|attempt| attempt.link == link) {
             Some(attempt) if refusal == Refusal::Draining && attempt.phase == Phase::Proven => {
+                attempt.draining_since.get_or_insert(now);
                 (attempt.is_retiring, self.next_check) = (true, now)
             }
             _ if refusal == Refusal::Full => self.close_link(now, link, RETRY_DELAY, endpoint),
@@ -255,6 +260,8 @@ impl Selector {
                 self.next_check = failure_time.unwrap_or(self.next_check);
                 return;
             }
+        } else if !kept.is_empty() {
+            self.close_draining_link(now, endpoint);
         }
         if self.activate_best(now, rank_limit, endpoint) {
             return;
@@ -306,6 +313,17 @@ impl Selector {
                 endpoint.close(attempt.link);
                 self.remove_attempt(index, now + if is_pending { Duration::ZERO } else { RETRY_DELAY });
             }
+        }
+    }
+
+    /// Closes an unpinned link whose relay has been draining for `DRAIN_GRACE_PERIOD`.
+    fn close_draining_link(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        let is_overdue = |attempt: &&Attempt| {
+            self.pinned != Some(attempt.link)
+                && attempt.draining_since.is_some_and(|since| now >= since + DRAIN_GRACE_PERIOD)
+        };
+        if let Some(attempt) = self.attempts.iter().find(is_overdue) {
+            self.reject(now, attempt.link, endpoint);
         }
     }
 
@@ -367,7 +385,14 @@ impl Selector {
             }
             let candidate = self.candidates[index].0;
             let link = endpoint.connect(now, candidate.contact, candidate.steering);
-            self.attempts.push(Attempt { link, candidate, phase: Phase::Connecting, since: now, is_retiring: false });
+            self.attempts.push(Attempt {
+                link,
+                candidate,
+                phase: Phase::Connecting,
+                since: now,
+                is_retiring: false,
+                draining_since: None,
+            });
             self.cursor = if self.policy.prefers_earlier && index + 1 < MAX_ATTEMPT_COUNT { 0 } else { index + 1 };
             self.next_attempt = now + ATTEMPT_INTERVAL;
         }

@@ -179,11 +179,17 @@ impl CallNode {
     /// Seals `frame` and returns its counter.
     pub fn send_frame(&mut self, now: Now, frame: &Frame) -> Result<u64, SealError> {
         let counter = self.session.seal_frame(now, frame)?;
-        self.outgoing.record_frame();
+        self.outgoing.record_frame(frame.payload.len());
         if self.session.is_bundle_full() {
             self.finish_bundle(now);
         }
         Ok(counter)
+    }
+
+    /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.
+    pub fn get_backlog(&self, now: Instant) -> Duration {
+        // A frame must not wait beyond the end of its call, or it would reach the next caller.
+        self.outgoing.get_backlog(now, self.path.filter(|_| self.connected_state.is_some()), &self.uplink)
     }
 
     /// Asks the other party for a keyframe.

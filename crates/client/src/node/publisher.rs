@@ -160,11 +160,16 @@ impl PublisherNode {
         let has_ended = self.has_ended();
         let sender = &mut self.broadcast.as_mut().filter(|_| !has_ended).ok_or(SealError::Paused)?.sender;
         let counter = sender.seal_frame(now, frame)?;
-        self.outgoing.record_frame();
+        self.outgoing.record_frame(frame.payload.len());
         if sender.is_bundle_full() {
             self.outgoing.append_bundle(now.instant, sender.finish_bundle(now));
         }
         Ok(counter)
+    }
+
+    /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.
+    pub fn get_backlog(&self, now: Instant) -> Duration {
+        self.outgoing.get_backlog(now, self.primary_link, &self.uplink)
     }
 
     /// Returns a viewer's handshake, for the driver to run on another thread.

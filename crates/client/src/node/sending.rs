@@ -3,11 +3,16 @@
 use std::time::Duration;
 
 use blindrelay_proto::{Bundle, Instant, StreamId};
-use blindrelay_transport::Fanout;
+use blindrelay_transport::{Fanout, LinkId};
 use bytes::Bytes;
+
+use super::uplink::Uplink;
 
 /// After its last frame, a sender stays this long to answer repair requests.
 pub const FLUSH_DURATION: Duration = Duration::from_millis(500);
+/// The open bundle counts this many times in the backlog. A link sends a bundle as a unit within the media deadline,
+/// so backpressure must keep each bundle much shorter than the whole backlog.
+const OPEN_BUNDLE_WEIGHT: usize = 5;
 const BITRATE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// An estimate is reported when it differs from the last by this factor.
 const BITRATE_REPORT_RATIO: f64 = 1.1;
@@ -17,7 +22,8 @@ pub struct Outgoing {
     pub fanout: Fanout,
     bundle_interval: Duration,
     last_bundle: Instant,
-    has_frames: bool,
+    /// The payload bytes of the open bundle, or `None` if it has no frames.
+    open_length: Option<usize>,
     reported_rate: f64,
     next_rate_report: Instant,
 }
@@ -29,15 +35,15 @@ impl Outgoing {
             fanout: Fanout::new(stream),
             bundle_interval,
             last_bundle: Instant::ZERO,
-            has_frames: false,
+            open_length: None,
             reported_rate: 0.0,
             next_rate_report: Instant::ZERO,
         }
     }
 
-    /// Notes that the open bundle has a frame.
-    pub fn record_frame(&mut self) {
-        self.has_frames = true;
+    /// Notes that the open bundle has another frame of `payload_length` bytes.
+    pub fn record_frame(&mut self, payload_length: usize) {
+        *self.open_length.get_or_insert(0) += payload_length;
     }
 
     pub fn last_bundle(&self) -> Instant {
@@ -46,13 +52,22 @@ impl Outgoing {
 
     /// Returns when the open bundle closes, if it has frames.
     pub fn get_bundle_time(&self) -> Option<Instant> {
-        self.has_frames.then(|| self.last_bundle + self.bundle_interval)
+        self.open_length.map(|_| self.last_bundle + self.bundle_interval)
     }
 
     pub fn append_bundle(&mut self, now: Instant, bytes: Bytes) {
         let bundle = Bundle::decode(&bytes).expect("the sender encodes valid bundles");
         self.fanout.append(now, bytes.clone(), &bundle, None);
-        (self.last_bundle, self.has_frames) = (now, false);
+        (self.last_bundle, self.open_length) = (now, None);
+    }
+
+    /// Returns how long `link` needs for the unsent bundles. It is zero unless `link` is healthy.
+    pub fn get_backlog(&self, now: Instant, link: Option<LinkId>, uplink: &Uplink) -> Duration {
+        let healthy_link = link.filter(|link| uplink.get_healthy_links(now).contains(link));
+        let extra_length = self.open_length.unwrap_or(0) * OPEN_BUNDLE_WEIGHT;
+        healthy_link
+            .and_then(|link| self.fanout.get_backlog(now, link, extra_length, &uplink.endpoint))
+            .unwrap_or_default()
     }
 
     /// Returns the bits per second to report for an estimate of `rate` bytes per second, if it has changed enough.

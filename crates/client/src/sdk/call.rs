@@ -1,5 +1,7 @@
 //! One-to-one calls.
 
+use std::time::Duration;
+
 use blindrelay_e2ee::Frame;
 use blindrelay_proto::{Counters, Invite, Now, Signer, Trust};
 
@@ -43,11 +45,12 @@ impl Call {
         self.0.call(move |node, _| apply_invites(node, invites)).await
     }
 
-    /// Encrypts `frame`, queues it for the other party, and returns its counter.
+    /// Encrypts `frame`, queues it for the other party, and returns its counter. It first waits while the link
+    /// to the relay is more than 0.5 s behind.
     ///
     /// Without a connected call, this fails with [`SealError::Paused`](crate::SealError::Paused).
     pub async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
-        Ok(self.0.call(move |node, now| node.send_frame(now, &frame)).await??)
+        Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, &frame)).await??)
     }
 
     /// Asks the other party for a keyframe, for example after a gap.
@@ -89,6 +92,10 @@ impl Driven for CallNode {
 
     fn take_event(&mut self) -> Option<CallEvent> {
         self.poll_event()
+    }
+
+    fn get_send_backlog(&self, now: Now) -> Duration {
+        self.get_backlog(now.instant)
     }
 
     fn start_shutdown(&mut self, now: Now) {

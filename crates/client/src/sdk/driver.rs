@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use blindrelay_net::{Direction, EventLoop, Impaired, Socket, Waker, get_now};
-use blindrelay_proto::{Counters, Entropy, Node, Now};
+use blindrelay_proto::{Counters, Entropy, Instant, Node, Now};
 use tokio::sync::{mpsc, oneshot};
 
 use super::event_queue::EventQueue;
@@ -20,6 +20,10 @@ use super::{Error, NetworkOptions};
 const MAX_COMMAND_COUNT: usize = 64;
 /// How long a stopping node may take to deliver its goodbye.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Calls that send media wait while the node's backlog exceeds this.
+const MAX_BACKLOG: Duration = Duration::from_millis(500);
+/// The part of `STOP_TIMEOUT` in which the node may send its backlog, before its shutdown starts.
+const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A function that runs on the node's thread.
 pub type Command<N> = Box<dyn FnOnce(&mut N, Now) + Send>;
@@ -37,6 +41,11 @@ pub trait Driven: Node + Send + 'static {
     /// Returns work that is too slow for the node's thread.
     fn take_job(&mut self) -> Option<Job<Self>> {
         None
+    }
+
+    /// Returns how long the node needs to send the media that it has accepted.
+    fn get_send_backlog(&self, _now: Now) -> Duration {
+        Duration::ZERO
     }
 
     /// Starts a graceful shutdown.
@@ -57,6 +66,8 @@ type Request<N> = Box<dyn FnOnce(&mut N, Now, &Socket) + Send>;
 /// The handle of a node's thread. Dropping it starts a graceful shutdown, without waiting for it.
 pub struct Driver<N: Driven> {
     requests: mpsc::Sender<Request<N>>,
+    /// Requests that are subject to backpressure. They have their own queue, so that they delay no others.
+    send_requests: mpsc::Sender<Request<N>>,
     shared: Arc<Shared<N::Event>>,
     waker: Waker,
 }
@@ -71,12 +82,13 @@ impl<N: Driven> Driver<N> {
         Direction::BOTH.into_iter().for_each(|direction| node.set_default(direction, options.link));
 
         let (sender, requests) = mpsc::channel(MAX_COMMAND_COUNT);
+        let (send_request_sender, send_requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let shared = Arc::new(Shared { events: EventQueue::default(), is_stop_requested: AtomicBool::new(false) });
         let waker = event_loop.create_waker();
         let jobs = JobPool::new(waker.clone());
-        let runner = Runner { node, event_loop, requests, jobs, shared: shared.clone() };
+        let runner = Runner { node, event_loop, requests, send_requests, jobs, shared: shared.clone() };
         std::thread::Builder::new().name("blindrelay-client".into()).spawn(move || runner.run())?;
-        Ok(Self { requests: sender, shared, waker })
+        Ok(Self { requests: sender, send_requests: send_request_sender, shared, waker })
     }
 
     /// Runs `function` on the node's thread and returns its result. The clock is read immediately before it runs (I3).
@@ -85,13 +97,21 @@ impl<N: Driven> Driver<N> {
         &self,
         function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
     ) -> Result<R, Error> {
-        self.submit_request(|node, now, _| function(node, now)).await
+        self.submit_request(&self.requests, |node, now, _| function(node, now)).await
+    }
+
+    /// Like [`call`](Self::call), but `function` runs only once the node's backlog is at most 0.5 s.
+    pub async fn call_with_backpressure<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
+    ) -> Result<R, Error> {
+        self.submit_request(&self.send_requests, |node, now, _| function(node, now)).await
     }
 
     /// Returns the counters that `get_node_counters` reads, plus those of the socket and the event queue.
     pub async fn get_counters(&self, get_node_counters: fn(&N) -> Counters) -> Result<Counters, Error> {
         let mut counters = self.shared.events.get_counters();
-        self.submit_request(move |node, _, socket| {
+        self.submit_request(&self.requests, move |node, _, socket| {
             counters.merge(&get_node_counters(node));
             counters.merge(&socket.get_counters());
             counters
@@ -112,17 +132,18 @@ impl<N: Driven> Driver<N> {
 
     async fn submit_request<R: Send + 'static>(
         &self,
+        queue: &mpsc::Sender<Request<N>>,
         function: impl FnOnce(&mut N, Now, &Socket) -> R + Send + 'static,
     ) -> Result<R, Error> {
         let (sender, mut receiver) = oneshot::channel();
         let request: Request<N> = Box::new(move |node, now, socket| drop(sender.send(function(node, now, socket))));
-        self.requests.send(request).await.map_err(|_| Error::Closed)?;
+        queue.send(request).await.map_err(|_| Error::Closed)?;
         self.waker.wake();
         // A request that is queued while the thread exits may never be dropped, so the reply alone could block forever.
         tokio::select! {
             biased;
             result = &mut receiver => result.map_err(|_| Error::Closed),
-            () = self.requests.closed() => receiver.try_recv().map_err(|_| Error::Closed),
+            () = queue.closed() => receiver.try_recv().map_err(|_| Error::Closed),
         }
     }
 
@@ -143,15 +164,18 @@ struct Runner<N: Driven> {
     node: Impaired<N>,
     event_loop: EventLoop,
     requests: mpsc::Receiver<Request<N>>,
+    send_requests: mpsc::Receiver<Request<N>>,
     jobs: JobPool<Command<N>>,
     shared: Arc<Shared<N::Event>>,
 }
 
 impl<N: Driven> Runner<N> {
     fn run(mut self) {
-        let mut stop_deadline = None;
+        // When the stop request was noticed, and whether the node's shutdown has started.
+        let (mut stop_time, mut is_shutting_down) = (None, false);
+        let mut wake_time = None;
         loop {
-            self.event_loop.wait_and_receive(&mut self.node, stop_deadline);
+            self.event_loop.wait_and_receive(&mut self.node, wake_time);
             let node = self.node.node_mut();
             // Calls that precede a stop request must run before it, so the flag is read first.
             let is_stop_requested = self.shared.is_stop_requested.load(Ordering::Acquire);
@@ -159,13 +183,23 @@ impl<N: Driven> Runner<N> {
             for request in std::iter::from_fn(|| self.requests.try_recv().ok()).take(MAX_COMMAND_COUNT) {
                 request(node, get_now(), self.event_loop.socket());
             }
+            for _ in 0..self.send_requests.len() {
+                if node.get_send_backlog(get_now()) > MAX_BACKLOG {
+                    break;
+                }
+                let Ok(request) = self.send_requests.try_recv() else { break };
+                request(node, get_now(), self.event_loop.socket());
+            }
             while let Some(command) = self.jobs.take_result() {
                 command(node, get_now());
             }
-            if is_stop_requested && stop_deadline.is_none() {
+            if is_stop_requested && !is_shutting_down {
                 let now = get_now();
-                node.start_shutdown(now);
-                stop_deadline = Some(now.instant + STOP_TIMEOUT);
+                let flush_deadline = *stop_time.get_or_insert(now.instant) + BACKLOG_FLUSH_TIMEOUT;
+                is_shutting_down = node.get_send_backlog(now).is_zero() || now.instant >= flush_deadline;
+                if is_shutting_down {
+                    node.start_shutdown(now);
+                }
             }
             let now = self.event_loop.flush(&mut self.node);
 
@@ -174,10 +208,13 @@ impl<N: Driven> Runner<N> {
             while let Some(event) = node.take_event() {
                 self.shared.events.push(event);
             }
+            let can_send = !self.send_requests.is_empty() && node.get_send_backlog(now) <= MAX_BACKLOG;
             let has_ended = node.has_ended() && !self.node.is_sending();
-            if has_ended || stop_deadline.is_some_and(|deadline| now.instant >= deadline) {
+            if has_ended || (is_shutting_down && stop_time.is_some_and(|time| now.instant >= time + STOP_TIMEOUT)) {
                 return;
             }
+            let stop_timeout = if is_shutting_down { STOP_TIMEOUT } else { BACKLOG_FLUSH_TIMEOUT };
+            wake_time = if can_send { Some(Instant::ZERO) } else { stop_time.map(|time| time + stop_timeout) };
         }
     }
 }
@@ -185,6 +222,7 @@ impl<N: Driven> Runner<N> {
 /// Also runs if the node panics, so that no reader waits forever.
 impl<N: Driven> Drop for Runner<N> {
     fn drop(&mut self) {
+        self.send_requests.close();
         self.requests.close();
         self.shared.events.close();
     }

@@ -1,5 +1,7 @@
 //! Publishing a broadcast.
 
+use std::time::Duration;
+
 use blindrelay_e2ee::{Frame, SenderStats};
 use blindrelay_proto::{Counters, Now};
 
@@ -22,12 +24,13 @@ impl Publisher {
         Driver::spawn(options, |now, entropy| PublisherNode::new(config, now, entropy)).map(Self)
     }
 
-    /// Encrypts `frame`, queues it for the relays, and returns its counter.
+    /// Encrypts `frame`, queues it for the relays, and returns its counter. It first waits while the link
+    /// to the relay is more than 0.5 s behind.
     ///
     /// While the publisher is not live, this fails with [`SealError::Paused`](crate::SealError::Paused) and the frame
     /// is not sent. The application should go on with its next frame.
     pub async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
-        Ok(self.0.call(move |node, now| node.send_frame(now, &frame)).await??)
+        Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, &frame)).await??)
     }
 
     /// Returns the next event, or `None` after the last. It is cancel safe.
@@ -66,6 +69,10 @@ impl Driven for PublisherNode {
             let result = job.run();
             Box::new(move |node: &mut Self, now| node.handle_job_result(now, result))
         }))
+    }
+
+    fn get_send_backlog(&self, now: Now) -> Duration {
+        self.get_backlog(now.instant)
     }
 
     fn start_shutdown(&mut self, now: Now) {

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use blindrelay_client::{
-    Error, Publisher, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, SealError, Viewer, ViewerEnd,
-    ViewerEvent, ViewerState,
+    Error, NetworkOptions, Publisher, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, SealError, Viewer,
+    ViewerEnd, ViewerEvent, ViewerState,
 };
 use blindrelay_proto::Role;
 
@@ -12,9 +12,13 @@ use crate::{build_frame, get_lossy_options, run_while_sending, verify_frame, wai
 pub const FRAME_INTERVAL: Duration = Duration::from_millis(10);
 
 pub async fn start_publisher(cluster: &Cluster) -> Publisher {
+    start_publisher_with(cluster, &get_loopback_options()).await
+}
+
+pub async fn start_publisher_with(cluster: &Cluster, options: &NetworkOptions) -> Publisher {
     let signer = cluster.issue_signer(Role::Publisher(CHANNEL));
     let config = PublisherConfig { signer, trust: cluster.trust.clone(), audit: None };
-    let publisher = Publisher::start(config, &get_loopback_options()).unwrap();
+    let publisher = Publisher::start(config, options).unwrap();
     wait_for_event!(publisher, PublisherEvent::State(PublisherState::Live));
     publisher
 }

@@ -8,13 +8,13 @@ use crate::cluster::{Cluster, get_expiry, get_loopback_options};
 use crate::{build_frame, get_lossy_options, run_while_sending, verify_frame, wait_for_event};
 
 /// Returns a reporter that accepts no invite yet, and an invite of that reporter.
-fn start_reporter(cluster: &Cluster) -> (Call, Invite, InviteEntry) {
+pub fn start_reporter(cluster: &Cluster) -> (Call, Invite, InviteEntry) {
     let signer = cluster.issue_signer(Role::Reporter);
     let (invite, entry) = create_invite(&signer, &cluster.trust, get_expiry(), &mut Entropy::from_system());
     (Call::listen(signer, cluster.trust.clone(), [], &get_loopback_options()).unwrap(), invite, entry)
 }
 
-async fn wait_for_safety_code(party: &Call) -> SafetyCode {
+pub async fn wait_for_safety_code(party: &Call) -> SafetyCode {
     wait_for_event!(party, CallEvent::State(CallState::Connected { safety_code, .. }) => safety_code)
 }
 

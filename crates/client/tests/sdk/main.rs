@@ -1,8 +1,10 @@
 //! The async handles against real relays and roster nodes.
 
+mod backpressure;
 mod broadcast;
 mod call;
 mod cluster;
+mod drain;
 mod driver;
 mod flood;
 mod hostile_relay;

@@ -112,8 +112,14 @@ impl Broadcast {
         }
     }
 
-    pub fn is_unused(&self, now: Instant) -> bool {
-        self.unused_since.is_some_and(|since| now >= since + LINGER_DURATION)
+    /// A draining relay admits no next viewer, so its streams do not linger.
+    pub fn is_unused(&self, now: Instant, is_draining: bool) -> bool {
+        self.unused_since.is_some_and(|since| is_draining || now >= since + LINGER_DURATION)
+    }
+
+    /// Returns whether the child at `link` depends on this relay: the stream is live, and arrives from elsewhere.
+    pub fn is_supplying(&self, link: LinkId) -> bool {
+        !self.is_source_lost && self.source != Some(link)
     }
 
     pub fn close_parents(&mut self, context: &mut Context<'_>) {

@@ -15,7 +15,7 @@ use crate::message::Start;
 
 /// A subscription starts at most this far back, and older bundles are dropped.
 const RETENTION: Duration = Duration::from_secs(3);
-const MAX_CACHED_LENGTH: usize = 8 * MAX_BUNDLE_LENGTH;
+pub const MAX_CACHED_LENGTH: usize = 8 * MAX_BUNDLE_LENGTH;
 const MAX_CACHED_COUNT: usize = 4096;
 /// A backfill covers the time that a viewer needs to leave a failed relay.
 const BACKFILL_DURATION: Duration = Duration::from_millis(1200);
@@ -119,6 +119,11 @@ impl Cache {
     /// Returns the stream's bytes per second, averaged over several keyframe intervals.
     pub fn get_rate(&self) -> f64 {
         self.rate_length / self.rate_duration_s.max(2.0)
+    }
+
+    /// Returns the total length of the cached bundles from `index` on.
+    pub fn get_length_from(&self, index: u64, omits_video: bool) -> usize {
+        (index.max(self.first_index)..self.get_end_index()).map(|index| self.get_bytes(index, omits_video).len()).sum()
     }
 
     pub fn find_start(&self, now: Instant, start: Start) -> u64 {

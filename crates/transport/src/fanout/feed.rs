@@ -43,6 +43,11 @@ impl Feed {
         Self { next_index: cache.find_start(now, start), held_sequence, next_send: now, started: now, next_probe: None }
     }
 
+    /// Returns the length of the cached bundles that this feed has yet to send.
+    pub fn get_unsent_length(&self, cache: &Cache) -> usize {
+        cache.get_length_from(self.next_index, self.next_probe.is_some())
+    }
+
     /// Sends the next bundles to `link` if it has room, and returns whether it did.
     pub fn send_batch(&mut self, now: Instant, link: LinkId, cache: &mut Cache, endpoint: &mut Endpoint) -> bool {
         let end_index = cache.get_end_index();

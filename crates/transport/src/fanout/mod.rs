@@ -11,7 +11,7 @@ use bytes::Bytes;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
-use self::cache::Cache;
+use self::cache::{Cache, MAX_CACHED_LENGTH};
 use self::feed::Feed;
 use crate::message::Start;
 use crate::{Endpoint, LinkId};
@@ -21,6 +21,8 @@ const EARLY_MARGIN: Duration = Duration::from_millis(20);
 /// One call serves this many links even if the endpoint is busy, and more until this many wait there.
 const MIN_TURN_COUNT: usize = 2;
 const MAX_READY_COUNT: usize = 6;
+/// The backlog of a link that has not subscribed yet consists of the bundles of this period.
+const UNSUBSCRIBED_BACKLOG_MS: u16 = 500;
 
 /// Caches one incarnation of a stream and sends it to subscribed links, each at its own position and rate.
 ///
@@ -73,6 +75,28 @@ impl Fanout {
     /// Returns whether `link` is being fed.
     pub fn is_subscribed(&self, link: LinkId) -> bool {
         self.feeds.contains_key(&link)
+    }
+
+    /// Returns how long `link` needs for the media that it has not sent and for `extra_length` more bytes, or `None`
+    /// if it is not established.
+    ///
+    /// The rate counts as at most one cache capacity per second, so a backlog below 1 s fits the cache.
+    pub fn get_backlog(
+        &self,
+        now: Instant,
+        link: LinkId,
+        extra_length: usize,
+        endpoint: &Endpoint,
+    ) -> Option<Duration> {
+        let status = endpoint.get_status(link)?;
+        let unsent_length = match self.feeds.get(&link) {
+            Some(feed) => feed.get_unsent_length(&self.cache) + status.queued_media_length,
+            None => {
+                self.cache.get_length_from(self.cache.find_start(now, Start::Recent(UNSUBSCRIBED_BACKLOG_MS)), false)
+            }
+        };
+        let rate = status.get_media_rate().min(MAX_CACHED_LENGTH as f64);
+        Some(Duration::from_secs_f64((unsent_length + extra_length) as f64 / rate))
     }
 
     /// Hands a batch to the next few links that are due, and returns those links.
