@@ -1,23 +1,26 @@
-//! The links of one socket: demultiplexing, timers, and the interface that nodes use.
+//! The links of one socket: their table, their timers, and the interface that nodes use.
+
+mod event;
+mod receive;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
-use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{Contact, Counters, Entropy, Identity, Instant, Node, Now, Outbox};
 use bytes::Bytes;
 use slab::Slab;
 
+pub use self::event::Event;
+use self::event::Output;
 use crate::flow::{Batch, Flow, MediaProfile, ReceiveLimits, Urgency};
-use crate::handshake::{Initiator, Responder, Verdict};
-use crate::link::{Delivery, Link, LinkStatus};
-use crate::packet::{BodyType, ConnectionId, PREFIX_LENGTH, PacketType, decode_prefix};
+use crate::handshake::{Initiator, Responder};
+use crate::link::{Link, LinkStatus};
+use crate::packet::{BodyType, ConnectionId};
 use crate::{DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
 
 /// The low bits of a connection token and of a [`LinkId`] hold the slot index.
 const INDEX_BIT_COUNT: u32 = 20;
-const MAX_QUEUED_REPLY_COUNT: usize = 4096;
 static PADDING: [u8; MAX_DATAGRAM_PAYLOAD_LENGTH] = [0; MAX_DATAGRAM_PAYLOAD_LENGTH];
 
 /// Names a link of one endpoint. Identifiers are never reused, and operations on an ended link do nothing.
@@ -48,34 +51,6 @@ pub struct EndpointConfig {
 impl Default for EndpointConfig {
     fn default() -> Self {
         Self { identity: None, max_link_count: 65_536, steering: 0 }
-    }
-}
-
-/// What happened on a link.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub enum Event {
-    /// A link from [`Endpoint::connect`] is established.
-    Connected { link: LinkId },
-    /// A peer has finished a handshake and proved its address. It is anonymous so far.
-    Accepted { link: LinkId },
-    /// The next message of `flow`.
-    Message { link: LinkId, flow: Flow, payload: Bytes },
-    /// The payload of [`Endpoint::send_datagram`].
-    Datagram { link: LinkId, payload: Bytes },
-    /// The link timed out, overflowed or was closed by the peer.
-    Closed { link: LinkId },
-}
-
-impl Event {
-    /// Returns the link that the event concerns.
-    pub fn link(&self) -> LinkId {
-        let (Self::Connected { link }
-        | Self::Accepted { link }
-        | Self::Closed { link }
-        | Self::Message { link, .. }
-        | Self::Datagram { link, .. }) = self;
-        *link
     }
 }
 
@@ -110,32 +85,6 @@ pub struct Endpoint {
     counters: Counters,
     /// The UDP payload bytes that ended links had sent, by [`MediaProfile`].
     ended_sent_lengths: [u64; 3],
-}
-
-/// Where deliveries go.
-struct Output {
-    now: Instant,
-    events: VecDeque<Event>,
-    tap: Option<Box<dyn Tap>>,
-}
-
-impl Output {
-    fn deliver(&mut self, link: LinkId, delivery: Delivery) {
-        match delivery {
-            Delivery::Message(flow, payload) => {
-                if let Some(tap) = &mut self.tap {
-                    tap.observe(self.now, flow, &payload);
-                }
-                self.events.push_back(Event::Message { link, flow, payload });
-            }
-            Delivery::Datagram(payload) => self.events.push_back(Event::Datagram { link, payload }),
-            Delivery::PeerClosed => {}
-        }
-    }
-
-    fn get_rewriting_tap(&mut self) -> Option<&mut Box<dyn Tap>> {
-        self.tap.as_mut().filter(|tap| tap.is_rewriting(self.now))
-    }
 }
 
 impl Endpoint {
@@ -390,91 +339,6 @@ impl Endpoint {
         if is_held {
             self.output.events.push_back(Event::Closed { link: id });
         }
-    }
-
-    fn handle_initiation(&mut self, now: Instant, source: SocketAddr, body: &[u8]) -> Result<(), DropReason> {
-        let has_room = self.slots.len() < self.config.max_link_count.min(1 << (INDEX_BIT_COUNT - 1));
-        let local_id = has_room.then(|| self.get_vacant_connection_id());
-        let responder = self.responder.as_mut().ok_or(DropReason::UnexpectedHandshake)?;
-        if self.replies.len() >= MAX_QUEUED_REPLY_COUNT {
-            return Err(DropReason::SendQueueFull);
-        }
-        let reply = match responder.handle_initiation(now, source, body, local_id, &mut self.entropy)? {
-            Verdict::Reply(reply) => reply,
-            Verdict::Accept(reply, link) => {
-                self.insert_link(State::Responded(link));
-                reply
-            }
-        };
-        self.replies.push((source, reply));
-        Ok(())
-    }
-
-    fn dispatch_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) -> Result<(), DropReason> {
-        let (packet_type, connection_id) = decode_prefix(datagram)
-            .filter(|_| datagram.len() <= MAX_DATAGRAM_LENGTH)
-            .ok_or(DropReason::MalformedDatagram)?;
-        if packet_type == PacketType::Initiation {
-            return self.handle_initiation(now, source, &datagram[PREFIX_LENGTH..]);
-        }
-        let index = LinkId(u32::from_be_bytes(connection_id.token).into()).index();
-        let slot = self
-            .slots
-            .get_mut(index)
-            .filter(|slot| slot.id.token() == connection_id.token)
-            .ok_or(DropReason::UnknownConnection)?;
-        let id = slot.id;
-        match (&mut slot.state, packet_type) {
-            (State::Connecting(initiator), PacketType::Cookie) => {
-                initiator.handle_cookie(now, &datagram[PREFIX_LENGTH..])?
-            }
-            (State::Connecting(initiator), PacketType::Response) => {
-                slot.state = State::Established(Box::new(initiator.handle_response(now, &datagram[PREFIX_LENGTH..])?));
-                self.output.events.push_back(Event::Connected { link: id });
-            }
-            (State::Responded(_) | State::Established(_), PacketType::Data) => {
-                return self.handle_data(now, source, id, datagram);
-            }
-            // The second copy of a response is normal, and is not a drop.
-            (State::Established(_), PacketType::Response) => {}
-            _ => return Err(DropReason::UnexpectedHandshake),
-        }
-        self.mark_ready(id);
-        Ok(())
-    }
-
-    fn handle_data(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        id: LinkId,
-        datagram: &mut [u8],
-    ) -> Result<(), DropReason> {
-        let slot = &mut self.slots[id.index()];
-        let (State::Responded(link) | State::Established(link)) = &mut slot.state else { return Ok(()) };
-        let (event_index, is_closing, mut has_peer_closed) = (self.output.events.len(), link.is_closing(), false);
-        let result =
-            link.handle_datagram(now, source, datagram, &mut self.entropy, &mut self.counters, &mut |delivery| {
-                match delivery {
-                    Delivery::PeerClosed => has_peer_closed = true,
-                    _ if is_closing => {}
-                    _ => self.output.deliver(id, delivery),
-                }
-            });
-        if result.is_ok() && matches!(slot.state, State::Responded(_)) {
-            // The slab hands out the index that was freed last, so the slot stays where it is.
-            let mut slot = self.slots.remove(id.index());
-            if let State::Responded(link) = slot.state {
-                slot.state = State::Established(link);
-            }
-            self.slots.insert(slot);
-            self.output.events.insert(event_index, Event::Accepted { link: id });
-        }
-        if has_peer_closed {
-            self.end_link(id);
-        }
-        self.mark_ready(id);
-        result
     }
 
     fn advance_link(&mut self, now: Instant, id: LinkId, outbox: &mut Outbox) {

@@ -1,0 +1,106 @@
+//! Demultiplexing: passes each datagram to the responder, an unfinished handshake or a link.
+
+use std::net::SocketAddr;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+
+use super::{Endpoint, Event, INDEX_BIT_COUNT, LinkId, State};
+use crate::DropReason;
+use crate::handshake::Verdict;
+use crate::link::Delivery;
+use crate::packet::{PREFIX_LENGTH, PacketType, decode_prefix};
+
+const MAX_QUEUED_REPLY_COUNT: usize = 4096;
+
+impl Endpoint {
+    fn handle_initiation(&mut self, now: Instant, source: SocketAddr, body: &[u8]) -> Result<(), DropReason> {
+        let has_room = self.slots.len() < self.config.max_link_count.min(1 << (INDEX_BIT_COUNT - 1));
+        let local_id = has_room.then(|| self.get_vacant_connection_id());
+        let responder = self.responder.as_mut().ok_or(DropReason::UnexpectedHandshake)?;
+        if self.replies.len() >= MAX_QUEUED_REPLY_COUNT {
+            return Err(DropReason::SendQueueFull);
+        }
+        let reply = match responder.handle_initiation(now, source, body, local_id, &mut self.entropy)? {
+            Verdict::Reply(reply) => reply,
+            Verdict::Accept(reply, link) => {
+                self.insert_link(State::Responded(link));
+                reply
+            }
+        };
+        self.replies.push((source, reply));
+        Ok(())
+    }
+
+    pub(super) fn dispatch_datagram(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        datagram: &mut [u8],
+    ) -> Result<(), DropReason> {
+        let (packet_type, connection_id) = decode_prefix(datagram)
+            .filter(|_| datagram.len() <= MAX_DATAGRAM_LENGTH)
+            .ok_or(DropReason::MalformedDatagram)?;
+        if packet_type == PacketType::Initiation {
+            return self.handle_initiation(now, source, &datagram[PREFIX_LENGTH..]);
+        }
+        let index = LinkId(u32::from_be_bytes(connection_id.token).into()).index();
+        let slot = self
+            .slots
+            .get_mut(index)
+            .filter(|slot| slot.id.token() == connection_id.token)
+            .ok_or(DropReason::UnknownConnection)?;
+        let id = slot.id;
+        match (&mut slot.state, packet_type) {
+            (State::Connecting(initiator), PacketType::Cookie) => {
+                initiator.handle_cookie(now, &datagram[PREFIX_LENGTH..])?
+            }
+            (State::Connecting(initiator), PacketType::Response) => {
+                slot.state = State::Established(Box::new(initiator.handle_response(now, &datagram[PREFIX_LENGTH..])?));
+                self.output.events.push_back(Event::Connected { link: id });
+            }
+            (State::Responded(_) | State::Established(_), PacketType::Data) => {
+                return self.handle_data(now, source, id, datagram);
+            }
+            // The second copy of a response is normal, and is not a drop.
+            (State::Established(_), PacketType::Response) => {}
+            _ => return Err(DropReason::UnexpectedHandshake),
+        }
+        self.mark_ready(id);
+        Ok(())
+    }
+
+    fn handle_data(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        id: LinkId,
+        datagram: &mut [u8],
+    ) -> Result<(), DropReason> {
+        let slot = &mut self.slots[id.index()];
+        let (State::Responded(link) | State::Established(link)) = &mut slot.state else { return Ok(()) };
+        let (event_index, is_closing, mut has_peer_closed) = (self.output.events.len(), link.is_closing(), false);
+        let result =
+            link.handle_datagram(now, source, datagram, &mut self.entropy, &mut self.counters, &mut |delivery| {
+                match delivery {
+                    Delivery::PeerClosed => has_peer_closed = true,
+                    _ if is_closing => {}
+                    _ => self.output.deliver(id, delivery),
+                }
+            });
+        if result.is_ok() && matches!(slot.state, State::Responded(_)) {
+            // The slab hands out the index that was freed last, so the slot stays where it is.
+            let mut slot = self.slots.remove(id.index());
+            if let State::Responded(link) = slot.state {
+                slot.state = State::Established(link);
+            }
+            self.slots.insert(slot);
+            self.output.events.insert(event_index, Event::Accepted { link: id });
+        }
+        if has_peer_closed {
+            self.end_link(id);
+        }
+        self.mark_ready(id);
+        result
+    }
+}
