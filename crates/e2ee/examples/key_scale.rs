@@ -125,7 +125,7 @@ impl Benchmark {
                     .map(|_| members.swap_remove(entropy.generate_u64() as usize % members.len()))
                     .map(|subscriber| (get_subscriber_id(subscriber), Serial(1)))
                     .collect();
-                self.call_sender(|sender, now| sender.handle_revocations(now, &revocations));
+                self.call_sender(|sender, _| sender.handle_revocations(&revocations));
                 while self.sender.poll_signal().is_some() {}
                 // The earliest removal that this reply reports was confirmed just after the previous probe.
                 let removal_ms = self.time_ms - PROBE_INTERVAL_MS - ROUND_TRIP_MS / 2;
@@ -180,7 +180,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     };
 
     let revocations: Vec<_> = (0..1_000_000).map(|index| (get_subscriber_id(u64::MAX - index), Serial(1))).collect();
-    benchmark.call_sender(|sender, now| sender.handle_revocations(now, &revocations));
+    benchmark.call_sender(|sender, _| sender.handle_revocations(&revocations));
     drop(revocations);
     benchmark.step();
     println!("start with 1000000 revocations: {:.0?}", std::mem::take(&mut benchmark.sender_time));

@@ -4,6 +4,8 @@
 //! may be lost, duplicated or delayed. After any call, drain their `poll_*` methods; call `advance` at
 //! `poll_timeout`. `docs/protocol-e2ee.md` specifies the formats.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod anchor;
 pub mod audit;
 mod broadcast;

@@ -25,6 +25,8 @@
 //! # Ok::<(), blindrelay_erasure::ReconstructError>(())
 //! ```
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 use fec_rs::galois;
 
 /// The largest number of source symbols in a block.

@@ -97,11 +97,6 @@ impl EventLoop {
         &self.socket
     }
 
-    /// Switches to `socket`, as after a change of network, and returns the previous one.
-    pub fn replace_socket(&mut self, socket: Socket) -> Socket {
-        std::mem::replace(&mut self.socket, socket)
-    }
-
     /// Runs one turn, which waits for a datagram, the node's timeout, the waker or `deadline`. Returns the time that
     /// the node saw last.
     pub fn run_once<N: Node + ?Sized>(&mut self, node: &mut N, deadline: Option<Instant>) -> Now {

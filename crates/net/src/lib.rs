@@ -1,5 +1,5 @@
-//! The operating-system side of a [`Node`](blindrelay_proto::Node): the clock, batched UDP sockets and an event loop.
-//! Also the link impairment that benchmarks and the simulator share.
+//! The operating-system side of a [`Node`](blindrelay_proto::Node): the clock, batched UDP sockets, an event loop and
+//! a job pool. Also the link impairment that benchmarks and the simulator share.
 //!
 //! This is the only crate with `unsafe` code. It needs a Unix system. Segmentation offload, batched system calls and
 //! socket groups need Linux; elsewhere each datagram takes one system call.
@@ -9,6 +9,7 @@
 pub mod clock;
 pub mod event_loop;
 pub mod impairment;
+pub mod job_pool;
 pub mod process;
 pub mod socket;
 mod system;
@@ -16,4 +17,5 @@ mod system;
 pub use clock::get_now;
 pub use event_loop::{EventLoop, Waker};
 pub use impairment::{Direction, Impaired, Impairment, LinkModel, LinkProfile};
+pub use job_pool::JobPool;
 pub use socket::{ReceiveBuffer, Socket};

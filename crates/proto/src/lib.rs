@@ -2,6 +2,8 @@
 //!
 //! Nothing in this crate can decrypt a frame, so relays and roster nodes may depend on it.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod access;
 pub mod bundle;
 pub mod codec;

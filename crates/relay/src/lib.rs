@@ -2,11 +2,14 @@
 //!
 //! A [`RelayNode`] is one worker. Workers share nothing; one that needs a stream subscribes to its sibling.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod admission;
 mod broadcast;
 mod line;
 mod load;
 mod node;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the driver does the I/O")]
 pub mod server;
 mod signal;
 pub mod tree;

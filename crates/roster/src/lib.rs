@@ -6,12 +6,15 @@
 //!
 //! Each is a thin layer of links over the state machines in `protocol`. `docs/protocol-roster.md` has the rules.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod admin;
 mod links;
 mod membership;
 pub mod message;
 mod node;
 mod protocol;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the driver does the I/O")]
 pub mod server;
 pub mod storage;
 mod watcher;

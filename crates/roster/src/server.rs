@@ -56,11 +56,6 @@ impl ServerHandle {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
 
-    /// Returns the flag that [`stop`](Self::stop) sets, for a signal handler.
-    pub fn get_stop_flag(&self) -> Arc<AtomicBool> {
-        self.is_stopped.clone()
-    }
-
     /// Returns figures that are at most 50 ms old.
     pub fn get_stats(&self) -> RosterStats {
         self.stats.lock().unwrap_or_else(PoisonError::into_inner).clone()

@@ -12,6 +12,8 @@
 //! # Ok::<(), blindrelay_sframe::Error>(())
 //! ```
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod cipher;
 mod derivation;
 mod header;

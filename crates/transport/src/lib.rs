@@ -5,6 +5,8 @@
 //! - [`Selector`] keeps links to healthy relays out of a list of candidates.
 //! - [`message`] defines what clients and relays say to each other.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod arrivals;
 mod cipher;
 mod endpoint;

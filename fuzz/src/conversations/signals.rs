@@ -117,7 +117,7 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
         sender.handle_view_time(now, now.instant);
         if step == REMOVAL_STEP {
             let ticket = FIXTURE.viewers[1].ticket.get_unverified();
-            sender.handle_revocations(now, &[(ticket.subscriber, ticket.serial)]);
+            sender.handle_revocations(&[(ticket.subscriber, ticket.serial)]);
         }
         if step == STEP_COUNT - 1 {
             viewers[0].receiver.leave(now);

@@ -1,5 +1,7 @@
 //! The clients as sans-IO state machines. The SDK, the load generator and the simulator all drive these.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod call;
 mod deficit;
 mod publisher;

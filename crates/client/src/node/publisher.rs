@@ -316,7 +316,7 @@ impl PublisherNode {
             match (event, &mut self.broadcast) {
                 (WatcherEvent::Registered(incarnation), _) => self.start_broadcast(now, incarnation.number),
                 (WatcherEvent::Revocations(revocations), Some(broadcast)) => {
-                    broadcast.sender.handle_revocations(now, &revocations)
+                    broadcast.sender.handle_revocations(&revocations)
                 }
                 (WatcherEvent::ViewTime(view_time), Some(broadcast)) => {
                     broadcast.sender.handle_view_time(now, view_time)

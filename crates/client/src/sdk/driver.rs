@@ -7,13 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use blindrelay_net::{Direction, EventLoop, Impaired, Socket, Waker, get_now};
+use blindrelay_net::{Direction, EventLoop, Impaired, JobPool, Socket, Waker, get_now};
 use blindrelay_proto::{Counters, Entropy, Instant, Node, Now};
 use tokio::sync::{mpsc, oneshot};
 
 use super::event_queue::EventQueue;
 pub use super::event_queue::{MAX_EVENT_COUNT, MAX_QUEUED_LENGTH, QueuedEvent};
-use super::job_pool::JobPool;
 use super::{Error, NetworkOptions};
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
@@ -85,7 +84,8 @@ impl<N: Driven> Driver<N> {
         let (send_request_sender, send_requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let shared = Arc::new(Shared { events: EventQueue::default(), is_stop_requested: AtomicBool::new(false) });
         let waker = event_loop.create_waker();
-        let jobs = JobPool::new(waker.clone());
+        // One core is left to the node's thread.
+        let jobs = JobPool::new(1, Some(waker.clone()));
         let runner = Runner { node, event_loop, requests, send_requests, jobs, shared: shared.clone() };
         std::thread::Builder::new().name("blindrelay-client".into()).spawn(move || runner.run())?;
         Ok(Self { requests: sender, send_requests: send_request_sender, shared, waker })

@@ -3,7 +3,6 @@
 mod call;
 pub mod driver;
 mod event_queue;
-mod job_pool;
 mod publisher;
 mod viewer;
 

@@ -144,7 +144,7 @@ impl BroadcastSender {
     /// Merges revoked serials. A new one freezes every existing generation and evicts the ticket's sessions.
     ///
     /// Pass the revocations of a roster reply before the view time that the reply completes.
-    pub fn handle_revocations(&mut self, _now: Now, revocations: &[(SubscriberId, Serial)]) {
+    pub fn handle_revocations(&mut self, revocations: &[(SubscriberId, Serial)]) {
         for &(subscriber, serial) in revocations {
             if serial <= self.get_revoked_serial(&subscriber) {
                 continue;

@@ -158,7 +158,7 @@ impl Broadcast {
     /// Revokes serial 1 of `subscriber`. The view time does not advance.
     pub fn remove(&mut self, subscriber: u64) {
         self.revoked_subscribers.push(subscriber);
-        self.sender.handle_revocations(self.now(), &[(get_subscriber_id(subscriber), Serial(1))]);
+        self.sender.handle_revocations(&[(get_subscriber_id(subscriber), Serial(1))]);
     }
 
     /// Replaces the publisher with a new process of incarnation `number`.

@@ -1,7 +1,6 @@
 //! A node behind emulated links.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Node, Now, Outbox};
@@ -12,7 +11,9 @@ use rustc_hash::FxHashMap;
 use super::delay_queue::DelayQueue;
 use super::model::{Fate, LinkModel, LinkProfile};
 
-const DEFAULT_GRANULARITY: Duration = Duration::from_millis(2);
+/// Release times are rounded up to multiples of this, so that a batch needs few wakeups. It adds half of this to the
+/// mean delay of each direction.
+const GRANULARITY_US: u64 = 2000;
 
 /// A direction of traffic, as seen from the wrapped node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +85,6 @@ struct LinkSet {
     default_link: Link,
     peer_links: FxHashMap<SocketAddr, Link>,
     queue: DelayQueue,
-    granularity_us: u64,
     stats: TrafficStats,
 }
 
@@ -94,7 +94,6 @@ impl LinkSet {
             default_link: Link::new(generator),
             peer_links: FxHashMap::default(),
             queue: DelayQueue::default(),
-            granularity_us: DEFAULT_GRANULARITY.as_micros() as u64,
             stats: TrafficStats::default(),
         }
     }
@@ -114,7 +113,7 @@ impl LinkSet {
                     Fate::Overflowed => self.stats.overflow_count += 1,
                     Fate::Lost => self.stats.lost_count += 1,
                     Fate::Delivered { arrival, copy_count } => {
-                        let release_time = round_arrival(now, arrival, self.granularity_us);
+                        let release_time = round_arrival(now, arrival);
                         for _ in 0..copy_count {
                             self.stats.overflow_count += u64::from(!self.queue.push(release_time, peer, datagram));
                         }
@@ -126,12 +125,12 @@ impl LinkSet {
     }
 }
 
-/// Rounds a future `arrival` up to a multiple of `granularity_us`.
-fn round_arrival(now: Instant, arrival: Instant, granularity_us: u64) -> Instant {
+/// Rounds a future `arrival` up to a multiple of `GRANULARITY_US`.
+fn round_arrival(now: Instant, arrival: Instant) -> Instant {
     if arrival <= now {
         return arrival;
     }
-    Instant::from_micros(arrival.as_micros().div_ceil(granularity_us).saturating_mul(granularity_us))
+    Instant::from_micros(arrival.as_micros().div_ceil(GRANULARITY_US).saturating_mul(GRANULARITY_US))
 }
 
 /// Wraps a node and impairs what it sends and receives. All links start clean.
@@ -161,13 +160,6 @@ impl<N> Impaired<N> {
     /// Returns the wrapped node.
     pub fn node_mut(&mut self) -> &mut N {
         &mut self.node
-    }
-
-    /// Rounds release times up to multiples of `granularity` (2 ms by default), so that a batch needs few wakeups.
-    /// This adds half of `granularity` to the mean delay of each direction. Zero gives exact times.
-    pub fn set_granularity(&mut self, granularity: Duration) {
-        let granularity_us = (Instant::ZERO + granularity).as_micros().max(1);
-        self.links.iter_mut().for_each(|links| links.granularity_us = granularity_us);
     }
 
     /// Sets the impairment of the link that peers without their own setting share.

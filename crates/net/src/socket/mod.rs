@@ -100,11 +100,6 @@ impl Socket {
         self.local_address
     }
 
-    /// Returns the size of the kernel's receive buffer in bytes.
-    pub fn get_receive_buffer_length(&self) -> io::Result<usize> {
-        socket2::SockRef::from(&self.socket).recv_buffer_size()
-    }
-
     /// Returns the counts of dropped datagrams, including those that the kernel dropped from a full receive buffer.
     pub fn get_counters(&self) -> Counters {
         let mut counters = self.counters.clone();

@@ -6,15 +6,14 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
-use std::sync::{Arc, Mutex};
+use std::sync::mpsc::{Receiver, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use blindrelay_e2ee::{HandshakeJob, HandshakeResult};
+use blindrelay_e2ee::HandshakeResult;
 use blindrelay_net::clock::get_instant;
-use blindrelay_net::{ReceiveBuffer, Socket, get_now};
+use blindrelay_net::{JobPool, ReceiveBuffer, Socket, get_now};
 use blindrelay_proto::{Counters, Instant, Outbox};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -29,7 +28,6 @@ use crate::record::{Histogram, Record, round_up_to_ms};
 const TICK: Duration = Duration::from_millis(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_EVENT_COUNT: usize = 16_384;
-const MAX_HANDSHAKE_THREAD_COUNT: usize = 8;
 
 struct Sockets {
     poll: Poll,
@@ -86,32 +84,14 @@ impl Network for Sockets {
     }
 }
 
-/// Runs publishers' handshakes off the sealing thread.
-struct HandshakePool {
-    jobs: Sender<(u32, HandshakeJob)>,
-    results: Receiver<(u32, HandshakeResult)>,
-}
-
-impl HandshakePool {
-    fn new(thread_count: usize) -> Self {
-        let ((jobs, job_receiver), (result_sender, results)) =
-            (mpsc::channel::<(u32, HandshakeJob)>(), mpsc::channel());
-        let job_receiver = Arc::new(Mutex::new(job_receiver));
-        for _ in 0..thread_count {
-            let (job_receiver, result_sender) = (job_receiver.clone(), result_sender.clone());
-            let jobs = std::iter::from_fn(move || job_receiver.lock().ok()?.recv().ok());
-            thread::spawn(move || {
-                jobs.into_iter().all(|(stream, job)| result_sender.send((stream, job.run())).is_ok())
-            });
-        }
-        Self { jobs, results }
-    }
-
-    fn exchange_jobs(&self, generator: &mut Generator) {
-        while let Some(job) = generator.poll_job() {
-            self.jobs.send(job).expect("the threads of the pool outlive it");
-        }
-        self.results.try_iter().for_each(|(stream, result)| generator.handle_job_result(get_now(), stream, result));
+/// Passes publishers' handshakes to `pool`, off the sealing thread, and applies the results.
+fn exchange_jobs(pool: &mut JobPool<(u32, HandshakeResult)>, generator: &mut Generator) {
+    pool.submit_jobs(|| {
+        let (stream, job) = generator.poll_job()?;
+        Some(Box::new(move || (stream, job.run())))
+    });
+    while let Some((stream, result)) = pool.take_result() {
+        generator.handle_job_result(get_now(), stream, result);
     }
 }
 
@@ -141,8 +121,7 @@ pub fn run_generator(
         counters: Counters::default(),
         error: None,
     };
-    let thread_count = thread::available_parallelism()?.get().min(MAX_HANDSHAKE_THREAD_COUNT);
-    let pool = HandshakePool::new(if share.streams.is_empty() { 0 } else { thread_count });
+    let mut pool = JobPool::new(0, None);
     let (mut events, mut buffer) = (Events::with_capacity(MAX_EVENT_COUNT), ReceiveBuffer::default());
     let measured_times = context.origin..context.origin + context.plan.scenario.get_duration();
     let (mut lags, mut max_recent_lag) = (Histogram::default(), Duration::ZERO);
@@ -170,7 +149,7 @@ pub fn run_generator(
             }
             generator.finish_receiving(now.unwrap_or_else(get_now), id, &mut network);
         }
-        pool.exchange_jobs(&mut generator);
+        exchange_jobs(&mut pool, &mut generator);
         let timer_start = get_instant();
         let mut now = get_now();
         // Each turn serves every socket and every timer once, so neither starves the other in an overloaded loop.
@@ -178,7 +157,7 @@ pub fn run_generator(
             generator.advance(now, &mut network);
             now = get_now();
         }
-        pool.exchange_jobs(&mut generator);
+        exchange_jobs(&mut pool, &mut generator);
         network.error.take().map_or(Ok(()), Err)?;
 
         if measured_times.contains(&due_time) {

@@ -4,32 +4,34 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use blindrelay_net::Waker;
+use crate::Waker;
 
 /// The most jobs that are queued, running or completed but not collected. The rest stay in the node's own queue.
 const MAX_PENDING_COUNT: usize = 256;
 const MAX_THREAD_COUNT: usize = 8;
 
-type Task<R> = Box<dyn FnOnce() -> R + Send>;
+/// A job that returns `R`.
+pub type Task<R> = Box<dyn FnOnce() -> R + Send>;
 
-/// Runs jobs that return `R`, and wakes an event loop for each result. Threads start on demand and end with the pool.
-pub(super) struct JobPool<R> {
+/// Runs jobs that return `R`. Threads start on demand and end with the pool.
+pub struct JobPool<R> {
     task_sender: Sender<Task<R>>,
     task_receiver: Arc<Mutex<Receiver<Task<R>>>>,
     result_sender: Sender<R>,
     result_receiver: Receiver<R>,
-    waker: Waker,
+    waker: Option<Waker>,
     pending_count: usize,
     thread_count: usize,
     max_thread_count: usize,
 }
 
 impl<R: Send + 'static> JobPool<R> {
-    pub fn new(waker: Waker) -> Self {
+    /// Returns a pool that leaves `reserved_core_count` cores to other threads, and calls `waker` for each result.
+    pub fn new(reserved_core_count: usize, waker: Option<Waker>) -> Self {
         let (task_sender, task_receiver) = channel();
         let (result_sender, result_receiver) = channel();
-        // One core is left to the node's thread.
-        let spare_core_count = thread::available_parallelism().map_or(1, |core_count| core_count.get() - 1);
+        let spare_core_count = thread::available_parallelism()
+            .map_or(1, |core_count| core_count.get().saturating_sub(reserved_core_count));
         Self {
             task_sender,
             task_receiver: Arc::new(Mutex::new(task_receiver)),
@@ -56,6 +58,7 @@ impl<R: Send + 'static> JobPool<R> {
         }
     }
 
+    /// Returns the result of a completed job, without blocking.
     pub fn take_result(&mut self) -> Option<R> {
         let result = self.result_receiver.try_recv().ok()?;
         self.pending_count -= 1;
@@ -68,7 +71,9 @@ impl<R: Send + 'static> JobPool<R> {
         let receive_task = move || tasks.lock().ok()?.recv().ok();
         thread::Builder::new().name("blindrelay-job".into()).spawn(move || {
             while receive_task().is_some_and(|task| results.send(task()).is_ok()) {
-                waker.wake();
+                if let Some(waker) = &waker {
+                    waker.wake();
+                }
             }
         })
     }
