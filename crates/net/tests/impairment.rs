@@ -3,23 +3,23 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_net::impairment::Fate;
+use blindrelay_net::impairment::Outcome;
 use blindrelay_net::{Direction, Impaired, Impairment, LinkModel, LinkProfile};
 use blindrelay_proto::{Instant, Node, Now, Outbox};
 
 const SAMPLE_COUNT: u64 = 400_000;
 
-/// Returns the send time and fate of 1,000-byte datagrams that are sent `interval_us` apart.
-fn run_model(profile: LinkProfile, seed: u64, interval_us: u64) -> Vec<(Instant, Fate)> {
+/// Returns the send time and outcome of 1,000-byte datagrams that are sent `interval_us` apart.
+fn run_model(profile: LinkProfile, seed: u64, interval_us: u64) -> Vec<(Instant, Outcome)> {
     let mut model = LinkModel::new(profile, seed);
     let times = (0..SAMPLE_COUNT).map(|index| Instant::from_micros(index * interval_us));
-    times.map(|time| (time, model.decide_fate(time, 1000))).collect()
+    times.map(|time| (time, model.decide_outcome(time, 1000))).collect()
 }
 
-fn collect_arrivals(fates: &[(Instant, Fate)]) -> Vec<(Instant, Instant)> {
+fn collect_arrivals(outcomes: &[(Instant, Outcome)]) -> Vec<(Instant, Instant)> {
     let get_arrival =
-        |&(time, fate)| if let Fate::Delivered { arrival, .. } = fate { Some((time, arrival)) } else { None };
-    fates.iter().filter_map(get_arrival).collect()
+        |&(time, outcome)| if let Outcome::Delivered { arrival, .. } = outcome { Some((time, arrival)) } else { None };
+    outcomes.iter().filter_map(get_arrival).collect()
 }
 
 #[track_caller]
@@ -36,7 +36,8 @@ fn loss_models_have_the_configured_rate_and_burst_length() {
         (LinkProfile { mean_burst_length: 2.0, loss_percent: 90.0, ..lossy }, 9.0),
         (LinkProfile { mean_burst_ms: 40.0, ..lossy }, 20.6),
     ] {
-        let losses: Vec<bool> = run_model(profile, 1, 2000).iter().map(|(_, fate)| *fate == Fate::Lost).collect();
+        let losses: Vec<bool> =
+            run_model(profile, 1, 2000).iter().map(|(_, outcome)| *outcome == Outcome::Lost).collect();
         let lost_count = losses.iter().filter(|is_lost| **is_lost).count() as f64;
         let burst_count = losses.windows(2).filter(|pair| pair == &[false, true]).count() as f64;
         assert_near(100.0 * lost_count / SAMPLE_COUNT as f64, profile.loss_percent);
@@ -45,7 +46,7 @@ fn loss_models_have_the_configured_rate_and_burst_length() {
 }
 
 #[test]
-fn seed_determines_the_fates() {
+fn seed_determines_the_outcomes() {
     let profile = LinkProfile { loss_percent: 10.0, jitter_ms: 5.0, ..Default::default() };
     assert!(run_model(profile, 1, 100) == run_model(profile, 1, 100));
     assert!(run_model(profile, 1, 100) != run_model(profile, 2, 100));
@@ -64,11 +65,12 @@ fn jitter_is_bounded_and_keeps_the_order() {
 
 #[test]
 fn reordering_and_duplication_have_the_configured_rates() {
-    let fates = run_model(LinkProfile { reorder_percent: 5.0, duplicate_percent: 2.0, ..Default::default() }, 1, 1000);
-    let arrivals = collect_arrivals(&fates);
+    let outcomes =
+        run_model(LinkProfile { reorder_percent: 5.0, duplicate_percent: 2.0, ..Default::default() }, 1, 1000);
+    let arrivals = collect_arrivals(&outcomes);
     let reordered_count = arrivals.iter().filter(|&&(time, arrival)| (arrival - time).as_millis() == 10).count();
     let duplicate_count =
-        fates.iter().filter(|(_, fate)| matches!(fate, Fate::Delivered { copy_count: 2, .. })).count();
+        outcomes.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Delivered { copy_count: 2, .. })).count();
     assert_near(reordered_count as f64, SAMPLE_COUNT as f64 * 0.05);
     assert_near(duplicate_count as f64, SAMPLE_COUNT as f64 * 0.02);
 }

@@ -1,4 +1,4 @@
-//! What identifies one life of a publisher, and how a reply finds its way back through relays.
+//! What identifies one instance of a publisher, and how a reply finds its way back through relays.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +7,7 @@ use crate::id::StreamId;
 use crate::identity::{ExchangeKey, VerifyingKey};
 use crate::signed::Signable;
 
-/// One life of a publisher, ordered by number and then by key.
+/// One instance of a publisher, ordered by number and then by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     /// Exceeds the number of every earlier incarnation that the roster registered.

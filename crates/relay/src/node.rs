@@ -372,7 +372,7 @@ impl RelayNode {
         });
     }
 
-    fn remove_lapsed_peers(&mut self, now: Now) {
+    fn remove_unauthorized_peers(&mut self, now: Now) {
         let find_error = |(link, peer): (&LinkId, &Peer)| {
             Some((*link, peer.grant.check_validity(&self.config.trust, now.wall).err()?))
         };
@@ -450,7 +450,7 @@ impl Node for RelayNode {
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if now.instant >= self.next_grant_check {
             self.next_grant_check = now.instant + GRANT_CHECK_INTERVAL;
-            self.remove_lapsed_peers(now);
+            self.remove_unauthorized_peers(now);
         }
         let due_timers: Vec<_> =
             self.timers.extract_if(..=(now.instant, StreamKey::Line(StreamId([u8::MAX; 16]))), |_| true).collect();

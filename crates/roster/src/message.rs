@@ -23,7 +23,7 @@ pub type Entry = (StreamId, Revocation);
 /// The sum of the hashes of a set of registers. It does not depend on the order in which they were merged.
 pub type Digest = u128;
 
-/// A random value that names one life of a node.
+/// A random value that names one instance of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BootId(pub [u8; 16]);
 
@@ -86,10 +86,10 @@ impl Delegable for Batch {
     }
 }
 
-/// States that its holder has the first `index` entries of a log of the life `boot`.
+/// States that its holder has the first `index` entries of a log of the instance `boot`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cursor {
-    /// A node numbers its entries anew in each life.
+    /// A node numbers its entries anew in each instance.
     pub boot: BootId,
     /// The first entry that the holder may lack.
     pub index: u64,

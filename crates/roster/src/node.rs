@@ -90,7 +90,7 @@ pub struct RosterNode {
 impl RosterNode {
     /// Starts a node from the `stored` contents of its disk, which may be stale or empty.
     ///
-    /// `entropy` supplies the boot ID, so a simulator must not give two lives the same seed.
+    /// `entropy` supplies the boot ID, so a simulator must not give two instances the same seed.
     pub fn new(config: RosterConfig, stored: Records, now: Now, mut entropy: Entropy) -> Result<Self, MembershipError> {
         let RosterConfig { identity, trust, max_entry_count } = config;
         let signing_key = identity.public().signing;

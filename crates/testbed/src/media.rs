@@ -20,7 +20,7 @@ use crate::scenario::MediaProfile;
 const AUDIO_FRAMES_PER_S: f64 = 50.0;
 const VIDEO_FRAMES_PER_S: f64 = 30.0;
 const VIDEO_SIZE_SIGMA: f64 = 0.3;
-/// Six little-endian `u32`: source, life, index, sequence, microseconds from capture to send, checksum.
+/// Six little-endian `u32`: source, instance, index, sequence, microseconds from capture to send, checksum.
 const HEADER_LENGTH: usize = 24;
 /// Small enough to stay in the CPU cache of a generator.
 const POOL_LENGTH: usize = 32 * 1024;
@@ -56,7 +56,7 @@ impl MediaPool {
             return Payload::Foreign;
         };
         let [fields @ .., checksum]: [u32; 6] = std::array::from_fn(|i| u32::from_le_bytes(header.as_chunks().0[i]));
-        let [id, life, index, sequence, send_delay_us] = fields;
+        let [id, instance, index, sequence, send_delay_us] = fields;
         if id != source_id {
             return Payload::Foreign;
         }
@@ -74,7 +74,7 @@ impl MediaPool {
             }
         }
         let send_time = grid.get_capture_time(frame.track, index) + Duration::from_micros(send_delay_us.into());
-        Payload::Genuine(Stamp { index, life, sequence, send_time })
+        Payload::Genuine(Stamp { index, instance, sequence, send_time })
     }
 
     fn create_frame(&self, fields: [u32; 5], track: Track, is_keyframe: bool, length: usize) -> Frame {
@@ -144,11 +144,11 @@ impl VideoEncoder {
     }
 }
 
-/// One life of a sender's microphone and camera. Audio below 16 kbit/s has room for only a part of the marker.
+/// One instance of a sender's microphone and camera. Audio below 16 kbit/s has room for only a part of the marker.
 pub struct MediaSource {
     pool: Arc<MediaPool>,
     id: u32,
-    life: u32,
+    instance: u32,
     grid: CaptureGrid,
     mean_audio_length: f64,
     encoder: VideoEncoder,
@@ -159,7 +159,14 @@ pub struct MediaSource {
 
 impl MediaSource {
     /// Returns a source whose first frames are those that are captured at or after `start`.
-    pub fn new(pool: Arc<MediaPool>, seed: u64, id: u32, life: u32, profile: &MediaProfile, start: RunTime) -> Self {
+    pub fn new(
+        pool: Arc<MediaPool>,
+        seed: u64,
+        id: u32,
+        instance: u32,
+        profile: &MediaProfile,
+        start: RunTime,
+    ) -> Self {
         let grid = create_grid(id, profile);
         let encoder = VideoEncoder {
             mean_length: profile.video_kbps * 125.0 / VIDEO_FRAMES_PER_S,
@@ -168,11 +175,11 @@ impl MediaSource {
             remaining_count: 0,
             mean_delta_length: 0.0,
             surplus_length: 0.0,
-            generator: create_generator(seed, "video sizes", u64::from(life) << 32 | u64::from(id)),
+            generator: create_generator(seed, "video sizes", u64::from(instance) << 32 | u64::from(id)),
         };
         let next_indices = [Track::Audio, Track::Video].map(|track| grid.find_index(track, start));
         let mean_audio_length = profile.audio_kbps * 125.0 / AUDIO_FRAMES_PER_S;
-        Self { pool, id, life, grid, mean_audio_length, encoder, sequence: 0, next_indices }
+        Self { pool, id, instance, grid, mean_audio_length, encoder, sequence: 0, next_indices }
     }
 
     fn find_next_capture(&self) -> Option<(RunTime, Track)> {
@@ -214,7 +221,7 @@ impl MediaSource {
             let get_total_length = |frame_count: u32| (f64::from(frame_count) * self.mean_audio_length) as usize;
             ((get_total_length(index + 1) - get_total_length(index)).max(HEADER_LENGTH), false)
         };
-        let fields = [self.id, self.life, index, self.sequence, (now - capture_time).as_micros() as u32];
+        let fields = [self.id, self.instance, index, self.sequence, (now - capture_time).as_micros() as u32];
         self.next_indices[track as usize] += 1;
         self.sequence += 1;
         Some(self.pool.create_frame(fields, track, is_keyframe, length))

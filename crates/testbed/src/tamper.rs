@@ -111,7 +111,7 @@ impl TapHandle {
     }
 
     /// Returns the audit hook for a viewer that hands its keys to this relay.
-    pub fn create_accomplice_log(&self) -> Arc<dyn KeyLog> {
+    pub fn create_colluder_log(&self) -> Arc<dyn KeyLog> {
         self.lock_adversary().keyring.clone()
     }
 
@@ -223,7 +223,7 @@ impl Adversary {
         Some(result)
     }
 
-    /// Seals another payload under the key and counter of `ciphertext`, if the accomplice has that key.
+    /// Seals another payload under the key and counter of `ciphertext`, if the colluder has that key.
     fn forge_frame(&mut self, header: FrameHeader, ciphertext: &[u8]) -> Option<Vec<u8>> {
         let (sframe_header, _) = Header::decode(ciphertext).ok()?;
         let (metadata, material, mut plaintext) = self.keyring.open_frame(header, ciphertext)?;

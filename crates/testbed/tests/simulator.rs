@@ -144,7 +144,7 @@ fn publisher_that_moves_to_another_relay_during_a_removal_locks_out() {
 
 #[test]
 fn publisher_killed_at_any_point_repeats_no_nonce_although_wall_clocks_step() {
-    // Life number `index` lasts for `index` times 70 ms, which covers its registration and its first generations.
+    // Instance number `index` lasts for `index` times 70 ms, which covers its registration and its first generations.
     let mut case = Case::new(
         46,
         &["at_s = 2, action = 'tamper', target = 'relay:all', mode = 'replay', percent = 20, duration_s = 36"],

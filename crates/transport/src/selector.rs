@@ -93,7 +93,7 @@ pub struct Selector {
     next_attempt: Instant,
     next_check: Instant,
     /// Activations since the last progress. When the source itself is down, this slows the search.
-    fruitless_count: u32,
+    unproven_activation_count: u32,
     pinned: Option<LinkId>,
     events: VecDeque<SelectorEvent>,
 }
@@ -108,7 +108,7 @@ impl Selector {
             cursor: 0,
             next_attempt: Instant::ZERO,
             next_check: Instant::ZERO,
-            fruitless_count: 0,
+            unproven_activation_count: 0,
             pinned: None,
             events: VecDeque::new(),
         };
@@ -180,7 +180,7 @@ impl Selector {
                 self.next_check = now;
             }
             attempt.since = now;
-            self.fruitless_count = 0;
+            self.unproven_activation_count = 0;
         }
     }
 
@@ -242,7 +242,7 @@ impl Selector {
         // A relay that answers again after a silence has two links, and the second is no standby.
         healthy.sort_by_key(|it| (self.get_rank(it), it.phase != Phase::Proven, self.pinned != Some(it.link)));
         healthy.dedup_by_key(|attempt| attempt.candidate.contact);
-        if healthy.is_empty() && self.fruitless_count > 0 {
+        if healthy.is_empty() && self.unproven_activation_count > 0 {
             self.candidates.iter_mut().for_each(|(_, time)| *time = (*time).min(now + RETRY_DELAY));
         }
         let lacks_links = healthy.len() < self.policy.link_count;
@@ -292,7 +292,7 @@ impl Selector {
             (Phase::Proven, None) => return Some(silence_time),
             (Phase::Proven, Some(timeout)) => timeout + status.rtt * 2,
             (Phase::Activated, timeout) => {
-                let backoff = 1 << (self.fruitless_count / 2).min(MAX_STALL_BACKOFF_EXPONENT);
+                let backoff = 1 << (self.unproven_activation_count / 2).min(MAX_STALL_BACKOFF_EXPONENT);
                 (timeout.unwrap_or(ATTEMPT_TIMEOUT) + status.rtt * 4) * backoff
             }
         };
@@ -351,7 +351,7 @@ impl Selector {
         (attempt.phase, attempt.since) = (Phase::Activated, now);
         self.events.push_back(SelectorEvent::Activated(attempt.link));
         self.attempts.push(attempt);
-        self.fruitless_count += 1;
+        self.unproven_activation_count += 1;
         self.next_check = now;
         // Of the links that never made progress, only the newest few stay.
         let unproven = || self.attempts.iter().enumerate().filter(|(_, attempt)| attempt.phase == Phase::Activated);

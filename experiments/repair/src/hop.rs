@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use blindrelay_net::impairment::{Fate, LinkModel, LinkProfile};
+use blindrelay_net::impairment::{LinkModel, LinkProfile, Outcome};
 use blindrelay_proto::Instant;
 
 /// The link header, the symbol header and the tag.
@@ -88,7 +88,7 @@ impl<T> Path<T> {
     }
 
     fn send_item(&mut self, now_ms: u32, length: usize, item: T) {
-        if let Fate::Delivered { arrival, .. } = self.model.decide_fate(to_instant(now_ms), length) {
+        if let Outcome::Delivered { arrival, .. } = self.model.decide_outcome(to_instant(now_ms), length) {
             self.in_flight.push_back((arrival, item));
         }
     }

@@ -79,7 +79,7 @@ pub enum ViewerState {
     Connecting,
     /// Frames are arriving.
     Playing,
-    /// Frames are arriving, but the link is too thin for video.
+    /// Frames are arriving, but the link is too slow for video.
     AudioOnly,
     /// A relay answers, but the publisher is absent, idle or paused.
     Paused,

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use super::delay_queue::DelayQueue;
-use super::model::{Fate, LinkModel, LinkProfile};
+use super::model::{LinkModel, LinkProfile, Outcome};
 
 /// Release times are rounded up to multiples of this, so that a batch needs few wakeups. It adds half of this to the
 /// mean delay of each direction.
@@ -109,10 +109,10 @@ impl LinkSet {
             Impairment::Clean => return true,
             Impairment::Blocked => self.stats.blocked_count += datagram_count,
             Impairment::Profile(_) => {
-                datagrams.for_each(|datagram| match link.model.decide_fate(now, datagram.len()) {
-                    Fate::Overflowed => self.stats.overflow_count += 1,
-                    Fate::Lost => self.stats.lost_count += 1,
-                    Fate::Delivered { arrival, copy_count } => {
+                datagrams.for_each(|datagram| match link.model.decide_outcome(now, datagram.len()) {
+                    Outcome::Overflowed => self.stats.overflow_count += 1,
+                    Outcome::Lost => self.stats.lost_count += 1,
+                    Outcome::Delivered { arrival, copy_count } => {
                         let release_time = round_arrival(now, arrival);
                         for _ in 0..copy_count {
                             self.stats.overflow_count += u64::from(!self.queue.push(release_time, peer, datagram));

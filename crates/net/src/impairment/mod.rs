@@ -5,4 +5,4 @@ mod impaired;
 mod model;
 
 pub use impaired::{Direction, Impaired, Impairment, TrafficStats};
-pub use model::{Fate, LinkModel, LinkProfile, ProfileError};
+pub use model::{LinkModel, LinkProfile, Outcome, ProfileError};

@@ -83,7 +83,7 @@ impl LinkProfile {
 
 /// What happens to one datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum Outcome {
     /// The bottleneck's queue was full.
     Overflowed,
     /// The loss model dropped it.
@@ -97,7 +97,7 @@ pub enum Fate {
     },
 }
 
-/// The state of one direction of a link. The same seed and inputs give the same fates.
+/// The state of one direction of a link. The same seed and inputs give the same outcomes.
 #[derive(Clone, Debug)]
 pub struct LinkModel {
     profile: LinkProfile,
@@ -125,17 +125,17 @@ impl LinkModel {
         }
     }
 
-    /// Returns the fate of a datagram of `length` bytes that is sent at `now`.
-    pub fn decide_fate(&mut self, now: Instant, length: usize) -> Fate {
-        let Some(departure) = self.pass_bottleneck(now, length) else { return Fate::Overflowed };
+    /// Returns the outcome of a datagram of `length` bytes that is sent at `now`.
+    pub fn decide_outcome(&mut self, now: Instant, length: usize) -> Outcome {
+        let Some(departure) = self.pass_bottleneck(now, length) else { return Outcome::Overflowed };
         if self.decide_loss(departure) {
-            return Fate::Lost;
+            return Outcome::Lost;
         }
         let delay_ms = self.profile.rtt_ms / 2.0 + self.profile.jitter_ms * self.generator.random::<f64>();
         let arrival = Instant::from_micros(departure.as_micros().saturating_add((delay_ms * 1e3) as u64));
         self.last_arrival = self.last_arrival.max(arrival);
         let is_reordered = self.draw_event(self.profile.reorder_percent / 100.0);
-        Fate::Delivered {
+        Outcome::Delivered {
             arrival: if is_reordered { self.last_arrival + REORDER_DELAY } else { self.last_arrival },
             copy_count: 1 + u8::from(self.draw_event(self.profile.duplicate_percent / 100.0)),
         }

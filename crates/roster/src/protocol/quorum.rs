@@ -47,7 +47,7 @@ struct Voter {
 }
 
 /// Finds a quorum whose nodes all replied, and then all replied again with the same boot IDs to requests sent after the
-/// last of the first replies. At one instant between the rounds, every node of that quorum was in that same life.
+/// last of the first replies. At one instant between the rounds, every node of that quorum was in that same instance.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TwoRounds(Vec<Voter>);
 
@@ -92,7 +92,7 @@ impl TwoRounds {
             voter.confirmed = witnesses;
         } else if boot.is_some() {
             (voter.boot, voter.confirmed) = (boot, SlotSet::default());
-            // Second rounds that began before this reply say nothing about the node's new life.
+            // Second rounds that began before this reply say nothing about the node's new instance.
             for other in &mut self.0 {
                 other.confirmed.set(slot, false);
                 other.in_flight.iter_mut().for_each(|witnesses| witnesses.set(slot, false));

@@ -48,7 +48,7 @@ pub enum Completion<T> {
     Recovery,
 }
 
-/// One life of a node. `T` tells the owner where to send a write's acknowledgement.
+/// One instance of a node. `T` tells the owner where to send a write's acknowledgement.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica<T> {
     boot: BootId,
@@ -82,7 +82,7 @@ impl<T> Replica<T> {
         replica
     }
 
-    /// Begins a new life with the same registers. With a `node_count` of 0 the node never serves.
+    /// Begins a new instance with the same registers. With a `node_count` of 0 the node never serves.
     pub fn restart(&mut self, boot: BootId, node_count: usize) {
         self.boot = boot;
         self.phase = if node_count == 0 { Phase::Retired } else { Phase::Merging };

@@ -78,7 +78,7 @@ impl QuorumWrite {
         nonce: u64,
         result: Result<BootId, Refusal>,
     ) -> Option<Result<(), Refusal>> {
-        // A life that only answered the second round never received the batch.
+        // An instance that only answered the second round never received the batch.
         let has_restarted = self.confirming.contains(slot) && result.ok() != self.rounds.get_boot(slot);
         if !self.rounds.finish_request(slot, nonce, result.ok().filter(|_| !has_restarted)) {
             return None;

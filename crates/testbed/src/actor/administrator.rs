@@ -9,7 +9,7 @@ use blindrelay_roster::{AdminEvent, AdminNode, RequestId};
 
 use super::Context;
 use super::client::{Client, Exit, Shared, Task};
-use super::station::{Links, Station};
+use super::emulated_host::{EmulatedHost, Links};
 use crate::plan::Member;
 use crate::record::{RemovalRecord, RosterRead, RunTime, TAIL_DURATION};
 
@@ -25,7 +25,7 @@ struct Request {
 }
 
 pub struct Administrator {
-    station: Station<AdminNode>,
+    host: EmulatedHost<AdminNode>,
     requests: BTreeMap<RequestId, Request>,
     /// The viewers whose removal is confirmed, by stream.
     removed_viewers: BTreeMap<u32, Vec<u32>>,
@@ -37,7 +37,7 @@ impl Administrator {
         let (context, entropy) = (&shared.context, shared.entropy.fork());
         let (trust, signer) = (context.deployment.trust.clone(), context.deployment.administrator.clone());
         Self {
-            station: Station::new(context, Member::Administrator(index), 0, now, |now| {
+            host: EmulatedHost::new(context, Member::Administrator(index), 0, now, |now| {
                 AdminNode::new(trust, signer, now, entropy)
             }),
             requests: BTreeMap::new(),
@@ -50,8 +50,8 @@ impl Administrator {
         let channel = context.deployment.get_channel(request.stream);
         let subscribers = request.viewers.iter().map(|viewer| context.deployment.get_subscriber(*viewer)).collect();
         let start = if request.is_removal { AdminNode::start_removal } else { AdminNode::start_read };
-        let local_now = self.station.get_local_now(now);
-        self.requests.insert(start(self.station.node_mut(), local_now, channel, subscribers), request);
+        let local_now = self.host.get_local_now(now);
+        self.requests.insert(start(self.host.node_mut(), local_now, channel, subscribers), request);
     }
 
     fn start_requests(&mut self, context: &Context, now: Now, is_removal: bool, viewers: BTreeMap<u32, Vec<u32>>) {
@@ -105,7 +105,7 @@ fn record_removals(shared: &mut Shared, request: &Request, confirm_time: Option<
 
 impl Client for Administrator {
     fn links_mut(&mut self) -> &mut dyn Links {
-        &mut self.station
+        &mut self.host
     }
 
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
@@ -118,19 +118,19 @@ impl Client for Administrator {
             let removed_viewers = std::mem::take(&mut self.removed_viewers);
             self.start_requests(&shared.context, now, false, removed_viewers);
         }
-        self.station.advance(now, outbox);
-        while let Some(event) = self.station.node_mut().poll_event() {
+        self.host.advance(now, outbox);
+        while let Some(event) = self.host.node_mut().poll_event() {
             self.handle_event(shared, now, event);
         }
         true
     }
 
     fn poll_timeout(&self, _context: &Context) -> Option<Instant> {
-        find_earliest([self.station.poll_timeout(), self.read_time])
+        find_earliest([self.host.poll_timeout(), self.read_time])
     }
 
     fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {
-        shared.add_counters("administrator", self.station.node().counters());
+        shared.add_counters("administrator", self.host.node().counters());
         self.requests
             .values()
             .filter(|request| request.is_removal)

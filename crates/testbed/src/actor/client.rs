@@ -8,8 +8,8 @@ use std::time::Duration;
 use blindrelay_e2ee::{HandshakeJob, HandshakeResult, ReceivedFrame, SignatureCache};
 use blindrelay_proto::{Counters, Entropy, Instant, Now, Outbox};
 
+use super::emulated_host::Links;
 use super::faults::FaultTable;
-use super::station::Links;
 use super::{Context, Credentials, Progress};
 use crate::media::{MediaPool, MediaSource, create_grid};
 use crate::plan::Member;
@@ -31,7 +31,7 @@ pub enum Exit {
 /// Something that a generator does at a later time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
-    /// Starts the next life of a client.
+    /// Starts the next instance of a client.
     Start(Member),
     /// Drops a removed viewer that has not stopped by itself, and starts its attempt to return if it makes one.
     ExpireRemoval(u32),
@@ -49,7 +49,7 @@ pub struct Shared {
     pub pool: Arc<MediaPool>,
     /// One for each stream.
     pub signature_caches: BTreeMap<u32, SignatureCache>,
-    /// The secrets of killed viewers, for their next life.
+    /// The secrets of killed viewers, for their next instance.
     pub viewer_keys: BTreeMap<u32, ViewerKeys>,
     /// The viewers whose removal the administrator must request.
     pub removal_queue: Vec<u32>,
@@ -76,8 +76,8 @@ impl Shared {
         self.counters.entry(role).or_default().merge(counters);
     }
 
-    pub fn create_source(&self, id: u32, life: u32, profile: &MediaProfile, start: RunTime) -> MediaSource {
-        MediaSource::new(self.pool.clone(), self.context.plan.scenario.seed, id, life, profile, start)
+    pub fn create_source(&self, id: u32, instance: u32, profile: &MediaProfile, start: RunTime) -> MediaSource {
+        MediaSource::new(self.pool.clone(), self.context.plan.scenario.seed, id, instance, profile, start)
     }
 }
 

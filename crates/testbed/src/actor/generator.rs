@@ -74,8 +74,8 @@ pub struct Generator {
     timers: BinaryHeap<Reverse<(Instant, u32)>>,
     outbox: Outbox,
     administrator: Option<Member>,
-    /// The next life of each client that has had one end early.
-    lives: BTreeMap<Member, u32>,
+    /// The next instance of each client that has had one end early.
+    instances: BTreeMap<Member, u32>,
     /// One in this many removed viewers tries to return.
     rejoin_interval: usize,
     expired_removal_count: usize,
@@ -83,8 +83,14 @@ pub struct Generator {
 }
 
 impl Generator {
-    /// Returns the generator of `share`. `life` counts how often its publishers have been restarted.
-    pub fn new(context: Arc<Context>, share: &Share, life: u32, credentials: Credentials, entropy: Entropy) -> Self {
+    /// Returns the generator of `share`. `instance` counts how often its publishers have been restarted.
+    pub fn new(
+        context: Arc<Context>,
+        share: &Share,
+        instance: u32,
+        credentials: Credentials,
+        entropy: Entropy,
+    ) -> Self {
         let plan = &context.plan;
         let mut shared = Shared {
             context: context.clone(),
@@ -124,7 +130,7 @@ impl Generator {
             timers: BinaryHeap::new(),
             outbox: Outbox::default(),
             administrator,
-            lives: publishers.map(|member| (member, life)).collect(),
+            instances: publishers.map(|member| (member, instance)).collect(),
             rejoin_interval: removal_count.div_ceil(REJOINING_VIEWER_COUNT).max(1),
             expired_removal_count: 0,
             rejoining_viewers: Vec::new(),
@@ -274,12 +280,12 @@ impl Generator {
     fn run_task(&mut self, now: Now, task: Task, network: &mut impl Network) {
         match task {
             Task::Start(member) => {
-                let (shared, life) = (&mut self.shared, self.lives.get(&member).copied().unwrap_or(0));
+                let (shared, instance) = (&mut self.shared, self.instances.get(&member).copied().unwrap_or(0));
                 let client: Box<dyn Client> = match member {
-                    Member::Viewer(index) => Box::new(Viewer::new(shared, now, index, life)),
-                    Member::Caller(call) => Box::new(Party::new(shared, now, call, true, life)),
-                    Member::Listener(call) => Box::new(Party::new(shared, now, call, false, life)),
-                    Member::Publisher(stream) => Box::new(Publisher::new(shared, now, stream, life)),
+                    Member::Viewer(index) => Box::new(Viewer::new(shared, now, index, instance)),
+                    Member::Caller(call) => Box::new(Party::new(shared, now, call, true, instance)),
+                    Member::Listener(call) => Box::new(Party::new(shared, now, call, false, instance)),
+                    Member::Publisher(stream) => Box::new(Publisher::new(shared, now, stream, instance)),
                     Member::Administrator(index) => Box::new(Administrator::new(shared, now, index)),
                     Member::Relay(_) | Member::Roster(_) => unreachable!("{member} is not a client"),
                 };
@@ -309,14 +315,14 @@ impl Generator {
         let (member, context) = (Member::Viewer(viewer), &self.shared.context);
         let has_time = context.get_elapsed(now) + TAIL_DURATION <= context.plan.scenario.get_duration();
         if has_time && !self.sockets.contains_key(&member) {
-            let life = self.increment_life(member);
-            let client = Box::new(RejoiningViewer::new(&mut self.shared, now, viewer, life));
+            let instance = self.increment_instance(member);
+            let client = Box::new(RejoiningViewer::new(&mut self.shared, now, viewer, instance));
             self.insert_client(now, member, client, network);
         }
     }
 
-    fn increment_life(&mut self, member: Member) -> u32 {
-        *self.lives.entry(member).and_modify(|life| *life += 1).or_insert(1)
+    fn increment_instance(&mut self, member: Member) -> u32 {
+        *self.instances.entry(member).and_modify(|instance| *instance += 1).or_insert(1)
     }
 
     fn apply_fault(&mut self, now: Now, fault: &Fault, edge: Edge, network: &mut impl Network) {
@@ -360,7 +366,7 @@ impl Generator {
         };
         let is_needed = |time: &Duration| call.is_none_or(|call| context.plan.calls[call as usize].is_active(*time));
         if let Some(time) = restart_time.filter(is_needed) {
-            self.increment_life(member);
+            self.increment_instance(member);
             self.shared.schedule_task(context.origin + time, Task::Start(member));
         } else if let Some(sink) = peer.and_then(|peer| self.slots[*self.sockets.get(&peer)?].client.sink_mut()) {
             // Nothing more is due from a party that does not return.

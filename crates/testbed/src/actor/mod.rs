@@ -6,12 +6,12 @@
 mod administrator;
 mod client;
 mod credentials;
+mod emulated_host;
 mod faults;
 mod generator;
 mod party;
 mod publisher;
 mod server;
-mod station;
 mod viewer;
 
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use blindrelay_proto::{Instant, Now};
 pub use credentials::Credentials;
 pub use generator::{Generator, Network, SocketId};
 use serde::{Deserialize, Serialize};
-pub use server::{Accomplice, ServerActor};
+pub use server::{Colluder, ServerActor};
 
 use crate::plan::{Deployment, Member, Plan};
 use crate::record::RunTime;

@@ -7,7 +7,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Node, Now, Outbox};
 
 use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
-use super::station::{Links, Station};
+use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
 use crate::media::MediaSource;
 use crate::plan::Member;
@@ -17,7 +17,7 @@ use crate::record::{ReceiverRole, RunTime, SenderInfo, SenderRecorder};
 pub const LISTENER_LEAD: Duration = Duration::from_secs(2);
 
 pub struct Party {
-    station: Station<CallNode>,
+    host: EmulatedHost<CallNode>,
     sink: Sink,
     /// Absent once the call has ended.
     source: Option<MediaSource>,
@@ -29,7 +29,7 @@ pub struct Party {
 }
 
 impl Party {
-    pub fn new(shared: &mut Shared, now: Now, call: u32, is_caller: bool, life: u32) -> Self {
+    pub fn new(shared: &mut Shared, now: Now, call: u32, is_caller: bool, instance: u32) -> Self {
         let (entropy, context) = (shared.entropy.fork(), &shared.context);
         let plan = &context.plan.calls[call as usize];
         let (member, role, link) = match is_caller {
@@ -37,7 +37,7 @@ impl Party {
             false => (Member::Listener(call), ReceiverRole::Listener, plan.listener_link),
         };
         let (reporter, invite, entry) = shared.credentials.get_invite(context, call);
-        let mut station = Station::new(context, member, life.into(), now, |now| {
+        let mut host = EmulatedHost::new(context, member, instance.into(), now, |now| {
             if is_caller {
                 return CallNode::new_caller(invite.clone(), now, entropy);
             }
@@ -48,12 +48,12 @@ impl Party {
         let get_source_id = |is_caller: bool| context.plan.streams.len() as u32 + 2 * call + u32::from(is_caller);
         let start = context.get_run_time(now).max(RunTime::ZERO + plan.start);
         let sink = Sink::new(role, link, get_source_id(!is_caller), &plan.media, start);
-        let recorder = SenderRecorder::new(SenderInfo { stream: None, life });
-        station.node_mut().set_tap(sink.recorder.create_tap());
-        station.node_mut().session_mut().set_key_log(recorder.create_log());
-        let source = Some(shared.create_source(get_source_id(is_caller), life, &plan.media, start));
+        let recorder = SenderRecorder::new(SenderInfo { stream: None, instance });
+        host.node_mut().set_tap(sink.recorder.create_tap());
+        host.node_mut().session_mut().set_key_log(recorder.create_log());
+        let source = Some(shared.create_source(get_source_id(is_caller), instance, &plan.media, start));
         let end = plan.end.map(|end| context.origin + end);
-        Self { station, sink, source, recorder, call, is_caller, is_connected: false, end }
+        Self { host, sink, source, recorder, call, is_caller, is_connected: false, end }
     }
 
     /// Returns when the call ends, and after that when the party is dropped.
@@ -64,7 +64,7 @@ impl Party {
 
 impl Client for Party {
     fn links_mut(&mut self) -> &mut dyn Links {
-        &mut self.station
+        &mut self.host
     }
 
     fn sink_mut(&mut self) -> Option<&mut Sink> {
@@ -72,26 +72,26 @@ impl Client for Party {
     }
 
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
-        let (time, local_now) = (shared.context.get_run_time(now), self.station.get_local_now(now));
+        let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
         if self.get_deadline().is_some_and(|deadline| deadline <= now.instant) {
             if self.source.take().is_none() {
                 return false;
             }
             self.sink.recorder.close(&mut shared.recorder, time);
             shared.credentials.release_invite(self.call);
-            self.station.node_mut().stop(local_now);
+            self.host.node_mut().stop(local_now);
         }
         if let Some(source) = self.source.as_mut().filter(|_| now.instant >= shared.context.origin) {
             while let Some(frame) = source.poll_frame(time) {
-                if self.station.node_mut().send_frame(local_now, &frame).is_err() {
+                if self.host.node_mut().send_frame(local_now, &frame).is_err() {
                     source.handle_refusal(&frame);
                 }
             }
         }
-        self.station.advance(now, outbox);
+        self.host.advance(now, outbox);
         self.recorder.record_output(&mut shared.recorder, time);
         self.sink.recorder.record_arrivals(time);
-        while let Some(event) = self.station.node_mut().poll_event() {
+        while let Some(event) = self.host.node_mut().poll_event() {
             match event {
                 CallEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
                 CallEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
@@ -100,13 +100,13 @@ impl Client for Party {
                 CallEvent::Gap { .. } | CallEvent::Bitrate { .. } => {}
             }
         }
-        !self.station.node().is_finished() || self.station.is_sending() || self.source.is_some()
+        !self.host.node().is_finished() || self.host.is_sending() || self.source.is_some()
     }
 
     fn poll_timeout(&self, context: &Context) -> Option<Instant> {
         let capture_time =
             self.source.as_ref().and_then(MediaSource::poll_timeout).map(|time| context.get_instant(time));
-        find_earliest([self.station.poll_timeout(), capture_time, self.get_deadline()])
+        find_earliest([self.host.poll_timeout(), capture_time, self.get_deadline()])
     }
 
     fn add_progress(&self, progress: &mut Progress) {
@@ -114,7 +114,7 @@ impl Client for Party {
     }
 
     fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
-        shared.add_counters("call", &self.station.node().counters());
+        shared.add_counters("call", &self.host.node().counters());
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
     }
 }

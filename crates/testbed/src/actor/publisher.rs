@@ -7,13 +7,13 @@ use blindrelay_proto::{Instant, Node, Now, Outbox};
 
 use super::Context;
 use super::client::{Client, Exit, Shared};
-use super::station::{Links, Station};
+use super::emulated_host::{EmulatedHost, Links};
 use crate::media::MediaSource;
 use crate::plan::Member;
 use crate::record::{SenderInfo, SenderRecorder};
 
 pub struct Publisher {
-    station: Station<PublisherNode>,
+    host: EmulatedHost<PublisherNode>,
     source: MediaSource,
     recorder: SenderRecorder,
     stream: u32,
@@ -23,17 +23,17 @@ pub struct Publisher {
 }
 
 impl Publisher {
-    pub fn new(shared: &mut Shared, now: Now, stream: u32, life: u32) -> Self {
+    pub fn new(shared: &mut Shared, now: Now, stream: u32, instance: u32) -> Self {
         let (entropy, context) = (shared.entropy.fork(), &shared.context);
-        let recorder = SenderRecorder::new(SenderInfo { stream: Some(stream), life });
+        let recorder = SenderRecorder::new(SenderInfo { stream: Some(stream), instance });
         let (signer, trust) = (context.deployment.issue_publisher(stream), context.deployment.trust.clone());
         let config = PublisherConfig { signer, trust, audit: Some(recorder.create_log()) };
         let create_node = |now| PublisherNode::new(config, now, entropy);
         Self {
-            station: Station::new(context, Member::Publisher(stream), life.into(), now, create_node),
+            host: EmulatedHost::new(context, Member::Publisher(stream), instance.into(), now, create_node),
             source: shared.create_source(
                 stream,
-                life,
+                instance,
                 &context.plan.streams[stream as usize].media,
                 context.get_run_time(now),
             ),
@@ -47,22 +47,22 @@ impl Publisher {
 
 impl Client for Publisher {
     fn links_mut(&mut self) -> &mut dyn Links {
-        &mut self.station
+        &mut self.host
     }
 
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
-        let (time, local_now) = (shared.context.get_run_time(now), self.station.get_local_now(now));
+        let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
         let is_capturing = now.instant >= shared.context.origin;
         while is_capturing && let Some(frame) = self.source.poll_frame(time) {
-            let is_refused = self.station.node_mut().send_frame(local_now, &frame).is_err();
+            let is_refused = self.host.node_mut().send_frame(local_now, &frame).is_err();
             if is_refused {
                 self.source.handle_refusal(&frame);
             }
             self.has_started |= !is_refused;
             self.recorder.record_pause(&mut shared.recorder, time, is_refused && self.has_started);
         }
-        self.station.advance(now, outbox);
-        let node = self.station.node_mut();
+        self.host.advance(now, outbox);
+        let node = self.host.node_mut();
         while let Some(event) = node.poll_event() {
             match event {
                 PublisherEvent::KeyframeRequested => self.source.request_keyframe(),
@@ -78,7 +78,7 @@ impl Client for Publisher {
         }
         shared.jobs.extend(std::iter::from_fn(|| node.poll_job()).map(|job| (self.stream, job)));
         self.recorder.record_output(&mut shared.recorder, time);
-        let sent_length = self.station.get_sent_length();
+        let sent_length = self.host.get_sent_length();
         let new_length = sent_length - std::mem::replace(&mut self.recorded_uplink_length, sent_length);
         shared.recorder.record.uplink_bytes += if is_capturing { new_length } else { 0 };
         shared.has_unsaved_seals = true;
@@ -86,15 +86,15 @@ impl Client for Publisher {
     }
 
     fn poll_timeout(&self, context: &Context) -> Option<Instant> {
-        find_earliest([self.station.poll_timeout(), self.source.poll_timeout().map(|time| context.get_instant(time))])
+        find_earliest([self.host.poll_timeout(), self.source.poll_timeout().map(|time| context.get_instant(time))])
     }
 
     fn handle_job_result(&mut self, now: Now, result: HandshakeResult) {
-        let local_now = self.station.get_local_now(now);
-        self.station.node_mut().handle_job_result(local_now, result);
+        let local_now = self.host.get_local_now(now);
+        self.host.node_mut().handle_job_result(local_now, result);
     }
 
     fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {
-        shared.add_counters("publisher", &self.station.node().counters());
+        shared.add_counters("publisher", &self.host.node().counters());
     }
 }

@@ -7,7 +7,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Node, Now, Outbox};
 
 use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
-use super::station::{Links, Station};
+use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
 use crate::plan::{Departure, Member};
 use crate::record::{ReceiverRole, Rejoin, ViewerKeys};
@@ -15,14 +15,14 @@ use crate::record::{ReceiverRole, Rejoin, ViewerKeys};
 /// How long a removed viewer tries to return.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(3);
 
-fn create_station(shared: &mut Shared, now: Now, index: u32, life: u32) -> Station<ViewerNode> {
+fn create_host(shared: &mut Shared, now: Now, index: u32, instance: u32) -> EmulatedHost<ViewerNode> {
     let (context, entropy) = (&shared.context, shared.entropy.fork());
     let zone = context.deployment.topology.get_zone(index);
     // Without zones a viewer has only its ticket, and fetches the manifest from its first relay.
     let trust = zone.is_some().then(|| context.deployment.trust.clone());
     let config =
         ViewerConfig { access: shared.credentials.take_ticket(context, index), trust, zone, last_position: None };
-    Station::new(context, Member::Viewer(index), life.into(), now, |now| ViewerNode::new(config, now, entropy))
+    EmulatedHost::new(context, Member::Viewer(index), instance.into(), now, |now| ViewerNode::new(config, now, entropy))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,23 +36,23 @@ enum Phase {
 }
 
 pub struct Viewer {
-    station: Station<ViewerNode>,
+    host: EmulatedHost<ViewerNode>,
     sink: Sink,
     index: u32,
     phase: Phase,
     state: ViewerState,
-    /// The secrets of all its lives.
+    /// The secrets of all its instances.
     keys: ViewerKeys,
 }
 
 impl Viewer {
-    pub fn new(shared: &mut Shared, now: Now, index: u32, life: u32) -> Self {
-        let mut station = create_station(shared, now, index, life);
+    pub fn new(shared: &mut Shared, now: Now, index: u32, instance: u32) -> Self {
+        let mut host = create_host(shared, now, index, instance);
         let context = &shared.context;
         let plan = &context.plan.viewers[index as usize];
         let (stream, media) = (plan.stream, &context.plan.streams[plan.stream as usize].media);
         let sink = Sink::new(ReceiverRole::Viewer { stream }, plan.link, stream, media, context.get_run_time(now));
-        let node = station.node_mut();
+        let node = host.node_mut();
         node.set_tap(sink.recorder.create_tap());
         if plan.has_signature_cache {
             node.receiver_mut().set_signature_cache(shared.signature_caches.entry(stream).or_default().clone());
@@ -60,7 +60,7 @@ impl Viewer {
         let keys = shared.viewer_keys.remove(&index).unwrap_or_else(|| ViewerKeys::new(stream, index.into()));
         node.receiver_mut().set_key_log(keys.create_log());
         let phase = Phase::Watching(plan.departure.map(|(time, departure)| (context.origin + time, departure)));
-        Self { station, sink, index, phase, state: ViewerState::Connecting, keys }
+        Self { host, sink, index, phase, state: ViewerState::Connecting, keys }
     }
 
     /// Only a viewer that is playing departs.
@@ -74,7 +74,7 @@ impl Viewer {
 
 impl Client for Viewer {
     fn links_mut(&mut self) -> &mut dyn Links {
-        &mut self.station
+        &mut self.host
     }
 
     fn sink_mut(&mut self) -> Option<&mut Sink> {
@@ -88,8 +88,8 @@ impl Client for Viewer {
             self.phase = match departure {
                 Departure::Vanish => return false,
                 Departure::Leave => {
-                    let local_now = self.station.get_local_now(now);
-                    self.station.node_mut().leave(local_now);
+                    let local_now = self.host.get_local_now(now);
+                    self.host.node_mut().leave(local_now);
                     Phase::Leaving(now.instant + LINGER_TIMEOUT)
                 }
                 Departure::Removal => {
@@ -98,9 +98,9 @@ impl Client for Viewer {
                 }
             };
         }
-        self.station.advance(now, outbox);
+        self.host.advance(now, outbox);
         self.sink.recorder.record_arrivals(time);
-        while let Some(event) = self.station.node_mut().poll_event() {
+        while let Some(event) = self.host.node_mut().poll_event() {
             match event {
                 ViewerEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
                 ViewerEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
@@ -108,7 +108,7 @@ impl Client for Viewer {
                 ViewerEvent::Gap { .. } => {}
             }
         }
-        let is_finished = self.station.node().is_finished() && !self.station.is_sending();
+        let is_finished = self.host.node().is_finished() && !self.host.is_sending();
         !is_finished && !matches!(self.phase, Phase::Leaving(deadline) if deadline <= now.instant)
     }
 
@@ -117,7 +117,7 @@ impl Client for Viewer {
             Phase::Leaving(deadline) => Some(deadline),
             _ => self.get_departure().map(|(time, _)| time),
         };
-        find_earliest([self.station.poll_timeout(), own_timeout])
+        find_earliest([self.host.poll_timeout(), own_timeout])
     }
 
     fn add_progress(&self, progress: &mut Progress) {
@@ -128,7 +128,7 @@ impl Client for Viewer {
     }
 
     fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
-        let mut counters = self.station.node().counters();
+        let mut counters = self.host.node().counters();
         match (self.phase, self.state) {
             (Phase::Removed, ViewerState::Ended(ViewerEnd::Removed)) => counters.increment("ended_by_removal"),
             (Phase::Watching(_), ViewerState::Ended(_)) => counters.increment("ended_unexpectedly"),
@@ -147,28 +147,28 @@ impl Client for Viewer {
 
 /// A removed viewer that starts again with its old ticket.
 pub struct RejoiningViewer {
-    station: Station<ViewerNode>,
+    host: EmulatedHost<ViewerNode>,
     attempt: Rejoin,
     deadline: Instant,
 }
 
 impl RejoiningViewer {
-    pub fn new(shared: &mut Shared, now: Now, index: u32, life: u32) -> Self {
+    pub fn new(shared: &mut Shared, now: Now, index: u32, instance: u32) -> Self {
         let (stream, start_time) =
             (shared.context.plan.viewers[index as usize].stream, shared.context.get_run_time(now));
         let attempt = Rejoin { stream, subscriber: index.into(), start_time, is_admitted: false };
-        Self { station: create_station(shared, now, index, life), attempt, deadline: now.instant + REJOIN_TIMEOUT }
+        Self { host: create_host(shared, now, index, instance), attempt, deadline: now.instant + REJOIN_TIMEOUT }
     }
 }
 
 impl Client for RejoiningViewer {
     fn links_mut(&mut self) -> &mut dyn Links {
-        &mut self.station
+        &mut self.host
     }
 
     fn advance(&mut self, _shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
-        self.station.advance(now, outbox);
-        let node = self.station.node_mut();
+        self.host.advance(now, outbox);
+        let node = self.host.node_mut();
         while let Some(event) = node.poll_event() {
             self.attempt.is_admitted |= matches!(event, ViewerEvent::Frame(_));
         }
@@ -177,7 +177,7 @@ impl Client for RejoiningViewer {
     }
 
     fn poll_timeout(&self, _context: &Context) -> Option<Instant> {
-        find_earliest([self.station.poll_timeout(), Some(self.deadline)])
+        find_earliest([self.host.poll_timeout(), Some(self.deadline)])
     }
 
     fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {

@@ -27,7 +27,7 @@ pub struct WorkerConfig {
     pub workload: Workload,
     pub layout: Layout,
     /// How often the process has been restarted.
-    pub life: u32,
+    pub instance: u32,
     /// The node's disk.
     pub directory: PathBuf,
     /// The worker appends its record to this file.

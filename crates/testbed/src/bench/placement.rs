@@ -67,7 +67,8 @@ pub fn create_processes(options: &Options, plan: &Plan, directory: &Path) -> any
     let mut processes = Vec::new();
     let mut add_process = |role, index, job, cpus| {
         let (workload, layout, directory) = (options.workload.clone(), layout.clone(), directory.to_owned());
-        let config = WorkerConfig { job, workload, layout, life: 0, directory, record_path: Default::default(), cpus };
+        let config =
+            WorkerConfig { job, workload, layout, instance: 0, directory, record_path: Default::default(), cpus };
         processes.push(Process::new(role, index, config));
     };
 

@@ -1,4 +1,4 @@
-//! One supervised worker process, through all its lives.
+//! One supervised worker process, through all its instances.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -37,7 +37,7 @@ pub struct Process {
     pub index: u32,
     pub config: WorkerConfig,
     pub condition: Condition,
-    /// The record file of each life.
+    /// The record file of each instance.
     pub record_paths: Vec<PathBuf>,
     child: Option<Child>,
     status: Arc<Mutex<Option<Status>>>,
@@ -65,7 +65,7 @@ impl Process {
         self.child.as_ref().map(Child::id)
     }
 
-    /// Returns the newest status of the current life.
+    /// Returns the newest status of the current instance.
     pub fn get_status(&self) -> Option<Status> {
         self.child.as_ref().and_then(|_| *self.status.lock().ok()?)
     }
@@ -80,12 +80,12 @@ impl Process {
         log.split_whitespace().collect::<Vec<_>>().join(" ").chars().take(MAX_LOG_EXCERPT_LENGTH).collect()
     }
 
-    /// Starts the next life by running `executable`.
+    /// Starts the next instance by running `executable`.
     pub fn start(&mut self, executable: &Path) -> anyhow::Result<()> {
         self.kill();
         let config = &mut self.config;
-        config.life = self.record_paths.len() as u32;
-        config.record_path = config.directory.with_extension(format!("{}.record", config.life));
+        config.instance = self.record_paths.len() as u32;
+        config.record_path = config.directory.with_extension(format!("{}.record", config.instance));
         fs::create_dir_all(&config.directory)?;
         File::create(&config.record_path)?;
         self.record_paths.push(config.record_path.clone());
@@ -146,11 +146,11 @@ impl Process {
 
     pub fn sample_usage(&self, time: RunTime) -> Option<ProcessSample> {
         let usage = get_usage(self.get_process_id()?).ok()?;
-        let (role, index, life) = (self.role, self.index, self.config.life);
+        let (role, index, instance) = (self.role, self.index, self.config.instance);
         Some(ProcessSample {
             role,
             index,
-            life,
+            instance,
             time,
             cpu_us: usage.cpu_time.as_micros() as u64,
             rss_bytes: usage.rss_bytes,

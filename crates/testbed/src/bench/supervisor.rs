@@ -22,7 +22,7 @@ use super::placement::create_processes;
 use super::process::{Condition, Process};
 use super::progress::ProgressDisplay;
 use crate::actor::Progress;
-use crate::plan::{Deployment, Director, Member, Plan, Step, WARM_UP};
+use crate::plan::{Deployment, FaultScheduler, Member, Plan, Step, WARM_UP};
 use crate::record::{FaultRecord, ProcessRole, Record, RunTime, TAIL_DURATION};
 use crate::scenario::{Action, Disk};
 
@@ -35,7 +35,7 @@ struct Supervisor<'a> {
     options: &'a Options,
     plan: Plan,
     deployment: Deployment,
-    director: Director,
+    fault_scheduler: FaultScheduler,
     executable: PathBuf,
     processes: Vec<Process>,
     origin: Instant,
@@ -63,7 +63,7 @@ pub fn run_shard(options: &Options) -> anyhow::Result<Record> {
     let mut supervisor = Supervisor {
         options,
         deployment: Deployment::new(options.layout.create_topology(&plan.scenario), plan.scenario.seed),
-        director: Director::new(&plan),
+        fault_scheduler: FaultScheduler::new(&plan),
         executable: std::env::current_exe()?,
         processes: create_processes(options, &plan, directory.path())?,
         origin: Instant::ZERO,
@@ -99,7 +99,7 @@ impl Supervisor<'_> {
         for process in &mut self.processes {
             let Some(status) = process.poll_exit()? else { continue };
             if let Job::Relay(index) = process.config.job {
-                self.director.handle_exit(time, Member::Relay(index));
+                self.fault_scheduler.handle_exit(time, Member::Relay(index));
             }
             // An exit by a signal has no code.
             if process.condition != Condition::Terminating || status.code().is_some_and(|code| code != 0) {
@@ -148,14 +148,14 @@ impl Supervisor<'_> {
         let mut surges: Vec<_> =
             scenario.events.iter().filter(|event| !matches!(event.action, Action::Fault { .. })).collect();
         loop {
-            let next_time = self.director.poll_timeout().map_or(next_sample, |time| time.min(next_sample));
+            let next_time = self.fault_scheduler.poll_timeout().map_or(next_sample, |time| time.min(next_sample));
             self.wait_for_children(self.origin + next_time)?;
             if get_instant() < self.origin {
                 continue;
             }
             let time = self.get_elapsed();
             while let Some(step) =
-                self.director.poll_step(time, &self.plan, &self.deployment, &self.get_viewer_counts())
+                self.fault_scheduler.poll_step(time, &self.plan, &self.deployment, &self.get_viewer_counts())
             {
                 self.apply_step(step)?;
             }
@@ -164,7 +164,7 @@ impl Supervisor<'_> {
             }
             // The audience is still at full size, and frames are no longer counted.
             if dumps.is_none() && time + TAIL_DURATION >= duration {
-                dumps = Some(MemoryDumps::start(&self.processes, self.director.faults()));
+                dumps = Some(MemoryDumps::start(&self.processes, self.fault_scheduler.faults()));
             }
             if time >= next_sample {
                 let candidates = [Duration::from_secs(time.as_secs() + 1), ramp_end, duration];
@@ -231,7 +231,7 @@ impl Supervisor<'_> {
                     Disk::Stale(name) => process.replace_disk(Some(name))?,
                 }
                 process.start(&self.executable)?;
-                let faults = self.director.faults().iter().cloned().map(Instruction::Fault);
+                let faults = self.fault_scheduler.faults().iter().cloned().map(Instruction::Fault);
                 faults.chain([Instruction::Start { origin: self.origin }]).for_each(|it| process.send_instruction(&it));
                 self.display.print_event(time, &format!("restart {member}"));
                 return Ok(());
@@ -240,7 +240,8 @@ impl Supervisor<'_> {
         };
         process.send_signal(signal)?;
         // The record states when the last target was really hit.
-        let fault = self.director.faults().iter().rposition(|fault| fault.start <= time && fault.has_target(member));
+        let fault =
+            self.fault_scheduler.faults().iter().rposition(|fault| fault.start <= time && fault.has_target(member));
         if let Some(FaultRecord { time, .. }) = fault.map(|index| &mut self.record.faults[index]) {
             *time = RunTime::ZERO + (get_instant() - self.origin);
         }

@@ -24,7 +24,7 @@ use rand::RngExt;
 use super::generator_loop::run_generator;
 use super::pipe::{Instruction, Job, Status, WorkerConfig, read_messages, write_message};
 use super::placement::pin_thread;
-use crate::actor::{Accomplice, Context, Credentials, Generator, ServerActor};
+use crate::actor::{Colluder, Context, Credentials, Generator, ServerActor};
 use crate::plan::{DRAIN_TIMEOUT, Deployment, Fault, Member, Plan, create_generator};
 use crate::record::{Record, RelaySample};
 use crate::tamper::{SAMPLED_BYTES_PER_SECOND, TapHandle};
@@ -84,7 +84,7 @@ fn run_job() -> anyhow::Result<()> {
         (Job::Generator(share), credentials) => {
             let (context, credentials) = (&worker.context, credentials.expect("a generator has credentials"));
             let mut generator =
-                Generator::new(context.clone(), share, worker.config.life, credentials, Entropy::from_system());
+                Generator::new(context.clone(), share, worker.config.instance, credentials, Entropy::from_system());
             worker.earlier_faults.iter().for_each(|fault| generator.handle_fault(fault.clone()));
             run_generator(generator, context, share, &worker.config, &faults)
         }
@@ -116,8 +116,8 @@ impl Worker {
         node: N,
         tap: Option<TapHandle>,
     ) -> ServerActor<N> {
-        let instance = u64::from(self.config.life) << 8 | u64::from(worker_index);
-        let mut actor = ServerActor::new(self.context.clone(), member, instance, get_now(), node, tap);
+        let seed_index = u64::from(self.config.instance) << 8 | u64::from(worker_index);
+        let mut actor = ServerActor::new(self.context.clone(), member, seed_index, get_now(), node, tap);
         self.earlier_faults.iter().for_each(|fault| actor.handle_fault(fault.clone()));
         actor
     }
@@ -139,7 +139,8 @@ impl Worker {
         };
         let traffic =
             Arc::new(File::options().create(true).append(true).open(get_traffic_path(&self.config.directory))?);
-        let mut generator = create_generator(scenario.seed, &format!("tampering of {member}"), self.config.life.into());
+        let mut generator =
+            create_generator(scenario.seed, &format!("tampering of {member}"), self.config.instance.into());
         let wrap_relay = |mut relay: RelayNode, worker_index| {
             let tap = TapHandle::new(generator.random());
             relay.set_tap(tap.create_tap(Box::new(BufWriter::new(traffic.clone())), SAMPLED_BYTES_PER_SECOND));
@@ -149,15 +150,15 @@ impl Worker {
     }
 
     /// Runs a colluding viewer for each worker of the relay `index`, until the process exits.
-    fn start_accomplices(&self, index: u32, server: &Server<ServerActor<RelayNode>>) -> io::Result<()> {
+    fn start_colluders(&self, index: u32, server: &Server<ServerActor<RelayNode>>) -> io::Result<()> {
         for (worker_index, tap) in (0..).zip(server.call_workers(|actor, _| actor.tap().cloned()).into_iter().flatten())
         {
             let mut event_loop = EventLoop::new(Socket::bind(self.config.layout.get_client_address(index as usize))?)?;
-            let mut accomplice =
-                Accomplice::new(&self.context, index << 8 | worker_index, &tap, get_now(), Entropy::from_system());
+            let mut colluder =
+                Colluder::new(&self.context, index << 8 | worker_index, &tap, get_now(), Entropy::from_system());
             thread::spawn(move || {
                 loop {
-                    event_loop.run_once(&mut accomplice, None);
+                    event_loop.run_once(&mut colluder, None);
                 }
             });
         }
@@ -169,15 +170,16 @@ impl Worker {
         let is_terminated = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(signal_hook::consts::SIGTERM, is_terminated.clone())?;
         let server = self.start_relay(member)?;
-        let (mut next_load, mut next_sample, mut has_accomplices) = (Instant::ZERO, context.origin, false);
-        let mut needs_accomplices = self.earlier_faults.iter().any(|fault| fault.is_forged_by(member));
+        let (mut next_load, mut next_sample, mut has_colluders) = (Instant::ZERO, context.origin, false);
+        let mut needs_colluders = self.earlier_faults.iter().any(|fault| fault.is_forged_by(member));
         let save_sample = |now: Now| {
             let stats = server.get_stats();
-            let (life, time, viewer_count) = (self.config.life, context.get_run_time(now), stats.viewer_count as u32);
+            let (instance, time, viewer_count) =
+                (self.config.instance, context.get_run_time(now), stats.viewer_count as u32);
             let sample = RelaySample {
                 index: index as u16,
                 worker: 0,
-                life,
+                instance,
                 time,
                 viewer_count,
                 backbone_bytes: stats.backbone_bytes,
@@ -187,15 +189,15 @@ impl Worker {
         while !is_terminated.load(Ordering::Relaxed) {
             match faults.recv_timeout(RELAY_POLL_INTERVAL) {
                 Ok(fault) => {
-                    needs_accomplices |= fault.is_forged_by(member);
+                    needs_colluders |= fault.is_forged_by(member);
                     server.call_workers(move |actor, _| actor.handle_fault(fault.clone()));
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }
             ensure!(server.is_running(), "a worker thread has panicked");
-            if needs_accomplices && !std::mem::replace(&mut has_accomplices, true) {
-                self.start_accomplices(index, &server)?;
+            if needs_colluders && !std::mem::replace(&mut has_colluders, true) {
+                self.start_colluders(index, &server)?;
             }
             let now = get_now();
             if now.instant >= next_load {
@@ -213,7 +215,7 @@ impl Worker {
             counters.add("drain_timeout", u64::from(!server.drain(DRAIN_TIMEOUT)));
             thread::sleep(DRAIN_FLUSH_DURATION);
         }
-        if has_accomplices {
+        if has_colluders {
             let forgery_counts =
                 server.call_workers(|actor, _| actor.tap().map_or(0, TapHandle::get_keyed_forgery_count));
             counters.add("keyed_forgery", forgery_counts.iter().sum());

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Findings;
 use super::keyring::{iterate_chain, try_key};
-use crate::record::{Check, Record, RunTime, SealedFrame, Secret, SecretKind, SenderLife};
+use crate::record::{Check, Record, RunTime, SealedFrame, Secret, SecretKind, SenderInstance};
 
 /// The bound of P3.
 pub(super) const MAX_LOCKOUT: Duration = Duration::from_secs(3);
@@ -32,7 +32,7 @@ struct Wrap {
 /// The attacker of one stream.
 #[derive(Default)]
 struct Attacker<'a> {
-    /// By wrapping node, in the order of time, over all lives of the publisher.
+    /// By wrapping node, in the order of time, over all instances of the publisher.
     wraps: FxHashMap<NodeName, Vec<Wrap>>,
     /// The last frame of every epoch, in the order of time. A key opens all frames of an epoch or none.
     frames: Vec<&'a SealedFrame>,
@@ -43,12 +43,12 @@ struct Attacker<'a> {
 }
 
 impl<'a> Attacker<'a> {
-    fn new(lives: impl Iterator<Item = &'a SenderLife>, errors: &mut Vec<String>) -> Self {
+    fn new(instances: impl Iterator<Item = &'a SenderInstance>, errors: &mut Vec<String>) -> Self {
         let mut attacker = Self::default();
-        for life in lives {
-            attacker.frames.extend(life.last_frames.values());
-            for (time, bytes) in &life.key_updates {
-                let header = life.header.as_ref();
+        for instance in instances {
+            attacker.frames.extend(instance.last_frames.values());
+            for (time, bytes) in &instance.key_updates {
+                let header = instance.header.as_ref();
                 let update = header.and_then(|it| KeyUpdate::verify(bytes.clone(), &it.channel, &it.incarnation));
                 errors.extend(update.is_none().then(|| format!("the key update of {time:?} does not verify")));
                 for wrap in update.iter().flat_map(KeyUpdate::wraps) {
@@ -141,8 +141,8 @@ pub(super) fn check_lockouts(record: &Record, findings: &mut Findings) {
     }
     let (mut pooled_count, mut unwrapped_count, mut has_opened_frame) = (0, 0, false);
     for (stream, mut removals) in streams {
-        let lives = record.keys.lives.range((stream, 0)..=(stream, u32::MAX)).map(|(_, life)| life);
-        let mut attacker = Attacker::new(lives, &mut findings.errors);
+        let instances = record.keys.instances.range((stream, 0)..=(stream, u32::MAX)).map(|(_, instance)| instance);
+        let mut attacker = Attacker::new(instances, &mut findings.errors);
         if attacker.frames.is_empty() && !record.missing_shards.is_empty() {
             // The publisher's record was lost with its machine.
             continue;

@@ -1,4 +1,4 @@
-//! P2: compares the key and nonce of every sealed frame, over all lives of all senders.
+//! P2: compares the key and nonce of every sealed frame, over all instances of all senders.
 
 use rustc_hash::FxHashSet;
 

@@ -5,7 +5,7 @@
 mod audience;
 mod calls;
 mod deployment;
-mod director;
+mod fault_scheduler;
 #[cfg(test)]
 mod tests;
 
@@ -16,7 +16,7 @@ pub use audience::{Departure, ViewerPlan};
 use blindrelay_proto::id::hash_parts;
 pub use calls::CallPlan;
 pub use deployment::{Deployment, Topology};
-pub use director::{Director, Fault, Step};
+pub use fault_scheduler::{Fault, FaultScheduler, Step};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};

@@ -18,10 +18,10 @@ fn create_deployment(plan: &Plan, zone_count: u32) -> Deployment {
 }
 
 fn collect_steps(plan: &Plan, viewer_counts: &[u32]) -> Vec<(u64, Step)> {
-    let (mut director, deployment) = (Director::new(plan), create_deployment(plan, 0));
+    let (mut fault_scheduler, deployment) = (FaultScheduler::new(plan), create_deployment(plan, 0));
     let poll_step = || {
-        let time = director.poll_timeout()?;
-        Some((time.as_secs(), director.poll_step(time, plan, &deployment, viewer_counts)?))
+        let time = fault_scheduler.poll_timeout()?;
+        Some((time.as_secs(), fault_scheduler.poll_step(time, plan, &deployment, viewer_counts)?))
     };
     std::iter::from_fn(poll_step).filter(|(_, step)| !matches!(step, Step::Announce(_))).collect()
 }

@@ -73,9 +73,9 @@ pub struct SealedFrame {
     pub ciphertext: Bytes,
 }
 
-/// What one life of a publisher sent.
+/// What one instance of a publisher sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SenderLife {
+pub struct SenderInstance {
     /// Verifies the key updates.
     pub header: Option<StreamHeader>,
     /// Every key update, with the time at which it was made.
@@ -84,7 +84,7 @@ pub struct SenderLife {
     pub last_frames: BTreeMap<u64, SealedFrame>,
 }
 
-impl SenderLife {
+impl SenderInstance {
     fn add_frame(&mut self, key_id: u64, frame: SealedFrame) {
         let kept = self.last_frames.entry(key_id).or_insert_with(|| frame.clone());
         let send_time = kept.send_time.max(frame.send_time);
@@ -130,7 +130,7 @@ pub struct Secret {
     pub bytes: SmallVec<[u8; 32]>,
 }
 
-/// The secrets of one life of a viewer that was removed.
+/// The secrets of one instance of a viewer that was removed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemovedViewer {
     /// The index of the stream.
@@ -146,8 +146,8 @@ pub struct RemovedViewer {
 pub struct KeyRecord {
     /// Every frame and signal that a publisher or call party sealed.
     pub nonce_runs: Vec<NonceRun>,
-    /// By stream and life.
-    pub lives: BTreeMap<(u32, u32), SenderLife>,
+    /// By stream and instance.
+    pub instances: BTreeMap<(u32, u32), SenderInstance>,
     /// The attacker's pool.
     pub removed_viewers: Vec<RemovedViewer>,
     /// What no relay may hold. The search on each machine takes them out of the record.
@@ -159,7 +159,7 @@ pub struct KeyRecord {
 impl KeyRecord {
     pub(super) fn merge(&mut self, other: Self) {
         other.nonce_runs.into_iter().for_each(|run| self.add_run(run));
-        other.lives.into_iter().for_each(|(id, life)| self.lives.entry(id).or_default().merge(life));
+        other.instances.into_iter().for_each(|(id, instance)| self.instances.entry(id).or_default().merge(instance));
         self.removed_viewers.extend(other.removed_viewers);
         self.secrets.extend(other.secrets);
         self.viewer_secrets.extend(other.viewer_secrets);
@@ -189,14 +189,14 @@ pub struct SenderInfo {
     /// The index of a publisher's stream, or `None` for a call party.
     pub stream: Option<u32>,
     /// How often the sender had been restarted.
-    pub life: u32,
+    pub instance: u32,
 }
 
 /// What a sender reported since its last step.
 #[derive(Default)]
 struct SenderOutput {
     keys: KeyRecord,
-    life: SenderLife,
+    instance: SenderInstance,
 }
 
 struct SenderLog {
@@ -221,18 +221,20 @@ impl KeyLog for SenderLog {
     fn log_ciphertext(&self, key_id: u64, metadata: &[u8], ciphertext: &[u8]) {
         if self.is_broadcast {
             let [metadata, ciphertext] = [metadata, ciphertext].map(Bytes::copy_from_slice);
-            lock(&self.output).life.add_frame(key_id, SealedFrame { send_time: RunTime::ZERO, metadata, ciphertext });
+            lock(&self.output)
+                .instance
+                .add_frame(key_id, SealedFrame { send_time: RunTime::ZERO, metadata, ciphertext });
         }
     }
 
     fn log_key_update(&self, header: &StreamHeader, update: &KeyUpdate) {
-        let life = &mut lock(&self.output).life;
-        life.header = Some(header.clone());
-        life.key_updates.push((RunTime::ZERO, update.bytes().clone()));
+        let instance = &mut lock(&self.output).instance;
+        instance.header = Some(header.clone());
+        instance.key_updates.push((RunTime::ZERO, update.bytes().clone()));
     }
 }
 
-/// The recorder of one life of a publisher, or of the sending direction of one life of a call party.
+/// The recorder of one instance of a publisher, or of the sending direction of one instance of a call party.
 pub struct SenderRecorder {
     info: SenderInfo,
     log: Arc<SenderLog>,
@@ -256,11 +258,11 @@ impl SenderRecorder {
         let (output, keys) = (&mut *lock(&self.log.output), &mut recorder.record.keys);
         output.keys.nonce_runs.drain(..).for_each(|run| keys.add_run(run));
         keys.secrets.append(&mut output.keys.secrets);
-        if let Some(stream) = self.info.stream.filter(|_| output.life != SenderLife::default()) {
-            let mut life = std::mem::take(&mut output.life);
-            life.key_updates.iter_mut().for_each(|(time, _)| *time = now);
-            life.last_frames.values_mut().for_each(|frame| frame.send_time = now);
-            keys.lives.entry((stream, self.info.life)).or_default().merge(life);
+        if let Some(stream) = self.info.stream.filter(|_| output.instance != SenderInstance::default()) {
+            let mut instance = std::mem::take(&mut output.instance);
+            instance.key_updates.iter_mut().for_each(|(time, _)| *time = now);
+            instance.last_frames.values_mut().for_each(|frame| frame.send_time = now);
+            keys.instances.entry((stream, self.info.instance)).or_default().merge(instance);
         }
     }
 
@@ -320,7 +322,7 @@ impl ViewerKeys {
         }
     }
 
-    /// Returns the audit hook to install in the viewer, and in any later life of it.
+    /// Returns the audit hook to install in the viewer, and in any later instance of it.
     pub fn create_log(&self) -> Arc<dyn KeyLog> {
         self.log.clone()
     }

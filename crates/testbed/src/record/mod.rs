@@ -135,10 +135,10 @@ pub struct ProcessSample {
     /// Distinguishes the processes of one role on all machines.
     pub index: u32,
     /// How often the process had been restarted.
-    pub life: u32,
+    pub instance: u32,
     /// When the reading was taken.
     pub time: RunTime,
-    /// User and kernel time since the start of this life.
+    /// User and kernel time since the start of this instance.
     pub cpu_us: u64,
     /// The resident set size.
     pub rss_bytes: u64,
@@ -152,12 +152,12 @@ pub struct RelaySample {
     /// The index of the worker thread.
     pub worker: u8,
     /// How often the relay had been restarted.
-    pub life: u32,
+    pub instance: u32,
     /// When the reading was taken.
     pub time: RunTime,
     /// The viewers that the worker served.
     pub viewer_count: u32,
-    /// Bytes sent to other relays since the start of this life.
+    /// Bytes sent to other relays since the start of this instance.
     pub backbone_bytes: u64,
 }
 

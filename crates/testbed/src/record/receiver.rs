@@ -22,8 +22,8 @@ pub struct Stamp {
     /// The frame's index on its track of the [`CaptureGrid`].
     pub index: u32,
     /// How often the sender had been restarted.
-    pub life: u32,
-    /// Counts the frames of this life on all tracks.
+    pub instance: u32,
+    /// Counts the frames of this instance on all tracks.
     pub sequence: u32,
     /// When the frame was handed to the sender.
     pub send_time: RunTime,
@@ -125,14 +125,14 @@ struct Attempt {
     resume_time: Option<RunTime>,
 }
 
-/// The recorder of one life of a viewer, or of the receiving direction of one life of a call party.
+/// The recorder of one instance of a viewer, or of the receiving direction of one instance of a call party.
 pub struct ReceiverRecorder {
     info: ReceiverInfo,
     start: RunTime,
     close_time: Option<RunTime>,
     is_joined: bool,
     max_age: Duration,
-    /// The life and sequence of the newest accepted frame.
+    /// The instance and sequence of the newest accepted frame.
     newest: Option<(u32, u32)>,
     windows: [IndexWindow; 2],
     /// Whether every video frame since the last keyframe was accepted.
@@ -248,14 +248,14 @@ impl ReceiverRecorder {
         }
         let window = &mut self.windows[usize::from(track == Track::Video)];
         let expected_index = window.next_index;
-        let position = Some((stamp.life, stamp.sequence));
+        let position = Some((stamp.instance, stamp.sequence));
         if window.insert(stamp.index) {
             report(Check::DuplicateAccepted, &|| format!("frame {} again", stamp.index));
             return None;
         }
         if position <= self.newest || stamp.index < expected_index {
             let newest = self.newest;
-            report(Check::OutOfOrder, &|| format!("(life, sequence) {position:?} after {newest:?}"));
+            report(Check::OutOfOrder, &|| format!("(instance, sequence) {position:?} after {newest:?}"));
             return None;
         }
         self.newest = position;

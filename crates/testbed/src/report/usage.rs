@@ -10,7 +10,7 @@ const BYTES_PER_MIB: f64 = 1024.0 * 1024.0;
 
 /// Returns the CPU time between two consecutive samples of one process, which may have restarted in between.
 fn get_cpu_delta_us(earlier: &ProcessSample, later: &ProcessSample) -> u64 {
-    if earlier.life == later.life { later.cpu_us.saturating_sub(earlier.cpu_us) } else { later.cpu_us }
+    if earlier.instance == later.instance { later.cpu_us.saturating_sub(earlier.cpu_us) } else { later.cpu_us }
 }
 
 fn compute_cores(samples: &[&ProcessSample]) -> Option<f64> {
@@ -72,7 +72,7 @@ pub(super) fn summarize_relays(scenario: &Scenario, record: &Record, viewers: &V
         divide(audience.clone().map(|entry| entry.viewer_count as f64).sum(), audience.count() as f64);
     let mut backbone_bytes = BTreeMap::<_, u64>::new();
     for sample in &record.relay_samples {
-        let total = backbone_bytes.entry((sample.index, sample.worker, sample.life)).or_default();
+        let total = backbone_bytes.entry((sample.index, sample.worker, sample.instance)).or_default();
         *total = sample.backbone_bytes.max(*total);
     }
     let load_timeline = summarize_load(scenario, record);
@@ -89,7 +89,7 @@ pub(super) fn summarize_relays(scenario: &Scenario, record: &Record, viewers: &V
 
 pub(super) fn summarize_publishers(scenario: &Scenario, record: &Record) -> PublisherReport {
     let ramp_end = scenario.get_ramp_end();
-    let updates = record.keys.lives.values().flat_map(|life| &life.key_updates);
+    let updates = record.keys.instances.values().flat_map(|instance| &instance.key_updates);
     let update_bytes: usize =
         updates.filter(|(time, _)| *time >= RunTime::ZERO + ramp_end).map(|(_, update)| update.len()).sum();
     PublisherReport {

@@ -13,7 +13,7 @@ use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
 
 use super::network::Port;
-use crate::actor::{Accomplice, Context, Generator, Network, ServerActor, SocketId};
+use crate::actor::{Colluder, Context, Generator, Network, ServerActor, SocketId};
 use crate::plan::{Fault, Member};
 use crate::record::{Record, RelaySample, lock};
 use crate::tamper::TapHandle;
@@ -42,7 +42,7 @@ impl Write for Traffic {
 pub(super) struct Relay {
     pub workers: Vec<ServerActor<RelayNode>>,
     index: u32,
-    life: u32,
+    instance: u32,
     drain_deadline: Option<Instant>,
 }
 
@@ -50,7 +50,7 @@ impl Relay {
     pub fn new(
         context: &Arc<Context>,
         index: u32,
-        life: u32,
+        instance: u32,
         now: Now,
         traffic: &Traffic,
         entropy: &mut Entropy,
@@ -74,13 +74,13 @@ impl Relay {
             ServerActor::new(
                 context.clone(),
                 member,
-                u64::from(life) << 8 | u64::from(worker_index),
+                u64::from(instance) << 8 | u64::from(worker_index),
                 now,
                 node,
                 Some(tap),
             )
         };
-        Self { workers: (0..worker_count).map(create_worker).collect(), index, life, drain_deadline: None }
+        Self { workers: (0..worker_count).map(create_worker).collect(), index, instance, drain_deadline: None }
     }
 
     pub fn start_drain(&mut self, now: Now) {
@@ -98,8 +98,8 @@ impl Relay {
     }
 
     pub fn take_sample(&mut self, context: &Context, now: Now) -> RelaySample {
-        let (index, life, time) = (self.index as u16, self.life, context.get_run_time(now));
-        let mut sample = RelaySample { index, worker: 0, life, time, viewer_count: 0, backbone_bytes: 0 };
+        let (index, instance, time) = (self.index as u16, self.instance, context.get_run_time(now));
+        let mut sample = RelaySample { index, worker: 0, instance, time, viewer_count: 0, backbone_bytes: 0 };
         for stats in self.workers.iter_mut().map(|worker| worker.as_mut().get_stats()) {
             sample.viewer_count += stats.viewer_count as u32;
             sample.backbone_bytes += stats.backbone_bytes;
@@ -120,7 +120,7 @@ impl Roster {
     pub fn new(
         context: &Arc<Context>,
         index: u32,
-        life: u32,
+        instance: u32,
         now: Now,
         disk: Rc<RefCell<MemoryStorage>>,
         mut entropy: Entropy,
@@ -131,7 +131,7 @@ impl Roster {
             RosterNode::new(config, disk.borrow_mut().load(), context.get_local_now(member, now), entropy.fork())
                 .expect("the deployment's manifest lists the node");
         Self {
-            actor: ServerActor::new(context.clone(), member, life.into(), now, node, None),
+            actor: ServerActor::new(context.clone(), member, instance.into(), now, node, None),
             disk,
             sync_end: None,
             entropy,
@@ -157,7 +157,7 @@ pub(super) enum Process {
     Roster(Box<Roster>),
     /// All clients, or one publisher.
     Generator(Box<Generator>),
-    Accomplice(Box<Accomplice>),
+    Colluder(Box<Colluder>),
 }
 
 impl Process {
@@ -166,7 +166,7 @@ impl Process {
             Self::Relay(relay) => relay.workers.iter_mut().for_each(|worker| worker.handle_fault(fault.clone())),
             Self::Roster(roster) => roster.actor.handle_fault(fault.clone()),
             Self::Generator(generator) => generator.handle_fault(fault.clone()),
-            Self::Accomplice(_) => {}
+            Self::Colluder(_) => {}
         }
     }
 
@@ -186,7 +186,7 @@ impl Process {
                 }
                 Self::Roster(roster) => roster.actor.handle_datagram(now, source, datagram),
                 Self::Generator(generator) => generator.handle_datagram(now, socket, source, datagram),
-                Self::Accomplice(accomplice) => accomplice.handle_datagram(now, source, datagram),
+                Self::Colluder(colluder) => colluder.handle_datagram(now, source, datagram),
             }
         }
         if let Self::Generator(generator) = self {
@@ -213,7 +213,7 @@ impl Process {
                 }
                 generator.advance(now, port);
             },
-            Self::Accomplice(accomplice) => accomplice.advance(now, outbox),
+            Self::Colluder(colluder) => colluder.advance(now, outbox),
         }
         port.send(0, outbox);
     }
@@ -225,7 +225,7 @@ impl Process {
             }
             Self::Roster(roster) => find_earliest([roster.actor.poll_timeout(), roster.sync_end]),
             Self::Generator(generator) => generator.poll_timeout(),
-            Self::Accomplice(accomplice) => accomplice.poll_timeout(),
+            Self::Colluder(colluder) => colluder.poll_timeout(),
         }
     }
 
@@ -241,7 +241,7 @@ impl Process {
             }
             Self::Roster(mut roster) => record.add_counters("roster", &roster.actor.as_mut().get_stats().counters),
             Self::Generator(generator) => record.merge(generator.finish(now)),
-            Self::Accomplice(_) => {}
+            Self::Colluder(_) => {}
         }
     }
 }

@@ -14,10 +14,10 @@ use blindrelay_roster::MemoryStorage;
 use super::hazards::{Hazards, SkewedClocks};
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
 use super::process::{Process, Relay, Roster, Traffic};
-use crate::actor::{Accomplice, Clocks, Context, Credentials, Generator, ServerActor, Share};
+use crate::actor::{Clocks, Colluder, Context, Credentials, Generator, ServerActor, Share};
 use crate::check::leak::Searcher;
 use crate::media::{MediaPool, MediaSource};
-use crate::plan::{Deployment, Director, Fault, Member, Plan, Step, Topology, WARM_UP};
+use crate::plan::{Deployment, Fault, FaultScheduler, Member, Plan, Step, Topology, WARM_UP};
 use crate::record::{Record, RunTime, compute_marker, lock};
 use crate::scenario::{Disk, Scenario};
 
@@ -45,7 +45,7 @@ pub(super) struct World<'a> {
     hazards: &'a Hazards,
     now: Now,
     entropy: Entropy,
-    director: Director,
+    fault_scheduler: FaultScheduler,
     wire: Wire,
     outbox: Outbox,
     /// Every process that ever started. An ID is never reused.
@@ -54,7 +54,7 @@ pub(super) struct World<'a> {
     /// The newest process of each member, and how often it has been restarted.
     members: BTreeMap<Member, (ProcessId, u32)>,
     /// The colluding viewers of each relay process.
-    accomplices: BTreeMap<ProcessId, Vec<ProcessId>>,
+    colluders: BTreeMap<ProcessId, Vec<ProcessId>>,
     disks: Vec<Rc<RefCell<MemoryStorage>>>,
     disk_copies: BTreeMap<Duration, Vec<MemoryStorage>>,
     traffic: Traffic,
@@ -79,7 +79,7 @@ impl<'a> World<'a> {
             is_skewed.then(|| Arc::new(SkewedClocks { seed, max_drift_ppm, max_wall_step }) as Arc<dyn Clocks>);
         let (plan, deployment) = (Plan::new(scenario.clone()), Deployment::new(topology, seed));
         Self {
-            director: Director::new(&plan),
+            fault_scheduler: FaultScheduler::new(&plan),
             context: Arc::new(Context { plan, deployment, origin: START + WARM_UP, clocks }),
             hazards,
             now: get_now(START),
@@ -89,7 +89,7 @@ impl<'a> World<'a> {
             slots: Vec::new(),
             timers: BinaryHeap::new(),
             members: BTreeMap::new(),
-            accomplices: BTreeMap::new(),
+            colluders: BTreeMap::new(),
             disks: (0..cluster.roster_count).map(|_| Rc::default()).collect(),
             disk_copies: BTreeMap::new(),
             traffic: Traffic::default(),
@@ -111,7 +111,7 @@ impl<'a> World<'a> {
         let mut second_publisher_start = self.hazards.second_publisher_start.map(|time| context.origin + time);
         let mut next_tick = context.origin;
         while self.now.instant < end {
-            let step_time = self.director.poll_timeout().map(|time| context.origin + time);
+            let step_time = self.fault_scheduler.poll_timeout().map(|time| context.origin + time);
             self.run_until(find_earliest([step_time, second_publisher_start, Some(next_tick)]).unwrap_or(end).min(end));
             if self.now.instant >= next_tick {
                 next_tick += TICK;
@@ -123,7 +123,7 @@ impl<'a> World<'a> {
             let time = context.get_elapsed(self.now);
             while self.now.instant >= context.origin
                 && let Some(step) =
-                    self.director.poll_step(time, &context.plan, &context.deployment, &self.viewer_counts)
+                    self.fault_scheduler.poll_step(time, &context.plan, &context.deployment, &self.viewer_counts)
             {
                 self.apply_step(step);
             }
@@ -186,60 +186,62 @@ impl<'a> World<'a> {
         }
     }
 
-    fn create_generator(&mut self, share: &Share, life: u32) -> Process {
+    fn create_generator(&mut self, share: &Share, instance: u32) -> Process {
         let credentials =
             Credentials::prepare(&self.context.plan, &self.context.deployment, share, self.entropy.fork());
         Process::Generator(Box::new(Generator::new(
             self.context.clone(),
             share,
-            life,
+            instance,
             credentials,
             self.entropy.fork(),
         )))
     }
 
     fn insert_process(&mut self, mut process: Process) -> ProcessId {
-        self.director.faults().iter().for_each(|fault| process.handle_fault(fault));
+        self.fault_scheduler.faults().iter().for_each(|fault| process.handle_fault(fault));
         self.slots.push(Some(Slot { process, deadline: None, paused_input: None }));
         self.set_timer(self.slots.len() - 1, self.now.instant);
         self.slots.len() - 1
     }
 
     fn start_member(&mut self, member: Member) {
-        let (context, life) = (self.context.clone(), self.members.get(&member).map_or(0, |(_, life)| life + 1));
+        let (context, instance) =
+            (self.context.clone(), self.members.get(&member).map_or(0, |(_, instance)| instance + 1));
         let process = match member {
             Member::Relay(index) => {
-                Process::Relay(Relay::new(&context, index, life, self.now, &self.traffic, &mut self.entropy))
+                Process::Relay(Relay::new(&context, index, instance, self.now, &self.traffic, &mut self.entropy))
             }
             Member::Roster(index) => {
                 let disk = self.disks[index as usize].clone();
-                Process::Roster(Box::new(Roster::new(&context, index, life, self.now, disk, self.entropy.fork())))
+                Process::Roster(Box::new(Roster::new(&context, index, instance, self.now, disk, self.entropy.fork())))
             }
-            Member::Publisher(stream) => self.create_generator(&Share { clients: None, streams: vec![stream] }, life),
+            Member::Publisher(stream) => {
+                self.create_generator(&Share { clients: None, streams: vec![stream] }, instance)
+            }
             _ => unreachable!("{member} is not a process"),
         };
         let id = self.insert_process(process);
-        self.members.insert(member, (id, life));
+        self.members.insert(member, (id, instance));
         if let Some(address) = context.deployment.topology.get_address(member) {
             self.wire.bind_socket((id, 0), Some(address));
-            self.start_accomplices(member);
+            self.start_colluders(member);
         }
     }
 
     /// Gives each worker of the relay `member` a colluding viewer, if an announced fault makes it forge.
-    fn start_accomplices(&mut self, member: Member) {
-        let is_forging = self.director.faults().iter().any(|fault| fault.is_forged_by(member));
-        let Some(id) = self.find_process(member).filter(|id| is_forging && !self.accomplices.contains_key(id)) else {
+    fn start_colluders(&mut self, member: Member) {
+        let is_forging = self.fault_scheduler.faults().iter().any(|fault| fault.is_forged_by(member));
+        let Some(id) = self.find_process(member).filter(|id| is_forging && !self.colluders.contains_key(id)) else {
             return;
         };
         let Some(relay) = self.get_relay(id) else { return };
         let taps: Vec<_> = relay.workers.iter().filter_map(ServerActor::tap).cloned().collect();
         for tap in taps {
-            let accomplice =
-                Accomplice::new(&self.context, self.slots.len() as u32, &tap, self.now, self.entropy.fork());
-            let accomplice_id = self.insert_process(Process::Accomplice(Box::new(accomplice)));
-            self.wire.bind_socket((accomplice_id, 0), None);
-            self.accomplices.entry(id).or_default().push(accomplice_id);
+            let colluder = Colluder::new(&self.context, self.slots.len() as u32, &tap, self.now, self.entropy.fork());
+            let colluder_id = self.insert_process(Process::Colluder(Box::new(colluder)));
+            self.wire.bind_socket((colluder_id, 0), None);
+            self.colluders.entry(id).or_default().push(colluder_id);
         }
     }
 
@@ -260,7 +262,7 @@ impl<'a> World<'a> {
         if let Some(slot) = self.slots[id].take().filter(|_| member.is_server()) {
             slot.process.finish(self.now, &mut self.wire.record);
         }
-        self.accomplices.remove(&id).into_iter().flatten().for_each(|id| self.slots[id] = None);
+        self.colluders.remove(&id).into_iter().flatten().for_each(|id| self.slots[id] = None);
         if let (Member::Roster(index), true) = (member, self.hazards.is_kill_power_loss) {
             self.disks[index as usize].borrow_mut().drop_unsynced();
         }
@@ -272,7 +274,7 @@ impl<'a> World<'a> {
             self.slots[id].iter_mut().for_each(|slot| slot.process.handle_fault(fault));
             self.set_timer(id, self.now.instant);
         }
-        fault.targets.iter().for_each(|member| self.start_accomplices(*member));
+        fault.targets.iter().for_each(|member| self.start_colluders(*member));
     }
 
     fn apply_step(&mut self, step: Step) {
@@ -334,7 +336,7 @@ impl<'a> World<'a> {
             self.wire.record.relay_samples.extend((time.subsec_nanos() == 0).then_some(sample));
             if has_exited {
                 self.kill_member(member);
-                self.director.handle_exit(time, member);
+                self.fault_scheduler.handle_exit(time, member);
             }
         }
     }

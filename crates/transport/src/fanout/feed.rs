@@ -10,8 +10,8 @@ use crate::{Endpoint, LinkId, LinkStatus};
 
 /// A peer that has been silent for this long has probably vanished, and gets no more until it speaks.
 const SILENCE_LIMIT: Duration = Duration::from_secs(2);
-/// Video is dropped when a link that is too thin for the stream is this far behind.
-const THIN_LINK_LAG: Duration = Duration::from_millis(300);
+/// Video is dropped when a link that is too slow for the stream is this far behind.
+const SLOW_LINK_LAG: Duration = Duration::from_millis(300);
 /// Video is dropped when any link is this far behind after its time to catch up.
 const MAX_LAG: Duration = Duration::from_millis(1500);
 const CATCH_UP_DURATION: Duration = Duration::from_secs(3);
@@ -117,8 +117,8 @@ impl Feed {
         let lag = now - next_bundle.arrival;
         let headroom = status.get_media_rate() / cache.get_rate();
         if self.next_probe.is_none() {
-            let is_too_thin = status.is_rate_measured && headroom < 1.0 && lag > THIN_LINK_LAG;
-            if is_too_thin || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < 2.0) {
+            let is_too_slow = status.is_rate_measured && headroom < 1.0 && lag > SLOW_LINK_LAG;
+            if is_too_slow || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < 2.0) {
                 self.next_probe = Some(now + PROBE_INTERVAL);
             }
             return false;

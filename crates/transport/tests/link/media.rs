@@ -104,7 +104,7 @@ fn lossy_links_deliver_everything_within_their_bounds() {
 }
 
 #[test]
-fn thin_link_keeps_audio_and_video_returns_within_five_seconds() {
+fn slow_link_keeps_audio_and_video_returns_within_five_seconds() {
     for (seed, bandwidth_kbps) in [100.0, 200.0, 400.0, 800.0, 1100.0].into_iter().enumerate() {
         let profile = create_profile(5.0, 60.0);
         let mut session = Session::start(profile, seed as u64);

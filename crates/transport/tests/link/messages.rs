@@ -1,4 +1,4 @@
-//! Reliable flows and the life of a link.
+//! Reliable flows and the lifecycle of a link.
 
 use blindrelay_net::impairment::LinkProfile;
 use blindrelay_transport::{Event, Flow, MAX_MESSAGE_LENGTH};

@@ -30,7 +30,7 @@ pub enum Exchange<Q, R> {
 pub struct Machine {
     /// A write's token is its nonce.
     pub replica: Replica<u64>,
-    life: u8,
+    instance: u8,
     pub disk: Records,
     pub unsynced: Option<Records>,
     /// Whether the disk was wiped, and the node has not recovered since.
@@ -42,11 +42,11 @@ pub struct Machine {
 }
 
 impl Machine {
-    fn new(slot: usize, node_count: usize, life: u8, disk: Records, is_stale: bool) -> Self {
-        let mut replica = Replica::new(BootId([slot as u8 * 16 + life; 16]), node_count, disk.clone(), 1);
+    fn new(slot: usize, node_count: usize, instance: u8, disk: Records, is_stale: bool) -> Self {
+        let mut replica = Replica::new(BootId([slot as u8 * 16 + instance; 16]), node_count, disk.clone(), 1);
         (0..node_count).filter(|peer| *peer != slot).for_each(|peer| replica.handle_connection(peer));
         let (syncs, first_replies) = (vec![Exchange::Idle; node_count], vec![None; node_count]);
-        Self { replica, life, disk, unsynced: None, is_stale, syncs, first_replies }
+        Self { replica, instance, disk, unsynced: None, is_stale, syncs, first_replies }
     }
 
     pub fn is_serving(&self) -> bool {
@@ -155,7 +155,7 @@ impl State {
             Action::Crash { slot, is_wiped } => {
                 let old = &self.machines[slot];
                 let disk = if is_wiped { Records::default() } else { old.disk.clone() };
-                let machine = Machine::new(slot, model.node_count, old.life + 1, disk, is_wiped || old.is_stale);
+                let machine = Machine::new(slot, model.node_count, old.instance + 1, disk, is_wiped || old.is_stale);
                 self.machines[slot] = Arc::new(machine);
                 self.crash_count += 1;
                 self.drain_outputs(model, slot);
@@ -205,9 +205,9 @@ impl State {
     fn finish_recovery(&mut self, model: &RosterModel, slot: usize) {
         // A serving node's behaviour depends only on its boot ID and registers. Replacing it with a canonical node that
         // has the same ones merges the states that differ only in how the recovery went.
-        let Machine { life, disk, unsynced, replica, .. } = &*self.machines[slot];
+        let Machine { instance, disk, unsynced, replica, .. } = &*self.machines[slot];
         if unsynced.is_none() {
-            let mut machine = Machine::new(slot, model.node_count, *life, disk.clone(), false);
+            let mut machine = Machine::new(slot, model.node_count, *instance, disk.clone(), false);
             machine.replica = Replica::new(replica.get_serving_boot().expect("it has recovered"), 1, disk.clone(), 1);
             machine.replica.take_completions();
             self.machines[slot] = Arc::new(machine);

@@ -14,7 +14,7 @@ use crate::scenario::{Action, Disk, Effect, Selector, TamperMode, Target};
 
 /// A fault is announced this long before it starts, so that all processes apply it at the same time.
 const ANNOUNCEMENT_LEAD: Duration = Duration::from_millis(100);
-/// A forgery is announced earlier, so that the relay's accomplice has the keys when it starts.
+/// A forgery is announced earlier, so that the relay's colluder has the keys when it starts.
 const FORGERY_LEAD: Duration = Duration::from_millis(1500);
 const MAX_LISTED_TARGET_COUNT: usize = 5;
 
@@ -57,7 +57,7 @@ impl Fault {
         is_cut(sender, receiver) || !is_one_way && is_cut(receiver, sender)
     }
 
-    /// Returns whether `member` forges frames, for which it needs an [`Accomplice`](crate::actor::Accomplice).
+    /// Returns whether `member` forges frames, for which it needs a [`Colluder`](crate::actor::Colluder).
     pub fn is_forged_by(&self, member: Member) -> bool {
         is_forgery(&self.effect) && self.has_target(member)
     }
@@ -105,7 +105,7 @@ pub enum Step {
     CopyDisks(Duration),
     /// SIGKILL.
     Kill(Member),
-    /// SIGTERM. Call [`Director::handle_exit`] when the relay has exited.
+    /// SIGTERM. Call [`FaultScheduler::handle_exit`] when the relay has exited.
     Drain(Member),
     /// SIGSTOP.
     Pause(Member),
@@ -122,7 +122,7 @@ enum Entry {
 
 /// The fault schedule of a run.
 #[derive(Default)]
-pub struct Director {
+pub struct FaultScheduler {
     /// By time and then in the order of insertion.
     queue: BTreeMap<(Duration, usize), Entry>,
     insertion_count: usize,
@@ -131,20 +131,20 @@ pub struct Director {
     restart_delays: BTreeMap<Member, Duration>,
 }
 
-impl Director {
+impl FaultScheduler {
     /// Schedules the faults of `plan`.
     pub fn new(plan: &Plan) -> Self {
-        let mut director = Self::default();
+        let mut fault_scheduler = Self::default();
         for (index, event) in plan.scenario.events.iter().enumerate() {
             if let Action::Fault { effect, .. } = &event.action {
                 if let Effect::Kill(Disk::Stale(time)) = effect {
-                    director.schedule(*time, Entry::Emit(Step::CopyDisks(*time)));
+                    fault_scheduler.schedule(*time, Entry::Emit(Step::CopyDisks(*time)));
                 }
                 let lead = if is_forgery(effect) { FORGERY_LEAD } else { ANNOUNCEMENT_LEAD };
-                director.schedule(event.start.saturating_sub(lead), Entry::Resolve(index));
+                fault_scheduler.schedule(event.start.saturating_sub(lead), Entry::Resolve(index));
             }
         }
-        director
+        fault_scheduler
     }
 
     fn schedule(&mut self, time: Duration, entry: Entry) {

@@ -52,20 +52,26 @@ impl<N: Node> Node for Clocked<N> {
 }
 
 /// Its [`Node`] methods take and return the true time.
-pub struct Station<N>(Impaired<Clocked<N>>);
+pub struct EmulatedHost<N>(Impaired<Clocked<N>>);
 
-/// The operations on a station that do not depend on its node.
+/// The operations on a host that do not depend on its node.
 pub trait Links: Node {
     /// Sets the links to their condition at `now`.
     fn apply_faults(&mut self, context: &Context, faults: &FaultTable, now: Now);
 }
 
-impl<N: Node> Station<N> {
-    /// Wraps the result of `create_node`, which gets the local time. `instance` distinguishes lives and workers.
-    pub fn new(context: &Context, member: Member, instance: u64, now: Now, create_node: impl FnOnce(Now) -> N) -> Self {
+impl<N: Node> EmulatedHost<N> {
+    /// Wraps the result of `create_node`, which gets the local time. `seed_index` distinguishes instances and workers.
+    pub fn new(
+        context: &Context,
+        member: Member,
+        seed_index: u64,
+        now: Now,
+        create_node: impl FnOnce(Now) -> N,
+    ) -> Self {
         let clocks = context.clocks.clone();
         let node = create_node(context.get_local_now(member, now));
-        let seed = create_generator(context.plan.scenario.seed, &format!("links of {member}"), instance).random();
+        let seed = create_generator(context.plan.scenario.seed, &format!("links of {member}"), seed_index).random();
         Self(Impaired::new(Clocked { node, member, clocks, has_input: false }, seed))
     }
 
@@ -93,7 +99,7 @@ impl<N: Node> Station<N> {
     }
 }
 
-impl<N: Node> Links for Station<N> {
+impl<N: Node> Links for EmulatedHost<N> {
     fn apply_faults(&mut self, context: &Context, faults: &FaultTable, now: Now) {
         let (member, time, topology) = (self.0.node().member, context.get_elapsed(now), &context.deployment.topology);
         let get_impairment = |peer, direction| {
@@ -124,7 +130,7 @@ impl<N: Node> Links for Station<N> {
     }
 }
 
-impl<N: Node> Node for Station<N> {
+impl<N: Node> Node for EmulatedHost<N> {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         self.0.handle_datagram(now, source, datagram);
     }
