@@ -219,7 +219,9 @@ impl RelayNode {
         let Some(stream) = self.streams.get_mut(&id) else { return };
         update(&mut stream.service, &mut Context { now, config: &self.config, endpoint: &mut self.endpoint });
         if stream.timer != Some(Instant::ZERO) {
-            stream.timer.replace(Instant::ZERO).map(|timer| self.timers.remove(&(timer, id)));
+            if let Some(timer) = stream.timer.replace(Instant::ZERO) {
+                self.timers.remove(&(timer, id));
+            }
             self.timers.insert((Instant::ZERO, id));
         }
     }
@@ -345,7 +347,6 @@ impl RelayNode {
         });
         match &stream.service {
             Service::Line(line) if is_client && line.is_full() => Err(Refusal::Full),
-
             _ => Ok(()),
         }
     }

@@ -69,7 +69,9 @@ struct Connection {
 
 impl Connection {
     fn replace_link(&mut self, endpoint: &mut Endpoint, link: Option<LinkId>) {
-        std::mem::replace(&mut self.link, link).into_iter().for_each(|old_link| endpoint.close(old_link));
+        if let Some(old_link) = std::mem::replace(&mut self.link, link) {
+            endpoint.close(old_link);
+        }
         (self.manifest_version, self.is_serving) = (None, false);
     }
 
@@ -166,7 +168,9 @@ impl NodeLinks {
             Request::Sync(_) | Request::Status { .. } => connection.manifest_version.is_some(),
             _ => connection.is_serving,
         };
-        connection.link.filter(|_| is_ready).into_iter().for_each(|link| send_message(endpoint, link, request));
+        if let Some(link) = connection.link.filter(|_| is_ready) {
+            send_message(endpoint, link, request);
+        }
     }
 
     /// Sends `request` once if the node in `slot` is serving.

@@ -17,13 +17,29 @@ const MAX_RATE: f64 = 125_000_000.0;
 const INITIAL_BURST_LENGTH: f64 = 12_000.0;
 /// A burst fills at most this much of the bottleneck's queue.
 const BURST_DURATION_S: f64 = 0.1;
+/// A long queue is released once the bucket holds this share of a burst.
+const RELEASE_BURST_SHARE: f64 = 0.6;
 const MIN_BURST_LENGTH: f64 = 2_400.0;
 const MAX_BURST_LENGTH: f64 = 128_000.0;
 /// A train that is spread less than this may show jitter rather than a bottleneck.
 const MIN_TRAIN_SPREAD_MS: u16 = 30;
+/// A train of fewer bytes must be spread twice as much.
+const LONG_TRAIN_LENGTH: u32 = 6_000;
+/// Converts a train's bytes per millisecond to bytes per second, less a margin of 5%.
+const TRAIN_RATE_FACTOR: f64 = 950.0;
+/// One train raises the rate by at most this factor.
+const MAX_RATE_INCREASE: f64 = 4.0;
+/// A lower bound within this factor of the measured rate confirms the bottleneck.
+const CONFIRMATION_RATIO: f64 = 1.5;
+/// A congested period lowers the rate by at least this factor, unless its trains were fast.
+const CONGESTION_BACKOFF: f64 = 0.85;
+/// An unmeasured rate doubles when a period without a queue delivered this share of it.
+const DOUBLING_UTILIZATION: f64 = 0.6;
 const STANDING_QUEUE_MS: u16 = 80;
 /// Together with a queue, this much loss means that the queue overflows.
 const OVERFLOW_LOSS: f64 = 0.4;
+/// A period with fewer packets cannot show an overflow.
+const MIN_OVERFLOW_PACKET_COUNT: f64 = 20.0;
 const CONGESTION_PERIOD: Duration = Duration::from_millis(200);
 /// The loss estimate covers about this much time.
 const LOSS_WINDOW_S: f64 = 4.0;
@@ -135,17 +151,16 @@ impl Path {
     /// A train sets the rate if the bottleneck spread it, and otherwise gives a lower bound.
     fn apply_train(&mut self, train: Train) {
         let is_conclusive = train.spread_ms >= MIN_TRAIN_SPREAD_MS
-            && (train.length >= 6_000 || train.spread_ms >= 2 * MIN_TRAIN_SPREAD_MS);
+            && (train.length >= LONG_TRAIN_LENGTH || train.spread_ms >= 2 * MIN_TRAIN_SPREAD_MS);
         let rate = if is_conclusive {
-            f64::from(train.length) * 950.0 / f64::from(train.spread_ms)
+            f64::from(train.length) * TRAIN_RATE_FACTOR / f64::from(train.spread_ms)
         } else {
             train.get_rate_bound()
         };
         if is_conclusive || rate > self.rate {
-            // A bound near the measured rate confirms the bottleneck.
             self.set_rate(
-                rate.min(self.rate * 4.0),
-                is_conclusive || (self.is_rate_measured && rate < self.rate * 1.5),
+                rate.min(self.rate * MAX_RATE_INCREASE),
+                is_conclusive || (self.is_rate_measured && rate < self.rate * CONFIRMATION_RATIO),
             );
         }
     }
@@ -167,16 +182,16 @@ impl Path {
         let delivery_rate = f64::from(report.received_length.wrapping_sub(period.first_report.received_length))
             / (now - period.start).as_secs_f64();
         let has_overflowed = period.greatest_delay_ms >= STANDING_QUEUE_MS
-            && expected_count >= 20.0
+            && expected_count >= MIN_OVERFLOW_PACKET_COUNT
             && received_count < expected_count * (1.0 - OVERFLOW_LOSS);
         let has_standing_queue = period.least_delay_ms.is_some_and(|delay| delay >= STANDING_QUEUE_MS);
         // A longer route also looks like a standing queue, but its trains stay fast.
-        let rate = (self.rate * 0.85).min(delivery_rate).max(period.fastest_train.get_rate_bound() / 4.0);
+        let rate = (self.rate * CONGESTION_BACKOFF).min(delivery_rate).max(period.fastest_train.get_rate_bound() / 4.0);
         if period.first_report.expected_count > 0 && (has_overflowed || has_standing_queue) && rate < self.rate {
             self.set_rate(rate, true);
         } else if !self.is_rate_measured
             && period.greatest_delay_ms < MIN_TRAIN_SPREAD_MS
-            && delivery_rate > self.rate * 0.6
+            && delivery_rate > self.rate * DOUBLING_UTILIZATION
         {
             // Trains are too short to show more than about 12 MB/s.
             self.set_rate(self.rate * 2.0, false);
@@ -210,7 +225,7 @@ impl Path {
 
     /// Returns when `queued_length` bytes, or most of a burst, may be sent. Waiting for that keeps bursts measurable.
     pub fn get_release_time(&self, queued_length: usize) -> Instant {
-        let deficit = (queued_length as f64).min(self.get_burst_length() * 0.6) - self.tokens;
+        let deficit = (queued_length as f64).min(self.get_burst_length() * RELEASE_BURST_SHARE) - self.tokens;
         self.last_refill.unwrap_or_default() + Duration::from_secs_f64(deficit.max(0.0) / self.rate)
     }
 }

@@ -240,7 +240,9 @@ impl Selector {
         let mut healthy: Vec<_> =
             self.attempts.iter().filter(|attempt| self.is_healthy(now, attempt, endpoint)).collect();
         // A relay that answers again after a silence has two links, and the second is no standby.
-        healthy.sort_by_key(|it| (self.get_rank(it), it.phase != Phase::Proven, self.pinned != Some(it.link)));
+        healthy.sort_by_key(|attempt| {
+            (self.get_rank(attempt), attempt.phase != Phase::Proven, self.pinned != Some(attempt.link))
+        });
         healthy.dedup_by_key(|attempt| attempt.candidate.contact);
         if healthy.is_empty() && self.unproven_activation_count > 0 {
             self.candidates.iter_mut().for_each(|(_, time)| *time = (*time).min(now + RETRY_DELAY));
@@ -368,9 +370,10 @@ impl Selector {
         let attempt_count = if lacks_links { self.policy.race_count.max(self.policy.link_count) } else { 1 };
         for _ in 0..attempt_count {
             let Some(index) = self.find_candidate(now, rank_limit, endpoint) else {
-                return if lacks_links {
-                    self.close_stalled_link(now, endpoint)
-                };
+                if lacks_links {
+                    self.close_stalled_link(now, endpoint);
+                }
+                return;
             };
             let connecting =
                 || self.attempts.iter().enumerate().filter(|(_, attempt)| attempt.phase == Phase::Connecting);

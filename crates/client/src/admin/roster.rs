@@ -66,8 +66,10 @@ impl Node for Dispatcher {
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         self.node.advance(now, outbox);
         while let Some(event) = self.node.poll_event() {
-            // A caller that was cancelled no longer receives.
-            let _ = self.waiters.remove(&event.request()).map(|waiter| waiter.send(event));
+            if let Some(waiter) = self.waiters.remove(&event.request()) {
+                // A caller that was cancelled no longer receives.
+                let _ = waiter.send(event);
+            }
         }
     }
 

@@ -133,7 +133,9 @@ impl CallNode {
         let mut uplink = Uplink::new(membership, trust, RANKED_POLICY, entropy);
         uplink.select_ranked_relays(&bootstrap);
         let mut node = Self::new(uplink, session, true, now.instant);
-        validity.unwrap_or_else(|error| node.end(now.instant, CallEnd::Refused(error)));
+        if let Err(error) = validity {
+            node.end(now.instant, CallEnd::Refused(error));
+        }
         node
     }
 
@@ -330,7 +332,9 @@ impl CallNode {
             let link = if self.is_source { self.path } else { route.0.pop().map(LinkId) };
             let message =
                 if self.is_source { Message::Request { route, payload } } else { Message::Reply { route, payload } };
-            link.into_iter().for_each(|link| self.uplink.endpoint.send(link, &message));
+            if let Some(link) = link {
+                self.uplink.endpoint.send(link, &message);
+            }
         }
         while let Some(event) = self.session.poll_event() {
             self.handle_session_event(now, event);

@@ -213,7 +213,9 @@ impl PublisherNode {
     /// Returns the counts of dropped input by reason.
     pub fn counters(&self) -> Counters {
         let mut counters = self.uplink.endpoint.counters().clone();
-        self.broadcast.iter().for_each(|broadcast| counters.merge(broadcast.sender.counters()));
+        if let Some(broadcast) = &self.broadcast {
+            counters.merge(broadcast.sender.counters());
+        }
         counters
     }
 
@@ -269,7 +271,9 @@ impl PublisherNode {
         {
             self.uplink.endpoint.counters_mut().increment("invalid_manifest");
         }
-        self.broadcast.iter_mut().for_each(|broadcast| broadcast.sender.set_trust(self.uplink.trust.clone()));
+        if let Some(broadcast) = &mut self.broadcast {
+            broadcast.sender.set_trust(self.uplink.trust.clone());
+        }
     }
 
     fn send_announcement(&mut self, link: LinkId) {
@@ -340,15 +344,14 @@ impl PublisherNode {
         let (channel, trust) = (self.uplink.stream(), self.uplink.trust.clone());
         let mut sender =
             BroadcastSender::new(now, channel, incarnation_number, self.identity.clone(), trust, self.entropy.fork());
-        self.audit.take().into_iter().for_each(|key_log| sender.set_key_log(key_log));
+        if let Some(key_log) = self.audit.take() {
+            sender.set_key_log(key_log);
+        }
         let header = Box::new(self.signer.sign(sender.header()));
         self.broadcast = Some(Broadcast { sender, header, updates: VecDeque::new() });
-        self.uplink
-            .selector
-            .active_links()
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|link| self.send_announcement(link));
+        for link in self.uplink.selector.active_links().collect::<Vec<_>>() {
+            self.send_announcement(link);
+        }
     }
 
     fn process_sender_output(&mut self, now: Instant) {
@@ -382,10 +385,9 @@ impl PublisherNode {
             return self.uplink.selector.reject(now, best_link, &mut self.uplink.endpoint);
         }
         if self.primary_link != Some(best_link) {
-            self.primary_link
-                .replace(best_link)
-                .into_iter()
-                .for_each(|link| self.uplink.endpoint.send(link, &Message::SetPrimary(false)));
+            if let Some(link) = self.primary_link.replace(best_link) {
+                self.uplink.endpoint.send(link, &Message::SetPrimary(false));
+            }
             self.uplink.endpoint.send(best_link, &Message::SetPrimary(true));
         }
         let estimate = self

@@ -168,7 +168,6 @@ impl ViewerNode {
             signal_link: None,
             media_link: None,
             relay: None,
-
             unreadable_since: None,
             first_admission: None,
             last_frame: None,
@@ -258,11 +257,12 @@ impl ViewerNode {
         let used_addresses: Vec<_> =
             self.uplink.selector.active_links().filter_map(|link| self.uplink.get_address(Some(link))).collect();
         let has_local_relays = contacts.first().is_some_and(|(_, is_remote)| !is_remote);
-        let is_kept = |(index, (contact, is_remote)): &(usize, (Contact, bool))| match used_addresses
-            .contains(&contact.address)
-        {
-            true => !(*is_remote && has_local_relays),
-            false => *index < MAX_CANDIDATE_COUNT,
+        let is_kept = |(index, (contact, is_remote)): &(usize, (Contact, bool))| {
+            if used_addresses.contains(&contact.address) {
+                !(*is_remote && has_local_relays)
+            } else {
+                *index < MAX_CANDIDATE_COUNT
+            }
         };
         let [steering] = self.entropy.generate_array();
         let candidates =

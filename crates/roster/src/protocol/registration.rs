@@ -72,7 +72,9 @@ impl Registration {
 
     /// Reports that the node in `slot` may have missed the requests so far.
     pub fn handle_connection(&mut self, slot: usize) {
-        self.attempt.iter_mut().for_each(|attempt| attempt.write.handle_connection(slot));
+        if let Some(attempt) = &mut self.attempt {
+            attempt.write.handle_connection(slot);
+        }
     }
 
     /// Takes note of the `incarnation` that the node in `slot` holds.

@@ -340,7 +340,9 @@ impl Generator {
                 (Effect::Rebind, Edge::Start) => {
                     network.open(socket, member);
                     let time = self.shared.context.get_run_time(now);
-                    slot.client.sink_mut().into_iter().for_each(|sink| sink.recorder.record_rebind(time));
+                    if let Some(sink) = slot.client.sink_mut() {
+                        sink.recorder.record_rebind(time);
+                    }
                 }
                 _ if member.is_process() => {}
                 (Effect::Kill(_), Edge::Start) => self.kill_client(now, socket, fault.end, network),

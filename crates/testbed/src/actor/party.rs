@@ -95,7 +95,11 @@ impl Client for Party {
             match event {
                 CallEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
                 CallEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
-                CallEvent::KeyframeRequested => self.source.iter_mut().for_each(MediaSource::request_keyframe),
+                CallEvent::KeyframeRequested => {
+                    if let Some(source) = &mut self.source {
+                        source.request_keyframe();
+                    }
+                }
                 CallEvent::State(state) => self.is_connected = matches!(state, CallState::Connected { .. }),
                 CallEvent::Gap { .. } | CallEvent::Bitrate { .. } => {}
             }

@@ -70,11 +70,15 @@ impl Network for Sockets {
     }
 
     fn close(&mut self, id: SocketId) {
-        self.sockets[id].take().into_iter().for_each(|socket| self.counters.merge(&socket.get_counters()));
+        if let Some(socket) = self.sockets[id].take() {
+            self.counters.merge(&socket.get_counters());
+        }
     }
 
     fn send(&mut self, id: SocketId, outbox: &mut Outbox) {
-        self.sockets[id].iter_mut().for_each(|socket| socket.send(outbox));
+        if let Some(socket) = &mut self.sockets[id] {
+            socket.send(outbox);
+        }
         outbox.clear();
     }
 

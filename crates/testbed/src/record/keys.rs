@@ -290,7 +290,9 @@ struct ViewerLog(Mutex<ViewerSecrets>);
 impl KeyLog for ViewerLog {
     fn log_secret(&self, _scope: Scope, name: SecretName, secret: &[u8]) {
         let secrets = &mut *lock(&self.0);
-        secrets.patterns.iter_mut().for_each(|patterns| patterns.extend(secret.first_chunk()));
+        if let Some(patterns) = &mut secrets.patterns {
+            patterns.extend(secret.first_chunk());
+        }
         let create_secret = |kind| Secret { kind, bytes: secret.into() };
         match name {
             SecretName::Tree { node, .. } if node.height == 0 => secrets.leaf_keys.push(create_secret(node.into())),
@@ -340,6 +342,8 @@ impl ViewerKeys {
 
     /// Adds the secrets of a sampled viewer to those that P1 searches for. Call it for every viewer when it ends.
     pub fn record_secrets(&self, recorder: &mut Recorder) {
-        lock(&self.log.0).patterns.iter_mut().for_each(|patterns| recorder.record.keys.viewer_secrets.append(patterns));
+        if let Some(patterns) = &mut lock(&self.log.0).patterns {
+            recorder.record.keys.viewer_secrets.append(patterns);
+        }
     }
 }

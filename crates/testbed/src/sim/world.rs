@@ -271,7 +271,9 @@ impl<'a> World<'a> {
     fn announce_fault(&mut self, fault: &Fault) {
         self.wire.record.faults.push(fault.create_record(fault.start));
         for id in 0..self.slots.len() {
-            self.slots[id].iter_mut().for_each(|slot| slot.process.handle_fault(fault));
+            if let Some(slot) = &mut self.slots[id] {
+                slot.process.handle_fault(fault);
+            }
             self.set_timer(id, self.now.instant);
         }
         fault.targets.iter().for_each(|member| self.start_colluders(*member));
@@ -286,7 +288,9 @@ impl<'a> World<'a> {
             Step::Kill(member) => self.kill_member(member),
             Step::Drain(member) => {
                 let (Some(id), now) = (self.find_process(member), self.now) else { return };
-                self.get_relay(id).into_iter().for_each(|relay| relay.start_drain(now));
+                if let Some(relay) = self.get_relay(id) {
+                    relay.start_drain(now);
+                }
                 self.set_timer(id, now.instant);
             }
             Step::Pause(member) => {

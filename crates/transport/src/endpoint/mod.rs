@@ -21,6 +21,7 @@ use crate::{DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
 
 /// The low bits of a connection token and of a [`LinkId`] hold the slot index.
 const INDEX_BIT_COUNT: u32 = 20;
+const MIN_PROBE_PACKET_COUNT: usize = 4;
 static PADDING: [u8; MAX_DATAGRAM_PAYLOAD_LENGTH] = [0; MAX_DATAGRAM_PAYLOAD_LENGTH];
 
 /// Names a link of one endpoint. Identifiers are never reused, and operations on an ended link do nothing.
@@ -133,7 +134,9 @@ impl Endpoint {
 
     /// Calls [`close`](Self::close) on every link.
     pub fn close_all(&mut self) {
-        self.slots.iter().map(|(_, slot)| slot.id).collect::<Vec<_>>().into_iter().for_each(|link| self.close(link));
+        for link in self.slots.iter().map(|(_, slot)| slot.id).collect::<Vec<_>>() {
+            self.close(link);
+        }
     }
 
     /// Returns whether any link exists, closing ones included.
@@ -143,22 +146,30 @@ impl Endpoint {
 
     /// Keeps the accepted `link` open and lets its peer send messages of any permitted length.
     pub fn set_authorized(&mut self, link: LinkId) {
-        self.get_link_mut(link).into_iter().for_each(|link| link.authorize(ReceiveLimits::LARGE));
+        if let Some(link) = self.get_link_mut(link) {
+            link.authorize(ReceiveLimits::LARGE);
+        }
     }
 
     /// Keeps the accepted `link` open, with batches from its peer still limited to 4 KiB.
     pub fn set_authorized_for_small_messages(&mut self, link: LinkId) {
-        self.get_link_mut(link).into_iter().for_each(|link| link.authorize(ReceiveLimits::SMALL));
+        if let Some(link) = self.get_link_mut(link) {
+            link.authorize(ReceiveLimits::SMALL);
+        }
     }
 
     /// Sets how `link` sends and awaits media. The default is [`MediaProfile::Backbone`].
     pub fn set_media_profile(&mut self, link: LinkId, profile: MediaProfile) {
-        self.get_link_mut(link).into_iter().for_each(|link| link.profile = profile);
+        if let Some(link) = self.get_link_mut(link) {
+            link.profile = profile;
+        }
     }
 
     /// Sets the load that handshake responses state.
     pub fn set_load(&mut self, load: u32) {
-        self.responder.iter_mut().for_each(|responder| responder.load = load);
+        if let Some(responder) = &mut self.responder {
+            responder.load = load;
+        }
     }
 
     /// Installs `tap` beneath link encryption.
@@ -237,17 +248,17 @@ impl Endpoint {
                 get_bundles().into_iter().flat_map(|bundle| tap.rewrite(now, link, Flow::Media, bundle)).collect();
             Batch::new(bundles.iter())
         });
-        self.get_link_mut(link)
-            .into_iter()
-            .for_each(|link| link.push_media(now, rewritten.as_ref().unwrap_or(batch), is_constrained));
+        if let Some(link) = self.get_link_mut(link) {
+            link.push_media(now, rewritten.as_ref().unwrap_or(batch), is_constrained);
+        }
     }
 
     /// Sends a train of about `length` bytes of padding, which measures the rate of `link`.
     pub(crate) fn send_rate_probe(&mut self, link: LinkId, length: usize) {
-        let packet_count = length.div_ceil(PADDING.len()).max(4);
-        (0..packet_count).for_each(|_| {
-            self.queue_packet(link, BodyType::Padding, Bytes::from_static(&PADDING[..length / packet_count]))
-        });
+        let packet_count = length.div_ceil(PADDING.len()).max(MIN_PROBE_PACKET_COUNT);
+        for _ in 0..packet_count {
+            self.queue_packet(link, BodyType::Padding, Bytes::from_static(&PADDING[..length / packet_count]));
+        }
     }
 
     /// Returns how many links wait for the next `advance`.

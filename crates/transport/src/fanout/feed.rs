@@ -15,6 +15,8 @@ const SLOW_LINK_LAG: Duration = Duration::from_millis(300);
 /// Video is dropped when any link is this far behind after its time to catch up.
 const MAX_LAG: Duration = Duration::from_millis(1500);
 const CATCH_UP_DURATION: Duration = Duration::from_secs(3);
+/// `MAX_LAG` does not apply to a link whose rate exceeds the stream's by this factor.
+const LAGGING_HEADROOM: f64 = 2.0;
 /// Video returns when the link's rate exceeds the stream's by this factor.
 const RESUME_HEADROOM: f64 = 1.08;
 /// Below this factor a link gets less redundancy.
@@ -22,6 +24,8 @@ const CONSTRAINED_HEADROOM: f64 = 2.5;
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A rate probe occupies the bottleneck for this long.
 const PROBE_DURATION_S: f64 = 0.05;
+const MIN_PROBE_LENGTH: f64 = 500.0;
+const MAX_PROBE_LENGTH: f64 = 24_000.0;
 /// A batch, or the queue ahead of it, occupies the bottleneck for at most this long.
 const MAX_BATCH_DURATION_S: f64 = 0.2;
 const MAX_BATCH_LENGTH: f64 = 90_000.0;
@@ -102,7 +106,10 @@ impl Feed {
             endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
             if *next_probe <= now && !can_resume_video {
                 *next_probe = now + PROBE_INTERVAL;
-                endpoint.send_rate_probe(link, (status.rate * PROBE_DURATION_S).clamp(500.0, 24_000.0) as usize);
+                endpoint.send_rate_probe(
+                    link,
+                    (status.rate * PROBE_DURATION_S).clamp(MIN_PROBE_LENGTH, MAX_PROBE_LENGTH) as usize,
+                );
             }
         }
         if self.next_index == end_index {
@@ -118,7 +125,7 @@ impl Feed {
         let headroom = status.get_media_rate() / cache.get_rate();
         if self.next_probe.is_none() {
             let is_too_slow = status.is_rate_measured && headroom < 1.0 && lag > SLOW_LINK_LAG;
-            if is_too_slow || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < 2.0) {
+            if is_too_slow || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < LAGGING_HEADROOM) {
                 self.next_probe = Some(now + PROBE_INTERVAL);
             }
             return false;

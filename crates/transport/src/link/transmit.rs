@@ -23,6 +23,8 @@ const MAX_DEFERRAL: Duration = Duration::from_millis(240);
 const FEEDBACK_REFRESH_INTERVAL: Duration = Duration::from_millis(700);
 /// The bytes that one flow sends before the next has its turn.
 const TURN_LENGTH: usize = 48_000;
+/// Nothing acknowledges a close, so it is sent this many times.
+const CLOSE_COPY_COUNT: usize = 3;
 
 /// Seals packets into the outbox.
 struct PacketWriter<'a> {
@@ -112,9 +114,10 @@ impl Link {
         if is_ping_due {
             self.last_ping = now;
         }
-        // Three copies, because nothing acknowledges a close. A silent peer gets none.
-        for _ in 0..if has_ended && is_peer_alive { 3 } else { 0 } {
-            writer.write_packet(address, Preamble::new(now, BodyType::Close), false, [&[], &[]]);
+        if has_ended && is_peer_alive {
+            for _ in 0..CLOSE_COPY_COUNT {
+                writer.write_packet(address, Preamble::new(now, BodyType::Close), false, [&[], &[]]);
+            }
         }
         !has_ended
     }
