@@ -1,0 +1,56 @@
+# Review of structure
+
+The reviewer is a language model that did not write the code. It followed a frame from `send_frame` through the fan-out,
+link and relay to `ViewerNode`, and a removal from the command through the roster's clients to the sender's eviction. It
+did not read the roster's replication protocol or the key tree. It also made the two fixes below, which nobody else has
+reviewed.
+
+## Backpressure
+
+`send_frame` accepted everything. Of 200 MB piped into `publish`, a viewer received a sixth, because the sender's cache
+overflowed. Now the SDK delays sealing while the relay link needs more than 0.5 s for what it has, and `close` waits up to
+1 s for that backlog. An unhealthy link has no backlog, so nothing waits for an absent relay.
+
+The first attempt counted only finished bundles, and its tests failed. The open bundle grew to 512 KiB, which a link of
+1.6 Mbit/s cannot send within the media deadline. It now counts fivefold, which keeps it near 100 ms of the link's rate.
+
+On loopback with two relays and a test build, three concurrent runs each piped 4,000 data frames of 50,000 bytes in 8.3 s,
+and each viewer received all 4,000. A receiver with a slower link than the sender's still loses frames.
+
+## Drains that took 4 s
+
+| Cause | Fix |
+| --- | --- |
+| The second-ranked relay's only parent is the root, so it never left a draining root | A child that supplies the stream, or whose stream has no source, does not delay the drain |
+| A publisher or call party closed the link only once it had two others, which two relays cannot provide | With one healthy link, it closes the draining one after 1 s |
+| A worker kept an unused stream, and its link to a sibling, for 2 s | Not while draining |
+
+The counter `drain_timeout` shows a drain that reached its limit. The new tests fail with the first fix, the second fix or
+backpressure disabled; the third fix has no test of its own. A peer that vanished still delays a drain.
+
+## Structure
+
+Both paths run in one direction through the crates, and match `docs/architecture.md`.
+
+| Finding | Change |
+| --- | --- |
+| The load generator had its own copy of the SDK's thread pool | Both use `blindrelay_net::JobPool` |
+| `endpoint.rs` held the link table, the events and demultiplexing in 555 lines | Three files. The longest source file has about 510 lines |
+| Four public functions, a rounding switch, a parameter and a workspace dependency were unused | Removed |
+| Nothing kept clocks, sockets and system entropy out of protocol logic | `clippy.toml`; each of four planted uses failed the lint |
+| `for_each` on options, and `map` for its side effect | `if let` |
+| Unnamed factors in the rate estimator, feed and link | Constants with the same values. Smoothing weights remain literals |
+| Metaphors: `Director`, `Station`, `Accomplice`, `Fate`, life, fruitless, lapsed, thin | `FaultScheduler`, `EmulatedHost`, `Colluder`, `Outcome`, instance, unproven, unauthorized, slow |
+
+## Left as it is
+
+- A search for repeated lines gave 54 pairs. One is identical text, a forwarding `impl Node`. The others match only by
+  shape, mostly lists of constants and fields.
+- The command already takes its synthetic media from the testbed.
+- The tests of `transport`, `e2ee` and `roster` each have a virtual-time loop. They model different things (one link,
+  signals without a transport, machines with disks), and the simulator's crate depends on all three.
+- `Selector::advance` is the hardest function on either path, and `CallNode` has both roles behind `is_source`. Splitting
+  them risks changes to failover.
+- Hash-map iteration is not linted.
+- Many methods are a bare verb whose receiver is the noun, such as `seal` and `advance`, as is usual in Rust.
+- No hand-written code on these paths was found that a maintained library would replace.
