@@ -130,10 +130,12 @@ impl EventLoop {
         let phase_end = now.instant + PHASE_DURATION;
         loop {
             node.advance(now, &mut self.outbox);
-            let is_full = self.outbox.is_full();
+            let (is_full, has_sent) = (self.outbox.is_full(), !self.outbox.is_empty());
             self.socket.send(&mut self.outbox);
-            if !is_full || now.instant >= phase_end {
-                self.has_backlog |= is_full || node.poll_timeout().is_some_and(|timeout| timeout <= now.instant);
+            let has_more = is_full || node.poll_timeout().is_some_and(|timeout| timeout <= now.instant);
+            // A node that is due but sends nothing may be waiting for its owner.
+            if !(has_more && has_sent) || now.instant >= phase_end {
+                self.has_backlog |= has_more;
                 return now;
             }
             now = get_now();

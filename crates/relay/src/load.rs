@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-/// Long enough to average over the peak that a keyframe causes.
-const TIME_CONSTANT_S: f64 = 0.7;
+/// Long enough to average over the peak that a keyframe causes, or the arrival of a failed relay's viewers.
+const TIME_CONSTANT_S: f64 = 1.0;
 /// A worker that has a backlog for more than this share of the time is overloaded.
-const MAX_BACKLOG_SHARE: f64 = 0.85;
-/// So is one whose backlog has lasted this long, which stops a flash crowd sooner than the average would.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(400);
+const MAX_BACKLOG_SHARE: f64 = 0.88;
 /// A longer turn is a pause of the process, not work.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(20);
 
@@ -19,7 +17,6 @@ pub struct LoadMeter {
     last_turn: Instant,
     has_backlog: bool,
     backlog_share: f64,
-    backlog_duration: Duration,
 }
 
 impl LoadMeter {
@@ -28,12 +25,11 @@ impl LoadMeter {
         let elapsed = now - std::mem::replace(&mut self.last_turn, now);
         let had_backlog = std::mem::replace(&mut self.has_backlog, has_backlog);
         let (elapsed, sample) = if had_backlog { (elapsed.min(MAX_TURN_DURATION), 1.0) } else { (elapsed, 0.0) };
-        self.backlog_duration = if had_backlog { self.backlog_duration + elapsed } else { Duration::ZERO };
         self.backlog_share += (sample - self.backlog_share) * (elapsed.as_secs_f64() / TIME_CONSTANT_S).min(1.0);
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.backlog_share > MAX_BACKLOG_SHARE || self.backlog_duration > MAX_BACKLOG_DURATION
+        self.backlog_share > MAX_BACKLOG_SHARE
     }
 }
 

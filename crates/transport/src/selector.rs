@@ -12,7 +12,10 @@ use crate::{Endpoint, Event, LinkId};
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(350);
 /// While links are lacking, more candidates are tried at this interval.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_ATTEMPT_COUNT: usize = 3;
+const MAX_ATTEMPT_COUNT: usize = 5;
+/// A search is limited to the local candidates for this long, and for longer once one of them has answered.
+const LOCAL_SEARCH_DURATION: Duration = Duration::from_millis(600);
+const ANSWERED_LOCAL_SEARCH_DURATION: Duration = Duration::from_millis(1600);
 /// An unanswered attempt makes room for another candidate after this time.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
 /// After the first answer of a race, the other answers are awaited this long to compare loads.
@@ -94,6 +97,10 @@ pub struct Selector {
     next_check: Instant,
     /// Activations since the last progress. When the source itself is down, this slows the search.
     unproven_activation_count: u32,
+    /// How many of the first candidates are local; 0 if there is no such distinction.
+    local_count: usize,
+    /// The start of the current search, and whether any candidate has answered since.
+    search: Option<(Instant, bool)>,
     pinned: Option<LinkId>,
     events: VecDeque<SelectorEvent>,
 }
@@ -109,6 +116,8 @@ impl Selector {
             next_attempt: Instant::ZERO,
             next_check: Instant::ZERO,
             unproven_activation_count: 0,
+            local_count: 0,
+            search: None,
             pinned: None,
             events: VecDeque::new(),
         };
@@ -125,6 +134,12 @@ impl Selector {
         }
         self.cursor = 0;
         self.next_check = Instant::ZERO;
+    }
+
+    /// Marks the first `local_count` candidates as local. A search waits for them before it tries the others, because a
+    /// crowd that moves to remote relays can saturate the network in between.
+    pub fn set_local_count(&mut self, local_count: usize) {
+        self.local_count = local_count;
     }
 
     /// Returns the number of candidates.
@@ -169,6 +184,9 @@ impl Selector {
             self.remove_attempt(index, now + RETRY_DELAY);
         } else {
             (self.attempts[index].phase, self.attempts[index].since) = (Phase::Connected, now);
+            if let Some((_, is_answered)) = &mut self.search {
+                *is_answered = true;
+            }
         }
         self.next_check = now;
     }
@@ -257,7 +275,7 @@ impl Selector {
             let failure_time = kept.iter().filter_map(|attempt| self.get_failure_time(attempt, endpoint)).min();
             let worst_rank = kept.last().map_or(0, |attempt| self.get_rank(attempt));
             self.close_surplus(now, &kept_links, worst_rank, endpoint);
-            self.cursor = 0;
+            (self.cursor, self.search) = (0, None);
             if worst_rank < self.policy.link_count && self.attempts.len() == kept_links.len() {
                 self.next_check = failure_time.unwrap_or(self.next_check);
                 return;
@@ -367,10 +385,14 @@ impl Selector {
     }
 
     fn start_attempts(&mut self, now: Instant, lacks_links: bool, rank_limit: usize, endpoint: &mut Endpoint) {
+        let (search_start, is_answered) = *self.search.get_or_insert((now, false));
+        let local_duration = if is_answered { ANSWERED_LOCAL_SEARCH_DURATION } else { LOCAL_SEARCH_DURATION };
+        let is_local = self.local_count > 0 && now < search_start + local_duration;
+        let rank_limit = if is_local { rank_limit.min(self.local_count) } else { rank_limit };
         let attempt_count = if lacks_links { self.policy.race_count.max(self.policy.link_count) } else { 1 };
         for _ in 0..attempt_count {
             let Some(index) = self.find_candidate(now, rank_limit, endpoint) else {
-                if lacks_links {
+                if lacks_links && !is_local {
                     self.close_stalled_link(now, endpoint);
                 }
                 return;

@@ -264,6 +264,8 @@ impl ViewerNode {
                 *index < MAX_CANDIDATE_COUNT
             }
         };
+        let local_count = contacts.iter().filter(|(_, is_remote)| !is_remote).count();
+        self.uplink.selector.set_local_count(if local_count < contacts.len() { local_count } else { 0 });
         let [steering] = self.entropy.generate_array();
         let candidates =
             contacts.into_iter().enumerate().filter(is_kept).map(|(_, (contact, _))| Candidate { contact, steering });

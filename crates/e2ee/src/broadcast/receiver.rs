@@ -85,7 +85,7 @@ impl BroadcastReceiver {
         {
             // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
             self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
-            self.announced = Some(Box::new(Subscription::new(header.clone(), &self.context)));
+            self.announced = Some(Box::new(Subscription::new(header.clone(), self.adopted.is_some(), &self.context)));
             self.advance(now);
         }
     }

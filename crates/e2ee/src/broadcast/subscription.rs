@@ -29,6 +29,8 @@ use crate::output::{Output, SignalError};
 const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
 /// Every hop repairs signals, so a retry matters only when the path has vanished or the publisher is overloaded.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(700);
+/// A restarted publisher answers a large audience over seconds, and early retries would only lengthen its queue.
+const SURGE_RETRY_INTERVAL: Duration = Duration::from_millis(1800);
 const RETRY_INTERVAL_INCREMENT: Duration = Duration::from_millis(200);
 /// The interval stays constant for this many retries, so that a joiner whose first three requests were lost in a
 /// relay's failover still plays within 3 s.
@@ -103,13 +105,15 @@ pub struct Subscription {
     hello_retry: Option<Retry>,
     challenge_retry: Option<Retry>,
     membership: Option<Membership>,
+    /// Whether the next first message competes with those of the whole audience.
+    is_in_surge: bool,
     was_confirmed: bool,
     slice_deadline: Option<Instant>,
     backlog: Backlog,
 }
 
 impl Subscription {
-    pub fn new(header: StreamHeader, context: &Context) -> Self {
+    pub fn new(header: StreamHeader, is_after_restart: bool, context: &Context) -> Self {
         let scope = Scope { stream: header.channel, incarnation: header.incarnation.number };
         Self {
             header,
@@ -118,6 +122,7 @@ impl Subscription {
             hello_retry: Some(Retry::IMMEDIATE),
             challenge_retry: None,
             membership: None,
+            is_in_surge: is_after_restart,
             was_confirmed: false,
             slice_deadline: None,
             backlog: Backlog::default(),
@@ -300,6 +305,10 @@ impl Subscription {
         }
         if self.hello_retry.as_mut().is_some_and(|retry| retry.poll_send(now)) {
             self.send_hello(now, context);
+            if std::mem::take(&mut self.is_in_surge) {
+                self.hello_retry =
+                    Some(Retry { deadline: now + SURGE_RETRY_INTERVAL, send_count: CONSTANT_RETRY_COUNT });
+            }
         }
         let Some(membership) = &mut self.membership else { return };
         if membership.opener.anchor.poll_challenge(now) {

@@ -89,6 +89,9 @@ pub struct BenchArgs {
     /// Run servers and publishers on the first COUNT hosts and clients on the others [default: both on all, in zones]
     #[arg(long, value_name = "COUNT", requires = "shard", help_heading = "Several machines")]
     server_hosts: Option<u32>,
+    /// Run the publishers on the last host, and nothing else there
+    #[arg(long, requires = "shard", help_heading = "Several machines")]
+    publisher_host: bool,
     /// The UDP port of clock probes. Relays and roster nodes use the following ports
     #[arg(long, value_name = "PORT", default_value_t = 7400, requires = "shard", help_heading = "Several machines")]
     base_port: u16,
@@ -144,7 +147,16 @@ impl BenchArgs {
                     "--hosts lists {host_count} hosts for {shard_count} shards"
                 );
                 let hosts = self.hosts.iter().map(|host| settings::resolve_host(host)).collect::<Result<_, _>>()?;
-                (Layout { hosts, shard_index, server_host_count: self.server_hosts, base_port: self.base_port }, None)
+                (
+                    Layout {
+                        hosts,
+                        shard_index,
+                        server_host_count: self.server_hosts,
+                        has_publisher_host: self.publisher_host,
+                        base_port: self.base_port,
+                    },
+                    None,
+                )
             }
         };
         layout.validate(&scenario)?;

@@ -43,6 +43,8 @@ pub struct Layout {
     pub shard_index: u32,
     /// The first hosts run the servers and publishers, and the others the clients. With `None` all run both.
     pub server_host_count: Option<u32>,
+    /// The last host runs the publishers, and nothing else.
+    pub has_publisher_host: bool,
     /// The port of the clock service. The servers' ports follow it.
     pub base_port: u16,
 }
@@ -55,7 +57,13 @@ impl Layout {
             let [second, third] = entropy.generate_array();
             let host = IpAddr::from([127, second.max(1), third, 1]);
             let base_port = LOCAL_PORTS.start + (entropy.generate_u64() % LOCAL_PORTS.len() as u64) as u16;
-            let layout = Self { hosts: vec![host], shard_index: 0, server_host_count: None, base_port };
+            let layout = Self {
+                hosts: vec![host],
+                shard_index: 0,
+                server_host_count: None,
+                has_publisher_host: false,
+                base_port,
+            };
             let reservation = UdpSocket::bind((host, LOCAL_PORTS.start - 1))?;
             layout
                 .create_topology(scenario)
@@ -69,7 +77,8 @@ impl Layout {
 
     /// Checks that the layout can run `scenario`.
     pub fn validate(&self, scenario: &Scenario) -> anyhow::Result<()> {
-        let host_count = self.get_shard_count();
+        let host_count = self.get_shared_host_count();
+        ensure!(host_count > 0, "--publisher-host needs at least 2 hosts");
         if let Some(count) = self.server_host_count {
             ensure!(
                 (1..host_count).contains(&count),
@@ -89,10 +98,16 @@ impl Layout {
         self.hosts.len() as u32
     }
 
+    /// Returns the number of hosts that run servers or clients.
+    fn get_shared_host_count(&self) -> u32 {
+        self.get_shard_count() - u32::from(self.has_publisher_host)
+    }
+
     /// Returns the shard that runs the server or publisher `member`.
     pub fn get_shard(&self, member: Member) -> u32 {
-        let server_host_count = self.server_host_count.unwrap_or(self.get_shard_count());
+        let server_host_count = self.server_host_count.unwrap_or(self.get_shared_host_count());
         match member {
+            Member::Publisher(_) if self.has_publisher_host => self.get_shared_host_count(),
             Member::Relay(index) | Member::Publisher(index) => index % server_host_count,
             // Counted from the last host, so that the largest publisher has no roster node beside it.
             Member::Roster(index) => server_host_count - 1 - index % server_host_count,
@@ -107,7 +122,8 @@ impl Layout {
     /// Returns this shard's index among the shards that run clients, and their number.
     pub fn get_client_shard(&self) -> Option<(u32, u32)> {
         let first_index = self.server_host_count.unwrap_or(0);
-        Some((self.shard_index.checked_sub(first_index)?, self.get_shard_count() - first_index))
+        let (index, count) = (self.shard_index.checked_sub(first_index)?, self.get_shared_host_count() - first_index);
+        (index < count).then_some((index, count))
     }
 
     pub fn create_topology(&self, scenario: &Scenario) -> Topology {
@@ -119,7 +135,7 @@ impl Layout {
         let rosters =
             (0..cluster.roster_count).map(|index| get_address(Member::Roster(index), cluster.relay_count + index));
         let zone_count = match (cluster.zone_count, self.server_host_count) {
-            (0, None) => self.get_shard_count().min(cluster.relay_count),
+            (0, None) => self.get_shared_host_count().min(cluster.relay_count),
             (zone_count, _) => zone_count,
         };
         Topology { relays: relays.collect(), rosters: rosters.collect(), zone_count }
