@@ -19,8 +19,8 @@ use super::GapDetector;
 use super::deficit::FrameDeficit;
 use super::uplink::{Membership, Uplink, UplinkEvent};
 
-/// Longer than a relay's timeout for its parent, so that a fault upstream does not move the viewers.
-const STALL_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A relay that reports the loss of its source gets this time once more, so that a fault upstream moves no viewers.
+const STALL_TIMEOUT: Duration = Duration::from_millis(700);
 /// Bundles stop counting as progress when none of their frames has opened for this long, because a relay that
 /// withholds signals or keys is as useless as one that withholds media.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -131,7 +131,8 @@ pub struct ViewerNode {
     /// Unverified bundles of rejected relays, each with the time at which it is used anyway.
     held_bundles: VecDeque<(Instant, Bytes)>,
     is_video_omitted: bool,
-    is_source_lost: bool,
+    /// When a relay first reported the loss of its source, if no bundle has arrived since.
+    source_lost_since: Option<Instant>,
     state: ViewerState,
     gaps: GapDetector,
     frame_deficit: FrameDeficit,
@@ -173,7 +174,7 @@ impl ViewerNode {
             last_frame: None,
             held_bundles: VecDeque::new(),
             is_video_omitted: false,
-            is_source_lost: false,
+            source_lost_since: None,
             state: ViewerState::Connecting,
             gaps: GapDetector(config.last_position),
             frame_deficit: FrameDeficit::default(),
@@ -306,8 +307,13 @@ impl ViewerNode {
             Message::Reply { payload, .. } => self.receiver.handle_signal(now, &payload),
             // The receiver counts a bad slice and recovers by itself.
             Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
-            Message::SourceLost => self.is_source_lost = true,
-            Message::Welcome { .. } => {}
+            Message::SourceLost if self.source_lost_since.is_none() => {
+                self.source_lost_since = Some(now.instant);
+                if self.media_link == Some(link) {
+                    self.uplink.selector.report_progress(now.instant, link);
+                }
+            }
+            Message::Welcome { .. } | Message::SourceLost => {}
             _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
         }
     }
@@ -388,7 +394,7 @@ impl ViewerNode {
             self.is_video_omitted = bundle.entries.iter().any(|entry| matches!(entry, Entry::Omitted(_)))
                 || (self.is_video_omitted && !has_video);
         }
-        self.is_source_lost = false;
+        self.source_lost_since = None;
         let is_rejoining = self.receiver.key_cursor().is_some_and(|cursor| cursor.incarnation != bundle.incarnation);
         let unreadable_timeout = if is_rejoining { REJOIN_TIMEOUT } else { UNREADABLE_TIMEOUT };
         if self.unreadable_since.is_none_or(|since| now.instant < since + unreadable_timeout) {
@@ -469,7 +475,8 @@ impl ViewerNode {
             (Some(_), true) => ViewerState::Paused,
             (Some(_), false) => ViewerState::Reconnecting,
             (None, true)
-                if self.is_source_lost || self.first_admission.is_some_and(|time| now >= time + PLAYING_TIMEOUT) =>
+                if find_earliest([self.source_lost_since, self.first_admission])
+                    .is_some_and(|time| now >= time + PLAYING_TIMEOUT) =>
             {
                 ViewerState::Paused
             }

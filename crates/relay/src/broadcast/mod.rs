@@ -31,8 +31,8 @@ const PARENT_POLICY: SelectorPolicy = SelectorPolicy {
 const STANDBY_TIMEOUT: Duration = Duration::from_millis(350);
 /// It gives that up once a parent has delivered for this long again.
 const STANDBY_RELEASE_DELAY: Duration = Duration::from_secs(5);
-/// Without a new bundle for this long, the relay tells its viewers.
-const SOURCE_LOSS_TIMEOUT: Duration = Duration::from_millis(1100);
+/// Without a new bundle for this long, the relay tells its viewers, who then wait longer for it.
+const SOURCE_LOSS_TIMEOUT: Duration = Duration::from_millis(480);
 /// A parent that is more bundles behind than this is not making progress.
 const MAX_PARENT_LAG_COUNT: u64 = 25;
 /// A stream that nobody needs is kept this long, for the next viewer.
