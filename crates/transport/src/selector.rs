@@ -11,7 +11,7 @@ use crate::{Endpoint, Event, LinkId};
 /// A relay is suspect after this much silence plus one and a half round trips. Pings start well before.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(350);
 /// While links are lacking, more candidates are tried at this interval.
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_ATTEMPT_COUNT: usize = 5;
 /// A search is limited to the local candidates for this long, and for longer once one of them has answered.
 const LOCAL_SEARCH_DURATION: Duration = Duration::from_millis(600);
@@ -46,7 +46,7 @@ pub struct Candidate {
 pub struct SelectorPolicy {
     /// The number of healthy links to keep.
     pub link_count: usize,
-    /// How many candidates are tried at once. The least loaded of those that answer is used.
+    /// How many candidates are tried at once. Of those that answer, the earliest or the least loaded is used.
     pub race_count: usize,
     /// Whether to move back to an earlier candidate when it returns.
     pub prefers_earlier: bool,

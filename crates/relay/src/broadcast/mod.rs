@@ -23,7 +23,7 @@ use crate::{Context, signal, tree};
 /// Shorter than the viewers' timeout, so that a relay changes its parent before they give up on it.
 const PARENT_POLICY: SelectorPolicy = SelectorPolicy {
     link_count: 1,
-    race_count: 1,
+    race_count: 2,
     prefers_earlier: true,
     stall_timeout: Some(Duration::from_millis(550)),
 };
@@ -264,6 +264,8 @@ impl Broadcast {
             }
         }
         if sequence > previous_sequence {
+            // Other relays go first, so that a backlog of viewers here does not delay theirs.
+            self.neighbors.keys().for_each(|neighbor| content.fanout.serve_link(now, *neighbor, context.endpoint));
             (self.source, self.last_progress, self.is_source_lost) = (Some(link), now, false);
         }
     }

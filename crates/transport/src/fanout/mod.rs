@@ -131,6 +131,13 @@ impl Fanout {
         served_links
     }
 
+    /// Hands a batch to `link` ahead of its turn, if it is subscribed and lacks bundles.
+    pub fn serve_link(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
+        if let Some(feed) = self.feeds.get_mut(&link).filter(|feed| feed.next_index < self.cache.get_end_index()) {
+            feed.send_batch(now, link, &mut self.cache, endpoint);
+        }
+    }
+
     /// Drops the bundles that every feed has sent, for an owner that expects no more subscriptions.
     pub fn discard_sent(&mut self) {
         self.cache.discard_before(self.feeds.values().map(|feed| feed.next_index).min().unwrap_or(u64::MAX));
