@@ -14,13 +14,13 @@ use crate::link::Delivery;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Event {
-    /// A link from [`Endpoint::connect`] is established.
+    /// A link from [`Endpoint::connect`](super::Endpoint::connect) is established.
     Connected { link: LinkId },
     /// A peer has finished a handshake and proved its address. It is anonymous so far.
     Accepted { link: LinkId },
     /// The next message of `flow`.
     Message { link: LinkId, flow: Flow, payload: Bytes },
-    /// The payload of [`Endpoint::send_datagram`].
+    /// The payload of [`Endpoint::send_datagram`](super::Endpoint::send_datagram).
     Datagram { link: LinkId, payload: Bytes },
     /// The link timed out, overflowed or was closed by the peer.
     Closed { link: LinkId },
