@@ -8,6 +8,7 @@ use crate::packet::{ArrivalReport, Train, to_timestamp};
 
 /// The path's minimum delay is taken over the last one to two of these periods, so it follows a route change.
 const BASE_DELAY_PERIOD: Duration = Duration::from_secs(4);
+const MIN_RATE_TRAIN_LENGTH: u32 = 2400;
 const MIN_BURST_TIMEOUT: Duration = Duration::from_millis(12);
 
 #[derive(Default)]
@@ -30,6 +31,8 @@ pub struct Arrivals {
     /// How long the bottleneck takes for one byte, smoothed.
     byte_time_us: f32,
     fastest_train: Train,
+    /// A lower bound of the bottleneck's bytes per second, from the latest report that had a long train.
+    pub receive_rate: f64,
 }
 
 impl Arrivals {
@@ -65,6 +68,9 @@ impl Arrivals {
 
     pub fn take_report(&mut self, now: Instant) -> ArrivalReport {
         self.compare_train();
+        if self.fastest_train.length >= MIN_RATE_TRAIN_LENGTH {
+            self.receive_rate = self.fastest_train.get_rate_bound();
+        }
         let base_delay = self.base_delays[0].min(self.base_delays[1]);
         ArrivalReport {
             echoed_timestamp: self.latest.0.wrapping_add((now - self.latest.1).as_millis() as u16),

@@ -59,6 +59,8 @@ pub enum Message {
     StatusRequest,
     /// The answer to a status request.
     Status(RelayStatus),
+    /// A viewer that changes relays states the bytes per second that its previous link carried at least.
+    ReceiveRate(u32),
 }
 
 /// Names the link's stream and proves the initiator's right to it.

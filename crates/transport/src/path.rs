@@ -11,6 +11,7 @@ use crate::packet::{ArrivalReport, Train, to_timestamp};
 
 /// Rates are in bytes per second.
 const INITIAL_RATE: f64 = 250_000.0;
+const MAX_HINTED_RATE: f64 = 1_500_000.0;
 const MIN_RATE: f64 = 6_000.0;
 const MAX_RATE: f64 = 125_000_000.0;
 /// The first burst fits the queue of a 500 kbit/s link.
@@ -117,6 +118,14 @@ impl Path {
         self.is_rate_measured
     }
 
+    /// Starts from the `rate` that the peer measured on another link, instead of probing up to it.
+    pub fn apply_rate_hint(&mut self, rate: f64) {
+        if !self.is_rate_measured && self.rate < rate.min(MAX_HINTED_RATE) {
+            self.set_rate(rate.min(MAX_HINTED_RATE), false);
+            self.tokens = self.get_burst_length();
+        }
+    }
+
     pub fn handle_report(&mut self, now: Instant, report: ArrivalReport) {
         if report.expected_count == 0 || report.expected_count < self.last_report.expected_count {
             return;
@@ -203,7 +212,7 @@ impl Path {
     }
 
     fn get_burst_length(&self) -> f64 {
-        if self.last_report.expected_count == 0 {
+        if self.last_report.expected_count == 0 && self.rate == INITIAL_RATE {
             return INITIAL_BURST_LENGTH;
         }
         (self.rate * BURST_DURATION_S).clamp(MIN_BURST_LENGTH, MAX_BURST_LENGTH)

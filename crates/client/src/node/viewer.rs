@@ -278,6 +278,10 @@ impl ViewerNode {
             match event {
                 _ if self.has_ended() => {}
                 UplinkEvent::Activated(link) => {
+                    if let Some(status) = self.media_link.and_then(|previous| self.uplink.endpoint.get_status(previous))
+                    {
+                        self.uplink.endpoint.send(link, &Message::ReceiveRate(status.receive_rate as u32));
+                    }
                     self.unreadable_since = None;
                     self.send_subscription(link);
                 }

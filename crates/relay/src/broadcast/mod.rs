@@ -185,6 +185,7 @@ impl Broadcast {
     pub fn handle_message(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole, message: Message) {
         use PeerRole::{Child, Parent, Publisher, Viewer};
         match (role, message) {
+            (Viewer, Message::ReceiveRate(rate)) => context.endpoint.apply_rate_hint(link, rate),
             (Viewer, Message::FollowKeys(cursor)) => {
                 self.audience.set_cursor(context.endpoint, self.content.as_mut(), link, cursor)
             }

@@ -165,6 +165,13 @@ impl Endpoint {
         }
     }
 
+    /// Raises the rate estimate of a new `link` to the `rate` that its peer has measured, up to 1.5 MB/s.
+    pub fn apply_rate_hint(&mut self, link: LinkId, rate: u32) {
+        if let Some(link) = self.get_link_mut(link) {
+            link.apply_rate_hint(rate.into());
+        }
+    }
+
     /// Sets the load that handshake responses state.
     pub fn set_load(&mut self, load: u32) {
         if let Some(responder) = &mut self.responder {

@@ -50,6 +50,8 @@ pub struct LinkStatus {
     pub rate: f64,
     /// Whether `rate` is a measured bottleneck rather than a lower bound.
     pub is_rate_measured: bool,
+    /// A lower bound of the bottleneck rate from the peer, in bytes per second; 0 if unknown.
+    pub receive_rate: f64,
     /// The bytes of media that the pacer holds back.
     pub queued_media_length: usize,
     /// The load that the responder stated in the handshake.
@@ -142,6 +144,7 @@ impl Link {
             last_received: self.last_received,
             loss: self.path.loss(),
             rate: self.path.rate(),
+            receive_rate: self.arrivals.receive_rate,
             is_rate_measured: self.path.is_rate_measured(),
             queued_media_length: self.senders[Flow::Media as usize].get_queued_length(),
             peer_load: self.peer_load,
@@ -156,6 +159,10 @@ impl Link {
     pub fn authorize(&mut self, limits: ReceiveLimits) {
         self.limits = limits;
         self.authorization_deadline = None;
+    }
+
+    pub fn apply_rate_hint(&mut self, rate: f64) {
+        self.path.apply_rate_hint(rate);
     }
 
     pub fn start_close(&mut self, now: Instant) {

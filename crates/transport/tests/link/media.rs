@@ -149,3 +149,16 @@ fn stream_resumes_after_an_outage() {
     let outcome = session.play(5000);
     assert!(outcome.has_all_bundles(5) && outcome.get_p99_ms() < 500);
 }
+
+#[test]
+fn rate_hint_from_the_previous_link_shortens_the_catch_up() {
+    let mut previous = Session::start(create_profile(0.0, 80.0), 1);
+    previous.play(3000);
+    let rate = previous.pair.client.node().get_status(previous.pair.client_link).unwrap().receive_rate;
+    let [unhinted_count, hinted_count] = [0, rate as u32].map(|hint| {
+        let mut session = Session::start(create_profile(0.0, 80.0), 2);
+        session.pair.server.apply_rate_hint(session.pair.server_link, hint);
+        session.play(150).video_count
+    });
+    assert!(hinted_count >= 2 * unhinted_count + 10, "{hinted_count} bundles with the hint, {unhinted_count} without");
+}
