@@ -76,3 +76,15 @@ to save CPU. Figures are medians, with the range in parentheses.
 | evening, wire ratio at home | 1.173 | 1.225 |
 | capacity, viewers per core | 4,529 (4,491 to 4,797) | 5,900 (5,770 to 5,916) |
 | capacity, delay p50 / p99 | 69 / 142 | 125 / 251 |
+
+## Comparison with `c29a8a6`
+
+Alternating runs on an otherwise idle machine, three of each. Figures are viewers per relay core, in run order.
+
+| Workload | Baseline | Runs within bounds | `c29a8a6` | Runs within bounds |
+| --- | --- | --- | --- | --- |
+| `capacity.toml` | 4,731, 4,576, 4,615 | 3 | 5,522, 4,804, 5,467 | 3 |
+| `capacity-lossy.toml` | 3,313, 3,155, 3,129 | 1 | 3,842, 3,519, 3,872 | 3 |
+| `capacity.toml`, viewers without GRO | 2,803, 2,857, 2,778 | 0 | 3,285, 3,055, 3,152 | 2 |
+
+The medians rose by 12 to 22%. The median delay on clean links rose from 70 to 113 ms.

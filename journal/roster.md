@@ -49,7 +49,7 @@ lists all runs of one series. Requests include the handshakes of a new client.
 The start varied with the machine's load: later runs took 2.3–6.0 s. The publisher received at most 1.01 revocations per stored one, so
 digests do replace the other nodes' fetches.
 
-The first view against 1,000,000 removals is close to its bound of 3 s. The 17 MB arrive at the link's rate estimate,
+At `c29a8a6` one run of the first view against 1,000,000 removals took 1.13 s. In the runs above it was close to its bound of 3 s. The 17 MB arrive at the link's rate estimate,
 which stayed at 7.8–9.6 MB/s: it rises only to a train's length divided by its spread plus 10 ms, and a burst has at most
 128,000 B. A first guess, the 48,000 B that a flow sends per turn, was wrong: 128,000 B gave 2.39 s. Four
 overlapping runs at a load average of up to 79 took 2.72, 2.89, 2.95 and 3.35 s, so one missed the bound.
