@@ -40,5 +40,5 @@ target of 1.3. The generator needs 57 cores, so the scenario does not fit one 32
 
 The first guess was that 132 kbit/s is at the edge of the network. The failure at 64 kbit/s contradicts a limit in bytes,
 though not one in packets. In that run relays counted 53,450 link timeouts, calls counted 11,448 and viewers only 192; the
-slowest removal took 22 s to confirm, and the slowest call setup 19.4 s. So links between servers failed for about 20 s. A
+slowest removal took 22 s to confirm, and the slowest call setup 19.4 s.  A
 regression in the failover changes between B and F is possible and was not bisected.
