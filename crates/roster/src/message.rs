@@ -20,7 +20,7 @@ pub const MAX_DIGEST_COUNT: usize = 8;
 pub type Revocation = (SubscriberId, Serial);
 /// A revocation with its channel.
 pub type Entry = (StreamId, Revocation);
-/// The sum of the hashes of a set of registers. It does not depend on the order in which they were merged.
+/// The sum of one term for each register of a set. It does not depend on the order in which they were merged.
 pub type Digest = u128;
 
 /// A random value that names one instance of a node.

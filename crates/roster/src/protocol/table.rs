@@ -28,6 +28,17 @@ fn hash_register(channel: &StreamId, key: &[u8], value: u64) -> Digest {
     Digest::from_be_bytes(truncate(&hash_parts("blindrelay register", &[&channel.0, key, &value.to_be_bytes()])))
 }
 
+/// Returns what a revoked serial adds to a digest: a hash in the high 64 bits, and the serial in the low 64 bits.
+///
+/// An administrator chooses the subscriber IDs, and can find some whose hashes cancel that of a later removal. The sum
+/// of the serials only increases, so a log never returns to an earlier digest, which would hide that removal.
+fn get_digest_term(channel: &StreamId, subscriber: &SubscriberId, Serial(serial): Serial) -> Digest {
+    match serial {
+        0 => 0,
+        _ => hash_register(channel, &subscriber.0, serial.into()) << u64::BITS | Digest::from(serial),
+    }
+}
+
 impl Table {
     pub fn log(&self) -> &ChangeLog<Entry> {
         &self.log
@@ -64,11 +75,8 @@ impl Table {
         if serial <= *register {
             return false;
         }
-        let hash_serial = |Serial(value)| match value {
-            0 => 0,
-            _ => hash_register(&channel, &subscriber.0, value.into()),
-        };
-        let digest_delta = hash_serial(serial).wrapping_sub(hash_serial(std::mem::replace(register, serial)));
+        let old_term = get_digest_term(&channel, &subscriber, std::mem::replace(register, serial));
+        let digest_delta = get_digest_term(&channel, &subscriber, serial).wrapping_sub(old_term);
         state.log.push((subscriber, serial), digest_delta);
         self.log.push(entry, digest_delta);
         true
@@ -97,5 +105,67 @@ impl Table {
         let empty = Channel::default();
         let state = self.channels.get(channel).unwrap_or(&empty);
         ProbeReply { incarnation: state.incarnation, page: state.log.read_page(boot, request, max_entry_count) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    const CHANNEL: StreamId = StreamId([1; 16]);
+    /// Each level of the search tree cancels this many bits of the sum.
+    const LEVEL_BITS: u32 = 10;
+    const LEVEL_COUNT: u32 = 12;
+    /// A quarter more than 2^`LEVEL_BITS`, so that the lists do not shrink from level to level.
+    const LIST_LENGTH: usize = 1280;
+
+    fn create_subscriber(index: u32) -> SubscriberId {
+        SubscriberId(u128::from(index).to_be_bytes())
+    }
+
+    fn hash_subscriber(index: u32) -> Digest {
+        hash_register(&CHANNEL, &create_subscriber(index).0, 1)
+    }
+
+    /// Wagner's generalized birthday algorithm. Returns sets of 2^`level` new indices, each with the sum of its hashes
+    /// and `offset`. The low `level * LEVEL_BITS` bits of each sum are zero, and all bits at `LEVEL_COUNT`.
+    fn find_cancelling_sets(level: u32, offset: Digest, next_index: &mut u32) -> Vec<(Digest, Vec<u32>)> {
+        if level == 0 {
+            let indices = *next_index..*next_index + LIST_LENGTH as u32;
+            *next_index = indices.end;
+            return indices.map(|index| (hash_subscriber(index).wrapping_add(offset), vec![index])).collect();
+        }
+        let [left, right] = [offset, 0].map(|offset| find_cancelling_sets(level - 1, offset, next_index));
+        let mask = if level == LEVEL_COUNT { Digest::MAX } else { (1 << (level * LEVEL_BITS)) - 1 };
+        let mut by_complement = HashMap::<_, Vec<_>>::new();
+        right.iter().for_each(|set| by_complement.entry(set.0.wrapping_neg() & mask).or_default().push(set));
+        let pairs = left
+            .iter()
+            .flat_map(|set| by_complement.get(&(set.0 & mask)).into_iter().flatten().map(move |other| (set, other)));
+        pairs
+            .take(LIST_LENGTH)
+            .map(|(set, other)| (set.0.wrapping_add(other.0), [&set.1[..], &other.1].concat()))
+            .collect()
+    }
+
+    #[test]
+    fn revocations_with_cancelling_hashes_do_not_hide_a_later_removal() {
+        let (mut table, boot) = (Table::default(), BootId([0; 16]));
+        let mut request = PageRequest { nonce: 0, cursor: None, digests: Vec::new() };
+        let mut merge_and_probe = |indices: &[u32]| {
+            indices
+                .iter()
+                .for_each(|index| _ = table.merge_revocation((CHANNEL, (create_subscriber(*index), Serial(1)))));
+            let page = table.read_channel(boot, &CHANNEL, &request, usize::MAX / 2).page;
+            request.cursor = Some(page.cursor);
+            request.digests.push(page.digest);
+            page.entries
+        };
+        merge_and_probe(&[0]);
+        let (_, cancelling_indices) = find_cancelling_sets(LEVEL_COUNT, hash_subscriber(1), &mut 2).remove(0);
+        merge_and_probe(&cancelling_indices);
+        assert_eq!(merge_and_probe(&[1]), [(create_subscriber(1), Serial(1))]);
     }
 }
