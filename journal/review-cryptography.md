@@ -55,3 +55,29 @@ The [threat model](../docs/threat-model.md#what-a-hostile-party-can-still-disrup
 | Freshness | Every anchor is a send time of the receiver's own request, so delay only increases an age |
 | Secrets | These crates have one log statement, for a storage error. `Identity` and `Invite` print no secret, and other key types have no `Debug` |
 | Amplification | A response or cookie is about as long as its initiation or shorter. A new address gets one 37-byte challenge for a packet of at least 29 bytes |
+
+## Second review
+
+Another language model, which also wrote none of the code, read the later changes: failover, the rate hint, backpressure,
+drain, held bundles, the frame deficit and the signal queues. It then read sealing and opening, the key tree, both
+end-to-end handshakes, the removal path and key storage again. It too knew the specifications from memory.
+
+**Fixed: an administrator could hide a later removal (P3).** A roster digest was a sum of 128-bit hashes, which is not
+collision resistant. Wagner's algorithm finds 4,096 subscriber IDs that cancel the hash of a chosen future removal in
+about 4 s. That removal returned the log to a digest that the publisher held, so every node skipped it, even if the
+administrator had been revoked in between. The low half of a digest is now the sum of the serials, so a log never
+repeats one (`revocations_with_cancelling_hashes_do_not_hide_a_later_removal`). Two different sets with equal sums can
+still collide, so an administrator who writes them to different nodes can keep those nodes apart. That case is reasoned,
+not tested. Closing it needs a hash keyed with a secret of the roster nodes, which they do not share today.
+
+The review reproduced three more defects with relays on loopback, and left them open:
+
+| Finding | Observed | Remedy |
+| --- | --- | --- |
+| A source ignores a manifest that revokes the reporter | It accepted the manifest, and the reporter still received 200 frames | Verify the pass again when the manifest changes |
+| Heartbeats have no timestamp, and each counts as progress | A relay stored those of 25 idle seconds and sent one every 450 ms. Its viewer stayed paused for 50 s of a live broadcast | Sign a timestamp in each bundle and apply I7 to it. Count no progress for a viewer that stays unadmitted |
+| Backpressure delays frames before they get their timestamp | A live source of 3.2 Mbit/s on a 1.6 Mbit/s link: after 5 s of input, a call accepted a frame 7.1 s after its capture | Let a live source drop frames instead of waiting |
+
+Read without a finding: the rate hint gives a viewer less than its own arrival reports do, and only on a validated address.
+Held bundles are verified before use and are limited in number. Reported loss is clamped, so a backlog is always finite.
+A frame that waits for backpressure fails when its call ends, a round trip before another call can start.
