@@ -1,5 +1,6 @@
 //! Threads for computation, such as handshakes, that must not delay a node's thread.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -14,11 +15,13 @@ const MAX_THREAD_COUNT: usize = 8;
 pub type Task<R> = Box<dyn FnOnce() -> R + Send>;
 
 /// Runs jobs that return `R`. Threads start on demand and end with the pool.
+///
+/// A job that panics has no result, and does not affect other jobs.
 pub struct JobPool<R> {
     task_sender: Sender<Task<R>>,
     task_receiver: Arc<Mutex<Receiver<Task<R>>>>,
-    result_sender: Sender<R>,
-    result_receiver: Receiver<R>,
+    result_sender: Sender<Option<R>>,
+    result_receiver: Receiver<Option<R>>,
     waker: Option<Waker>,
     pending_count: usize,
     thread_count: usize,
@@ -60,9 +63,10 @@ impl<R: Send + 'static> JobPool<R> {
 
     /// Returns the result of a completed job, without blocking.
     pub fn take_result(&mut self) -> Option<R> {
-        let result = self.result_receiver.try_recv().ok()?;
-        self.pending_count -= 1;
-        Some(result)
+        self.result_receiver.try_iter().find_map(|result| {
+            self.pending_count -= 1;
+            result
+        })
     }
 
     fn spawn_thread(&self) -> std::io::Result<thread::JoinHandle<()>> {
@@ -70,7 +74,7 @@ impl<R: Send + 'static> JobPool<R> {
         // The closure releases the lock before the task runs.
         let receive_task = move || tasks.lock().ok()?.recv().ok();
         thread::Builder::new().name("blindrelay-job".into()).spawn(move || {
-            while receive_task().is_some_and(|task| results.send(task()).is_ok()) {
+            while receive_task().is_some_and(|task| results.send(catch_unwind(AssertUnwindSafe(task)).ok()).is_ok()) {
                 if let Some(waker) = &waker {
                     waker.wake();
                 }
