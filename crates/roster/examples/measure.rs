@@ -8,13 +8,13 @@ mod fixture;
 
 use std::error::Error;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant as Stopwatch};
+use std::time::{Duration, Instant};
 
 use blindrelay_net::{Direction, EventLoop, Impaired, LinkProfile, Socket, get_now};
-use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Role};
+use blindrelay_proto::{Entropy, Node, Role};
 use blindrelay_roster::server::{ServerConfig, ServerHandle, run_with};
 use blindrelay_roster::storage::DiskStorage;
-use blindrelay_roster::{AdminEvent, AdminNode, RequestId, RosterConfig, RosterNode};
+use blindrelay_roster::{AdminEvent, AdminNode, RequestId, RosterConfig};
 use fixture::{CHANNEL, NEVER, Organization, create_records, create_subscribers};
 
 const LOOPBACK: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
@@ -23,28 +23,6 @@ fn impair_node<N: Node>(node: N, profile: LinkProfile) -> Impaired<N> {
     let mut impaired = Impaired::new(node, Entropy::from_system().generate_u64());
     impaired.set_default(Direction::Outbound, profile);
     impaired
-}
-
-struct ImpairedServer(Impaired<RosterNode>);
-
-impl AsMut<RosterNode> for ImpairedServer {
-    fn as_mut(&mut self) -> &mut RosterNode {
-        self.0.node_mut()
-    }
-}
-
-impl Node for ImpairedServer {
-    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.0.handle_datagram(now, source, datagram);
-    }
-
-    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
-        self.0.advance(now, outbox);
-    }
-
-    fn poll_timeout(&self) -> Option<Instant> {
-        self.0.poll_timeout()
-    }
 }
 
 /// A node with its own socket.
@@ -71,9 +49,12 @@ fn time_request(
     label: &str,
     start_request: impl FnOnce(&mut AdminNode) -> RequestId,
 ) -> Result<(), Box<dyn Error>> {
-    let (start, mut event) = (Stopwatch::now(), None);
+    let (start, mut event) = (Instant::now(), None);
     start_request(admin.node.node_mut());
-    admin.run_until(|admin| admin.poll_event().map(|ended| event = Some(ended)).is_some());
+    admin.run_until(|admin| {
+        event = admin.poll_event();
+        event.is_some()
+    });
     if let Some(AdminEvent::Failed { error, .. }) = event {
         return Err(error.into());
     }
@@ -83,12 +64,12 @@ fn time_request(
 
 /// Removes 100 subscribers a second for 20 s, each in its own request, and returns the sorted latencies.
 fn remove_steadily(mut admin: Client<AdminNode>, first_index: usize) -> Vec<Duration> {
-    let (start, mut start_times, mut latencies) = (Stopwatch::now(), std::collections::HashMap::new(), Vec::new());
+    let (start, mut start_times, mut latencies) = (Instant::now(), std::collections::HashMap::new(), Vec::new());
     admin.run_until(|admin| {
         let index = start_times.len();
         if index < 2_000 && start.elapsed() >= Duration::from_millis(10 * index as u64) {
             let subscribers = create_subscribers(first_index + index..first_index + index + 1);
-            start_times.insert(admin.start_removal(get_now(), CHANNEL, subscribers), Stopwatch::now());
+            start_times.insert(admin.start_removal(get_now(), CHANNEL, subscribers), Instant::now());
         }
         while let Some(event) = admin.poll_event() {
             assert!(matches!(event, AdminEvent::Removed { .. }), "{event:?}");
@@ -115,12 +96,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     for slot in 0..node_count {
         DiskStorage::open(&get_path(slot))?.0.append(&create_records(0..stored_count))?;
     }
-    let (start, mut handles) = (Stopwatch::now(), Vec::new());
+    let (start, mut handles) = (Instant::now(), Vec::new());
     for (slot, socket) in sockets.into_iter().enumerate() {
         let node = RosterConfig::new(organization.nodes[slot].clone(), organization.create_trust());
         let (config, handle) = (ServerConfig { node, database_path: get_path(slot) }, ServerHandle::default());
         handles.push(handle.clone());
-        let wrap_node = move |node| ImpairedServer(impair_node(node, profile));
+        let wrap_node = move |node| impair_node(node, profile);
         std::thread::spawn(move || run_with(config, socket, &handle, |_| {}, wrap_node).expect("the server starts"));
     }
     while !handles.iter().all(|handle| handle.get_stats().status.is_serving) {
@@ -143,7 +124,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let removals = std::thread::spawn(move || remove_steadily(admin, stored_count + 4_000));
     let signer = organization.create_signer(Role::Publisher(CHANNEL), NEVER);
     let (start, mut publisher) =
-        (Stopwatch::now(), Client::new(organization.create_publisher(signer, CHANNEL), profile)?);
+        (Instant::now(), Client::new(organization.create_publisher(signer, CHANNEL), profile)?);
     publisher.run_until(|publisher| publisher.incarnation.is_some());
     println!("publisher registered: {:.2?}", start.elapsed());
     publisher.run_until(|publisher| publisher.view_time.is_some());

@@ -194,6 +194,12 @@ impl<N> Impaired<N> {
     }
 }
 
+impl<N> AsMut<N> for Impaired<N> {
+    fn as_mut(&mut self) -> &mut N {
+        &mut self.node
+    }
+}
+
 impl<N: Node> Node for Impaired<N> {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         let length = datagram.len();
