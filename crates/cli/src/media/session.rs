@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use blindrelay_client::{Error, Frame, NetworkOptions, SealError};
 use blindrelay_net::LinkProfile;
 use clap::Args;
@@ -21,6 +21,8 @@ use crate::expiry::parse_duration;
 use crate::failure::{FailureKind, failure};
 use crate::output::Output;
 
+/// The name of a client's final state.
+const ENDED_STATE_NAME: &str = "ended";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a frame from standard input is offered again before the session is established.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -70,7 +72,7 @@ impl State {
     }
 
     pub fn ended(reason: impl ToString, failure_kind: Option<FailureKind>) -> Self {
-        Self { failure_kind, ..Self::new("ended", reason) }
+        Self { failure_kind, ..Self::new(ENDED_STATE_NAME, reason) }
     }
 }
 
@@ -272,7 +274,41 @@ impl<C: Client> Session<'_, C> {
                 Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),
             }
         }
-        let State { failure_kind, message, .. } = last_state;
+        let State { name, failure_kind, message, .. } = last_state;
+        ensure!(name == ENDED_STATE_NAME, "the client thread exited unexpectedly in the state {name:?}");
         failure_kind.map_or(Ok(()), |kind| Err(crate::failure::Failure { kind, message }.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reports its states, and then the end of its events.
+    struct ScriptedClient(RefCell<std::vec::IntoIter<State>>);
+
+    impl Client for ScriptedClient {
+        fn get_unreached_message(&self) -> Option<&'static str> {
+            None
+        }
+
+        async fn next_update(&self) -> Option<Update> {
+            self.0.borrow_mut().next().map(Update::State)
+        }
+
+        async fn close(&self) {}
+    }
+
+    async fn run_states(states: Vec<State>) -> Result<()> {
+        let options = SessionOptions { duration: None, loss_percent: 0 };
+        let client = ScriptedClient(states.into_iter().into());
+        run_session(Output { is_json: true }, &options, &client, None, Sink::Discard).await
+    }
+
+    #[tokio::test]
+    async fn client_that_exits_without_a_final_state_is_a_failure() {
+        run_states(vec![State::established("live", ""), State::ended("stopped", None)]).await.unwrap();
+        let error = run_states(vec![State::established("live", "")]).await.unwrap_err();
+        assert_eq!(error.to_string(), "the client thread exited unexpectedly in the state \"live\"");
     }
 }
