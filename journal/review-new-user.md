@@ -5,5 +5,6 @@ the quick start and all 301 tests passed.
 
 Fixed: the README's time for the demo left out the first build, and the video example did not name its prerequisites.
 
-Left alone: output of several commands in one terminal is not labelled, the statistics line has no legend, and two messages
-read oddly ("remove briefing" in the demo, and "invites: accepting 0").
+Fixed later: the output of several commands mixed in one terminal, so the quick start sends background commands to log
+files. The statistics had no legend, so the demo explains its terms. "remove briefing" and "invites: accepting 0" now
+read "remove 1 viewer from briefing" and "invites: none is left, so no source can call".

@@ -20,6 +20,7 @@ use super::source::{Source, SourceOptions};
 use crate::commands::invite::{ReporterOptions, load_invites};
 use crate::context::{Context, MANIFEST_PATH, load_access_envelope};
 use crate::failure::{FailureKind, classify_refusal};
+use crate::output::format_count;
 
 /// How often a listener reads its invites again.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
@@ -112,7 +113,7 @@ impl Party {
                 let invite_count = list.entries.len();
                 // This fails only if the client has ended, which the session reports.
                 let _ = self.call.set_invites(list.entries.into_values()).await;
-                let text = format_args!("invites: accepting {invite_count}");
+                let text = describe_invites(invite_count);
                 context.output.print_notice(json!({ "event": "invites", "invite_count": invite_count }), text);
             }
         }
@@ -143,6 +144,13 @@ impl Party {
                 State::ended(reason, failure_kind)
             }
         }
+    }
+}
+
+fn describe_invites(invite_count: usize) -> String {
+    match invite_count {
+        0 => "invites: none is left, so no source can call".to_owned(),
+        _ => format!("invites: the list now has {}", format_count(invite_count, "invite")),
     }
 }
 

@@ -1,4 +1,4 @@
-use crate::support::{Cluster, Process};
+use crate::support::{BINARY, Cluster, Process};
 
 fn get_safety_code(process: &Process) -> String {
     let event = process.get_events("state").into_iter().rfind(|event| event["state"] == "connected").unwrap();
@@ -22,6 +22,17 @@ fn call_carries_media_both_ways_and_the_listener_takes_the_next_one() {
     second_caller.wait_for_frames();
     listener.terminate();
     second_caller.assert_exit(0);
+}
+
+#[test]
+fn listener_describes_each_change_of_its_invites() {
+    let cluster = Cluster::start(1, 1);
+    let listener = Process::spawn(&mut cluster.create_command(BINARY, "call listen"));
+    listener.wait_for_stderr("listening for calls");
+    cluster.run_command("invite create source");
+    listener.wait_for_stderr("invites: the list now has 1 invite\n");
+    cluster.run_command("invite revoke source");
+    listener.wait_for_stderr("invites: none is left, so no source can call\n");
 }
 
 #[test]

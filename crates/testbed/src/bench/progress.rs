@@ -40,7 +40,7 @@ impl ProgressDisplay {
         let Progress { viewer_count, playing_count, call_count, frame_count, removal_count } = progress;
         let status = format!(
             "{playing_count}/{viewer_count} viewers playing, {call_count} calls, {removal_count} removed, \
-             {frame_count} frames checked, lag {lag_ms} ms"
+             {frame_count} frames checked, generator lag {lag_ms} ms"
         );
         if let Some(bar) = &self.bar {
             bar.set_position(time.as_secs());

@@ -22,7 +22,7 @@ impl Display for Distribution {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         match (self.p50, self.p99, self.max) {
             (Some(p50), Some(p99), Some(max)) => {
-                write!(formatter, "p50 {p50}, p99 {p99}, max {max} ms of {}", self.count)
+                write!(formatter, "p50 {p50}, p99 {p99}, max {max} ms (count {})", self.count)
             }
             _ => formatter.write_str("none"),
         }

@@ -172,13 +172,17 @@ impl fmt::Display for Target {
 
 impl fmt::Display for Event {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let count = self.count;
+        let (viewers, verb_suffix) = if count == 1 { ("viewer", "s") } else { ("viewers", "") };
         match &self.action {
-            Action::Fault { effect, target, .. } => write!(formatter, "{} {target}", <&str>::from(effect)),
-            Action::Join(name) => write!(formatter, "join {name}"),
-            Action::Leave(name) => write!(formatter, "leave {name}"),
-            Action::Remove(name) => write!(formatter, "remove {name}"),
-        }?;
-        if self.count == 1 { Ok(()) } else { write!(formatter, " x{}", self.count) }
+            Action::Fault { effect, target, .. } => {
+                write!(formatter, "{} {target}", <&str>::from(effect))?;
+                if count == 1 { Ok(()) } else { write!(formatter, " x{count}") }
+            }
+            Action::Join(name) => write!(formatter, "{count} {viewers} join{verb_suffix} {name}"),
+            Action::Leave(name) => write!(formatter, "{count} {viewers} leave{verb_suffix} {name}"),
+            Action::Remove(name) => write!(formatter, "remove {count} {viewers} from {name}"),
+        }
     }
 }
 

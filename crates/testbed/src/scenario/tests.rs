@@ -43,6 +43,18 @@ fn invalid_input_gives_one_line_with_the_cause() {
 }
 
 #[test]
+fn event_descriptions_name_what_is_counted() {
+    for (keys, expected) in [
+        ("action = 'remove'\nbroadcast = 'news'", "remove 1 viewer from news"),
+        ("action = 'join'\nbroadcast = 'news'\ncount = 500", "500 viewers join news"),
+        ("action = 'leave'\nbroadcast = 'news'", "1 viewer leaves news"),
+        ("action = 'kill'\ntarget = 'relay:random'\ncount = 2", "kill relay:random x2"),
+    ] {
+        assert_eq!(toml::from_str::<Event>(&format!("at_s = 1\n{keys}")).unwrap().to_string(), expected);
+    }
+}
+
+#[test]
 fn apportioned_counts_sum_to_the_total() {
     assert_eq!(apportion_count(10, &[1.0, 1.0, 1.0]), [3, 4, 3]);
     assert_eq!(apportion_count(100, &[0.4, 0.4, 0.2]), [40, 40, 20]);
