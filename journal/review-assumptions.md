@@ -20,6 +20,31 @@ not against kernel source, and no device error was provoked. It found no wrong a
 | A damaged database is noticed | The integrity check on open turns a possible panic into an error. After a failed `fsync` the page cache may hold data that the disk lacks; a power loss then leaves a damaged or old file, which recovery tolerates on a minority |
 | The erasure coder cannot panic | `mul_slice_xor` asserts equal lengths and `div` a non-zero divisor. Lengths are validated, row points are at least 128 and columns below 40, and repair indexes are distinct |
 
+## Second review
+
+Another language model read the same code, the three libraries, and the Linux source of UDP's segmented send, receive
+offload and socket selection. None of these findings loses confirmed data.
+
+| Assumption | Result |
+| --- | --- |
+| `redb` creates a file atomically | **Wrong.** It syncs the header before it writes the magic number, and refuses a non-empty file without one. After SIGKILL at the first `fdatasync`, every start failed with "Not a redb database" until the file was deleted. Only documented so far; the fix is to create the database under a temporary name and link it |
+| One peer cannot block sends to others | **Wrong** on the node's own subnet: each unresolved neighbor holds up to 208 KiB of the send buffer. Measured below, and documented |
+| A job does not panic | A panic cost `JobPool` a thread and a slot for good, so a publisher could stay live and admit nobody. Now only that job is lost |
+| A client's last event is `Ended` | Not if its thread panics, and the command then exited with 0. It now exits with 1 |
+| A group receives no merged datagrams | Not with the device feature `rx-gro-list`, which merges for sockets without `UDP_GRO`. Read in the source, not provoked; documented |
+| The socket counts every drop | Without `IP_RECVERR`, a drop in the device's queue is reported as success. Read in the source; documented |
+| A segment above the MTU gives `EINVAL` | Newer kernels give `EMSGSIZE`. The message is dropped and counted, and segmentation stays on, which is right |
+
+In a network namespace, one `Socket` sent 200 datagrams in 2 s to a live peer, and 9.6 Mbit/s to each absent host of a
+`veth` subnet. Each row is one run. Links stop sending media to a silent peer, so a relay offers less than this.
+
+| `SO_SNDBUF` | Absent hosts | Datagrams that the live peer received |
+| --- | --- | --- |
+| 208 KiB | 2 | 200 |
+| 208 KiB | 3 | 11 |
+| 4 MiB | 3 | 200 |
+| 4 MiB | 50 | 13 |
+
 ## Documentation that differed from the code
 
 - The architecture page gave a call's bundle interval as 20 ms; it is 39 ms.

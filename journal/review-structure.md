@@ -54,3 +54,15 @@ Both paths run in one direction through the crates, and match `docs/architecture
 - Hash-map iteration is not linted.
 - Many methods are a bare verb whose receiver is the noun, such as `seal` and `advance`, as is usual in Rust.
 - No hand-written code on these paths was found that a maintained library would replace.
+
+## Second review
+
+Another language model followed both paths again, and found that they still run in one direction. `Impaired` now
+implements `AsMut`, which removes the roster example's forwarding `impl Node`. The other identical pair, the SDK's `Driven`
+implementations for publishers and calls, only forwards. These remain:
+
+- The publisher and the relay each have a 10 s cache of key updates, with the same retention and replay logic.
+- A publisher holds three copies of `Trust`, and a new manifest travels in both directions between its uplink and its
+  roster watcher.
+- `ViewerNode` decodes each bundle again after `BroadcastReceiver` has decoded it.
+- `finish_bundle` of the broadcast sender and of the call takes a time that it does not use.
