@@ -9,6 +9,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxBuildHasher;
 
+use super::Bottleneck;
 use crate::actor::Clocks;
 use crate::plan::Member;
 use crate::tamper::ControlFault;
@@ -43,6 +44,8 @@ pub struct Hazards {
     pub control_faults: Vec<ControlFaultPeriod>,
     /// When a second copy of the first stream's publisher starts while the first copy still runs.
     pub second_publisher_start: Option<Duration>,
+    /// A queue that many links share.
+    pub bottleneck: Option<Bottleneck>,
 }
 
 /// Clocks that are a pure function of the seed, the node and the true time.

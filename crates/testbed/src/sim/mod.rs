@@ -3,6 +3,7 @@
 //! One seed gives one history, down to the bytes of every datagram. Nodes compute in no time, so the simulator
 //! measures protocols and not CPU cost.
 
+mod bottleneck;
 mod hazards;
 mod network;
 mod process;
@@ -17,6 +18,7 @@ use std::process::ExitCode;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
+pub use self::bottleneck::{Bottleneck, BottleneckScope, OfferedLoad};
 pub use self::hazards::{ControlFaultPeriod, Hazards};
 pub use self::random::RandomSchedule;
 use crate::bench::convert_result;
@@ -58,12 +60,18 @@ pub struct Simulation {
     pub report: Report,
     /// A hash of the time, addresses and bytes of every datagram.
     pub history_digest: u64,
+    /// The load on [`Hazards::bottleneck`] in each second.
+    pub offered_loads: Vec<OfferedLoad>,
 }
 
 /// Runs the validated `scenario` with `hazards`.
 pub fn simulate(scenario: &Scenario, hazards: &Hazards) -> Simulation {
-    let (record, history_digest) = world::World::new(scenario, hazards).run();
-    Simulation { report: Report::new(scenario, &record), history_digest }
+    let wire = world::World::new(scenario, hazards).run();
+    Simulation {
+        report: Report::new(scenario, &wire.record),
+        history_digest: wire.get_digest(),
+        offered_loads: wire.shared_queue.map(|queue| queue.offered_loads).unwrap_or_default(),
+    }
 }
 
 /// Runs the random schedule of `seed`. It fails on a violation, or if a client has not recovered by its end.

@@ -1,13 +1,15 @@
-//! The simulated wire. It neither loses nor reorders, because the actors impair their own links.
+//! The simulated wire. Apart from a shared bottleneck it neither loses nor reorders, because the actors impair their own links.
 
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Outbox};
 use rustc_hash::{FxHashMap, FxHasher};
 
+use super::bottleneck::SharedQueue;
 use crate::actor::{Network, SocketId};
 use crate::plan::Member;
 use crate::record::Record;
@@ -37,13 +39,15 @@ pub(super) struct Batch {
 
 #[derive(Default)]
 pub(super) struct Wire {
-    /// In the order of arrival, since every batch takes the same time.
-    pub batches: VecDeque<Batch>,
+    /// Those that bypass `shared_queue` and those that pass it, each in the order of arrival.
+    batches: [VecDeque<Batch>; 2],
+    pub shared_queue: Option<SharedQueue>,
     /// What processes have stored or handed over.
     pub record: Record,
     /// Covers the time, addresses and bytes of every datagram.
     history: FxHasher,
     owners: FxHashMap<SocketAddr, (ProcessId, SocketId)>,
+    members: FxHashMap<SocketAddr, Member>,
     addresses: FxHashMap<(ProcessId, SocketId), SocketAddr>,
     client_count: u32,
 }
@@ -53,17 +57,26 @@ impl Wire {
         self.history.finish()
     }
 
+    pub fn get_next_arrival(&self) -> Option<Instant> {
+        find_earliest(self.batches.iter().map(|batches| Some(batches.front()?.arrival)))
+    }
+
+    pub fn pop_batch(&mut self, now: Instant) -> Option<Batch> {
+        self.batches.iter_mut().find_map(|batches| batches.pop_front_if(|batch| batch.arrival == now))
+    }
+
     pub fn find_owner(&self, address: SocketAddr) -> Option<(ProcessId, SocketId)> {
         self.owners.get(&address).copied()
     }
 
     /// Binds a socket to `address`, or to a new client address.
-    pub fn bind_socket(&mut self, owner: (ProcessId, SocketId), address: Option<SocketAddr>) {
+    pub fn bind_socket(&mut self, owner: (ProcessId, SocketId), member: Member, address: Option<SocketAddr>) {
         self.close_socket(owner);
         self.client_count += 1;
         let address = address.unwrap_or((Ipv4Addr::from(FIRST_ADDRESSES[1] + self.client_count), PORT).into());
         self.addresses.insert(owner, address);
         self.owners.insert(address, owner);
+        self.members.insert(address, member);
     }
 
     fn close_socket(&mut self, owner: (ProcessId, SocketId)) {
@@ -79,8 +92,8 @@ pub(super) struct Port<'a> {
 }
 
 impl Network for Port<'_> {
-    fn open(&mut self, socket: SocketId, _member: Member) {
-        self.wire.bind_socket((self.process, socket), None);
+    fn open(&mut self, socket: SocketId, member: Member) {
+        self.wire.bind_socket((self.process, socket), member, None);
     }
 
     fn close(&mut self, socket: SocketId) {
@@ -91,14 +104,25 @@ impl Network for Port<'_> {
         for transmit in outbox.iter() {
             let (source, destination) = (self.wire.addresses[&(self.process, socket)], transmit.destination);
             (self.now, source, destination, transmit.contents).hash(&mut self.wire.history);
-            let (segment_length, contents) = (transmit.segment_length, transmit.contents.to_vec());
-            self.wire.batches.push_back(Batch {
-                arrival: self.now + LATENCY,
+            let create_batch = |departure: Instant, contents: &[u8]| Batch {
+                arrival: departure + LATENCY,
                 source,
                 destination,
-                segment_length,
-                contents,
-            });
+                segment_length: transmit.segment_length,
+                contents: contents.to_vec(),
+            };
+            let Wire { shared_queue, members, batches: [direct_batches, queued_batches], .. } = &mut *self.wire;
+            match shared_queue
+                .as_mut()
+                .filter(|queue| queue.is_on_path(members[&source], members.get(&destination).copied()))
+            {
+                Some(queue) => queued_batches.extend(
+                    transmit
+                        .datagrams()
+                        .filter_map(|datagram| Some(create_batch(queue.enqueue(self.now, datagram.len())?, datagram))),
+                ),
+                None => direct_batches.push_back(create_batch(self.now, transmit.contents)),
+            }
         }
         outbox.clear();
     }

@@ -163,6 +163,7 @@ impl Builder {
             });
         }
         Hazards {
+            bottleneck: None,
             second_publisher_start: None,
             max_drift_ppm: self.choose(&[0, 100, 500]),
             max_wall_step: Duration::from_secs(self.choose(&[0, 3600, 30 * 86_400])),

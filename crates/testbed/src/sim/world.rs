@@ -11,6 +11,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Now, Outbox, UnixTime};
 use blindrelay_roster::MemoryStorage;
 
+use super::bottleneck::SharedQueue;
 use super::hazards::{Hazards, SkewedClocks};
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
 use super::process::{Process, Relay, Roster, Traffic};
@@ -77,6 +78,8 @@ impl<'a> World<'a> {
         let is_skewed = max_drift_ppm > 0 || !max_wall_step.is_zero();
         let clocks =
             is_skewed.then(|| Arc::new(SkewedClocks { seed, max_drift_ppm, max_wall_step }) as Arc<dyn Clocks>);
+        let mut wire = Wire::default();
+        wire.shared_queue = hazards.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
         let (plan, deployment) = (Plan::new(scenario.clone()), Deployment::new(topology, seed));
         Self {
             fault_scheduler: FaultScheduler::new(&plan),
@@ -84,7 +87,7 @@ impl<'a> World<'a> {
             hazards,
             now: get_now(START),
             entropy: Entropy::from_seed(seed),
-            wire: Wire::default(),
+            wire,
             outbox: Outbox::default(),
             slots: Vec::new(),
             timers: BinaryHeap::new(),
@@ -97,8 +100,8 @@ impl<'a> World<'a> {
         }
     }
 
-    /// Runs the scenario. Returns its record, and a digest of every datagram.
-    pub fn run(mut self) -> (Record, u64) {
+    /// Runs the scenario. Returns the wire, which holds its record.
+    pub fn run(mut self) -> Wire {
         let context = self.context.clone();
         let servers = context.deployment.topology.list_servers().map(|(member, _)| member);
         servers
@@ -134,14 +137,14 @@ impl<'a> World<'a> {
     /// Delivers datagrams and fires timers, in the order of time, until `end`.
     fn run_until(&mut self, end: Instant) {
         loop {
-            let arrival = self.wire.batches.front().map(|batch| batch.arrival);
+            let arrival = self.wire.get_next_arrival();
             let timer = self.timers.peek().map(|Reverse(timer)| *timer);
             let time = find_earliest([arrival, timer.map(|(time, _)| time)]).unwrap_or(end).min(end);
             self.now = get_now(time.max(self.now.instant));
             if time == end {
                 return;
             }
-            if let Some(batch) = self.wire.batches.pop_front_if(|batch| batch.arrival == time) {
+            if let Some(batch) = self.wire.pop_batch(time) {
                 self.deliver_batch(batch);
             } else if let Some(Reverse((_, id))) = self.timers.pop()
                 && let Some(slot) = self.slots[id].as_mut().filter(|slot| slot.deadline == Some(time))
@@ -224,7 +227,7 @@ impl<'a> World<'a> {
         let id = self.insert_process(process);
         self.members.insert(member, (id, instance));
         if let Some(address) = context.deployment.topology.get_address(member) {
-            self.wire.bind_socket((id, 0), Some(address));
+            self.wire.bind_socket((id, 0), member, Some(address));
             self.start_colluders(member);
         }
     }
@@ -240,7 +243,7 @@ impl<'a> World<'a> {
         for tap in taps {
             let colluder = Colluder::new(&self.context, self.slots.len() as u32, &tap, self.now, self.entropy.fork());
             let colluder_id = self.insert_process(Process::Colluder(Box::new(colluder)));
-            self.wire.bind_socket((colluder_id, 0), None);
+            self.wire.bind_socket((colluder_id, 0), member, None);
             self.colluders.entry(id).or_default().push(colluder_id);
         }
     }
@@ -345,14 +348,14 @@ impl<'a> World<'a> {
         }
     }
 
-    fn finish(mut self) -> (Record, u64) {
-        let mut record = std::mem::take(&mut self.wire.record);
-        self.slots.drain(..).flatten().for_each(|slot| slot.process.finish(self.now, &mut record));
+    fn finish(mut self) -> Wire {
+        let record = &mut self.wire.record;
+        self.slots.drain(..).flatten().for_each(|slot| slot.process.finish(self.now, record));
         if !self.hazards.control_faults.is_empty() {
             record.availability_exemption = Some("a relay manipulated control messages".to_owned());
         }
-        search_traffic(&self.context.plan.scenario, &self.traffic, &mut record);
-        (record, self.wire.get_digest())
+        search_traffic(&self.context.plan.scenario, &self.traffic, record);
+        self.wire
     }
 }
 
