@@ -9,6 +9,7 @@ mod broadcast;
 mod line;
 mod load;
 mod node;
+mod redirect;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the driver does the I/O")]
 pub mod server;
 mod signal;
@@ -19,11 +20,14 @@ pub use node::{RelayConfig, RelayNode, RelayStats};
 use blindrelay_proto::Now;
 use blindrelay_transport::Endpoint;
 
+use crate::redirect::Redirector;
+
 /// What the handlers of one stream need from their worker.
 struct Context<'a> {
     now: Now,
     config: &'a RelayConfig,
     endpoint: &'a mut Endpoint,
+    redirector: &'a mut Redirector,
 }
 
 impl Context<'_> {

@@ -18,6 +18,7 @@ use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
 use crate::line::Line;
 use crate::load::LoadMeter;
+use crate::redirect::Redirector;
 
 /// Limits of one worker.
 const MAX_STREAM_COUNT: usize = 16_384;
@@ -122,6 +123,7 @@ pub struct RelayNode {
     /// The stream of each link to a parent.
     parent_streams: BTreeMap<LinkId, StreamId>,
     load_meter: LoadMeter,
+    redirector: Redirector,
     next_grant_check: Instant,
     drain_deadline: Option<Instant>,
     is_drained: bool,
@@ -145,6 +147,7 @@ impl RelayNode {
             timers: BTreeSet::new(),
             parent_streams: BTreeMap::new(),
             load_meter: LoadMeter::default(),
+            redirector: Redirector::default(),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
             drain_deadline: None,
             is_drained: false,
@@ -217,7 +220,10 @@ impl RelayNode {
     /// Runs `update` on the service of `id`, if it exists, and schedules the service for the next `advance`.
     fn update_stream(&mut self, now: Now, id: StreamKey, update: impl FnOnce(&mut Service, &mut Context<'_>)) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        update(&mut stream.service, &mut Context { now, config: &self.config, endpoint: &mut self.endpoint });
+        update(
+            &mut stream.service,
+            &mut Context { now, config: &self.config, endpoint: &mut self.endpoint, redirector: &mut self.redirector },
+        );
         if stream.timer != Some(Instant::ZERO) {
             if let Some(timer) = stream.timer.replace(Instant::ZERO) {
                 self.timers.remove(&(timer, id));
@@ -337,7 +343,8 @@ impl RelayNode {
         {
             return Err(Refusal::Full);
         }
-        let context = Context { now, config: &self.config, endpoint: &mut self.endpoint };
+        let context =
+            Context { now, config: &self.config, endpoint: &mut self.endpoint, redirector: &mut self.redirector };
         let stream = self.streams.entry(id).or_insert_with(|| {
             let service = match id {
                 StreamKey::Line(id) => Service::Line(Line::new(id)),
@@ -420,7 +427,8 @@ impl RelayNode {
 
     fn advance_stream(&mut self, now: Now, id: StreamKey) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        let context = &mut Context { now, config: &self.config, endpoint: &mut self.endpoint };
+        let context =
+            &mut Context { now, config: &self.config, endpoint: &mut self.endpoint, redirector: &mut self.redirector };
         let (deadline, is_unused) = match &mut stream.service {
             Service::Line(line) => (line.advance(context), line.is_unused()),
             Service::Broadcast(broadcast) => {
@@ -460,7 +468,8 @@ impl Node for RelayNode {
         self.process_events(now);
         self.load_meter.record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));
         let is_refusing = self.is_full() || self.drain_deadline.is_some();
-        self.endpoint.set_load(if is_refusing { u32::MAX } else { self.viewer_count as u32 });
+        self.redirector.viewer_count = self.viewer_count;
+        self.endpoint.set_load(if is_refusing { u32::MAX } else { self.redirector.get_load() });
         self.update_drain(now.instant);
     }
 

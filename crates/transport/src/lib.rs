@@ -9,6 +9,7 @@
 
 mod arrivals;
 mod cipher;
+mod congestion;
 mod endpoint;
 mod fanout;
 mod flow;

@@ -92,7 +92,7 @@ pub enum Admission {
 /// Why a relay does not serve a link. Relays are not trusted, so a client tries others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// The relay is at its limit of viewers, calls or streams.
+    /// The relay is at its limit of viewers, calls or streams. It goes on serving a viewer that it has admitted.
     #[error("the relay is full")]
     Full,
     /// The relay is shutting down. It serves existing links until they leave.

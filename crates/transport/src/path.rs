@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
+use crate::congestion::CongestionDetector;
 use crate::packet::{ArrivalReport, Train, to_timestamp};
 
 /// Rates are in bytes per second.
@@ -49,6 +50,8 @@ const PRIOR_LOSS: f64 = 0.15;
 const PRIOR_COUNT: f64 = 10.0;
 /// Redundancy stops growing here, so that repair cannot feed a collapse.
 const MAX_PROTECTED_LOSS: f64 = 0.3;
+/// The same limit on a congested link.
+const MAX_CONGESTED_LOSS: f64 = 0.1;
 const MAX_RTT: Duration = Duration::from_secs(3);
 
 /// The reports since the last check for congestion.
@@ -74,13 +77,14 @@ pub struct Path {
     /// Whether `rate` is a measured bottleneck rather than a lower bound.
     is_rate_measured: bool,
     period: Period,
+    congestion: CongestionDetector,
     tokens: f64,
     last_refill: Option<Instant>,
 }
 
 impl Path {
-    /// `rtt` stands until the first report.
-    pub fn new(rtt: Duration) -> Self {
+    /// `rtt` stands until the first report. `seed` must differ at random between links.
+    pub fn new(rtt: Duration, seed: u8) -> Self {
         Self {
             rtt: rtt.min(MAX_RTT),
             base_rtt: None,
@@ -91,6 +95,7 @@ impl Path {
             rate: INITIAL_RATE,
             is_rate_measured: false,
             period: Period::default(),
+            congestion: CongestionDetector::new(seed),
             tokens: INITIAL_BURST_LENGTH,
             last_refill: None,
         }
@@ -102,6 +107,10 @@ impl Path {
 
     pub fn base_rtt(&self) -> Duration {
         self.base_rtt.unwrap_or(self.rtt)
+    }
+
+    pub fn get_queue_delay(&self) -> Duration {
+        self.rtt.saturating_sub(self.base_rtt())
     }
 
     pub fn loss(&self) -> f64 {
@@ -116,6 +125,15 @@ impl Path {
 
     pub fn is_rate_measured(&self) -> bool {
         self.is_rate_measured
+    }
+
+    pub fn congestion(&self) -> &CongestionDetector {
+        &self.congestion
+    }
+
+    /// Returns the loss that redundancy is computed for.
+    pub fn get_protected_loss(&self) -> f64 {
+        if self.congestion.is_congested() { self.loss().min(MAX_CONGESTED_LOSS) } else { self.loss() }
     }
 
     /// Starts from the `rate` that the peer measured on another link, instead of probing up to it.
@@ -190,6 +208,9 @@ impl Path {
         let received_count = f64::from(report.received_count.saturating_sub(period.first_report.received_count));
         let delivery_rate = f64::from(report.received_length.wrapping_sub(period.first_report.received_length))
             / (now - period.start).as_secs_f64();
+        if let Some(delay_ms) = period.least_delay_ms {
+            self.congestion.record_period(now, delay_ms, expected_count, received_count);
+        }
         let has_overflowed = period.greatest_delay_ms >= STANDING_QUEUE_MS
             && expected_count >= MIN_OVERFLOW_PACKET_COUNT
             && received_count < expected_count * (1.0 - OVERFLOW_LOSS);

@@ -29,6 +29,8 @@ const REJECTION_DELAY: Duration = Duration::from_secs(3);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A draining relay's link is closed after this long if one other link is healthy, even if the policy requires more.
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// A proven link whose relay reports that it is full stays, unless another link is proven within this time.
+const REDIRECT_DURATION: Duration = Duration::from_millis(900);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_STALL_BACKOFF_EXPONENT: u32 = 3;
 
@@ -83,6 +85,8 @@ struct Attempt {
     is_retiring: bool,
     /// When the relay announced its drain.
     draining_since: Option<Instant>,
+    /// The link counts as unhealthy until this time.
+    redirect_end: Instant,
 }
 
 /// Chooses and replaces the links of a viewer, publisher, call party or child relay.
@@ -202,12 +206,15 @@ impl Selector {
         }
     }
 
-    /// Replaces `link`. A draining relay's link stays until its replacement is proven.
+    /// Replaces `link`. A proven link of a draining or full relay stays until its replacement is proven.
     pub fn handle_refusal(&mut self, now: Instant, link: LinkId, refusal: Refusal, endpoint: &mut Endpoint) {
         match self.attempts.iter_mut().find(|attempt| attempt.link == link) {
             Some(attempt) if refusal == Refusal::Draining && attempt.phase == Phase::Proven => {
                 attempt.draining_since.get_or_insert(now);
                 (attempt.is_retiring, self.next_check) = (true, now)
+            }
+            Some(attempt) if refusal == Refusal::Full && attempt.phase == Phase::Proven => {
+                (attempt.redirect_end, self.next_check) = (now + REDIRECT_DURATION, now)
             }
             _ if refusal == Refusal::Full => self.close_link(now, link, RETRY_DELAY, endpoint),
             _ => self.reject(now, link, endpoint),
@@ -300,7 +307,8 @@ impl Selector {
     }
 
     fn is_healthy(&self, now: Instant, attempt: &Attempt, endpoint: &Endpoint) -> bool {
-        self.get_failure_time(attempt, endpoint).is_some_and(|failure_time| failure_time > now)
+        now >= attempt.redirect_end
+            && self.get_failure_time(attempt, endpoint).is_some_and(|failure_time| failure_time > now)
     }
 
     /// Returns when an activated link turns unhealthy unless it shows more life or progress.
@@ -417,6 +425,7 @@ impl Selector {
                 since: now,
                 is_retiring: false,
                 draining_since: None,
+                redirect_end: Instant::ZERO,
             });
             self.cursor = if self.policy.prefers_earlier && index + 1 < MAX_ATTEMPT_COUNT { 0 } else { index + 1 };
             self.next_attempt = now + ATTEMPT_INTERVAL;

@@ -18,12 +18,11 @@ use blindrelay_transport::{LinkId, MediaProfile, Tap};
 use zeroize::Zeroizing;
 
 use super::GapDetector;
+use super::bundle_interval::{MIN_BUNDLE_INTERVAL, adjust_bundle_interval};
 use super::deficit::FrameDeficit;
 use super::sending::{FLUSH_DURATION, Outgoing};
 use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
-/// The frames of this period share a bundle and a send. It is just below the interval of two audio frames.
-const BUNDLE_INTERVAL: Duration = Duration::from_millis(39);
 /// The source takes the other path after this much silence from the reporter, plus three round trips to the relay.
 const PATH_TIMEOUT: Duration = Duration::from_millis(650);
 /// The call counts as reconnecting after this much silence.
@@ -152,7 +151,7 @@ impl CallNode {
 
     fn new(uplink: Uplink, session: CallSession, is_source: bool, now: Instant) -> Self {
         Self {
-            outgoing: Outgoing::new(uplink.stream(), BUNDLE_INTERVAL),
+            outgoing: Outgoing::new(uplink.stream(), MIN_BUNDLE_INTERVAL),
             uplink,
             session,
             is_source,
@@ -352,7 +351,7 @@ impl CallNode {
             }
             e2ee::CallEvent::Connected { invite, safety_code } => {
                 // The bundles of an earlier session would not open.
-                self.outgoing = Outgoing::new(self.uplink.stream(), BUNDLE_INTERVAL);
+                self.outgoing = Outgoing::new(self.uplink.stream(), MIN_BUNDLE_INTERVAL);
                 let state = CallState::Connected { invite, safety_code };
                 (self.connected_state, self.last_heard) = (Some(state.clone()), now);
                 self.set_state(state);
@@ -387,6 +386,9 @@ impl CallNode {
             });
         }
         let status = self.path.and_then(|link| self.uplink.endpoint.get_status(link));
+        if let Some(status) = &status {
+            self.outgoing.bundle_interval = adjust_bundle_interval(self.outgoing.bundle_interval, status);
+        }
         if let (Some(status), Some(peer_rate)) = (status, self.peer_rate) {
             let estimate = self.outgoing.update_bitrate(now, status.get_media_rate().min(peer_rate));
             self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));

@@ -2,6 +2,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod bundle_interval;
 mod call;
 mod deficit;
 mod publisher;

@@ -20,7 +20,7 @@ const BITRATE_REPORT_RATIO: f64 = 1.1;
 /// The sender's recent bundles and its subscribed links.
 pub struct Outgoing {
     pub fanout: Fanout,
-    bundle_interval: Duration,
+    pub bundle_interval: Duration,
     last_bundle: Instant,
     /// The payload bytes of the open bundle, or `None` if it has no frames.
     open_length: Option<usize>,

@@ -354,6 +354,7 @@ impl Broadcast {
         let fanout_time = self.content.as_mut().and_then(|content| {
             for link in content.fanout.advance(now, context.endpoint) {
                 self.audience.attach_slices(context.endpoint, content, link);
+                self.audience.redirect_if_congested(context, link);
             }
             content.fanout.poll_timeout()
         });

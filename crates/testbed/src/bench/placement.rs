@@ -10,11 +10,14 @@ use super::Options;
 use super::pipe::{Job, WorkerConfig};
 use super::process::Process;
 use crate::actor::Share;
-use crate::plan::{Member, Plan};
+use crate::plan::{Member, Plan, StreamPlan};
 use crate::record::ProcessRole;
 
 /// The load at which another generator process pays off, in viewers.
 const VIEWERS_PER_GENERATOR: f64 = 300.0;
+/// A viewer whose video has more than this in a keyframe interval counts as several, because a generator's viewers all
+/// receive a keyframe at once.
+const MAX_INTERVAL_KILOBITS: f64 = 5000.0;
 /// A call costs a generator as much as this many viewers.
 const VIEWERS_PER_CALL: f64 = 5.0;
 /// Stays below the descriptor limit of common systems' hard limits.
@@ -56,7 +59,11 @@ fn choose_generator_count(plan: &Plan, client_shard_count: u32, cpu_count: usize
     let viewer_count = f64::from(changes.iter().fold((0, 0), accumulate).1) / f64::from(client_shard_count);
     let call_count =
         plan.scenario.calls.as_ref().map_or(0.0, |calls| f64::from(calls.count)) / f64::from(client_shard_count);
-    let by_load = ((viewer_count + VIEWERS_PER_CALL * call_count) / VIEWERS_PER_GENERATOR).min(cpu_count as f64 * 0.75);
+    let get_weight =
+        |stream: &StreamPlan| stream.media.video_kbps * stream.media.keyframe_interval_s / MAX_INTERVAL_KILOBITS;
+    let viewer_weight = plan.streams.iter().map(get_weight).fold(1.0, f64::max);
+    let by_load = ((viewer_count * viewer_weight + VIEWERS_PER_CALL * call_count) / VIEWERS_PER_GENERATOR)
+        .min(cpu_count as f64 * 0.75);
     by_load.max((viewer_count + 2.0 * call_count) / MAX_SOCKETS_PER_GENERATOR).ceil().max(1.0) as u32
 }
 

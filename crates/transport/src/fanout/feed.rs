@@ -104,7 +104,7 @@ impl Feed {
 
         if let Some(next_probe) = &mut self.next_probe {
             endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
-            if *next_probe <= now && !can_resume_video {
+            if *next_probe <= now && !can_resume_video && !status.is_congested {
                 *next_probe = now + PROBE_INTERVAL;
                 endpoint.send_rate_probe(
                     link,
@@ -125,12 +125,15 @@ impl Feed {
         let headroom = status.get_media_rate() / cache.get_rate();
         if self.next_probe.is_none() {
             let is_too_slow = status.is_rate_measured && headroom < 1.0 && lag > SLOW_LINK_LAG;
-            if is_too_slow || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < LAGGING_HEADROOM) {
+            if is_too_slow
+                || status.is_congested
+                || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < LAGGING_HEADROOM)
+            {
                 self.next_probe = Some(now + PROBE_INTERVAL);
             }
             return false;
         }
-        let can_resume_video = headroom >= RESUME_HEADROOM;
+        let can_resume_video = headroom >= RESUME_HEADROOM && !status.is_congested;
         if can_resume_video && next_bundle.has_keyframe {
             self.next_probe = None;
             return false;

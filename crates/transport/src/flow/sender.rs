@@ -200,7 +200,7 @@ impl FlowSender {
                 0 => source_count,
                 missing_count => missing_count.min(source_count),
             };
-            block.planned_count += get_symbol_count(missing_count, path.loss(), REPAIR_FAILURE_TARGET);
+            block.planned_count += get_symbol_count(missing_count, path.get_protected_loss(), REPAIR_FAILURE_TARGET);
             self.due_length += block.get_due_length();
         }
         true

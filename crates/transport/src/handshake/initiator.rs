@@ -11,8 +11,10 @@ use crate::link::Link;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The initiation is sent twice at this interval. There is no backoff in the first second, where loss is the likely cause.
-const RETRY_INTERVAL: Duration = Duration::from_millis(70);
+/// The initiation is sent twice at intervals of half the elapsed time, within these limits. Loss is the likely cause
+/// of an early silence, and a queue that of a long one.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(70);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(350);
 /// The first round trip includes any retries, so it is capped until the link has measured one.
 const MAX_INITIAL_RTT: Duration = Duration::from_millis(600);
 
@@ -62,7 +64,7 @@ impl Initiator {
                 noise_message: &self.noise_message,
             }));
             (0..2).for_each(|_| outbox.push(self.contact.address, &datagram));
-            self.next_send = now + RETRY_INTERVAL * (1 + elapsed.as_secs().min(2) as u32);
+            self.next_send = now + (elapsed / 2).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
         }
         elapsed < CONNECT_TIMEOUT
     }

@@ -42,6 +42,8 @@ pub struct LinkStatus {
     pub rtt: Duration,
     /// The round trip without queues.
     pub base_rtt: Duration,
+    /// The part of the round trip that is spent in queues.
+    pub queue_delay: Duration,
     /// When the last authentic packet arrived.
     pub last_received: Instant,
     /// The share of sent packets that the path loses.
@@ -50,6 +52,8 @@ pub struct LinkStatus {
     pub rate: f64,
     /// Whether `rate` is a measured bottleneck rather than a lower bound.
     pub is_rate_measured: bool,
+    /// Whether the link omits video because of a full queue that it shares with others. A backbone link never does.
+    pub is_congested: bool,
     /// A lower bound of the bottleneck rate from the peer, in bytes per second; 0 if unknown.
     pub receive_rate: f64,
     /// The bytes of media that the pacer holds back.
@@ -121,7 +125,7 @@ impl Link {
             peer_load: 0,
             profile: MediaProfile::Backbone,
             limits: if is_initiator { ReceiveLimits::LARGE } else { ReceiveLimits::SMALL },
-            path: Path::new(rtt),
+            path: Path::new(rtt, secrets.transcript_hash[0]),
             arrivals: Arrivals::default(),
             senders: Default::default(),
             receivers: Default::default(),
@@ -141,11 +145,13 @@ impl Link {
             address: self.address,
             rtt: self.path.rtt(),
             base_rtt: self.path.base_rtt(),
+            queue_delay: self.path.get_queue_delay(),
             last_received: self.last_received,
             loss: self.path.loss(),
             rate: self.path.rate(),
             receive_rate: self.arrivals.receive_rate,
             is_rate_measured: self.path.is_rate_measured(),
+            is_congested: self.profile != MediaProfile::Backbone && self.path.congestion().is_congested(),
             queued_media_length: self.senders[Flow::Media as usize].get_queued_length(),
             peer_load: self.peer_load,
             sent_length: self.sent_length,
@@ -202,7 +208,7 @@ impl Link {
         } else {
             self.profile.get_failure_target(self.path.base_rtt(), self.path.loss())
         };
-        self.senders[Flow::Media as usize].push_batch(now, batch, self.path.loss(), failure_target);
+        self.senders[Flow::Media as usize].push_batch(now, batch, self.path.get_protected_loss(), failure_target);
     }
 
     pub fn push_packet(

@@ -65,7 +65,10 @@ impl Link {
         while self.get_skip_time().is_some_and(|skip_time| skip_time <= now) {
             self.skip_media_blocks(1, counters, deliver);
         }
-        let media_cutoff = now - (self.get_media_deadline() + self.path.rtt());
+        // An overflowing queue leaves time for one round of repair.
+        let repair_duration =
+            if self.path.congestion().is_overflowing() { self.path.rtt() / 2 } else { self.get_media_deadline() };
+        let media_cutoff = now - (repair_duration + self.path.rtt());
         self.senders[Flow::Media as usize].expire_blocks(media_cutoff);
         self.path.refill_tokens(now);
 
@@ -143,7 +146,7 @@ impl Link {
             return false;
         }
         let sender = &mut self.senders[flow as usize];
-        sender.encode_messages(now, self.path.loss(), RELIABLE_FAILURE_TARGET);
+        sender.encode_messages(now, self.path.get_protected_loss(), RELIABLE_FAILURE_TARGET);
         if sender.get_probe_time(self.path.rtt()).is_some_and(|probe_time| probe_time <= now) {
             sender.plan_probe();
         }
@@ -172,8 +175,8 @@ impl Link {
     }
 
     fn get_ping_time(&self) -> Option<Instant> {
-        // The interval grows with the silence, so a dead peer gets few pings.
-        let interval = PING_INTERVAL.max((self.last_ping - self.last_received) / 10);
+        // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
+        let interval = (PING_INTERVAL + self.path.get_queue_delay() / 2).max((self.last_ping - self.last_received) / 5);
         self.is_initiator.then(|| (self.last_received + PING_SILENCE).max(self.last_ping + interval))
     }
 

@@ -1,0 +1,57 @@
+//! Overload of a queue that many links share, in the simulator.
+
+use std::time::Duration;
+
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, Hazards, Simulation, simulate};
+
+const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";
+const CALLS: &str = "calls = { count = 10, media = 'audio', ramp_s = 2, mean_duration_s = 1000 }";
+
+/// Runs `workload` for 24 s. The limits hold from 6 s on.
+fn simulate_limits(workload: &str, scope: BottleneckScope, datagrams_per_s: f64, bytes_per_s: f64) -> Simulation {
+    let text = format!(
+        "name = 'congestion'\nseed = 1\nduration_s = 24\ncluster = {{ relay_count = 2, roster_count = 1 }}\n\
+         media.video = {{ audio_kbps = 32, video_kbps = 400 }}\nmedia.audio = {{ audio_kbps = 32 }}\n\
+         link.l = {{ loss_percent = 10, rtt_ms = 40 }}\n\
+         network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}\n{workload}"
+    );
+    let (period, max_queue_delay) = (Duration::from_secs(6)..Duration::MAX, Duration::from_secs(2));
+    let bottleneck = Some(Bottleneck { scope, period, datagrams_per_s, bytes_per_s, max_queue_delay });
+    simulate(&Scenario::parse(&text).unwrap(), &Hazards { bottleneck, ..Hazards::default() })
+}
+
+/// Returns the mean datagrams and bytes per second that `workload` offers without a limit.
+fn measure_demand(workload: &str, scope: BottleneckScope) -> (f64, f64) {
+    let loads = simulate_limits(workload, scope, f64::INFINITY, f64::INFINITY).offered_loads;
+    let add_second = |(datagram_count, byte_count), second: usize| {
+        (datagram_count + loads[second].datagram_count, byte_count + loads[second].byte_count)
+    };
+    let (datagram_count, byte_count) = (6..16).fold((0, 0), add_second);
+    (datagram_count as f64 / 10.0, byte_count as f64 / 10.0)
+}
+
+#[test]
+fn viewers_omit_video_instead_of_falling_behind() {
+    let (_, demand) = measure_demand(VIEWERS, BottleneckScope::Clients);
+    let report = simulate_limits(VIEWERS, BottleneckScope::Clients, f64::INFINITY, demand / 1.2).report;
+    let delivery = &report.viewers.total.deliveries.all;
+    assert!(delivery.delay_ms.p99.unwrap() < 2000 && delivery.frozen_percent.unwrap() < 50.0, "{report}");
+}
+
+#[test]
+fn viewers_leave_a_congested_uplink() {
+    let scope = BottleneckScope::RelayUplink(1);
+    let (_, demand) = measure_demand(VIEWERS, scope);
+    let simulation = simulate_limits(VIEWERS, scope, f64::INFINITY, demand / 1.5);
+    let report = &simulation.report;
+    assert!(report.is_passed && report.viewers.timeline[19].delivery.frozen_percent.unwrap() < 5.0, "{report}");
+}
+
+#[test]
+fn calls_send_fewer_datagrams_instead_of_losing_audio() {
+    let (demand, _) = measure_demand(CALLS, BottleneckScope::Clients);
+    let report = simulate_limits(CALLS, BottleneckScope::Clients, demand / 1.2, f64::INFINITY).report;
+    let delivery = &report.calls.audio.deliveries.all;
+    assert!(delivery.delivered_percent.unwrap() > 99.5 && delivery.delay_ms.p50.unwrap() < 150, "{report}");
+}
