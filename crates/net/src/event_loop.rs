@@ -115,13 +115,14 @@ impl EventLoop {
         self.flush(node)
     }
 
-    /// Runs the first half of a turn. The caller completes it with [`flush`](Self::flush).
-    pub fn wait_and_receive<N: Node + ?Sized>(&mut self, node: &mut N, deadline: Option<Instant>) {
+    /// Runs the first half of a turn. The caller completes it with [`flush`](Self::flush). Returns when the wait ended.
+    pub fn wait_and_receive<N: Node + ?Sized>(&mut self, node: &mut N, deadline: Option<Instant>) -> Instant {
         let is_readable = self.wait_for_work(find_earliest([node.poll_timeout(), deadline]));
         let now = get_instant();
         self.is_loaded = now - self.turn_start < 2 * self.quantum;
         self.turn_start = now;
         self.has_backlog = is_readable && self.receive_datagrams(node);
+        now
     }
 
     /// Advances `node` and sends its datagrams, without waiting or receiving. Returns the time that the node saw last.

@@ -20,6 +20,7 @@ pub use node::{RelayConfig, RelayNode, RelayStats};
 use blindrelay_proto::Now;
 use blindrelay_transport::Endpoint;
 
+use crate::load::LoadMeter;
 use crate::redirect::Redirector;
 
 /// What the handlers of one stream need from their worker.
@@ -28,6 +29,7 @@ struct Context<'a> {
     config: &'a RelayConfig,
     endpoint: &'a mut Endpoint,
     redirector: &'a mut Redirector,
+    load_meter: &'a LoadMeter,
 }
 
 impl Context<'_> {

@@ -115,7 +115,11 @@ impl Line {
             && let Some(status) = context.endpoint.get_status(direction.receiver)
         {
             direction.next_rate_report = now + RATE_REPORT_INTERVAL;
-            context.endpoint.send_deferred_message(link, Message::PeerRate(status.get_media_rate() as u32).encode());
+            let (peer_rate, utilization_percent) =
+                (status.get_media_rate() as u32, context.load_meter.get_utilization_percent());
+            context
+                .endpoint
+                .send_deferred_message(link, Message::CallStatus { peer_rate, utilization_percent }.encode());
         }
     }
 

@@ -8,15 +8,19 @@ use blindrelay_proto::Instant;
 const TIME_CONSTANT_S: f64 = 1.0;
 /// A worker that has a backlog for more than this share of the time is overloaded.
 const MAX_BACKLOG_SHARE: f64 = 0.88;
+/// So is one that works for more than this share. Unread datagrams are not part of its backlog.
+const MAX_UTILIZATION: f64 = 0.985;
 /// A longer turn is a pause of the process, not work.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(20);
 
-/// Measures the share of time in which a worker has work left over from its previous turn.
+/// Measures the shares of time in which a worker is working, and in which it has work left over from its previous turn.
 #[derive(Default)]
 pub struct LoadMeter {
     last_turn: Instant,
     has_backlog: bool,
     backlog_share: f64,
+    last_work_end: Instant,
+    utilization: f64,
 }
 
 impl LoadMeter {
@@ -25,11 +29,38 @@ impl LoadMeter {
         let elapsed = now - std::mem::replace(&mut self.last_turn, now);
         let had_backlog = std::mem::replace(&mut self.has_backlog, has_backlog);
         let (elapsed, sample) = if had_backlog { (elapsed.min(MAX_TURN_DURATION), 1.0) } else { (elapsed, 0.0) };
-        self.backlog_share += (sample - self.backlog_share) * (elapsed.as_secs_f64() / TIME_CONSTANT_S).min(1.0);
+        update_average(&mut self.backlog_share, sample, elapsed);
+    }
+
+    /// Records that the worker waited until `start` and then worked until `end`.
+    pub fn record_work(&mut self, start: Instant, end: Instant) {
+        update_average(&mut self.utilization, 0.0, start - std::mem::replace(&mut self.last_work_end, end));
+        update_average(&mut self.utilization, 1.0, (end - start).min(MAX_TURN_DURATION));
+    }
+
+    pub fn get_utilization_percent(&self) -> u8 {
+        (self.utilization * 100.0).round() as u8
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.backlog_share > MAX_BACKLOG_SHARE
+        self.backlog_share > MAX_BACKLOG_SHARE || self.utilization > MAX_UTILIZATION
+    }
+}
+
+fn update_average(average: &mut f64, sample: f64, duration: Duration) {
+    *average += (sample - *average) * (duration.as_secs_f64() / TIME_CONSTANT_S).min(1.0);
+}
+
+#[test]
+fn utilization_follows_the_working_time() {
+    let mut meter = LoadMeter::default();
+    for (period, work_us, expected_percent, is_overloaded) in
+        [(0, 700, 70, false), (1, 1000, 100, true), (2, 100, 10, false)]
+    {
+        for turn in period * 8000..(period + 1) * 8000 {
+            meter.record_work(Instant::from_micros(turn * 1000), Instant::from_micros(turn * 1000 + work_us));
+        }
+        assert_eq!((meter.get_utilization_percent(), meter.is_overloaded()), (expected_percent, is_overloaded));
     }
 }
 

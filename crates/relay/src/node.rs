@@ -212,6 +212,11 @@ impl RelayNode {
         }
     }
 
+    /// Records that the worker's thread was working from `start` to `end`.
+    pub(crate) fn record_work(&mut self, start: Instant, end: Instant) {
+        self.load_meter.record_work(start, end);
+    }
+
     /// Installs `tap` beneath link encryption.
     pub fn set_tap(&mut self, tap: Box<dyn Tap>) {
         self.endpoint.set_tap(tap);
@@ -222,7 +227,13 @@ impl RelayNode {
         let Some(stream) = self.streams.get_mut(&id) else { return };
         update(
             &mut stream.service,
-            &mut Context { now, config: &self.config, endpoint: &mut self.endpoint, redirector: &mut self.redirector },
+            &mut Context {
+                now,
+                config: &self.config,
+                endpoint: &mut self.endpoint,
+                redirector: &mut self.redirector,
+                load_meter: &self.load_meter,
+            },
         );
         if stream.timer != Some(Instant::ZERO) {
             if let Some(timer) = stream.timer.replace(Instant::ZERO) {
@@ -343,8 +354,13 @@ impl RelayNode {
         {
             return Err(Refusal::Full);
         }
-        let context =
-            Context { now, config: &self.config, endpoint: &mut self.endpoint, redirector: &mut self.redirector };
+        let context = Context {
+            now,
+            config: &self.config,
+            endpoint: &mut self.endpoint,
+            redirector: &mut self.redirector,
+            load_meter: &self.load_meter,
+        };
         let stream = self.streams.entry(id).or_insert_with(|| {
             let service = match id {
                 StreamKey::Line(id) => Service::Line(Line::new(id)),
@@ -427,8 +443,13 @@ impl RelayNode {
 
     fn advance_stream(&mut self, now: Now, id: StreamKey) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        let context =
-            &mut Context { now, config: &self.config, endpoint: &mut self.endpoint, redirector: &mut self.redirector };
+        let context = &mut Context {
+            now,
+            config: &self.config,
+            endpoint: &mut self.endpoint,
+            redirector: &mut self.redirector,
+            load_meter: &self.load_meter,
+        };
         let (deadline, is_unused) = match &mut stream.service {
             Service::Line(line) => (line.advance(context), line.is_unused()),
             Service::Broadcast(broadcast) => {

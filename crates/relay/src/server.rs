@@ -238,7 +238,7 @@ fn run_worker<W: Node + AsMut<RelayNode>>(
 ) {
     event_loop.set_coalescing_quantum(COALESCING_QUANTUM);
     loop {
-        event_loop.wait_and_receive(&mut node, None);
+        let turn_start = event_loop.wait_and_receive(&mut node, None);
         loop {
             match commands.try_recv() {
                 Ok(command) => command(&mut node, get_now(), event_loop.socket()),
@@ -250,6 +250,7 @@ fn run_worker<W: Node + AsMut<RelayNode>>(
         if lock_exchange(exchange).synchronize_relay(now, node.as_mut()) {
             event_loop.flush(&mut node);
         }
+        node.as_mut().record_work(turn_start, get_now().instant);
     }
 }
 

@@ -53,8 +53,13 @@ pub enum Message {
     Bridged,
     /// The other party of the call is not, or no longer, at this relay.
     PeerAbsent,
-    /// The bytes of media per second that the other party's link carries.
-    PeerRate(u32),
+    /// Relay to call party, once a second.
+    CallStatus {
+        /// The media bytes per second that the other party's link carries.
+        peer_rate: u32,
+        /// The share of time in which the relay's thread is working.
+        utilization_percent: u8,
+    },
     /// An administrator asks about the relay and the stream of its hello.
     StatusRequest,
     /// The answer to a status request.

@@ -106,6 +106,7 @@ pub struct CallNode {
     outgoing: Outgoing,
     /// What the other party's link carries, in bytes per second.
     peer_rate: Option<f64>,
+    relay_utilization_percent: u8,
     /// When the other party was last heard, or the node started.
     last_heard: Instant,
     last_frame: Instant,
@@ -160,6 +161,7 @@ impl CallNode {
             is_peer_absent: false,
             relay: None,
             peer_rate: None,
+            relay_utilization_percent: 0,
             last_heard: now,
             last_frame: now,
             next_check: None,
@@ -311,8 +313,10 @@ impl CallNode {
                 self.is_peer_absent |= is_on_path;
                 self.outgoing.fanout.unsubscribe(link);
             }
-            Message::PeerRate(rate) if is_on_path => self.peer_rate = Some(rate.into()),
-            Message::Bridged | Message::PeerRate(_) => {}
+            Message::CallStatus { peer_rate, utilization_percent } if is_on_path => {
+                (self.peer_rate, self.relay_utilization_percent) = (Some(peer_rate.into()), utilization_percent)
+            }
+            Message::Bridged | Message::CallStatus { .. } => {}
             _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
         }
     }
@@ -387,7 +391,8 @@ impl CallNode {
         }
         let status = self.path.and_then(|link| self.uplink.endpoint.get_status(link));
         if let Some(status) = &status {
-            self.outgoing.bundle_interval = adjust_bundle_interval(self.outgoing.bundle_interval, status);
+            self.outgoing.bundle_interval =
+                adjust_bundle_interval(self.outgoing.bundle_interval, status, self.relay_utilization_percent);
         }
         if let (Some(status), Some(peer_rate)) = (status, self.peer_rate) {
             let estimate = self.outgoing.update_bitrate(now, status.get_media_rate().min(peer_rate));
