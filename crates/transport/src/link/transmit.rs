@@ -176,7 +176,8 @@ impl Link {
 
     fn get_ping_time(&self) -> Option<Instant> {
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
-        let interval = (PING_INTERVAL + self.path.get_queue_delay() / 2).max((self.last_ping - self.last_received) / 5);
+        let interval =
+            (PING_INTERVAL + self.path.get_queue_delay() / 2).max((self.last_ping - self.last_received) / 10);
         self.is_initiator.then(|| (self.last_received + PING_SILENCE).max(self.last_ping + interval))
     }
 
