@@ -27,7 +27,7 @@ offload and socket selection. None of these findings loses confirmed data.
 
 | Assumption | Result |
 | --- | --- |
-| `redb` creates a file atomically | **Wrong.** It syncs the header before it writes the magic number, and refuses a non-empty file without one. After SIGKILL at the first `fdatasync`, every start failed with "Not a redb database" until the file was deleted. Only documented so far; the fix is to create the database under a temporary name and link it |
+| `redb` creates a file atomically | **Wrong.** It syncs the header before it writes the magic number, and refuses a non-empty file without one. After SIGKILL at the first `fdatasync`, every start failed with "Not a redb database" until the file was deleted. It is now created under a temporary name and renamed without overwriting (`new_database_is_never_visible_without_its_magic_number`) |
 | One peer cannot block sends to others | **Wrong** on the node's own subnet: each unresolved neighbor holds up to 208 KiB of the send buffer. Measured below, and documented |
 | A job does not panic | A panic cost `JobPool` a thread and a slot for good, so a publisher could stay live and admit nobody. Now only that job is lost |
 | A client's last event is `Ended` | Not if its thread panics, and the command then exited with 0. It now exits with 1 |

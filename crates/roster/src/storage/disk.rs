@@ -1,7 +1,7 @@
 //! The database file. Revocations are appended in chunks, so the cost of a commit does not depend on earlier ones.
 
 use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use blindrelay_proto::codec::{decode, encode};
@@ -20,7 +20,7 @@ const REVOCATIONS: TableDefinition<u64, &[u8]> = TableDefinition::new("revocatio
 const INCARNATIONS: TableDefinition<[u8; 16], &[u8]> = TableDefinition::new("incarnations");
 /// The node reads the file only when it starts, so the cache has to hold little.
 const CACHE_LENGTH: usize = 16 << 20;
-const FILE_MODE: u32 = 0o600;
+const TEMPORARY_FILE_PREFIX: &str = ".roster-incomplete-";
 
 /// Why the database cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -74,9 +74,28 @@ fn begin_durable_write(database: &Database) -> Result<WriteTransaction, StorageE
     Ok(transaction)
 }
 
+/// Creates an empty database with mode 0600 at the absolute `path`, unless another process does so first.
+///
+/// redb writes its magic number after its first sync, and refuses a file without one, so the file gets its name last.
+fn create_database(path: &Path) -> Result<(), StorageError> {
+    let directory = path.parent().unwrap_or(path);
+    if let Ok(target) = path.read_link() {
+        return create_database(&directory.join(target));
+    }
+    let file = tempfile::Builder::new().prefix(TEMPORARY_FILE_PREFIX).tempfile_in(directory)?;
+    drop(Database::create(file.path())?);
+    file.as_file().sync_all()?;
+    match file.persist_noclobber(path) {
+        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error.into()),
+        _ => Ok(()),
+    }
+}
+
 /// The commit here also syncs whatever a killed process left in the page cache, which the node will treat as durable.
 fn open_database(path: &Path) -> Result<Database, StorageError> {
-    File::options().append(true).create(true).mode(FILE_MODE).open(path)?;
+    if !path.try_exists()? {
+        create_database(&std::path::absolute(path)?)?;
+    }
     let database = Database::builder().set_cache_size(CACHE_LENGTH).set_check_integrity_on_open(true).create(path)?;
     let transaction = begin_durable_write(&database)?;
     let stored_version = transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?.map(|old| old.value());

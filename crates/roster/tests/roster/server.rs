@@ -1,5 +1,7 @@
 //! The database file, and the server on a loopback socket.
 
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -40,6 +42,45 @@ fn new_database_is_readable_only_by_its_owner() {
     let path = directory.path().join("roster.redb");
     DiskStorage::open(&path).unwrap();
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+/// What another thread reads is what SIGKILL would leave, and redb refuses a non-empty file without its magic number.
+#[test]
+fn new_database_is_never_visible_without_its_magic_number() {
+    for _ in 0..20 {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("roster.redb");
+        std::thread::scope(|scope| {
+            let creator = scope.spawn(|| DiskStorage::open(&path).unwrap());
+            while !creator.is_finished() {
+                let mut magic = [0; 4];
+                if File::open(&path).and_then(|mut file| file.read_exact(&mut magic)).is_ok() {
+                    assert_eq!(&magic, b"redb");
+                }
+            }
+        });
+        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn concurrent_creators_do_not_replace_each_others_database() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("roster.redb");
+    let results = std::thread::scope(|scope| {
+        [(); 8].map(|()| scope.spawn(|| DiskStorage::open(&path))).map(|creator| creator.join().unwrap())
+    });
+    assert_eq!(results.iter().flatten().count(), 1, "exactly one creator holds the lock");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn new_database_is_created_at_the_target_of_a_symbolic_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("roster.redb");
+    std::os::unix::fs::symlink("target.redb", &path).unwrap();
+    DiskStorage::open(&path).unwrap();
+    assert_eq!(directory.path().join("target.redb").metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]
