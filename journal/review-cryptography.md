@@ -70,7 +70,7 @@ repeats one (`revocations_with_cancelling_hashes_do_not_hide_a_later_removal`). 
 still collide, so an administrator who writes them to different nodes can keep those nodes apart. That case is reasoned,
 not tested. Closing it needs a hash keyed with a secret of the roster nodes, which they do not share today.
 
-The review reproduced three more defects with relays on loopback, and left them open:
+The review reproduced three more defects with relays on loopback, which were fixed afterwards ([below](#fixes-after-the-second-review)):
 
 | Finding | Observed | Remedy |
 | --- | --- | --- |
@@ -81,3 +81,9 @@ The review reproduced three more defects with relays on loopback, and left them 
 Read without a finding: the rate hint gives a viewer less than its own arrival reports do, and only on a validated address.
 Held bundles are verified before use and are limited in number. Reported loss is clamped, so a backlog is always finite.
 A frame that waits for backpressure fails when its call ends, a round trip before another call can start.
+
+## Fixes after the second review
+
+**Revoked reporter.** A source verifies its pass again with each new manifest. On an error it erases the session and closes
+its links at once. The usual hang-up was rejected: it finishes the open bundle and answers repair requests for 0.5 s, which
+delivers more frames (`source_sends_nothing_after_a_manifest_revokes_the_reporter`).

@@ -10,8 +10,8 @@ use std::time::Duration;
 use blindrelay_e2ee::{self as e2ee, CallSession, Frame, ReceivedFrame, SafetyCode, SealError};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Route, Signer, StreamId, Trust, TrustError,
-    UnixTime,
+    Counters, Delegated, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Pass, Route, Signer, StreamId, Trust,
+    TrustError, UnixTime,
 };
 use blindrelay_transport::message::{Admission, Message, Start};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
@@ -43,8 +43,8 @@ pub enum CallEnd {
     /// The end-to-end session ended.
     #[error(transparent)]
     Session(e2ee::CallEnd),
-    /// The relays do not accept the invite or credential.
-    #[error("the relays refused access: {0}")]
+    /// The relays or the manifest do not accept the invite or credential.
+    #[error("access was refused: {0}")]
     Refused(TrustError),
 }
 
@@ -97,6 +97,8 @@ pub struct CallNode {
     uplink: Uplink,
     session: CallSession,
     is_source: bool,
+    /// The relay pass of a source, which carries the reporter's credential.
+    pass: Option<Delegated<Pass>>,
     /// The source's chosen link, or the link on which the reporter last confirmed the source.
     path: Option<LinkId>,
     path_since: Instant,
@@ -129,10 +131,11 @@ impl CallNode {
         let stream = StreamId::for_line(&pass.credential.get_unverified().identity.signing);
         let trust = Trust::new(organization);
         let validity = trust.verify(&pass, now.wall).map(drop);
-        let membership = Membership { stream, admission: Admission::Pass(pass), identity, profile: MediaProfile::Call };
+        let membership =
+            Membership { stream, admission: Admission::Pass(pass.clone()), identity, profile: MediaProfile::Call };
         let mut uplink = Uplink::new(membership, trust, RANKED_POLICY, entropy);
         uplink.select_ranked_relays(&bootstrap);
-        let mut node = Self::new(uplink, session, true, now.instant);
+        let mut node = Self::new(uplink, session, Some(pass), now.instant);
         if let Err(error) = validity {
             node.end(now.instant, CallEnd::Refused(error));
         }
@@ -147,15 +150,16 @@ impl CallNode {
         let membership = Membership { stream, admission, identity: signer.identity, profile: MediaProfile::Call };
         let mut uplink = Uplink::new(membership, trust, RANKED_POLICY, entropy);
         uplink.select_ranked_relays(&[]);
-        Self::new(uplink, session, false, now.instant)
+        Self::new(uplink, session, None, now.instant)
     }
 
-    fn new(uplink: Uplink, session: CallSession, is_source: bool, now: Instant) -> Self {
+    fn new(uplink: Uplink, session: CallSession, pass: Option<Delegated<Pass>>, now: Instant) -> Self {
         Self {
             outgoing: Outgoing::new(uplink.stream(), MIN_BUNDLE_INTERVAL),
             uplink,
             session,
-            is_source,
+            is_source: pass.is_some(),
+            pass,
             path: None,
             path_since: now,
             is_peer_absent: false,
@@ -277,12 +281,24 @@ impl CallNode {
                 UplinkEvent::Message(link, message) => self.handle_message(now, link, message),
                 // The session counts a bad bundle, and a relay that sends only those is left for its silence.
                 UplinkEvent::Bundle(_, bytes) => drop(self.session.handle_bundle(now, bytes)),
-                UplinkEvent::ManifestChanged => self.uplink.select_ranked_relays(&[]),
+                UplinkEvent::ManifestChanged => self.handle_manifest_change(now),
                 UplinkEvent::Refused(error) => self.end(now.instant, CallEnd::Refused(error)),
                 UplinkEvent::Activated(_) | UplinkEvent::Foreign(_) => {}
             }
             self.process_session_output(now.instant);
         }
+    }
+
+    /// A source ends its call when the manifest revokes the reporter.
+    fn handle_manifest_change(&mut self, now: Now) {
+        let Some(error) = self.pass.as_ref().and_then(|pass| self.uplink.trust.verify(pass, now.wall).err()) else {
+            return self.uplink.select_ranked_relays(&[]);
+        };
+        self.end(now.instant, CallEnd::Refused(error));
+        self.session.hang_up(now);
+        // The links close without a flush, which would deliver queued frames and repairs to the revoked reporter.
+        self.close_time = Some(Instant::ZERO);
+        self.uplink.close();
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {

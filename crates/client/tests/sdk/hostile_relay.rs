@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 
 use blindrelay_client::store::create_invite;
 use blindrelay_client::{
-    Call, CallEvent, Publisher, PublisherConfig, PublisherEvent, PublisherState, Viewer, ViewerEvent,
+    Call, CallEnd, CallEvent, CallState, Publisher, PublisherConfig, PublisherEvent, PublisherState, Viewer,
+    ViewerEvent,
 };
-use blindrelay_proto::{Bundle, Entropy, Incarnation, Instant, Role, StreamHeader, codec};
+use blindrelay_proto::{Bundle, Entropy, Incarnation, Instant, Role, StreamHeader, TrustError, codec};
 use blindrelay_relay::server::Server;
 use blindrelay_transport::message::Message;
 use blindrelay_transport::{Flow, LinkId, Tap};
@@ -101,5 +102,34 @@ async fn viewer_accepts_nothing_from_a_revoked_publisher_while_it_waits_for_the_
     viewer.close().await;
     while let Some(event) = viewer.next_event().await {
         assert!(!matches!(event, ViewerEvent::Frame(_)), "{event:?}");
+    }
+}
+
+#[tokio::test]
+async fn source_sends_nothing_after_a_manifest_revokes_the_reporter() {
+    let cluster = Cluster::start();
+    let (signer, options) = (cluster.issue_signer(Role::Reporter), get_loopback_options());
+    let (invite, entry) = create_invite(&signer, &cluster.trust, get_expiry(), &mut Entropy::from_system());
+    let mut manifest = cluster.trust.manifest().unwrap().clone();
+    (manifest.version, manifest.revoked) = (2, vec![signer.identity.public().signing]);
+    let injected = Message::Manifest(cluster.organization.sign_manifest(manifest).manifest).encode();
+    let reporter = Call::listen(signer, cluster.trust.clone(), [entry], &options).unwrap();
+    let source = Call::dial(invite, &options).unwrap();
+    wait_for_event!(source, CallEvent::RelayChanged { .. });
+
+    // The relays keep the old manifest, and send the new one to the source with each of the reporter's signals.
+    let inject_before_reply = move |flow, payload: Bytes| {
+        let is_reply = flow == Flow::Control && matches!(codec::decode(&payload), Ok(Message::Reply { .. }));
+        is_reply.then(|| injected.clone()).into_iter().chain([payload]).collect()
+    };
+    cluster.relays.iter().for_each(|relay| install_rewriter(relay, inject_before_reply.clone()));
+    let wait_for_end = async { wait_for_event!(source, CallEvent::State(CallState::Ended(reason)) => reason) };
+    let reason = tokio::time::timeout(500 * FRAME_INTERVAL, wait_for_end).await;
+    assert_eq!(reason, Ok(CallEnd::Refused(TrustError::Revoked)));
+    assert!(source.send_frame(build_frame(0)).await.is_err());
+    source.close().await;
+    reporter.close().await;
+    while let Some(event) = reporter.next_event().await {
+        assert!(!matches!(event, CallEvent::Frame(_)), "{event:?}");
     }
 }
