@@ -35,6 +35,8 @@ pub struct Feed {
     pub next_index: u64,
     pub next_send: Instant,
     started: Instant,
+    /// Until this time congestion does not stop the video, because a joiner shows nothing before its first keyframe.
+    join_end: Instant,
     /// The peer holds the bundles up to this sequence number, which may not have reached the cache yet.
     held_sequence: u64,
     /// Set while video is omitted: when the next rate probe is due.
@@ -44,7 +46,15 @@ pub struct Feed {
 impl Feed {
     pub fn new(now: Instant, start: Start, cache: &Cache) -> Self {
         let held_sequence = if let Start::After(sequence) = start { sequence } else { 0 };
-        Self { next_index: cache.find_start(now, start), held_sequence, next_send: now, started: now, next_probe: None }
+        let join_end = if start == Start::Keyframe { now + CATCH_UP_DURATION } else { now };
+        Self {
+            next_index: cache.find_start(now, start),
+            held_sequence,
+            next_send: now,
+            started: now,
+            join_end,
+            next_probe: None,
+        }
     }
 
     /// Returns the length of the cached bundles that this feed has yet to send.
@@ -126,7 +136,7 @@ impl Feed {
         if self.next_probe.is_none() {
             let is_too_slow = status.is_rate_measured && headroom < 1.0 && lag > SLOW_LINK_LAG;
             if is_too_slow
-                || status.is_congested
+                || (status.is_congested && now >= self.join_end)
                 || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < LAGGING_HEADROOM)
             {
                 self.next_probe = Some(now + PROBE_INTERVAL);
