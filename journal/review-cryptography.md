@@ -87,3 +87,12 @@ A frame that waits for backpressure fails when its call ends, a round trip befor
 **Revoked reporter.** A source verifies its pass again with each new manifest. On an error it erases the session and closes
 its links at once. The usual hang-up was rejected: it finishes the open bundle and answers repair requests for 0.5 s, which
 delivers more frames (`source_sends_nothing_after_a_manifest_revokes_the_reporter`).
+
+**Replayed heartbeats.** A heartbeat has a signed timestamp, and an admitted viewer applies I7 to it. Bundles with frames
+already have timestamps, so they grow by one byte only. A joiner has no anchor, so each link's heartbeats count for 6 s. A
+paused publisher admits nobody, and that timeout alone would move its joiners every 6 s, so the heartbeat also says
+whether the publisher is paused. A recorded pause can therefore still hold a joiner: one heartbeat for each 200 ms of the
+pause, replayed every 1.4 s with `SourceLost` in between. The timer is per link, because a shared one that restarts with
+each new link would make the hostile link healthy again. `SourceLost` also counted as progress once after every bundle,
+which bypassed this timeout and the one for unreadable frames; now only progress renews it. The tests are in
+`crates/client/tests/heartbeats.rs`.

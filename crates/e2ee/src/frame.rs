@@ -63,7 +63,7 @@ pub enum BundleError {
     /// The receiver has no header or session for the bundle's incarnation.
     #[error("the bundle belongs to an unknown incarnation")]
     UnknownIncarnation,
-    /// The bundle's newest frame is older than the freshness window (I7).
+    /// The bundle's newest frame, or its heartbeat, is older than the freshness window (I7).
     #[error("the bundle is older than the freshness window")]
     Stale,
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use blindrelay_proto::bundle::{Entry, FrameHeader, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH};
+use blindrelay_proto::bundle::{Entry, FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH};
 use blindrelay_proto::{Bundle, Identity, Instant};
 use blindrelay_sframe::SealingKey;
 use bytes::Bytes;
@@ -120,13 +120,16 @@ impl FrameSealer {
     }
 
     /// Encodes the open bundle, signed by `signer` if there is one, and opens the next.
-    pub fn finish_bundle(&mut self, signer: Option<&Identity>) -> Bytes {
+    /// The bundle carries `heartbeat` if it has no frames.
+    pub fn finish_bundle(&mut self, signer: Option<&Identity>, heartbeat: Option<Heartbeat>) -> Bytes {
+        let heartbeat = heartbeat.filter(|_| self.frames.is_empty());
         self.bundle_count += 1;
         let entries = self.frames.drain(..).map(|(header, range)| Entry::Frame(header, &self.ciphertexts[range]));
         let scope = self.auditor.scope;
         let mut bundle = Bundle {
             incarnation: scope.incarnation,
             sequence: self.bundle_count,
+            heartbeat,
             signature: None,
             entries: entries.collect(),
         };

@@ -62,6 +62,15 @@ pub enum Entry<'a> {
     Omitted([u8; 32]),
 }
 
+/// The publisher's state in a broadcast bundle without frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// When the bundle was signed, on the clock of [`FrameHeader::timestamp_ms`].
+    pub timestamp_ms: u64,
+    /// Whether the publisher lacks a fresh roster view, and so admits no viewer.
+    pub is_paused: bool,
+}
+
 /// A decoded bundle that borrows its ciphertexts. A bundle without entries is a heartbeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Bundle<'a> {
@@ -69,6 +78,8 @@ pub struct Bundle<'a> {
     pub incarnation: u64,
     /// Counts the incarnation's bundles from 1.
     pub sequence: u64,
+    /// Present in a broadcast bundle without entries.
+    pub heartbeat: Option<Heartbeat>,
     /// Present in broadcasts, absent in calls.
     pub signature: Option<Signature>,
     /// The frames in the order of their counters.
@@ -78,7 +89,7 @@ pub struct Bundle<'a> {
 impl<'a> Bundle<'a> {
     /// Decodes `bytes` within the size limits. Nothing is authenticated yet.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        let ((incarnation, sequence, signature, entry_count), mut remainder): ((_, _, _, usize), _) =
+        let ((incarnation, sequence, heartbeat, signature, entry_count), mut remainder): ((_, _, _, _, usize), _) =
             codec::decode_prefix(bytes)?;
         if bytes.len() > MAX_BUNDLE_LENGTH || entry_count > MAX_BUNDLE_FRAME_COUNT {
             return Err(DecodeError);
@@ -89,7 +100,7 @@ impl<'a> Bundle<'a> {
             (entry, remainder) = codec::decode_prefix(remainder)?;
             entries.push(entry);
         }
-        remainder.is_empty().then_some(Self { incarnation, sequence, signature, entries }).ok_or(DecodeError)
+        remainder.is_empty().then_some(Self { incarnation, sequence, heartbeat, signature, entries }).ok_or(DecodeError)
     }
 
     /// Encodes the bundle.
@@ -133,6 +144,7 @@ impl<'a> Bundle<'a> {
 
     fn encode_signed_fields(&self, stream: &StreamId) -> Vec<u8> {
         let mut fields = [&stream.0[..], &self.incarnation.to_be_bytes(), &self.sequence.to_be_bytes()].concat();
+        fields.extend(codec::encode(&self.heartbeat));
         fields.extend(self.entries.iter().flat_map(|entry| self.hash_entry(stream, entry)));
         fields
     }

@@ -136,7 +136,7 @@ impl Network {
     }
 
     fn send_heartbeat(&mut self, link: LinkId, identity: &Identity, sequence: u64) {
-        let mut bundle = Bundle { incarnation: 1, sequence, signature: None, entries: Vec::new() };
+        let mut bundle = Bundle { incarnation: 1, sequence, heartbeat: None, signature: None, entries: Vec::new() };
         bundle.sign(&CHANNEL, identity);
         let mut fanout = Fanout::new(CHANNEL);
         fanout.subscribe(self.now.instant, link, Start::Backfill);

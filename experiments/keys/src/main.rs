@@ -53,7 +53,8 @@ fn measure_signatures(interval_ms: Option<u64>, identity: &Identity) {
             let entries = group.iter().map(|&(timestamp_ms, track, length)| {
                 Entry::Frame(FrameHeader { track, is_keyframe: false, timestamp_ms }, &ciphertext[..length])
             });
-            let mut bundle = Bundle { incarnation: 1, sequence, signature: None, entries: entries.collect() };
+            let mut bundle =
+                Bundle { incarnation: 1, sequence, heartbeat: None, signature: None, entries: entries.collect() };
             bundle.sign(&STREAM, identity);
             bundle.encode()
         };

@@ -35,7 +35,7 @@ impl Peer {
     fn append_bundle(&mut self, now: Now, sequence: u64) {
         let header = FrameHeader { track: Track::Video, is_keyframe: sequence % 4 == 1, timestamp_ms: sequence * 100 };
         let entries = vec![Entry::Frame(header, &[3; 2500])];
-        let bundle = Bundle { incarnation: 1, sequence, signature: None, entries };
+        let bundle = Bundle { incarnation: 1, sequence, heartbeat: None, signature: None, entries };
         self.fanout.append(now.instant, bundle.encode().into(), &bundle, None);
     }
 

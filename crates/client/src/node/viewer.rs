@@ -1,6 +1,6 @@
 //! A viewer: follows a broadcast through whichever relay is healthy.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -26,6 +26,9 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(700);
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same after a publisher's restart, when it has to admit all its viewers again.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(6);
+/// A link's heartbeats stop counting as progress when the viewer stays unadmitted for this long plus four round
+/// trips, because their age is unknown until then. The time starts again with each heartbeat of a paused publisher.
+const ADMISSION_TIMEOUT: Duration = REJOIN_TIMEOUT;
 /// The viewer is no longer playing after this long without a frame.
 const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
 /// The bundles that arrived behind an invalid one wait this long for another relay to fill the gap before them.
@@ -126,6 +129,8 @@ pub struct ViewerNode {
     relay: Option<SocketAddr>,
     /// The arrival of the oldest frame that no accepted frame has followed.
     unreadable_since: Option<Instant>,
+    /// The start of `ADMISSION_TIMEOUT` for each link.
+    unadmitted_since: BTreeMap<LinkId, Instant>,
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
     /// Unverified bundles of rejected relays, each with the time at which it is used anyway.
@@ -170,6 +175,7 @@ impl ViewerNode {
             media_link: None,
             relay: None,
             unreadable_since: None,
+            unadmitted_since: BTreeMap::new(),
             first_admission: None,
             last_frame: None,
             held_bundles: VecDeque::new(),
@@ -289,7 +295,8 @@ impl ViewerNode {
                 UplinkEvent::Message(link, message) => self.handle_message(now, link, message),
                 UplinkEvent::ManifestChanged => self.handle_manifest_change(now),
                 UplinkEvent::Refused(error) => self.end(error.into()),
-                UplinkEvent::Released(_) | UplinkEvent::Foreign(_) => {}
+                UplinkEvent::Released(link) => drop(self.unadmitted_since.remove(&link)),
+                UplinkEvent::Foreign(_) => {}
             }
             self.process_receiver_output(now.instant);
         }
@@ -338,6 +345,7 @@ impl ViewerNode {
                 return;
             }
             self.receiver.handle_header(now, header);
+            self.unadmitted_since.clear();
             if self.media_link == Some(link) {
                 // The silence was the publisher's, so the search for another relay ends.
                 self.uplink.selector.report_progress(now.instant, link);
@@ -398,13 +406,27 @@ impl ViewerNode {
             self.is_video_omitted = bundle.entries.iter().any(|entry| matches!(entry, Entry::Omitted(_)))
                 || (self.is_video_omitted && !has_video);
         }
-        self.source_lost_since = None;
         let is_rejoining = self.receiver.key_cursor().is_some_and(|cursor| cursor.incarnation != bundle.incarnation);
         let unreadable_timeout = if is_rejoining { REJOIN_TIMEOUT } else { UNREADABLE_TIMEOUT };
-        if self.unreadable_since.is_none_or(|since| now.instant < since + unreadable_timeout) {
+        let is_readable = self.unreadable_since.is_none_or(|since| now.instant < since + unreadable_timeout);
+        if is_readable && !self.check_admission_timeout(now.instant, link, &bundle) {
+            // Only progress renews the allowance for `SourceLost`, which also counts as progress.
+            self.source_lost_since = None;
             self.uplink.selector.report_progress(now.instant, link);
             self.follow_best_link(now, link);
         }
+    }
+
+    /// Returns whether `bundle` is a heartbeat that arrived after the `ADMISSION_TIMEOUT` of `link`.
+    fn check_admission_timeout(&mut self, now: Instant, link: LinkId, bundle: &Bundle<'_>) -> bool {
+        let Some(heartbeat) = bundle.heartbeat else { return false };
+        let is_admitted = self.receiver.key_cursor().is_some_and(|cursor| cursor.incarnation == bundle.incarnation);
+        if is_admitted || heartbeat.is_paused {
+            self.unadmitted_since.remove(&link);
+            return false;
+        }
+        let rtt = self.uplink.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
+        now >= *self.unadmitted_since.entry(link).or_insert(now) + ADMISSION_TIMEOUT + rtt * 4
     }
 
     /// Moves to `link`, which has just delivered, if the selector will keep it.

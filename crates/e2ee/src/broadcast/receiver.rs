@@ -153,7 +153,7 @@ impl BroadcastReceiver {
     }
 
     /// Verifies a bundle and releases its frames, or keeps them for up to 5 s until their keys arrive.
-    /// Returns the bundle's authenticated sequence number, also for a heartbeat or a duplicate.
+    /// Returns the bundle's authenticated sequence number, also for a fresh heartbeat or a duplicate.
     pub fn handle_bundle(&mut self, now: Now, bytes: Bytes) -> Result<u64, BundleError> {
         self.accept_bundle(now.instant, &bytes).inspect_err(|error| self.context.output.counters.increment(*error))
     }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindrelay_proto::bundle::Heartbeat;
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::key_update::NodeName;
 use blindrelay_proto::{
@@ -401,8 +402,12 @@ impl BroadcastSender {
     }
 
     /// Signs and returns the open bundle. Without frames it is a heartbeat.
-    pub fn finish_bundle(&mut self, _now: Now) -> Bytes {
-        self.schedule.sealer.finish_bundle(Some(&self.identity))
+    pub fn finish_bundle(&mut self, now: Now) -> Bytes {
+        let heartbeat = Heartbeat {
+            timestamp_ms: self.schedule.sealer.get_timestamp_ms(now.instant),
+            is_paused: !self.schedule.is_view_fresh(now.instant),
+        };
+        self.schedule.sealer.finish_bundle(Some(&self.identity), Some(heartbeat))
     }
 
     /// Returns the next event.

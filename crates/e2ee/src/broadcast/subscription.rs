@@ -227,6 +227,11 @@ impl Subscription {
         bytes: &Bytes,
         context: &mut Context,
     ) -> Result<(), BundleError> {
+        if let (Some(heartbeat), Some(membership)) = (bundle.heartbeat, &mut self.membership)
+            && !membership.opener.anchor.check_freshness(now, heartbeat.timestamp_ms)
+        {
+            return Err(BundleError::Stale);
+        }
         let keys = self.membership.as_mut().map(|member| (&mut member.opener, member.path.cursor.next_generation));
         match keys {
             Some(keys) if self.backlog.get_first_arrival().is_none() => {

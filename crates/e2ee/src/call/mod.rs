@@ -238,8 +238,10 @@ impl CallSession {
     /// Without a session it is an empty bundle of incarnation 0.
     pub fn finish_bundle(&mut self, _now: Now) -> Bytes {
         match &mut self.active {
-            Some(session) => session.sealer.finish_bundle(None),
-            None => Bundle { incarnation: 0, sequence: 0, signature: None, entries: Vec::new() }.encode().into(),
+            Some(session) => session.sealer.finish_bundle(None, None),
+            None => Bundle { incarnation: 0, sequence: 0, heartbeat: None, signature: None, entries: Vec::new() }
+                .encode()
+                .into(),
         }
     }
 

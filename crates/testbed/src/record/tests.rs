@@ -74,7 +74,8 @@ impl Fixture {
             let Frame { track, is_keyframe, .. } = received.frame;
             let entry =
                 Entry::Frame(FrameHeader { track, is_keyframe, timestamp_ms: received.timestamp_ms }, &ciphertext);
-            let bundle = Bundle { incarnation: 1, sequence: 1, signature: None, entries: vec![entry] }.encode();
+            let bundle =
+                Bundle { incarnation: 1, sequence: 1, heartbeat: None, signature: None, entries: vec![entry] }.encode();
             let now = stamp.send_time + DELAY;
             // Every frame arrives twice, and must count once.
             (0..2).for_each(|_| self.tap.observe(now, Flow::Media, &bundle));

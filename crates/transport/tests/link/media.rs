@@ -52,7 +52,8 @@ impl Session {
                     Entry::Frame(FrameHeader { track, is_keyframe, timestamp_ms }, &payload[..length])
                 };
                 let entries = [(Track::Audio, 160), (Track::Video, video_length)].map(create_entry).into();
-                let bundle = Bundle { incarnation: 1, sequence: self.sequence, signature: None, entries };
+                let bundle =
+                    Bundle { incarnation: 1, sequence: self.sequence, heartbeat: None, signature: None, entries };
                 media_length += 160 + video_length;
                 self.fanout.append(now, bundle.encode().into(), &bundle, None);
             }

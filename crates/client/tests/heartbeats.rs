@@ -1,0 +1,220 @@
+//! A viewer of an idle or paused publisher, with two emulated relays, on virtual time.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_client::node::ViewerNode;
+use blindrelay_client::{ViewerConfig, ViewerEvent};
+use blindrelay_e2ee::BroadcastSender;
+use blindrelay_proto::{
+    Bundle, Contact, Delegated, Entropy, Identity, Node, Now, Outbox, Role, Route, Serial, Signer, StreamHeader,
+    StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
+};
+use blindrelay_transport::message::{Message, Start};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Fanout, LinkId, MediaProfile};
+use bytes::Bytes;
+
+const CHANNEL: StreamId = StreamId([7; 16]);
+const EXPIRY: UnixTime = UnixTime(u64::MAX);
+const STEP_MS: u64 = 5;
+const HEARTBEAT_INTERVAL_MS: u64 = 200;
+
+struct Relay {
+    address: SocketAddr,
+    endpoint: Endpoint,
+    fanout: Fanout,
+    /// Heartbeats that the relay has not forwarded.
+    heartbeats: VecDeque<Bytes>,
+    forwarding_interval_ms: u64,
+    forwards_signals: bool,
+    /// Whether the relay sends `SourceLost` between its heartbeats.
+    reports_source_loss: bool,
+    viewer_link: Option<LinkId>,
+}
+
+struct Network {
+    now: Now,
+    sender: BroadcastSender,
+    header: Box<Delegated<StreamHeader>>,
+    has_roster: bool,
+    relays: Vec<Relay>,
+    viewer: ViewerNode,
+    /// The index of the relay of each `RelayChanged` event.
+    used_relays: Vec<usize>,
+    accepted_link_count: usize,
+}
+
+impl Network {
+    /// Returns a network whose publisher has no roster view yet, once the viewer has chosen a relay.
+    fn start() -> Self {
+        let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
+        let [organization, administrator, publisher, identity] = [(); 4].map(|()| Identity::generate(&mut entropy));
+        let trust = Trust::new(organization.public().signing);
+        let sender = BroadcastSender::new(now, CHANNEL, 1, publisher.clone(), trust, entropy.fork());
+        let header = Signer::issue(&organization, publisher, Role::Publisher(CHANNEL), EXPIRY).sign(sender.header());
+        let create_relay = |port| {
+            let (identity, address) = (Identity::generate(&mut entropy), ([127, 0, 0, 1], port).into());
+            let contact = Contact { address, key: identity.public().exchange };
+            let config = EndpointConfig { identity: Some(identity), ..Default::default() };
+            let relay = Relay {
+                address,
+                endpoint: Endpoint::new(config, entropy.fork()),
+                fanout: Fanout::new(CHANNEL),
+                heartbeats: VecDeque::new(),
+                forwarding_interval_ms: HEARTBEAT_INTERVAL_MS,
+                forwards_signals: true,
+                reports_source_loss: false,
+                viewer_link: None,
+            };
+            (contact, relay)
+        };
+        let (bootstrap, relays) = (1..=2).map(create_relay).unzip();
+        let (subscriber, serial) = (SubscriberId([1; 16]), Serial(1));
+        let ticket = Ticket { channel: CHANNEL, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
+        let ticket = Signer::issue(&organization, administrator, Role::Administrator, EXPIRY).sign(ticket);
+        let access = ViewerAccess { organization: organization.public().signing, bootstrap, ticket, identity };
+        let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
+        let mut network = Self {
+            now,
+            sender,
+            header: Box::new(header),
+            has_roster: false,
+            relays,
+            viewer: ViewerNode::new(config, now, entropy),
+            used_relays: Vec::new(),
+            accepted_link_count: 0,
+        };
+        network.run_for(1);
+        assert_eq!(network.used_relays.len(), 1);
+        network
+    }
+
+    fn get_first_relay(&mut self) -> &mut Relay {
+        &mut self.relays[self.used_relays[0]]
+    }
+
+    fn run_for(&mut self, duration_s: u64) {
+        for _ in 0..duration_s * 1000 / STEP_MS {
+            self.now.instant += Duration::from_millis(STEP_MS);
+            self.advance_publisher();
+            self.advance_viewer();
+            (0..self.relays.len()).for_each(|index| self.advance_relay(index));
+        }
+    }
+
+    fn is_due(&self, interval_ms: u64) -> bool {
+        self.now.instant.as_micros().is_multiple_of(interval_ms * 1000)
+    }
+
+    fn advance_publisher(&mut self) {
+        if self.has_roster {
+            self.sender.handle_view_time(self.now, self.now.instant);
+        }
+        while let Some(job) = self.sender.poll_job() {
+            self.sender.handle_job_result(self.now, job.run());
+        }
+        while let Some((mut route, payload)) = self.sender.poll_signal() {
+            let relay = &mut self.relays[route.0.pop().unwrap() as usize];
+            relay.endpoint.send(relay.viewer_link.unwrap(), &Message::Reply { route, payload });
+        }
+        if self.is_due(HEARTBEAT_INTERVAL_MS) {
+            let heartbeat = self.sender.finish_bundle(self.now);
+            self.relays.iter_mut().for_each(|relay| relay.heartbeats.push_back(heartbeat.clone()));
+        }
+    }
+
+    fn advance_viewer(&mut self) {
+        let mut outbox = Outbox::default();
+        self.viewer.advance(self.now, &mut outbox);
+        let find_relay = |address: SocketAddr| usize::from(address.port() - 1);
+        for transmit in outbox.iter() {
+            let endpoint = &mut self.relays[find_relay(transmit.destination)].endpoint;
+            for datagram in transmit.datagrams() {
+                endpoint.handle_datagram(self.now, ([127, 0, 0, 1], 3).into(), &mut datagram.to_vec());
+            }
+        }
+        while let Some(event) = self.viewer.poll_event() {
+            if let ViewerEvent::RelayChanged { address } = event {
+                self.used_relays.push(find_relay(address));
+            }
+        }
+    }
+
+    fn advance_relay(&mut self, index: usize) {
+        let (now, is_forwarding_due) = (self.now, self.is_due(self.relays[index].forwarding_interval_ms));
+        let is_report_due = self.is_due(HEARTBEAT_INTERVAL_MS / 4);
+        let relay = &mut self.relays[index];
+        while let Some(event) = relay.endpoint.poll_event() {
+            self.accepted_link_count += usize::from(matches!(event, Event::Accepted { .. }));
+            let Event::Message { link, payload, .. } = event else { continue };
+            match relay.endpoint.decode_message(&payload).unwrap() {
+                Message::Hello(_) => {
+                    relay.viewer_link = Some(link);
+                    relay.endpoint.set_authorized(link);
+                    relay.endpoint.set_media_profile(link, MediaProfile::Viewer);
+                    relay.endpoint.send(link, &Message::Announce(self.header.clone()));
+                }
+                Message::Subscribe { .. } if !relay.fanout.is_subscribed(link) => {
+                    relay.fanout.subscribe(now.instant, link, Start::Recent(0));
+                }
+                Message::Request { payload, .. } if relay.forwards_signals => {
+                    let mut route = Route::default();
+                    route.0.push(index as _);
+                    self.sender.handle_signal(now, route, &payload);
+                }
+                _ => {}
+            }
+        }
+        if let Some(bytes) = relay.heartbeats.pop_front_if(|_| is_forwarding_due) {
+            relay.fanout.append(now.instant, bytes.clone(), &Bundle::decode(&bytes).unwrap(), None);
+        }
+        if let Some(link) = relay.viewer_link.filter(|_| relay.reports_source_loss && is_report_due) {
+            relay.endpoint.send(link, &Message::SourceLost);
+        }
+        relay.fanout.advance(now.instant, &mut relay.endpoint);
+        let mut outbox = Outbox::default();
+        relay.endpoint.advance(now, &mut outbox);
+        for datagram in outbox.iter().flat_map(|transmit| transmit.datagrams()) {
+            self.viewer.handle_datagram(now, relay.address, &mut datagram.to_vec());
+        }
+    }
+}
+
+#[test]
+fn viewer_leaves_a_relay_whose_heartbeats_are_older_than_the_freshness_window() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    network.run_for(2);
+    assert_eq!(network.sender.get_stats().session_count, 1);
+    // The heartbeats are 10 s old after 18 s.
+    network.get_first_relay().forwarding_interval_ms = 450;
+    network.run_for(21);
+    assert_eq!(network.used_relays.len(), 2);
+}
+
+#[test]
+fn joiner_leaves_a_relay_that_forwards_only_heartbeats() {
+    for reports_source_loss in [false, true] {
+        let mut network = Network::start();
+        let relay = network.get_first_relay();
+        (relay.forwards_signals, relay.reports_source_loss) = (false, reports_source_loss);
+        // The handshake that the relay has already forwarded expires during the pause.
+        network.run_for(15);
+        network.has_roster = true;
+        network.run_for(9);
+        assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (2, 1));
+    }
+}
+
+#[test]
+fn viewer_keeps_an_honest_relay_while_the_publisher_is_paused_or_idle() {
+    let mut network = Network::start();
+    let link_count = network.accepted_link_count;
+    for has_roster in [false, true, false, true] {
+        network.has_roster = has_roster;
+        network.run_for(30);
+    }
+    assert_eq!(network.sender.get_stats().session_count, 1);
+    assert_eq!((network.used_relays.len(), network.accepted_link_count), (1, link_count));
+}
