@@ -37,3 +37,14 @@ fn rejected_relays_are_retried_early_when_no_other_delivers() {
     let events = format!("{{ at_s = 5, {ALTER_ALL_FRAMES}, target = 'relay:ingest', count = 2, duration_s = 0.4 }}");
     assert_viewers_resume(&simulate_events(4, &events));
 }
+
+#[test]
+fn relays_fetch_the_backlog_from_a_new_parent_without_probing_the_rate() {
+    let text = "name = 'failover'\nseed = 2\nduration_s = 12\ncluster = { relay_count = 6, roster_count = 1 }\n\
+         media.m = { audio_kbps = 32, video_kbps = 3000 }\nlink.l = { rtt_ms = 60 }\n\
+         network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }\n\
+         broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 12 }]\n\
+         event = [{ at_s = 6, action = 'kill', target = 'relay:ingest' }]";
+    let report = simulate(&Scenario::parse(text).unwrap(), &Hazards::default()).report;
+    assert!(report.viewers.total.resume_ms.p50.unwrap() < 780, "{report}");
+}

@@ -148,6 +148,10 @@ impl Broadcast {
     pub fn add_peer(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole) {
         if role != PeerRole::Viewer {
             context.endpoint.set_authorized(link);
+            if role != PeerRole::Publisher {
+                // Relays have fast links, and one that changes its source has a backlog to fetch at once.
+                context.endpoint.apply_rate_hint(link, u32::MAX);
+            }
             self.neighbors.insert(link, Neighbor::new(role));
             self.has_topology_changed = true;
             return;

@@ -165,7 +165,7 @@ impl Endpoint {
         }
     }
 
-    /// Raises the rate estimate of a new `link` to the `rate` that its peer has measured, up to 1.5 MB/s.
+    /// Raises the rate estimate of a new `link` to the `rate` that is known from elsewhere, up to 1.5 MB/s.
     pub fn apply_rate_hint(&mut self, link: LinkId, rate: u32) {
         if let Some(link) = self.get_link_mut(link) {
             link.apply_rate_hint(rate.into());
