@@ -65,10 +65,9 @@ end-to-end handshakes, the removal path and key storage again. It too knew the s
 **Fixed: an administrator could hide a later removal (P3).** A roster digest was a sum of 128-bit hashes, which is not
 collision resistant. Wagner's algorithm finds 4,096 subscriber IDs that cancel the hash of a chosen future removal in
 about 4 s. That removal returned the log to a digest that the publisher held, so every node skipped it, even if the
-administrator had been revoked in between. The low half of a digest is now the sum of the serials, so a log never
-repeats one (`revocations_with_cancelling_hashes_do_not_hide_a_later_removal`). Two different sets with equal sums can
-still collide, so an administrator who writes them to different nodes can keep those nodes apart. That case is reasoned,
-not tested. Closing it needs a hash keyed with a secret of the roster nodes, which they do not share today.
+administrator had been revoked in between. A first fix put the sum of the serials in the low half, so that one log never
+repeats a digest. Two sets on different nodes could still collide, which also hid a removal. The digest is now a
+collision-resistant set hash; [the roster's entry](roster.md#digests) has the attack, the options and the cost.
 
 The review reproduced three more defects with relays on loopback, which were fixed afterwards ([below](#fixes-after-the-second-review)):
 

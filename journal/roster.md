@@ -54,6 +54,34 @@ which stayed at 7.8–9.6 MB/s: it rises only to a train's length divided by its
 128,000 B. A first guess, the 48,000 B that a flow sends per turn, was wrong: 128,000 B gave 2.39 s. Four
 overlapping runs at a load average of up to 79 took 2.72, 2.89, 2.95 and 3.35 s, so one missed the bound.
 
+## Digests
+
+A digest was a sum of short public hashes. With Wagner's algorithm an administrator finds, in seconds, two sets of 2,049
+revocations with equal sums, one of which holds a chosen subscriber. It writes that set to node 1 and the other to nodes 2
+and 3. Anti-entropy copies neither, and a publisher that fetched from node 2 skips the log of node 1. Later, another
+administrator reads serial 0 from nodes 2 and 3, and its removal is confirmed by nodes 1 and 2. If node 2 then fails before
+the next probe, nodes 1 and 3 give the publisher a fresh view without the removal, against P3. Nodes keep only values, so
+revoking the first administrator changes nothing. `sets_with_equal_sums_on_different_nodes_do_not_hide_a_later_removal`
+computes such sets, and the publisher's probe skipped the removal before the fix. The sequence of faults is reasoned.
+
+| Option | Assessment |
+| --- | --- |
+| LtHash, a sum of 1,024 lanes of 16 bits | Chosen. It needs no secret, no stored state and no new message |
+| A keyed sum (not built) | Nodes must agree on a key, store it and rehash when it changes, and publishers must not see raw sums |
+| A Merkle tree over buckets (not built) | A digest for each prefix rehashes a bucket, and an administrator can fill one |
+| No digests (not built) | A publisher fetches the roster from every node, and every restart of a node repeats that |
+
+Three alternating runs of `measure` with 3 nodes and 1,000,000 removals, on 8 shared cores at a load average of about 12:
+
+| | Sum of short hashes | LtHash, ChaCha20 | LtHash, AES-256-CTR (chosen) |
+| --- | --- | --- | --- |
+| Start of all nodes | 2.36, 2.26, 2.01 s | 4.61, 4.42, 4.03 s | 3.15, 3.06, 2.60 s |
+| Remove 4,000 | 218, 190, 183 ms | 239, 235, 202 ms | 233, 226, 192 ms |
+| First view | 1.36, 1.51, 1.29 s | 1.47, 1.43, 1.19 s | 1.44, 1.29, 1.20 s |
+
+A start thus costs about 0.7 µs more per stored removal, and a channel with removals 2 KiB more memory. Hashing the sum
+reads all 2 KiB, so a merge does it only for its last 1,024 entries.
+
 ## The model
 
 `crates/roster/src/protocol/model/` drives the real replica, write and view tracker with stateright. The generation's

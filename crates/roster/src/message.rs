@@ -20,8 +20,8 @@ pub const MAX_DIGEST_COUNT: usize = 8;
 pub type Revocation = (SubscriberId, Serial);
 /// A revocation with its channel.
 pub type Entry = (StreamId, Revocation);
-/// The sum of one term for each register of a set. It does not depend on the order in which they were merged.
-pub type Digest = u128;
+/// A collision-resistant hash of a set of registers. It does not depend on the order in which they were merged.
+pub type Digest = [u8; 32];
 
 /// A random value that names one instance of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

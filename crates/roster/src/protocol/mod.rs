@@ -9,6 +9,7 @@ mod log;
 pub mod quorum;
 pub mod registration;
 pub mod replica;
+mod set_hash;
 mod table;
 pub mod view;
 pub mod write;

@@ -1,5 +1,6 @@
 //! One node's part of the protocol: recovery, anti-entropy, and answers to reads, probes and writes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::id::truncate;
@@ -15,7 +16,7 @@ use crate::message::{
 };
 use crate::storage::Records;
 
-/// Merging a page of this size holds the event loop for about 10 ms.
+/// Merging a page of this size holds the event loop for tens of milliseconds.
 const SYNC_PAGE_ENTRY_COUNT: usize = 16_384;
 /// How often a node asks each peer for new entries.
 const SYNC_INTERVAL: Duration = Duration::from_millis(250);
@@ -76,8 +77,8 @@ impl<T> Replica<T> {
             rounds: TwoRounds::new(0, 0),
             serving_peers: SlotSet::default(),
         };
-        replica.merge_records(stored.revocations, stored.incarnations);
-        *replica.commit.records_mut() = Records::default();
+        replica.table.merge_revocations(&stored.revocations);
+        replica.table.merge_incarnations(stored.incarnations);
         replica.restart(boot, node_count);
         replica
     }
@@ -131,9 +132,10 @@ impl<T> Replica<T> {
         Some(self.check_capacity(&channel, update).map(|()| {
             match update {
                 Update::Revocations(revocations) => {
-                    self.merge_records(revocations.iter().map(|revocation| (channel, *revocation)), [])
+                    let entries: Vec<_> = revocations.iter().map(|revocation| (channel, *revocation)).collect();
+                    self.merge_records(&entries, BTreeMap::new())
                 }
-                Update::Incarnation(incarnation) => self.merge_records([], [(channel, *incarnation)]),
+                Update::Incarnation(incarnation) => self.merge_records(&[], [(channel, *incarnation)].into()),
             }
             self.commit.add_waiter(Completion::Write(token));
         }))
@@ -154,16 +156,10 @@ impl<T> Replica<T> {
         }
     }
 
-    fn merge_records(
-        &mut self,
-        revocations: impl IntoIterator<Item = Entry>,
-        incarnations: impl IntoIterator<Item = (StreamId, Incarnation)>,
-    ) {
-        let (table, changes) = (&mut self.table, self.commit.records_mut());
-        changes.revocations.extend(revocations.into_iter().filter(|entry| table.merge_revocation(*entry)));
-        changes
-            .incarnations
-            .extend(incarnations.into_iter().filter(|(id, value)| table.merge_incarnation(*id, *value)));
+    fn merge_records(&mut self, revocations: &[Entry], incarnations: BTreeMap<StreamId, Incarnation>) {
+        let changes = self.commit.records_mut();
+        changes.revocations.extend(self.table.merge_revocations(revocations));
+        changes.incarnations.extend(self.table.merge_incarnations(incarnations));
     }
 
     /// Answers in every phase, because a roster in which all nodes recover must come up.
@@ -221,7 +217,7 @@ impl<T> Replica<T> {
         if !self.rounds.finish_request(slot, page.nonce, is_complete.then_some(page.cursor.boot)) {
             return;
         }
-        self.merge_records(page.entries, incarnations);
+        self.merge_records(&page.entries, incarnations);
         let next_sync = if is_complete { now + SYNC_INTERVAL } else { now };
         self.peers[slot] = Peer { cursor: Some(page.cursor), next_sync: Some(next_sync) };
         if is_complete {

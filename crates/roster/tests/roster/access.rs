@@ -200,7 +200,7 @@ fn publisher_cannot_remove_read_serials_or_sync() {
     let expected = Err(Refusal::Untrusted(TrustError::Unauthorized));
     assert!(matches!(replies[..], [Reply::Acknowledgement { result, .. }] if result == expected));
     let page = PageRequest { nonce: 0, cursor: None, digests: Vec::new() };
-    assert!(client.send_request(&Request::Sync(SyncRequest { page, incarnation_digest: 0 })).is_empty());
+    assert!(client.send_request(&Request::Sync(SyncRequest { page, incarnation_digest: [0; 32] })).is_empty());
     assert!(client.send_request(&Request::Read { operation: 0, channel: CHANNEL, subscribers: Vec::new() }).is_empty());
     assert_eq!(client.get_count("roster_unauthorized_request"), 2);
 }
