@@ -47,7 +47,7 @@ impl Waker {
 /// An event loop whose owner keeps the node and runs the turns.
 ///
 /// A turn waits, receives, advances the node and sends. Between turns the owner drains the node's events. It calls the
-/// node's own methods either in the closure of [`run_once_with`](Self::run_once_with), or between turns followed by
+/// node's own methods either after [`wait_and_receive`](Self::wait_and_receive) or between turns, and then
 /// [`flush`](Self::flush).
 pub struct EventLoop {
     socket: Socket,
@@ -100,18 +100,7 @@ impl EventLoop {
     /// Runs one turn, which waits for a datagram, the node's timeout, the waker or `deadline`. Returns the time that
     /// the node saw last.
     pub fn run_once<N: Node + ?Sized>(&mut self, node: &mut N, deadline: Option<Instant>) -> Now {
-        self.run_once_with(node, deadline, |_| {})
-    }
-
-    /// Like [`run_once`](Self::run_once), and calls `update_node` after receiving and before advancing.
-    pub fn run_once_with<N: Node + ?Sized>(
-        &mut self,
-        node: &mut N,
-        deadline: Option<Instant>,
-        update_node: impl FnOnce(&mut N),
-    ) -> Now {
         self.wait_and_receive(node, deadline);
-        update_node(node);
         self.flush(node)
     }
 

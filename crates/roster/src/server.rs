@@ -114,9 +114,9 @@ pub fn run_with<W: Node + AsMut<RosterNode>>(
         });
         let mut next_poll = get_now().instant;
         while !handle.is_stopped.load(Ordering::Relaxed) {
-            let now = event_loop.run_once_with(&mut wrapper, Some(next_poll), |wrapper| {
-                results.try_iter().for_each(|is_durable| wrapper.as_mut().finish_storage_write(get_now(), is_durable));
-            });
+            event_loop.wait_and_receive(&mut wrapper, Some(next_poll));
+            results.try_iter().for_each(|is_durable| wrapper.as_mut().finish_storage_write(get_now(), is_durable));
+            let now = event_loop.flush(&mut wrapper);
             let node = wrapper.as_mut();
             let mut manifest = None;
             if std::mem::replace(&mut manifest_version, node.trust().manifest_version()) != manifest_version {
