@@ -61,8 +61,9 @@ Another language model followed both paths again, and found that they still run 
 implements `AsMut`, which removes the roster example's forwarding `impl Node`. The other identical pair, the SDK's `Driven`
 implementations for publishers and calls, only forwards. These remain:
 
-- The publisher and the relay each have a 10 s cache of key updates, with the same retention and replay logic.
+- The publisher and the relay each have a 10 s cache of key updates, with the same retention and replay logic. The
+  publisher's takes about six lines, fewer than a shared type would add.
 - A publisher holds three copies of `Trust`, and a new manifest travels in both directions between its uplink and its
-  roster watcher.
+  roster watcher. Either may receive one first, and one copy would have to be passed into every call of both.
 - `ViewerNode` decodes each bundle again after `BroadcastReceiver` has decoded it.
 - `finish_bundle` of the broadcast sender and of the call takes a time that it does not use.
