@@ -13,9 +13,11 @@ mod redirect;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the driver does the I/O")]
 pub mod server;
 mod signal;
+mod stats;
 pub mod tree;
 
-pub use node::{RelayConfig, RelayNode, RelayStats};
+pub use node::{RelayConfig, RelayNode};
+pub use stats::RelayStats;
 
 use blindrelay_proto::Now;
 use blindrelay_transport::Endpoint;

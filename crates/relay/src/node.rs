@@ -6,19 +6,18 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Entropy, Identity, Instant, Manifest, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
-    VerifyingKey,
+    Entropy, Identity, Instant, Manifest, Node, Now, Outbox, Signed, StreamId, Trust, TrustError, VerifyingKey,
 };
 use blindrelay_transport::message::{Admission, Hello, Message, Refusal, RelayStatus};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile, RateLimit, Tap};
 use bytes::Bytes;
 
-use crate::Context;
 use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
 use crate::line::Line;
 use crate::load::LoadMeter;
 use crate::redirect::Redirector;
+use crate::{Context, RelayStats};
 
 /// Limits of one worker.
 const MAX_STREAM_COUNT: usize = 16_384;
@@ -46,44 +45,6 @@ pub struct RelayConfig {
     pub local_address: SocketAddr,
     /// The worker refuses viewers beyond this count.
     pub max_viewer_count: usize,
-}
-
-/// A worker's gauges and totals. They hold no addresses or names.
-#[derive(Clone, Debug, Default)]
-pub struct RelayStats {
-    /// Links of viewers.
-    pub viewer_count: usize,
-    /// Calls whose media passes through.
-    pub call_count: usize,
-    /// Broadcasts and lines.
-    pub stream_count: usize,
-    /// Links of relays that connected to this one.
-    pub child_count: usize,
-    /// Links of publishers, standby links included.
-    pub publisher_count: usize,
-    /// UDP payload bytes sent to viewers.
-    pub viewer_bytes: u64,
-    /// UDP payload bytes sent to relays and publishers.
-    pub backbone_bytes: u64,
-    /// UDP payload bytes sent to the parties of calls.
-    pub call_bytes: u64,
-    /// Drops and refusals by reason.
-    pub counters: Counters,
-}
-
-impl RelayStats {
-    /// Adds every gauge and total of `other`. A stream that several workers serve counts once for each.
-    pub fn merge(&mut self, other: &Self) {
-        self.viewer_count += other.viewer_count;
-        self.call_count += other.call_count;
-        self.stream_count += other.stream_count;
-        self.child_count += other.child_count;
-        self.publisher_count += other.publisher_count;
-        self.viewer_bytes += other.viewer_bytes;
-        self.backbone_bytes += other.backbone_bytes;
-        self.call_bytes += other.call_bytes;
-        self.counters.merge(&other.counters);
-    }
 }
 
 /// A relay may ask for any ID as a broadcast, so lines have a separate namespace.
