@@ -95,3 +95,15 @@ pause, replayed every 1.4 s with `SourceLost` in between. The timer is per link,
 each new link would make the hostile link healthy again. `SourceLost` also counted as progress once after every bundle,
 which bypassed this timeout and the one for unreadable frames; now only progress renews it. The tests are in
 `crates/client/tests/heartbeats.rs`.
+
+**Late frames.** `send_live_frame` takes the capture time and drops a frame that is not sealed within 0.3 s of it. Dropping
+whenever the backlog exceeds 0.5 s would be simpler, but the open bundle counts five times in the backlog, so one keyframe's
+burst of datagrams could exceed it on a fast enough link (reasoned, not measured). For `udp://` the capture time is when
+the socket was last empty, which needs no reader task or second queue; an overloaded input therefore drops its whole queue
+at once (`live_frames_at_twice_the_link_rate_are_dropped_instead_of_delayed`).
+
+**Not fixed: an ingest relay that withholds key updates.** Relays could count a parent's bundles as progress only if they
+hold the key update of the frames' generation. By reading the code, that alone gains little. The ingest relay can instead
+replace every frame with its hash, which keeps the signature valid and hides the KID, or withhold signals. Its children
+also return to it, as their best-ranked parent, whenever it delivers a bundle under a key that they already hold. A fix
+must make the publisher change its ingest relay, on evidence that does not pass through that relay.

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindrelay_client::node::{CallEnd, CallEvent, CallState};
@@ -174,8 +174,11 @@ impl Client for Party {
         self.call.close().await;
     }
 
-    async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
-        self.call.send_frame(frame).await
+    async fn send_frame(&self, frame: Frame, capture_time: Option<Instant>) -> Result<u64, Error> {
+        match capture_time {
+            Some(capture_time) => self.call.send_live_frame(frame, capture_time).await,
+            None => self.call.send_frame(frame).await,
+        }
     }
 
     fn has_fixed_recipients(&self) -> bool {

@@ -14,4 +14,5 @@ pub const MEDIA_HELP: &str = "\
 Frames on standard input and output have a 4-byte big-endian prefix: one byte for the kind (0 data, 1 audio,
 2 video, 3 video keyframe) and three for the length, at most 1 MiB. Each UDP datagram is one data frame.
 Frames are sent as they arrive, so the input must be paced like a live source. Input is dropped while a
-broadcast is paused, and while a listener has no call.";
+broadcast is paused, and while a listener has no call. A link that is too slow makes standard input wait,
+and drops synthetic and UDP frames.";

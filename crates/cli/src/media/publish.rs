@@ -1,6 +1,7 @@
 //! `publish`.
 
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::Result;
 use blindrelay_client::node::{PublisherConfig, PublisherEnd, PublisherEvent, PublisherState};
@@ -52,8 +53,11 @@ impl Client for Publisher {
         self.close().await;
     }
 
-    async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
-        self.send_frame(frame).await
+    async fn send_frame(&self, frame: Frame, capture_time: Option<Instant>) -> Result<u64, Error> {
+        match capture_time {
+            Some(capture_time) => self.send_live_frame(frame, capture_time).await,
+            None => self.send_frame(frame).await,
+        }
     }
 }
 

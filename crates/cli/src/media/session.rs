@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::future::pending;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use blindrelay_client::{Error, Frame, NetworkOptions, SealError};
@@ -93,7 +93,8 @@ pub trait Client {
     async fn next_update(&self) -> Option<Update>;
     async fn close(&self);
 
-    async fn send_frame(&self, _frame: Frame) -> Result<u64, Error> {
+    /// With a `capture_time` the frame is live, and is dropped if it is late.
+    async fn send_frame(&self, _frame: Frame, _capture_time: Option<Instant>) -> Result<u64, Error> {
         Err(Error::Closed)
     }
 
@@ -108,6 +109,8 @@ struct Totals {
     sent_frame_count: u64,
     /// Frames of the input that were dropped during a pause.
     unsent_frame_count: u64,
+    /// Frames of a live input that were dropped because the link was too slow.
+    late_frame_count: u64,
     received_frame_count: u64,
     received_byte_count: u64,
     missing_frame_count: u64,
@@ -115,7 +118,10 @@ struct Totals {
 
 impl std::fmt::Display for Totals {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let sent = format!("sent {} frames", self.sent_frame_count);
+        let sent = match self.late_frame_count {
+            0 => format!("sent {} frames", self.sent_frame_count),
+            late_count => format!("sent {} frames, dropped {late_count} on a slow link", self.sent_frame_count),
+        };
         let bytes = indicatif::HumanBytes(self.received_byte_count);
         let received =
             format!("received {} frames ({bytes}), {} missing", self.received_frame_count, self.missing_frame_count);
@@ -212,9 +218,9 @@ impl<C: Client> Session<'_, C> {
         // Input waits only for the start of a session. A backlog from a later pause would be sealed as fresh, and a
         // listener's backlog would reach the next caller.
         let mut may_wait = source.supports_backpressure() && self.client.has_fixed_recipients();
-        while let Some(frame) = source.read_frame().await? {
+        while let Some((frame, capture_time)) = source.read_frame().await? {
             loop {
-                match self.client.send_frame(frame.clone()).await {
+                match self.client.send_frame(frame.clone(), capture_time).await {
                     Ok(_) => {
                         self.totals.borrow_mut().sent_frame_count += 1;
                         may_wait = false;
@@ -227,6 +233,8 @@ impl<C: Client> Session<'_, C> {
                         self.totals.borrow_mut().unsent_frame_count += 1;
                         source.request_keyframe();
                     }
+                    // A keyframe request here would add load to the slow link.
+                    Err(Error::Late) => self.totals.borrow_mut().late_frame_count += 1,
                     Err(Error::Closed) => pending().await,
                     Err(error) => return Err(error.into()),
                 }

@@ -1,7 +1,8 @@
 //! The frames that a publisher or a call party sends.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindrelay_client::Frame;
@@ -12,7 +13,6 @@ use blindrelay_testbed::scenario::MediaProfile;
 use clap::Args;
 use tokio::io::{BufReader, Stdin};
 use tokio::net::UdpSocket;
-use tokio::time::Instant;
 
 use super::endpoint::{MediaEndpoint, parse_input};
 use super::framing::read_frame;
@@ -33,9 +33,17 @@ pub struct SourceOptions {
 }
 
 pub enum Source {
-    Synthetic { generator: Box<MediaSource>, start: Instant },
+    Synthetic {
+        generator: Box<MediaSource>,
+        start: Instant,
+    },
     Stdin(BufReader<Stdin>),
-    Udp { socket: UdpSocket, buffer: Vec<u8> },
+    Udp {
+        socket: UdpSocket,
+        buffer: Vec<u8>,
+        /// When `socket` was last empty. It bounds the age of the queued datagrams, and so is their capture time.
+        queue_start: Instant,
+    },
 }
 
 impl Source {
@@ -52,7 +60,7 @@ impl Source {
                 let socket =
                     UdpSocket::bind(address).await.with_context(|| format!("cannot listen on udp://{address}"))?;
                 socket2::SockRef::from(&socket).set_recv_buffer_size(UDP_RECEIVE_BUFFER_LENGTH)?;
-                Self::Udp { socket, buffer: vec![0; MAX_UDP_PAYLOAD_LENGTH] }
+                Self::Udp { socket, buffer: vec![0; MAX_UDP_PAYLOAD_LENGTH], queue_start: Instant::now() }
             }
         })
     }
@@ -69,21 +77,65 @@ impl Source {
         }
     }
 
-    /// Waits for the next frame, or returns `None` at the end of the input.
-    pub async fn read_frame(&mut self) -> Result<Option<Frame>> {
+    /// Waits for the next frame, or returns `None` at the end of the input. A live frame has its capture time.
+    pub async fn read_frame(&mut self) -> Result<Option<(Frame, Option<Instant>)>> {
         match self {
             Self::Synthetic { generator, start } => loop {
+                let capture_time =
+                    *start + generator.poll_timeout().map_or(Duration::ZERO, |time| time - RunTime::ZERO);
                 if let Some(frame) = generator.poll_frame(RunTime::ZERO + start.elapsed()) {
-                    return Ok(Some(frame));
+                    return Ok(Some((frame, Some(capture_time))));
                 }
-                let capture_time = generator.poll_timeout().map_or(Duration::ZERO, |time| time - RunTime::ZERO);
-                tokio::time::sleep_until(*start + capture_time).await;
+                tokio::time::sleep_until(capture_time.into()).await;
             },
-            Self::Stdin(reader) => read_frame(reader).await,
-            Self::Udp { socket, buffer } => {
-                let length = socket.recv(buffer).await?;
-                Ok(Some(Frame { track: Track::Data, is_keyframe: false, payload: buffer[..length].to_vec().into() }))
+            Self::Stdin(reader) => Ok(read_frame(reader).await?.map(|frame| (frame, None))),
+            Self::Udp { socket, buffer, queue_start } => {
+                // `try_recv` never yields, so a flood would otherwise starve the session's other futures.
+                tokio::task::consume_budget().await;
+                let length = match socket.try_recv(buffer) {
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                        let length = socket.recv(buffer).await?;
+                        *queue_start = Instant::now();
+                        length
+                    }
+                    result => result?,
+                };
+                let frame = Frame { track: Track::Data, is_keyframe: false, payload: buffer[..length].to_vec().into() };
+                Ok(Some((frame, Some(*queue_start))))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn read_capture_time(source: &mut Source) -> Instant {
+        source.read_frame().await.unwrap().unwrap().1.unwrap()
+    }
+
+    #[tokio::test]
+    async fn capture_time_includes_the_time_that_a_live_frame_was_queued() {
+        const DELAY: Duration = Duration::from_millis(100);
+        let open_source = async |input| Source::open(&SourceOptions { input, video_kbps: 0 }).await.unwrap();
+        let mut synthetic = open_source(MediaEndpoint::Internal).await;
+        let mut udp = open_source(MediaEndpoint::Udp(([127, 0, 0, 1], 0).into())).await;
+        let Source::Udp { socket, .. } = &udp else { unreachable!() };
+        let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        sender.connect(socket.local_addr().unwrap()).unwrap();
+        sender.send(b"queued").unwrap();
+        tokio::time::sleep(DELAY).await;
+        assert!(read_capture_time(&mut udp).await.elapsed() >= DELAY);
+        assert!(synthetic.read_frame().await.unwrap().unwrap().1.is_some());
+
+        let send_later = async {
+            tokio::time::sleep(DELAY).await;
+            let send_time = Instant::now();
+            sender.send(b"fresh").unwrap();
+            send_time
+        };
+        let (capture_time, send_time) = tokio::join!(biased; read_capture_time(&mut udp), send_later);
+        assert!(capture_time >= send_time);
     }
 }

@@ -4,7 +4,7 @@
 //! a repair request or a key update.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use blindrelay_net::{Direction, EventLoop, Impaired, JobPool, Socket, Waker, get_now};
@@ -21,6 +21,9 @@ const MAX_COMMAND_COUNT: usize = 64;
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Calls that send media wait while the node's backlog exceeds this.
 const MAX_BACKLOG: Duration = Duration::from_millis(500);
+/// A live frame is dropped at this age. It is not zero, because the burst of one keyframe can exceed `MAX_BACKLOG`
+/// briefly on a link that is fast enough.
+const MAX_LIVE_FRAME_AGE: Duration = Duration::from_millis(300);
 /// The part of `STOP_TIMEOUT` in which the node may send its backlog, before its shutdown starts.
 const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -57,6 +60,7 @@ pub trait Driven: Node + Send + 'static {
 struct Shared<E> {
     events: EventQueue<E>,
     is_stop_requested: AtomicBool,
+    late_frame_count: AtomicU64,
 }
 
 /// A request for the node's thread, which also has access to the socket.
@@ -82,7 +86,11 @@ impl<N: Driven> Driver<N> {
 
         let (sender, requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let (send_request_sender, send_requests) = mpsc::channel(MAX_COMMAND_COUNT);
-        let shared = Arc::new(Shared { events: EventQueue::default(), is_stop_requested: AtomicBool::new(false) });
+        let shared = Arc::new(Shared {
+            events: EventQueue::default(),
+            is_stop_requested: AtomicBool::new(false),
+            late_frame_count: AtomicU64::new(0),
+        });
         let waker = event_loop.create_waker();
         // One core is left to the node's thread.
         let jobs = JobPool::new(1, Some(waker.clone()));
@@ -108,9 +116,31 @@ impl<N: Driven> Driver<N> {
         self.submit_request(&self.send_requests, |node, now, _| function(node, now)).await
     }
 
+    /// Like [`call_with_backpressure`](Self::call_with_backpressure), but fails with [`Error::Late`] instead of running
+    /// `function` more than 0.3 s after `capture_time`.
+    pub async fn call_for_live_frame<R: Send + 'static>(
+        &self,
+        capture_time: std::time::Instant,
+        function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
+    ) -> Result<R, Error> {
+        let is_fresh = move || capture_time.elapsed() <= MAX_LIVE_FRAME_AGE;
+        // The first check lets a source discard its queue without waiting for the link.
+        if is_fresh()
+            && let Some(result) =
+                self.call_with_backpressure(move |node, now| is_fresh().then(|| function(node, now))).await?
+        {
+            return Ok(result);
+        }
+        self.shared.late_frame_count.fetch_add(1, Ordering::Relaxed);
+        Err(Error::Late)
+    }
+
     /// Returns the counters that `get_node_counters` reads, plus those of the socket and the event queue.
     pub async fn get_counters(&self, get_node_counters: fn(&N) -> Counters) -> Result<Counters, Error> {
         let mut counters = self.shared.events.get_counters();
+        if let count @ 1.. = self.shared.late_frame_count.load(Ordering::Relaxed) {
+            counters.add("late_frame_dropped", count);
+        }
         self.submit_request(&self.requests, move |node, _, socket| {
             counters.merge(&get_node_counters(node));
             counters.merge(&socket.get_counters());

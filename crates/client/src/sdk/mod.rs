@@ -36,6 +36,9 @@ pub enum Error {
     /// The frame was not sent. Later frames may be.
     #[error(transparent)]
     Seal(#[from] SealError),
+    /// A live frame was dropped, because it could not be encrypted within 0.3 s of its capture. Later frames may be.
+    #[error("the frame was dropped more than 0.3 s after its capture time")]
+    Late,
     /// The client has ended. Its last event gives the reason.
     #[error("the client has ended")]
     Closed,

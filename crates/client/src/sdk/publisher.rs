@@ -1,6 +1,6 @@
 //! Publishing a broadcast.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use blindrelay_e2ee::{Frame, SenderStats};
 use blindrelay_proto::{Counters, Now};
@@ -31,6 +31,12 @@ impl Publisher {
     /// is not sent. The application should go on with its next frame.
     pub async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
         Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, &frame)).await??)
+    }
+
+    /// Like [`send_frame`](Self::send_frame), for a source that cannot be slowed. A frame that is not encrypted within
+    /// 0.3 s of `capture_time` is dropped with [`Error::Late`], so the delay stays bounded on a slow link.
+    pub async fn send_live_frame(&self, frame: Frame, capture_time: Instant) -> Result<u64, Error> {
+        Ok(self.0.call_for_live_frame(capture_time, move |node, now| node.send_frame(now, &frame)).await??)
     }
 
     /// Returns the next event, or `None` after the last. It is cancel safe.

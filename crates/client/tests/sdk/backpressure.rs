@@ -1,4 +1,6 @@
-//! A sender that does not pace its frames is slowed to the rate of its link.
+//! A sender that does not pace its frames is slowed to the rate of its link, and a live one drops frames.
+
+use std::time::{Duration, Instant};
 
 use blindrelay_client::{
     Call, CallEvent, Error, Frame, LinkProfile, NetworkOptions, Publisher, Track, Viewer, ViewerEvent,
@@ -62,4 +64,48 @@ async fn send_frame_completes_without_a_relay() {
     let (publisher, _viewer) = start_broadcast(&cluster).await;
     cluster.relays.clear();
     send_unpaced_frames(async |frame| publisher.send_frame(frame).await).await;
+}
+
+#[tokio::test]
+async fn live_frames_at_twice_the_link_rate_are_dropped_instead_of_delayed() {
+    const LIVE_FRAME_COUNT: u32 = 400;
+    let cluster = Cluster::start_with(&[1], 100);
+    let (reporter, invite, entry) = start_reporter(&cluster);
+    reporter.set_invites([entry]).await.unwrap();
+    let source = Call::dial(invite, &get_slow_options()).unwrap();
+    wait_for_event!(source, CallEvent::RelayChanged { .. });
+    let start = Instant::now();
+    let get_capture_time = |index| start + FRAME_INTERVAL * index;
+    let send_frames = async {
+        let mut late_count = 0;
+        for index in 0..LIVE_FRAME_COUNT {
+            tokio::time::sleep_until(get_capture_time(index).into()).await;
+            let payload = index.to_le_bytes().repeat(FRAME_LENGTH / 4).into();
+            let frame = Frame { track: Track::Data, is_keyframe: false, payload };
+            match source.send_live_frame(frame, get_capture_time(index)).await {
+                Err(Error::Late) => late_count += 1,
+                result => drop(result.unwrap()),
+            }
+        }
+        let counters = source.get_counters().await.unwrap();
+        source.close().await;
+        reporter.close().await;
+        (late_count, counters)
+    };
+    let receive_frames = async {
+        let mut ages = Vec::new();
+        while let Some(event) = reporter.next_event().await {
+            if let CallEvent::Frame(received) = event {
+                let index = u32::from_le_bytes(*received.frame.payload.first_chunk().unwrap());
+                ages.push(get_capture_time(index).elapsed());
+            }
+        }
+        ages
+    };
+    let ((late_count, counters), ages) = tokio::join!(send_frames, receive_frames);
+    let max_age = *ages.iter().max().unwrap();
+    assert!(max_age < Duration::from_millis(2300), "max_age is {max_age:?}");
+    assert!(ages.len() > LIVE_FRAME_COUNT as usize / 5, "{} frames arrived", ages.len());
+    assert!(late_count > 0);
+    assert_eq!(counters.get("late_frame_dropped"), late_count);
 }
