@@ -94,7 +94,12 @@ whether the publisher is paused. A recorded pause can therefore still hold a joi
 pause, replayed every 1.4 s with `SourceLost` in between. The timer is per link, because a shared one that restarts with
 each new link would make the hostile link healthy again. `SourceLost` also counted as progress once after every bundle,
 which bypassed this timeout and the one for unreadable frames; now only progress renews it. The tests are in
-`crates/client/tests/heartbeats.rs`.
+`crates/client/tests/viewer_progress.rs`.
+
+The timeout for unreadable frames had that defect. Each new link restarted it, so the next bundle of the hostile relay
+counted as progress, and the selector closed the new link before it could deliver. A relay that withheld signals held a
+joiner of a live broadcast for all 25 s of a run in which the other relay took 100 ms to answer. A link that reached the
+timeout now stays without progress until a frame opens.
 
 **Late frames.** `send_live_frame` takes the capture time and drops a frame that is not sealed within 0.3 s of it. Dropping
 whenever the backlog exceeds 0.5 s would be simpler, but the open bundle counts five times in the backlog, so one keyframe's

@@ -1,6 +1,6 @@
 //! A viewer: follows a broadcast through whichever relay is healthy.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -129,6 +129,8 @@ pub struct ViewerNode {
     relay: Option<SocketAddr>,
     /// The arrival of the oldest frame that no accepted frame has followed.
     unreadable_since: Option<Instant>,
+    /// The links that reached their timeout for unreadable frames. A new link restarts the time only for itself.
+    unreadable_links: BTreeSet<LinkId>,
     /// The start of `ADMISSION_TIMEOUT` for each link.
     unadmitted_since: BTreeMap<LinkId, Instant>,
     first_admission: Option<Instant>,
@@ -175,6 +177,7 @@ impl ViewerNode {
             media_link: None,
             relay: None,
             unreadable_since: None,
+            unreadable_links: BTreeSet::new(),
             unadmitted_since: BTreeMap::new(),
             first_admission: None,
             last_frame: None,
@@ -295,7 +298,10 @@ impl ViewerNode {
                 UplinkEvent::Message(link, message) => self.handle_message(now, link, message),
                 UplinkEvent::ManifestChanged => self.handle_manifest_change(now),
                 UplinkEvent::Refused(error) => self.end(error.into()),
-                UplinkEvent::Released(link) => drop(self.unadmitted_since.remove(&link)),
+                UplinkEvent::Released(link) => {
+                    self.unreadable_links.remove(&link);
+                    self.unadmitted_since.remove(&link);
+                }
                 UplinkEvent::Foreign(_) => {}
             }
             self.process_receiver_output(now.instant);
@@ -345,6 +351,7 @@ impl ViewerNode {
                 return;
             }
             self.receiver.handle_header(now, header);
+            self.unreadable_links.clear();
             self.unadmitted_since.clear();
             if self.media_link == Some(link) {
                 // The silence was the publisher's, so the search for another relay ends.
@@ -408,8 +415,10 @@ impl ViewerNode {
         }
         let is_rejoining = self.receiver.key_cursor().is_some_and(|cursor| cursor.incarnation != bundle.incarnation);
         let unreadable_timeout = if is_rejoining { REJOIN_TIMEOUT } else { UNREADABLE_TIMEOUT };
-        let is_readable = self.unreadable_since.is_none_or(|since| now.instant < since + unreadable_timeout);
-        if is_readable && !self.check_admission_timeout(now.instant, link, &bundle) {
+        if self.unreadable_since.is_some_and(|since| now.instant >= since + unreadable_timeout) {
+            self.unreadable_links.insert(link);
+        }
+        if !self.unreadable_links.contains(&link) && !self.check_admission_timeout(now.instant, link, &bundle) {
             // Only progress renews the allowance for `SourceLost`, which also counts as progress.
             self.source_lost_since = None;
             self.uplink.selector.report_progress(now.instant, link);
@@ -459,6 +468,7 @@ impl ViewerNode {
                 _ if self.has_ended() => {}
                 ReceiverEvent::Frame(frame) => {
                     (self.last_frame, self.unreadable_since) = (Some(now), None);
+                    self.unreadable_links.clear();
                     self.set_state(if self.is_video_omitted { ViewerState::AudioOnly } else { ViewerState::Playing });
                     let missing_count = self.gaps.record_position(frame.position);
                     self.frame_deficit.record_frame(now, missing_count, self.media_link, &mut self.uplink);

@@ -1,11 +1,11 @@
-//! A viewer of an idle or paused publisher, with two emulated relays, on virtual time.
+//! What a viewer counts as progress, with two emulated relays, on virtual time.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_client::node::ViewerNode;
-use blindrelay_client::{ViewerConfig, ViewerEvent};
+use blindrelay_client::{Frame, Track, ViewerConfig, ViewerEvent};
 use blindrelay_e2ee::BroadcastSender;
 use blindrelay_proto::{
     Bundle, Contact, Delegated, Entropy, Identity, Node, Now, Outbox, Role, Route, Serial, Signer, StreamHeader,
@@ -18,15 +18,19 @@ use bytes::Bytes;
 const CHANNEL: StreamId = StreamId([7; 16]);
 const EXPIRY: UnixTime = UnixTime(u64::MAX);
 const STEP_MS: u64 = 5;
+const BUNDLE_INTERVAL_MS: u64 = 40;
 const HEARTBEAT_INTERVAL_MS: u64 = 200;
 
 struct Relay {
     address: SocketAddr,
     endpoint: Endpoint,
     fanout: Fanout,
-    /// Heartbeats that the relay has not forwarded.
-    heartbeats: VecDeque<Bytes>,
+    /// Bundles that the relay has not forwarded.
+    bundles: VecDeque<Bytes>,
+    /// Above `STEP_MS`, the relay forwards one bundle in each interval.
     forwarding_interval_ms: u64,
+    /// The relay answers only at this interval, which emulates a round trip.
+    response_interval_ms: u64,
     forwards_signals: bool,
     /// Whether the relay sends `SourceLost` between its heartbeats.
     reports_source_loss: bool,
@@ -38,6 +42,7 @@ struct Network {
     sender: BroadcastSender,
     header: Box<Delegated<StreamHeader>>,
     has_roster: bool,
+    has_frames: bool,
     relays: Vec<Relay>,
     viewer: ViewerNode,
     /// The index of the relay of each `RelayChanged` event.
@@ -47,6 +52,7 @@ struct Network {
 
 impl Network {
     /// Returns a network whose publisher has no roster view yet, once the viewer has chosen a relay.
+    /// No signal has reached the publisher by then.
     fn start() -> Self {
         let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
         let [organization, administrator, publisher, identity] = [(); 4].map(|()| Identity::generate(&mut entropy));
@@ -61,9 +67,10 @@ impl Network {
                 address,
                 endpoint: Endpoint::new(config, entropy.fork()),
                 fanout: Fanout::new(CHANNEL),
-                heartbeats: VecDeque::new(),
-                forwarding_interval_ms: HEARTBEAT_INTERVAL_MS,
-                forwards_signals: true,
+                bundles: VecDeque::new(),
+                forwarding_interval_ms: STEP_MS,
+                response_interval_ms: STEP_MS,
+                forwards_signals: false,
                 reports_source_loss: false,
                 viewer_link: None,
             };
@@ -80,6 +87,7 @@ impl Network {
             sender,
             header: Box::new(header),
             has_roster: false,
+            has_frames: false,
             relays,
             viewer: ViewerNode::new(config, now, entropy),
             used_relays: Vec::new(),
@@ -87,6 +95,7 @@ impl Network {
         };
         network.run_for(1);
         assert_eq!(network.used_relays.len(), 1);
+        network.relays.iter_mut().for_each(|relay| relay.forwards_signals = true);
         network
     }
 
@@ -118,9 +127,13 @@ impl Network {
             let relay = &mut self.relays[route.0.pop().unwrap() as usize];
             relay.endpoint.send(relay.viewer_link.unwrap(), &Message::Reply { route, payload });
         }
-        if self.is_due(HEARTBEAT_INTERVAL_MS) {
-            let heartbeat = self.sender.finish_bundle(self.now);
-            self.relays.iter_mut().for_each(|relay| relay.heartbeats.push_back(heartbeat.clone()));
+        if self.is_due(if self.has_frames { BUNDLE_INTERVAL_MS } else { HEARTBEAT_INTERVAL_MS }) {
+            if self.has_frames {
+                let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Bytes::new() };
+                self.sender.seal_frame(self.now, &frame).unwrap();
+            }
+            let bundle = self.sender.finish_bundle(self.now);
+            self.relays.iter_mut().for_each(|relay| relay.bundles.push_back(bundle.clone()));
         }
     }
 
@@ -144,6 +157,9 @@ impl Network {
     fn advance_relay(&mut self, index: usize) {
         let (now, is_forwarding_due) = (self.now, self.is_due(self.relays[index].forwarding_interval_ms));
         let is_report_due = self.is_due(HEARTBEAT_INTERVAL_MS / 4);
+        if !self.is_due(self.relays[index].response_interval_ms) {
+            return;
+        }
         let relay = &mut self.relays[index];
         while let Some(event) = relay.endpoint.poll_event() {
             self.accepted_link_count += usize::from(matches!(event, Event::Accepted { .. }));
@@ -152,7 +168,8 @@ impl Network {
                 Message::Hello(_) => {
                     relay.viewer_link = Some(link);
                     relay.endpoint.set_authorized(link);
-                    relay.endpoint.set_media_profile(link, MediaProfile::Viewer);
+                    // This profile sends bundles without batching.
+                    relay.endpoint.set_media_profile(link, MediaProfile::Backbone);
                     relay.endpoint.send(link, &Message::Announce(self.header.clone()));
                 }
                 Message::Subscribe { .. } if !relay.fanout.is_subscribed(link) => {
@@ -166,7 +183,8 @@ impl Network {
                 _ => {}
             }
         }
-        if let Some(bytes) = relay.heartbeats.pop_front_if(|_| is_forwarding_due) {
+        let bundle_count = if relay.forwarding_interval_ms == STEP_MS { usize::MAX } else { is_forwarding_due.into() };
+        for bytes in std::iter::from_fn(|| relay.bundles.pop_front()).take(bundle_count) {
             relay.fanout.append(now.instant, bytes.clone(), &Bundle::decode(&bytes).unwrap(), None);
         }
         if let Some(link) = relay.viewer_link.filter(|_| relay.reports_source_loss && is_report_due) {
@@ -199,12 +217,22 @@ fn joiner_leaves_a_relay_that_forwards_only_heartbeats() {
         let mut network = Network::start();
         let relay = network.get_first_relay();
         (relay.forwards_signals, relay.reports_source_loss) = (false, reports_source_loss);
-        // The handshake that the relay has already forwarded expires during the pause.
-        network.run_for(15);
         network.has_roster = true;
-        network.run_for(9);
+        network.run_for(5);
+        assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (1, 0));
+        network.run_for(4);
         assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (2, 1));
     }
+}
+
+#[test]
+fn joiner_leaves_a_relay_that_withholds_signals_for_a_more_distant_one() {
+    let mut network = Network::start();
+    network.relays[1 - network.used_relays[0]].response_interval_ms = 100;
+    network.get_first_relay().forwards_signals = false;
+    (network.has_roster, network.has_frames) = (true, true);
+    network.run_for(6);
+    assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (2, 1));
 }
 
 #[test]
