@@ -73,13 +73,15 @@ computes such sets, and the publisher's probe skipped the removal before the fix
 
 Three alternating runs of `measure` with 3 nodes and 1,000,000 removals, on 8 shared cores at a load average of about 12:
 
-| | Sum of short hashes | LtHash, ChaCha20 | LtHash, AES-256-CTR (chosen) |
+| | Sum of short hashes | LtHash, ChaCha20 | LtHash, AES-256-CTR |
 | --- | --- | --- | --- |
 | Start of all nodes | 2.36, 2.26, 2.01 s | 4.61, 4.42, 4.03 s | 3.15, 3.06, 2.60 s |
 | Remove 4,000 | 218, 190, 183 ms | 239, 235, 202 ms | 233, 226, 192 ms |
 | First view | 1.36, 1.51, 1.29 s | 1.47, 1.43, 1.19 s | 1.44, 1.29, 1.20 s |
 
-A start thus costs about 0.7 µs more per stored removal, and a channel with removals 2 KiB more memory. Hashing the sum
+Both variants were written here. The `solana-lattice-hash` crate, on BLAKE3, replaced them, because primitives come from
+libraries. Later runs with it took 2.17, 2.87 and 2.54 s to start, and 1.09, 1.39 and 1.41 s for the first view.
+A start thus costs up to 0.7 µs more per stored removal, and a channel with removals 2 KiB more memory. Hashing the sum
 reads all 2 KiB, so a merge does it only for its last 1,024 entries.
 
 ## The model
