@@ -66,4 +66,4 @@ implementations for publishers and calls, only forwards. These remain:
 - A publisher holds three copies of `Trust`, and a new manifest travels in both directions between its uplink and its
   roster watcher. Either may receive one first, and one copy would have to be passed into every call of both.
 - `ViewerNode` decodes each bundle again after `BroadcastReceiver` has decoded it.
-- `finish_bundle` of the broadcast sender and of the call takes a time that it does not use.
+- The call's `finish_bundle` takes a time that it does not use.
