@@ -41,7 +41,7 @@ pub enum Source {
     Udp {
         socket: UdpSocket,
         buffer: Vec<u8>,
-        /// When `socket` was last empty. It bounds the age of the queued datagrams, and so is their capture time.
+        /// When a wait on the empty `socket` last ended. It is the capture time of the queued datagrams.
         queue_start: Instant,
     },
 }
