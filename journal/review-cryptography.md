@@ -112,3 +112,20 @@ hold the key update of the frames' generation. By reading the code, that alone g
 replace every frame with its hash, which keeps the signature valid and hides the KID, or withhold signals. Its children
 also return to it, as their best-ranked parent, whenever it delivers a bundle under a key that they already hold. A fix
 must make the publisher change its ingest relay, on evidence that does not pass through that relay.
+
+## Third review
+
+Another language model, which wrote none of the code, read the changes from `cc1b0ae` to `91e85b3` and the source of
+`solana-lattice-hash`. It found no violation of I1 to I9, and changed no behavior. These results come from reading:
+
+| Area | Result |
+| --- | --- |
+| Digests | Each register is in the sum at most once, so no lane wraps by repetition. A merge records a digest of the whole log before it returns. With the longer digest, a probe reply takes at most 1,089 of a datagram's 1,100 bytes |
+| Heartbeats | The encoded option is signed and prefix-free, so a relay cannot strip it or pass it off as a frame's hash. The anchor changes only after the signature is verified |
+| Congestion seed | It is one byte of the public handshake hash, not key material. A peer that grinds it gains less than by false arrival reports |
+| Arithmetic | `Instant` subtraction saturates, the redirector's divisors are at least 1, and any reported utilization leaves a call's bundle interval between 39 and 119 ms |
+
+The threat model now states four minor limits. One was reproduced: a publisher that was stopped for 1 s with SIGSTOP sent
+all five `udp://` datagrams that arrived meanwhile, because their capture time is the end of the wait. Kernel receive
+timestamps would fix that; it is not built. The others are that heartbeats show relays a lost roster majority, that a call
+party learns its relay's utilization, and that subscribers can inflate a relay's load with false congestion.

@@ -8,3 +8,10 @@ Fixed: the README's time for the demo left out the first build, and the video ex
 Fixed later: the output of several commands mixed in one terminal, so the quick start sends background commands to log
 files. The statistics had no legend, so the demo explains its terms. "remove briefing" and "invites: accepting 0" now
 read "remove 1 viewer from briefing" and "invites: none is left, so no source can call".
+
+## Second review
+
+Another model cloned `91e85b3`, built it on eight cores and ran it on two. The demo passed in 23 s, and all 323 tests in
+4 min 6 s. Every step of the quick start behaved as written. The video example, with `ffmpeg` as the decoder instead of
+`ffplay`, lost no datagram at 1 Mbit/s with and without `--loss-percent 15`, at 4 Mbit/s with it, or at 8 Mbit/s without
+it (8 s each, on six cores). Nothing needed a fix.
