@@ -105,3 +105,41 @@ Also without a violation: 572 schedules of consecutive single relay faults, 550 
 of the new schedules in `bench` with 40 viewers, and `relay-faults`, `key-faults` and `harsh-links` in `sim` with 100
 viewers and a new seed. Of 120 schedules in which several relays fail together, 16 missed 3 s before the fixes, and 10 after
 the fixes for findings 2 and 4. Those are the cases of finding 7.
+
+## Second check, at 91e85b3
+
+Another language model, which did not write the code either, repeated the black-box method on new seeds. It added an idle
+publisher (with a removal, a restart or a relay kill), a 14 s pause without the roster, a longer route, jitter, bursts, 30% loss,
+a narrow uplink, a suspended `udp://` sender, and SIGKILL during a roster node's first start. "Before" is the first check's binary.
+
+| Runs | Result |
+| --- | --- |
+| 7 black-box runs, 950,000 accepted frames | P1 to P4 held; slowest lockout 2.19 s, join 2.33 s, resumption 1.03 s. Two runs showed finding 9 |
+| Idle or paused publisher, 8 cases | All viewers played within 0.6 s of its return |
+| 120 kills during the first start | Every node restarted; 69 left a temporary file |
+| `bench`: 500 viewers, 60 calls, 20% loss, 5 faults | Passed; slowest join and resumption 1.5 s |
+| `sim`: 240 new schedules and 200 random ones | No promise violated. One schedule delivered 98.99% against this check's own 99%, losing frames that were in flight when viewers were cut off; that is now a note |
+| `sim`: 34 link cases | No video omitted at 20 or 25% loss, in bursts, or after 0.5 s pauses and partitions. Up to 0.5% of frames missing at 30% loss or with 100 ms outages. Findings 8 and 9 |
+
+Not exercised: a relay busy enough to lengthen call bundles, replayed heartbeats, and collisions in the roster's digest.
+None of the findings below was fixed by this check.
+
+8. **Joins miss 3 s under heavy jitter.** At 1.2 Mbit/s, 20% loss and a 150 ms round trip, 11 of 14 simulated runs with 80 ms of
+   jitter had such a join, and all 14 with 100 ms (slowest 11.1 s); none did with 60 ms. `bench` showed 5.9 to 6.7 s in 3 of 7
+   runs. It happened before too, and happens without loss. Jitter spreads a packet train, the link counts as too slow, and the
+   joiner's video is omitted. Ignoring that verdict for a joiner's first 3 s left 3 of those 28 runs; ignoring spread trains left none.
+9. **A longer route counts as congestion.** When the round trip rose from 40 to 180 ms with 10 ms of jitter and 20% loss, viewers got
+   70 and 80% of the video over 12 s, against 100% before. Omitted frames do not arrive, so the testbed's P5 verdict holds.
+   The likely cause is that the added delay counts as a standing queue, which lowers the loss threshold to 30%.
+10. **A suspended sender seals its `udp://` backlog as fresh.** Viewers got frames 13.9 s after capture, and a listener after 4.1 s.
+    The threat model now states this limit.
+11. **The P5 verdict can pass a viewer that decodes nothing.** Arrivals count only from the first accepted frame. A build whose viewers
+    discard every frame passed a scenario with a publisher kill, which exempts the joins' times, with P5 not examined.
+12. **Some exemptions of the decoded share are too wide.** A build that discards 2.5% of frames fails without faults, with a publisher
+    kill and with one altering relay. It passes after 0.1 s of 30% loss on one caller's or viewer's link, after 0.1 s of replay, and with
+    `delay`. `delay` needs no exemption, because the record already omits stale arrivals: the real build decodes 100.00%. The others
+    have a valid reason (99.4% with replay, 92 to 96% with no honest relay), but cover the whole run and the times as well.
+
+**More generators for `large-keyframes`** leave the test as strict: its workload and limits are unchanged. With 2 generators,
+which lagged by up to 671 ms, a join took 5.6 s. With 9, which lagged by up to 44 ms, the slowest took 1.1 s, as in the simulator.
+The failure did show that a receiver which stalls can miss 3 s, probably as in finding 8; no scenario covers that now.
