@@ -143,3 +143,8 @@ None of the findings below was fixed by this check.
 **More generators for `large-keyframes`** leave the test as strict: its workload and limits are unchanged. With 2 generators,
 which lagged by up to 671 ms, a join took 5.6 s. With 9, which lagged by up to 44 ms, the slowest took 1.1 s, as in the simulator.
 The failure did show that a receiver which stalls can miss 3 s, probably as in finding 8; no scenario covers that now.
+
+**Findings 11 and 12 are fixed in the verdict.** A profile on which no viewer ever plays violates P5, `delay` and call parties' links
+exempt nothing, and the other faults exempt the decoded share only until 3 s after their end (the times still for the whole run).
+Two new defects, which discard every frame and one in 40, passed the old verdict and fail this one. Of random seeds 0 to 1999, two
+fail both verdicts and are open: 797 (a 7.2 s join while 2 of 3 relays forge) and 1764 (98.07% decoded with an 11 s pause of all relays).

@@ -14,6 +14,8 @@ use serde::Deserialize;
 use strum::IntoEnumIterator;
 
 const SELECTOR_VARIABLE: &str = "BLINDRELAY_ACTIVE_DEFECT";
+/// The promise that has no `violations` field.
+const AVAILABILITY_PROMISE: &str = "P5";
 /// What a build of the binary needs from the workspace.
 const SOURCE_PATHS: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "experiments"];
 
@@ -77,7 +79,8 @@ fn copy_source(path: &Path, destination: &Path, defective_files: &BTreeMap<PathB
     }
 }
 
-/// Returns the `violations` fields that are not zero when `binary` simulates `scenario_path` with `active_defect`.
+/// Returns the `violations` fields that are not zero when `binary` simulates `scenario_path` with `active_defect`, and
+/// [`AVAILABILITY_PROMISE`] if that is violated.
 fn list_violations(binary: &Path, scenario_path: &Path, active_defect: &str) -> BTreeSet<String> {
     let report_path = scenario_path.with_extension("json");
     let mut command = Command::new(binary);
@@ -86,7 +89,11 @@ fn list_violations(binary: &Path, scenario_path: &Path, active_defect: &str) -> 
     assert!(matches!(output.status.code(), Some(0 | 1)), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
     let report: serde_json::Value = serde_json::from_slice(&fs::read(report_path).unwrap()).unwrap();
     let fields = report["violations"].as_object().unwrap().iter();
-    let violations: BTreeSet<_> = fields.filter(|(_, count)| **count != 0).map(|(name, _)| name.clone()).collect();
+    let mut violations: BTreeSet<_> = fields.filter(|(_, count)| **count != 0).map(|(name, _)| name.clone()).collect();
+    let mut promises = report["promises"].as_array().unwrap().iter();
+    if promises.any(|promise| promise["name"] == AVAILABILITY_PROMISE && promise["status"] == "violated") {
+        violations.insert(AVAILABILITY_PROMISE.to_owned());
+    }
     assert!(violations.is_empty() || output.status.code() == Some(1), "{command:?} exited 0 despite {violations:?}");
     violations
 }
@@ -97,7 +104,7 @@ fn every_check_has_a_defect_that_applies_to_the_source() {
     apply_defects(&table);
     let covered: BTreeSet<_> =
         table.defect.values().flat_map(|defect| &defect.violations).map(String::as_str).collect();
-    assert_eq!(covered, Check::iter().map(<&str>::from).collect());
+    assert_eq!(covered, Check::iter().map(<&str>::from).chain([AVAILABILITY_PROMISE]).collect());
 }
 
 #[test]

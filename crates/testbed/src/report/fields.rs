@@ -37,7 +37,7 @@ pub(super) fn divide(numerator: f64, denominator: f64) -> Option<f64> {
     (denominator > 0.0).then(|| numerator / denominator)
 }
 
-fn compute_percent(part: u64, whole: u64) -> Option<f64> {
+pub(super) fn compute_percent(part: u64, whole: u64) -> Option<f64> {
     divide(100.0 * part as f64, whole as f64)
 }
 
