@@ -1,7 +1,8 @@
-//! Overload of a queue that many links share, in the simulator.
+//! Overload of a queue that many links share, and paths that only resemble it, in the simulator.
 
 use std::time::Duration;
 
+use blindrelay_testbed::report::Report;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, Hazards, Simulation, simulate};
 
@@ -54,4 +55,33 @@ fn calls_send_fewer_datagrams_instead_of_losing_audio() {
     let report = simulate_limits(CALLS, BottleneckScope::Clients, demand / 1.2, f64::INFINITY).report;
     let delivery = &report.calls.audio.deliveries.all;
     assert!(delivery.delivered_percent.unwrap() > 99.5 && delivery.delay_ms.p50.unwrap() < 150, "{report}");
+}
+
+/// Runs viewers with churn on links of `link_fields` at 20% loss. The profile `longer` has a round trip of 160 ms.
+fn simulate_unlimited_links(seed: u64, video_kbps: u32, link_fields: &str, events: &str) -> Report {
+    let text = format!(
+        "name = 'links'\nseed = {seed}\nduration_s = 20\ncluster = {{ relay_count = 1, roster_count = 1 }}\n\
+         media.m = {{ audio_kbps = 32, video_kbps = {video_kbps} }}\nlink.server = {{ rtt_ms = 20 }}\n\
+         link.l = {{ loss_percent = 20, {link_fields} }}\nlink.longer = {{ loss_percent = 20, rtt_ms = 160 }}\n\
+         network = {{ backbone = 'server', publisher = 'server', clients = {{ l = 1 }} }}\nevent = [{events}]\n\
+         broadcast = [{{ name = 'b', media = 'm', viewer_count = 20, ramp_s = 2, joins_per_s = 3, leaves_per_s = 3 }}]"
+    );
+    simulate(&Scenario::parse(&text).unwrap(), &Hazards::default()).report
+}
+
+#[test]
+fn jitter_is_no_bottleneck() {
+    for seed in 1..=2 {
+        let report = simulate_unlimited_links(seed, 1200, "rtt_ms = 150, jitter_ms = 100", "");
+        assert!(report.is_passed && report.viewers.total.deliveries.all.frozen_percent.unwrap() < 1.0, "{report}");
+    }
+}
+
+#[test]
+fn a_longer_route_is_no_congestion() {
+    for seed in 1..=4 {
+        let event = "{ at_s = 5, action = 'set_link', target = 'viewer:random', count = 20, link = 'longer' }";
+        let report = simulate_unlimited_links(seed, 100, "rtt_ms = 40, jitter_ms = 10", event);
+        assert!(report.viewers.total.deliveries.all.delivered_percent.unwrap() > 99.99, "{report}");
+    }
 }

@@ -9,6 +9,8 @@ use crate::packet::{ArrivalReport, Train, to_timestamp};
 /// The path's minimum delay is taken over the last one to two of these periods, so it follows a route change.
 const BASE_DELAY_PERIOD: Duration = Duration::from_secs(4);
 const MIN_RATE_TRAIN_LENGTH: u32 = 2400;
+/// Jitter behind a bottleneck can compress the later half of a train by about this much.
+const JITTER_MARGIN: Duration = Duration::from_millis(12);
 const MIN_BURST_TIMEOUT: Duration = Duration::from_millis(12);
 
 #[derive(Default)]
@@ -28,6 +30,8 @@ pub struct Arrivals {
     train_start: Instant,
     train: Train,
     has_train_grown: bool,
+    /// The train's length and time at the last two doublings of that length, the older first.
+    checkpoints: [(u32, Instant); 2],
     /// How long the bottleneck takes for one byte, smoothed.
     byte_time_us: f32,
     fastest_train: Train,
@@ -46,12 +50,13 @@ impl Arrivals {
             self.has_train_grown = true;
             let byte_time_us = (now - self.latest.1).as_micros() as f32 / (length as f32 * (skipped_count + 1) as f32);
             self.byte_time_us += (byte_time_us - self.byte_time_us) / 8.0;
-            if now != self.latest.1 {
-                self.train.spread_ms = (now - self.train_start).as_millis().min(u16::MAX.into()) as u16;
+            if self.train.length / 2 >= self.checkpoints[1].0 {
+                self.checkpoints = [self.checkpoints[1], (self.train.length, now)];
             }
+            self.train.spread_ms = self.compute_spread(now).as_millis().min(u16::MAX.into()) as u16;
         } else {
             self.compare_train();
-            (self.train, self.train_start) = (Train::default(), now);
+            (self.train, self.train_start, self.checkpoints) = (Train::default(), now, [(0, now); 2]);
         }
         if self.latest != (timestamp, now) {
             self.record_delay(now, timestamp);
@@ -83,6 +88,14 @@ impl Arrivals {
                 .map(|(least, greatest)| (least.abs_diff(base_delay), greatest.abs_diff(base_delay))),
             train: std::mem::take(&mut self.fastest_train),
         }
+    }
+
+    /// A bottleneck spreads a train evenly. Jitter that keeps the order spreads mostly its first packets, so the later
+    /// half counts instead if it is much faster.
+    fn compute_spread(&self, now: Instant) -> Duration {
+        let (spread, (length, time)) = (now - self.train_start, self.checkpoints[0]);
+        let later_spread = (now - time) * self.train.length / (self.train.length - length).max(1);
+        if (later_spread + JITTER_MARGIN) * 2 < spread { later_spread } else { spread }
     }
 
     fn compare_train(&mut self) {

@@ -12,17 +12,19 @@ const MIN_QUEUE_DELAY_MS: u16 = 50;
 /// The delay must differ by this much between those periods. On a longer route it is constant.
 const MIN_CHANGE_MS: u16 = 15;
 /// The range of the delays at which links count as congested.
-const DELAY_THRESHOLDS_MS: [f64; 2] = [70.0, 220.0];
+const DELAY_THRESHOLDS_MS: [f64; 2] = [100.0, 220.0];
 /// Loss above these shares is an overflow, with and without a standing queue. Repair handles any lower loss.
-const QUEUED_OVERFLOW_LOSS: f64 = 0.3;
+const QUEUED_OVERFLOW_LOSS: f64 = 0.35;
 const OVERFLOW_LOSS: f64 = 0.45;
+/// The standard deviation of one packet's loss at 20%. The lost packets must exceed the share by their deviation.
+const LOSS_DEVIATION: f64 = 0.4;
 /// A period with fewer packets cannot show an overflow.
 const MIN_PERIOD_PACKET_COUNT: f64 = 8.0;
 /// The range of the overflow scores at which links count as congested. An overflowing period adds 1 and another
 /// subtracts 1, so an outage, which touches two periods, stays below the range.
 const OVERFLOW_THRESHOLDS: [f64; 2] = [2.5, 5.0];
-/// What an overflowing period with a standing queue adds.
-const QUEUED_OVERFLOW_SCORE: f64 = 3.0;
+/// What an overflowing period with a standing queue adds. One such period on a longer route can be chance.
+const QUEUED_OVERFLOW_SCORE: f64 = 2.0;
 /// How long a link stays congested. Those with the lowest thresholds recover last.
 const HOLD_DURATIONS_S: [f64; 2] = [8.0, 2.0];
 
@@ -62,7 +64,7 @@ impl CongestionDetector {
             && f64::from(delay_ms) >= self.interpolate(DELAY_THRESHOLDS_MS);
         let (max_loss, score) =
             if has_queue { (QUEUED_OVERFLOW_LOSS, QUEUED_OVERFLOW_SCORE) } else { (OVERFLOW_LOSS, 1.0) };
-        if received_count >= expected_count * (1.0 - max_loss) {
+        if expected_count - received_count <= expected_count * max_loss + LOSS_DEVIATION * expected_count.sqrt() {
             self.overflow_score = (self.overflow_score - 1.0).max(0.0);
         } else if expected_count >= MIN_PERIOD_PACKET_COUNT {
             self.overflow_score = (self.overflow_score + score).min(OVERFLOW_THRESHOLDS[1]);

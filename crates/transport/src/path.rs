@@ -27,6 +27,10 @@ const MAX_BURST_LENGTH: f64 = 128_000.0;
 const MIN_TRAIN_SPREAD_MS: u16 = 30;
 /// A train of fewer bytes must be spread twice as much.
 const LONG_TRAIN_LENGTH: u32 = 6_000;
+/// A slow train shows jitter if another was twice as fast within this time plus a round trip.
+const TRAIN_WINDOW: Duration = Duration::from_millis(400);
+/// A first measurement needs this many spread trains in a row, because jitter spreads some.
+const MIN_SPREAD_TRAIN_COUNT: u8 = 2;
 /// Converts a train's bytes per millisecond to bytes per second, less a margin of 5%.
 const TRAIN_RATE_FACTOR: f64 = 950.0;
 /// One train raises the rate by at most this factor.
@@ -77,6 +81,10 @@ pub struct Path {
     /// Whether `rate` is a measured bottleneck rather than a lower bound.
     is_rate_measured: bool,
     period: Period,
+    /// The fastest train of about the last `TRAIN_WINDOW`, and its time.
+    recent_train: (Train, Instant),
+    /// Consecutive reports whose train was spread.
+    spread_train_count: u8,
     congestion: CongestionDetector,
     tokens: f64,
     last_refill: Option<Instant>,
@@ -95,6 +103,8 @@ impl Path {
             rate: INITIAL_RATE,
             is_rate_measured: false,
             period: Period::default(),
+            recent_train: Default::default(),
+            spread_train_count: 0,
             congestion: CongestionDetector::new(seed),
             tokens: INITIAL_BURST_LENGTH,
             last_refill: None,
@@ -150,7 +160,7 @@ impl Path {
         }
         self.update_rtt(to_timestamp(now).wrapping_sub(report.echoed_timestamp) as i16);
         self.update_loss(now, &report);
-        self.apply_train(report.train);
+        self.apply_train(now, report.train);
         self.check_congestion(now, &report);
         self.last_report = report;
     }
@@ -176,9 +186,19 @@ impl Path {
     }
 
     /// A train sets the rate if the bottleneck spread it, and otherwise gives a lower bound.
-    fn apply_train(&mut self, train: Train) {
-        let is_conclusive = train.spread_ms >= MIN_TRAIN_SPREAD_MS
+    fn apply_train(&mut self, now: Instant, train: Train) {
+        if train.get_rate_bound() > self.recent_train.0.get_rate_bound()
+            || now > self.recent_train.1 + TRAIN_WINDOW + self.rtt
+        {
+            self.recent_train = (train, now);
+        }
+        let is_spread = train.get_rate_bound() * 2.0 > self.recent_train.0.get_rate_bound()
+            && train.spread_ms >= MIN_TRAIN_SPREAD_MS
             && (train.length >= LONG_TRAIN_LENGTH || train.spread_ms >= 2 * MIN_TRAIN_SPREAD_MS);
+        if train.length > 0 {
+            self.spread_train_count = if is_spread { self.spread_train_count.saturating_add(1) } else { 0 };
+        }
+        let is_conclusive = is_spread && (self.is_rate_measured || self.spread_train_count >= MIN_SPREAD_TRAIN_COUNT);
         let rate = if is_conclusive {
             f64::from(train.length) * TRAIN_RATE_FACTOR / f64::from(train.spread_ms)
         } else {

@@ -315,6 +315,9 @@ impl Broadcast {
             |content: &&mut Content| content.incarnation() == incarnation && !content.fanout.is_subscribed(link);
         let Some(content) = self.content.as_mut().filter(is_new) else { return };
         content.fanout.subscribe(context.now.instant, link, start);
+        if matches!(start, Start::After(_)) && self.audience.contains(link) {
+            content.fanout.resume_viewer(context.now.instant, link, context.endpoint);
+        }
         for update in next_generation.into_iter().flat_map(|generation| content.iterate_updates(generation)) {
             context.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
         }

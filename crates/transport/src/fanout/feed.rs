@@ -57,6 +57,11 @@ impl Feed {
         }
     }
 
+    /// Omits video until a keyframe at which the link has room for it.
+    pub fn omit_video(&mut self, now: Instant) {
+        self.next_probe = Some(now + PROBE_INTERVAL);
+    }
+
     /// Returns the length of the cached bundles that this feed has yet to send.
     pub fn get_unsent_length(&self, cache: &Cache) -> usize {
         cache.get_length_from(self.next_index, self.next_probe.is_some())
@@ -139,7 +144,7 @@ impl Feed {
                 || (status.is_congested && now >= self.join_end)
                 || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < LAGGING_HEADROOM)
             {
-                self.next_probe = Some(now + PROBE_INTERVAL);
+                self.omit_video(now);
             }
             return false;
         }

@@ -21,6 +21,8 @@ const EARLY_MARGIN: Duration = Duration::from_millis(20);
 /// One call serves this many links even if the endpoint is busy, and more until this many wait there.
 const MIN_TURN_COUNT: usize = 2;
 const MAX_READY_COUNT: usize = 6;
+/// The owner is falling behind when a scan takes this long, which is more than a publisher's bundle interval.
+const MAX_SCAN_DURATION: Duration = Duration::from_millis(50);
 /// The backlog of a link that has not subscribed yet consists of the bundles of this period.
 const UNSUBSCRIBED_BACKLOG_MS: u16 = 500;
 
@@ -34,12 +36,22 @@ pub struct Fanout {
     next_scan: Option<Instant>,
     /// The next feed of the scan that is in progress.
     scan_index: Option<usize>,
+    scan_start: Instant,
+    /// How long the latest complete scan took.
+    scan_duration: Duration,
 }
 
 impl Fanout {
     /// Returns an empty fan-out for `stream`.
     pub fn new(stream: StreamId) -> Self {
-        Self { cache: Cache::new(stream), feeds: IndexMap::default(), next_scan: None, scan_index: None }
+        Self {
+            cache: Cache::new(stream),
+            feeds: IndexMap::default(),
+            next_scan: None,
+            scan_index: None,
+            scan_start: Instant::ZERO,
+            scan_duration: Duration::ZERO,
+        }
     }
 
     /// Appends `bytes`, which decode to `bundle`. It is never sent back to the link of its `origin`.
@@ -105,7 +117,7 @@ impl Fanout {
     /// When the owner falls behind, the remaining feeds get larger batches instead of more, which costs less.
     pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) -> Vec<LinkId> {
         if self.scan_index.is_none() && self.next_scan.take_if(|next_scan| *next_scan <= now).is_some() {
-            self.scan_index = Some(0);
+            (self.scan_index, self.scan_start) = (Some(0), now);
         }
         let mut served_links = Vec::new();
         let end_index = self.cache.get_end_index();
@@ -113,7 +125,7 @@ impl Fanout {
             && (served_links.len() < MIN_TURN_COUNT || endpoint.get_ready_count() < MAX_READY_COUNT)
         {
             let Some((link, feed)) = self.feeds.get_index_mut(index) else {
-                self.scan_index = None;
+                (self.scan_index, self.scan_duration) = (None, now - self.scan_start);
                 break;
             };
             self.scan_index = Some(index + 1);
@@ -136,6 +148,19 @@ impl Fanout {
         if let Some(feed) = self.feeds.get_mut(&link).filter(|feed| feed.next_index < self.cache.get_end_index()) {
             feed.send_batch(now, link, &mut self.cache, endpoint);
         }
+    }
+
+    /// Serves the subscribed viewer at `link` ahead of its turn, after it has lost another relay.
+    ///
+    /// A crowd of such viewers can saturate the owner. They then get no video until the next keyframe.
+    pub fn resume_viewer(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
+        let current_duration = self.scan_index.map_or(Duration::ZERO, |_| now - self.scan_start);
+        if self.scan_duration.max(current_duration) >= MAX_SCAN_DURATION
+            && let Some(feed) = self.feeds.get_mut(&link)
+        {
+            feed.omit_video(now);
+        }
+        self.serve_link(now, link, endpoint);
     }
 
     /// Drops the bundles that every feed has sent, for an owner that expects no more subscriptions.

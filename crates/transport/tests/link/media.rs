@@ -163,3 +163,35 @@ fn rate_hint_from_the_previous_link_shortens_the_catch_up() {
     });
     assert!(hinted_count >= 2 * unhinted_count + 10, "{hinted_count} bundles with the hint, {unhinted_count} without");
 }
+
+#[test]
+fn a_viewer_that_resumes_at_a_busy_fanout_gets_audio_at_once_and_video_at_the_next_keyframe() {
+    for (scan_duration_ms, expects_video) in [(10, true), (80, false)] {
+        let mut session = Session::start(create_profile(0.0, 20.0), 1);
+        session.play(1000);
+        let Session { pair, fanout, sequence } = &mut session;
+        // A scan pauses while several links wait for the endpoint.
+        for _ in 0..8 {
+            pair.client.node_mut().connect(pair.now.instant, pair.contact, 0);
+        }
+        pair.run_for(500);
+        let other_links: Vec<_> = std::iter::from_fn(|| pair.server.poll_event()).map(|event| event.link()).collect();
+        for link in &other_links {
+            pair.server.set_authorized(*link);
+            fanout.subscribe(pair.now.instant, *link, Start::Recent(300));
+        }
+        fanout.advance(pair.now.instant, &mut pair.server);
+        other_links.iter().for_each(|link| fanout.unsubscribe(*link));
+        pair.run_for(scan_duration_ms);
+
+        fanout.subscribe(pair.now.instant, pair.server_link, Start::After(*sequence - 1));
+        let sent_length = pair.server.get_status(pair.server_link).unwrap().sent_length;
+        fanout.resume_viewer(pair.now.instant, pair.server_link, &mut pair.server);
+        pair.step();
+        let batch_length = pair.server.get_status(pair.server_link).unwrap().sent_length - sent_length;
+        assert!(batch_length > 160 && (batch_length > 4400) == expects_video, "{batch_length} bytes");
+        pair.run_for(100);
+        session.play(2200);
+        assert!(session.play(1000).video_count >= 20);
+    }
+}
