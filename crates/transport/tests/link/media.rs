@@ -178,7 +178,7 @@ fn a_viewer_that_resumes_at_a_busy_fanout_gets_audio_at_once_and_video_at_the_ne
         let other_links: Vec<_> = std::iter::from_fn(|| pair.server.poll_event()).map(|event| event.link()).collect();
         for link in &other_links {
             pair.server.set_authorized(*link);
-            fanout.subscribe(pair.now.instant, *link, Start::Recent(300));
+            fanout.subscribe(pair.now.instant, *link, Start::Recent(1000));
         }
         fanout.advance(pair.now.instant, &mut pair.server);
         other_links.iter().for_each(|link| fanout.unsubscribe(*link));
