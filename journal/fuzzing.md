@@ -2,6 +2,7 @@
 
 **Result:** 14 targets ran for 10 or 20 minutes each and found no defect in the product. Three planted defects were each
 found within 2 s. `fuzz/README.md` lists the targets, their checks and what they do not cover.
+Another 4 minutes each on `1d507f7`, after the congestion and digest changes and without a sanitizer, found nothing.
 
 ## Problem
 

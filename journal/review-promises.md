@@ -148,3 +148,10 @@ The failure did show that a receiver which stalls can miss 3 s, probably as in f
 exempt nothing, and the other faults exempt the decoded share only until 3 s after their end (the times still for the whole run).
 Two new defects, which discard every frame and one in 40, passed the old verdict and fail this one. Of random seeds 0 to 1999, two
 fail both verdicts and are open: 797 (a 7.2 s join while 2 of 3 relays forge) and 1764 (98.07% decoded with an 11 s pause of all relays).
+
+## Repetition after the last fix
+
+The audit's script ran unchanged on `19db4a7`. P1 to P5 held with real processes, and no video was omitted without congestion.
+Two simulated cases failed. At 100 ms of jitter one of 14 runs had a join of 3.5 s, where all 14 failed before; at 80 ms none did.
+Random seed 300132 decoded 96.9% in steady time. Its losses are in the seconds around relays that withhold and replay frames, so
+the narrower exemption probably counts frames that were on their way when such a fault began. The verdict was left strict.

@@ -2,11 +2,11 @@
 
 Machines have 8 vCPUs and an MTU of 1,500, with about 640 Mbit/s between two of them. Builds are lettered in order: A to D
 are earlier commits, E is the one just before F, and F is `c29a8a6`. G is F with a doubled stall timeout during repair; it
-did not help and was dropped. No run broke P1 to P4.
+did not help and was dropped. H (`ea3d6e0`) adds shared congestion control, I is `91e85b3`, and J is `19db4a7`. No run broke P1 to P4.
 
 ## The busy night
 
-`busy-night.toml` passed on A (20 machines), F and G (21 machines). `busy-night-faults.toml` took five attempts.
+`busy-night.toml` passed on A (20 machines), F, G and J (21 machines). Every run of `busy-night-faults.toml`:
 
 | Build | Result | Bottleneck, and the change that followed |
 | --- | --- | --- |
@@ -16,15 +16,20 @@ did not help and was dropped. No run broke P1 to P4.
 | E | Failed: resumption p99 1,685 ms | One machine was also lost, unplanned |
 | F | Passed: resumption p99 1,466 ms, restart 2,702 ms | A resumed link starts from a rate hint, relays are fed before viewers, and a relay races two parents |
 | G | Passed: resumption p99 1,461 ms, restart 2,946 ms | |
+| H | Passed: resumption p99 1,493 ms, restart 2,770 ms | The tail was the ingest relay's death: new links between relays started at 2 Mbit/s. A rate hint saved up to 180 ms at the median (simulated) |
+| I | Failed: resumption p99 2,089 ms | The zone that lost two relays was on a slow host, and its last relay saturated. See [congestion.md](congestion.md) |
+| J | Passed: resumption p99 1,403 ms, restart 3,312 ms | That zone had a faster host this time, so the run does not show that the change suffices on a slow one |
 
 Staying in the zone costs balance: where a zone lost two of its three relays, the third carried 3.04 times the mean, against a
-target of 1.3. The generator needs 57 cores, so the scenario does not fit one 32-core machine; a fifth of it does.
+target of 1.3. Meeting it would send about 1.8 Gbit/s over that machine's 640 Mbit/s (computed). Moving viewers back to a
+recovered relay was not built: it would not lower the peak, and each move counts as a false failover. The generator needs 57 cores, so the scenario does not fit one 32-core machine; a fifth of it does.
 
 ## Five nights
 
-200,000 viewers at 132 kbit/s passed on B, with 4,923 viewers per core against 4,612 for 40,000, and on F, with 5,446 against 5,577.
+200,000 viewers at 132 kbit/s passed on B, with 4,923 viewers per core against 4,612 for 40,000, on F, with 5,446 against 5,577,
+and on J, with 4,912 against 4,826. Each pair ran on other hosts.
 
-## Relays and clients on separate machines: unresolved
+## Relays and clients on separate machines
 
 25 server machines and 25 client machines; three server machines are killed at the peak.
 
@@ -37,8 +42,23 @@ target of 1.3. The generator needs 57 cores, so the scenario does not fit one 32
 | G | 132 | Failed P5 | 20.8 s | |
 | F | 64 | Records lost to a full disk | | |
 | F | 64 | Failed P5 | 18,505 ms; p99 539 ms | 99.62% |
+| H | 132 | Failed P5 by one join | 6,109 ms | 99.69% |
+| J | 132 | Passed | 2,753 ms | 99.82% |
+| J | 132 | Failed P5: the slowest client machine collapsed, and the servers omitted video | 28.9 s | 97.4% |
 
-The first guess was that 132 kbit/s is at the edge of the network. The failure at 64 kbit/s contradicts a limit in bytes,
-though not one in packets. In that run relays counted 53,450 link timeouts, calls counted 11,448 and viewers only 192; the
-slowest removal took 22 s to confirm, and the slowest call setup 19.4 s.  A
-regression in the failover changes between B and F is possible and was not bisected.
+The first guess was a limit in bytes, and the second a regression in failover. Each machine's own record showed a limit in
+datagrams on the slowest hosts; [congestion.md](congestion.md) has the diagnosis and what it fixed. This layout remains beyond what
+the network carries reliably, at any bitrate tried.
+
+About the same cores as 60 server and 50 client machines halve each machine's datagrams. There J passed at 132, 332 and
+532 kbit/s, one run each, with seven machines killed. Video was first omitted at 332, and 0.38% was frozen at 532. No higher rate was tried.
+
+## Cost of the congestion changes
+
+Three alternated runs on an idle 32-core machine, in viewers per core, F against J: 5,050–6,065 against 5,423–6,458 on clean links, and
+4,178–4,637 against 3,913–4,525 on lossy ones. The ranges overlap, but J was 2 to 8% lower in each lossy pair.
+
+## Large keyframes
+
+`large-keyframes.toml` failed with two generator processes, each of which had to receive 175 MB at once and lagged by 0.9 s. The
+generator count now grows with the size of a keyframe interval, and the scenario passes.
