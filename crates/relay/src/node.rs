@@ -315,17 +315,11 @@ impl RelayNode {
         {
             return Err(Refusal::Full);
         }
-        let context = Context {
-            now,
-            config: &self.config,
-            endpoint: &mut self.endpoint,
-            redirector: &mut self.redirector,
-            load_meter: &self.load_meter,
-        };
+
         let stream = self.streams.entry(id).or_insert_with(|| {
             let service = match id {
                 StreamKey::Line(id) => Service::Line(Line::new(id)),
-                StreamKey::Broadcast(id) => Service::Broadcast(Box::new(Broadcast::new(&context, id))),
+                StreamKey::Broadcast(id) => Service::Broadcast(Box::new(Broadcast::new(now.instant, &self.config, id))),
             };
             Stream { service, timer: None }
         });

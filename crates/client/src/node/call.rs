@@ -96,8 +96,7 @@ pub enum CallEvent {
 pub struct CallNode {
     uplink: Uplink,
     session: CallSession,
-    is_source: bool,
-    /// The relay pass of a source, which carries the reporter's credential.
+    /// The relay pass of a source, which carries the reporter's credential. A reporter has none.
     pass: Option<Delegated<Pass>>,
     /// The source's chosen link, or the link on which the reporter last confirmed the source.
     path: Option<LinkId>,
@@ -158,7 +157,6 @@ impl CallNode {
             outgoing: Outgoing::new(uplink.stream(), MIN_BUNDLE_INTERVAL),
             uplink,
             session,
-            is_source: pass.is_some(),
             pass,
             path: None,
             path_since: now,
@@ -258,6 +256,15 @@ impl CallNode {
         self.close_time.get_or_insert(if self.relay.is_some() { now + FLUSH_DURATION } else { now });
     }
 
+    fn close_links(&mut self) {
+        self.close_time = Some(Instant::ZERO);
+        self.uplink.close();
+    }
+
+    fn is_source(&self) -> bool {
+        self.pass.is_some()
+    }
+
     fn set_state(&mut self, state: CallState) {
         if self.state != state && self.close_time.is_none() {
             self.state = state.clone();
@@ -273,7 +280,7 @@ impl CallNode {
         while let Some(event) = self.uplink.poll_event(now) {
             match event {
                 _ if self.close_time.is_some() => {}
-                UplinkEvent::Activated(link) if self.is_source && self.path.is_none() => {
+                UplinkEvent::Activated(link) if self.is_source() && self.path.is_none() => {
                     self.switch_path(now.instant, link);
                     self.session.handle_path_change(now);
                 }
@@ -297,19 +304,18 @@ impl CallNode {
         self.end(now.instant, CallEnd::Refused(error));
         self.session.hang_up(now);
         // The links close without a flush, which would deliver queued frames and repairs to the revoked reporter.
-        self.close_time = Some(Instant::ZERO);
-        self.uplink.close();
+        self.close_links();
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         let is_on_path = self.path == Some(link);
         match message {
             Message::Welcome { .. } => self.uplink.selector.report_progress(now.instant, link),
-            Message::Request { mut route, payload } if !self.is_source && route.0.len() < Route::MAX_LENGTH => {
+            Message::Request { mut route, payload } if !self.is_source() && route.0.len() < Route::MAX_LENGTH => {
                 route.0.push(link.0);
                 self.session.handle_signal(now, route, &payload);
             }
-            Message::Reply { payload, .. } if self.is_source => {
+            Message::Reply { payload, .. } if self.is_source() => {
                 self.session.handle_signal(now, Route::default(), &payload)
             }
             Message::Bridged if is_on_path => {
@@ -348,9 +354,9 @@ impl CallNode {
 
     fn process_session_output(&mut self, now: Instant) {
         while let Some((mut route, payload)) = self.session.poll_signal() {
-            let link = if self.is_source { self.path } else { route.0.pop().map(LinkId) };
+            let link = if self.is_source() { self.path } else { route.0.pop().map(LinkId) };
             let message =
-                if self.is_source { Message::Request { route, payload } } else { Message::Reply { route, payload } };
+                if self.is_source() { Message::Request { route, payload } } else { Message::Reply { route, payload } };
             if let Some(link) = link {
                 self.uplink.endpoint.send(link, &message);
             }
@@ -383,7 +389,7 @@ impl CallNode {
                 }
             }
             e2ee::CallEvent::KeyframeRequested => self.events.push_back(CallEvent::KeyframeRequested),
-            e2ee::CallEvent::Ended(reason) if self.is_source => self.end(now, CallEnd::Session(reason)),
+            e2ee::CallEvent::Ended(reason) if self.is_source() => self.end(now, CallEnd::Session(reason)),
             e2ee::CallEvent::Ended(reason) => {
                 (self.connected_state, self.next_check) = (None, None);
                 self.uplink.selector.pin(None);
@@ -414,7 +420,7 @@ impl CallNode {
             let estimate = self.outgoing.update_bitrate(now, status.get_media_rate().min(peer_rate));
             self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
         }
-        if !self.is_source {
+        if !self.is_source() {
             return false;
         }
         let healthy_links = self.uplink.get_healthy_links(now);
@@ -449,10 +455,7 @@ impl Node for CallNode {
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         match self.close_time {
-            Some(close_time) if close_time <= now.instant => {
-                self.close_time = Some(Instant::ZERO);
-                self.uplink.close();
-            }
+            Some(close_time) if close_time <= now.instant => self.close_links(),
             Some(_) => {}
             None => {
                 self.uplink.advance_selector(now.instant);

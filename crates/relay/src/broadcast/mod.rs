@@ -18,7 +18,7 @@ use bytes::Bytes;
 use self::audience::Audience;
 use self::content::{Content, Rejection};
 use crate::admission::PeerRole;
-use crate::{Context, signal, tree};
+use crate::{Context, RelayConfig, signal, tree};
 
 /// Shorter than the viewers' timeout, so that a relay changes its parent before they give up on it.
 const PARENT_POLICY: SelectorPolicy = SelectorPolicy {
@@ -94,11 +94,10 @@ pub struct Broadcast {
 }
 
 impl Broadcast {
-    pub fn new(context: &Context<'_>, stream: StreamId) -> Self {
-        let now = context.now.instant;
+    pub fn new(now: Instant, config: &RelayConfig, stream: StreamId) -> Self {
         Self {
             stream,
-            parents: Selector::new(PARENT_POLICY, list_candidates(context, &stream)),
+            parents: Selector::new(PARENT_POLICY, list_candidates(config, &stream)),
             indexed_parents: Vec::new(),
             neighbors: BTreeMap::new(),
             audience: Audience::default(),
@@ -135,7 +134,7 @@ impl Broadcast {
     }
 
     pub fn handle_manifest_change(&mut self, context: &mut Context<'_>) {
-        self.parents.set_candidates(list_candidates(context, &self.stream));
+        self.parents.set_candidates(list_candidates(context.config, &self.stream));
         if self
             .content
             .take_if(|content| context.config.trust.verify(&content.header, context.now.wall).is_err())
@@ -431,8 +430,8 @@ impl Broadcast {
 }
 
 /// The stream's home worker joins the tree, and its siblings subscribe to it.
-fn list_candidates(context: &Context<'_>, stream: &StreamId) -> Vec<Candidate> {
-    let (config, steering) = (context.config, get_home_steering(stream));
+fn list_candidates(config: &RelayConfig, stream: &StreamId) -> Vec<Candidate> {
+    let steering = get_home_steering(stream);
     let key = config.identity.public().exchange;
     let sibling = (steering % config.worker_count != config.worker_index)
         .then_some(Contact { address: config.local_address, key });
