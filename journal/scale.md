@@ -29,7 +29,7 @@ recovered relay was not built: it would not lower the peak, and each move counts
 200,000 viewers at 132 kbit/s passed on B, with 4,923 viewers per core against 4,612 for 40,000, on F, with 5,446 against 5,577,
 and on J, with 4,912 against 4,826. Each pair ran on other hosts.
 
-## Relays and clients on separate machines
+## Relays and clients on separate machines: unresolved
 
 25 server machines and 25 client machines; three server machines are killed at the peak.
 
@@ -52,6 +52,11 @@ the network carries reliably, at any bitrate tried.
 
 About the same cores as 60 server and 50 client machines halve each machine's datagrams. There J passed at 132, 332 and
 532 kbit/s, one run each, with seven machines killed. Video was first omitted at 332, and 0.38% was frozen at 532. No higher rate was tried.
+
+That layout is an additional configuration, and no replacement. A second opinion found it less strict, because it removes the
+condition under which the product's own repair and failover traffic collapses the network. The failure on 25 and 25 machines is
+therefore open. Its delivery fell to 76% on every client machine, so the servers' links were full too. In both layouts a machine
+was lost by SIGKILL of its processes, with its kernel still running.
 
 ## Cost of the congestion changes
 
