@@ -7,6 +7,9 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, Hazards, Simulation, simulate};
 
 const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";
+const THIN_VIEWERS: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 80, joins_per_s = 1, removals_per_s = 1 }]\n\
+    calls = { count = 6, media = 'audio', ramp_s = 2, mean_duration_s = 1000 }\n\
+    event = [{ at_s = 16, action = 'kill', target = 'relay:busiest' }]";
 const CALLS: &str = "calls = { count = 10, media = 'audio', ramp_s = 2, mean_duration_s = 1000 }";
 
 /// Runs `workload` for 24 s. The limits hold from 6 s on.
@@ -14,6 +17,7 @@ fn simulate_limits(workload: &str, scope: BottleneckScope, datagrams_per_s: f64,
     let text = format!(
         "name = 'congestion'\nseed = 1\nduration_s = 24\ncluster = {{ relay_count = 2, roster_count = 1 }}\n\
          media.video = {{ audio_kbps = 32, video_kbps = 400 }}\nmedia.audio = {{ audio_kbps = 32 }}\n\
+         media.thin = {{ audio_kbps = 32, video_kbps = 100 }}\n\
          link.l = {{ loss_percent = 10, rtt_ms = 40 }}\n\
          network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}\n{workload}"
     );
@@ -38,6 +42,13 @@ fn viewers_omit_video_instead_of_falling_behind() {
     let report = simulate_limits(VIEWERS, BottleneckScope::Clients, f64::INFINITY, demand / 1.2).report;
     let delivery = &report.viewers.total.deliveries.all;
     assert!(delivery.delay_ms.p99.unwrap() < 2000 && delivery.frozen_percent.unwrap() < 50.0, "{report}");
+}
+
+#[test]
+fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
+    let (demand, _) = measure_demand(THIN_VIEWERS, BottleneckScope::Clients);
+    let report = simulate_limits(THIN_VIEWERS, BottleneckScope::Clients, demand / 1.25, f64::INFINITY).report;
+    assert!(report.is_passed && report.viewers.total.deliveries.all.delivered_percent.unwrap() > 90.0, "{report}");
 }
 
 #[test]
@@ -82,6 +93,7 @@ fn a_longer_route_is_no_congestion() {
     for seed in 1..=4 {
         let event = "{ at_s = 5, action = 'set_link', target = 'viewer:random', count = 20, link = 'longer' }";
         let report = simulate_unlimited_links(seed, 100, "rtt_ms = 40, jitter_ms = 10", event);
-        assert!(report.viewers.total.deliveries.all.delivered_percent.unwrap() > 99.99, "{report}");
+        let delivery = &report.viewers.total.deliveries.all;
+        assert!(delivery.delivered_percent.unwrap() > 99.99 && delivery.delay_ms.p99.unwrap() < 500, "{report}");
     }
 }

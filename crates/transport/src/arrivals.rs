@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
+use crate::Backoff;
 use crate::packet::{ArrivalReport, Train, to_timestamp};
 
 /// The path's minimum delay is taken over the last one to two of these periods, so it follows a route change.
 const BASE_DELAY_PERIOD: Duration = Duration::from_secs(4);
+/// A standing queue must not become part of that minimum, so a period lasts this much longer while there is one.
+const MAX_BASE_DELAY_HOLD: Duration = Duration::from_secs(12);
 const MIN_RATE_TRAIN_LENGTH: u32 = 2400;
 /// Jitter behind a bottleneck can compress the later half of a train by about this much.
 const JITTER_MARGIN: Duration = Duration::from_millis(12);
@@ -27,6 +30,7 @@ pub struct Arrivals {
     base_period_end: Instant,
     /// The least and the greatest delay since the last report.
     delay_range: Option<(i16, i16)>,
+    queue_delay: Duration,
     train_start: Instant,
     train: Train,
     has_train_grown: bool,
@@ -40,11 +44,18 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    /// Records a packet of `length` bytes, and returns whether its `counter` is the highest so far.
-    pub fn record(&mut self, now: Instant, counter: u32, timestamp: u16, length: usize) -> bool {
+    /// Records a packet of `length` bytes. If its `counter` is the highest so far, returns how many packets it skipped.
+    pub fn record(
+        &mut self,
+        now: Instant,
+        counter: u32,
+        timestamp: u16,
+        length: usize,
+        backoff: Backoff,
+    ) -> Option<u32> {
         self.received_count = self.received_count.saturating_add(1);
         self.received_length = self.received_length.wrapping_add(length as u32);
-        let Some(skipped_count) = counter.checked_sub(self.expected_count) else { return false };
+        let skipped_count = counter.checked_sub(self.expected_count)?;
         if self.expected_count > 0 && timestamp == self.latest.0 {
             self.train.length = self.train.length.saturating_add((length as u32).saturating_mul(skipped_count + 1));
             self.has_train_grown = true;
@@ -59,11 +70,16 @@ impl Arrivals {
             (self.train, self.train_start, self.checkpoints) = (Train::default(), now, [(0, now); 2]);
         }
         if self.latest != (timestamp, now) {
-            self.record_delay(now, timestamp);
+            self.record_delay(now, timestamp, backoff >= Backoff::Heavy);
         }
         self.expected_count = counter.saturating_add(1);
         self.latest = (timestamp, now);
-        true
+        Some(skipped_count)
+    }
+
+    /// Returns the one-way delay of the packet with the highest counter, above the path's minimum.
+    pub fn queue_delay(&self) -> Duration {
+        self.queue_delay
     }
 
     /// Returns after how much silence a burst of packets of `length` bytes has ended, even if its last packet was lost.
@@ -104,14 +120,15 @@ impl Arrivals {
         }
     }
 
-    fn record_delay(&mut self, now: Instant, timestamp: u16) {
+    fn record_delay(&mut self, now: Instant, timestamp: u16, holds_base_delay: bool) {
         let offset = to_timestamp(now).wrapping_sub(timestamp);
         let delay = offset.wrapping_sub(*self.delay_origin.get_or_insert(offset)) as i16;
-        if now >= self.base_period_end {
+        if now >= self.base_period_end + if holds_base_delay { MAX_BASE_DELAY_HOLD } else { Duration::ZERO } {
             self.base_delays = [delay, self.base_delays[0]];
             self.base_period_end = now + BASE_DELAY_PERIOD;
         }
         self.base_delays[0] = self.base_delays[0].min(delay);
+        self.queue_delay = Duration::from_millis(delay.abs_diff(self.base_delays[0].min(self.base_delays[1])).into());
         self.delay_range =
             Some(self.delay_range.map_or((delay, delay), |(least, greatest)| (least.min(delay), greatest.max(delay))));
     }

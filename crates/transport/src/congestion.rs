@@ -1,78 +1,133 @@
-//! Detects a full queue that a link shares with many others, such as a relay's uplink. See `journal/congestion.md`.
+//! Detects a queue that a link shares with many others, such as a relay's uplink. See `journal/congestion.md`.
 //!
 //! Such a bottleneck is much faster than one link, so it does not spread packet trains and no rate estimate shows it.
-//! Links differ in their thresholds. Those with the lowest reduce their load first, and the others keep their video.
+//! The receiver judges its arrivals, because a report would itself wait in the queue. Links differ in their thresholds,
+//! so those with the lowest reduce their load first, and the others keep their delay and their video.
 
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-/// Two consecutive periods with at least this queue delay show a standing queue.
-const MIN_QUEUE_DELAY_MS: u16 = 50;
-/// The delay must differ by this much between those periods. On a longer route it is constant.
-const MIN_CHANGE_MS: u16 = 15;
-/// The range of the delays at which links count as congested.
-const DELAY_THRESHOLDS_MS: [f64; 2] = [100.0, 220.0];
-/// Loss above these shares is an overflow, with and without a standing queue. Repair handles any lower loss.
-const QUEUED_OVERFLOW_LOSS: f64 = 0.35;
+use crate::Backoff;
+
+/// A queue is standing if it delays every packet of a period of this length, and the next packet.
+const DELAY_PERIOD: Duration = Duration::from_millis(100);
+/// A queue delay of up to this much, plus a third of the base round trip, is jitter.
+const JITTER_ALLOWANCE: Duration = Duration::from_millis(20);
+/// The ranges of the standing delay beyond jitter at which links reach each backoff.
+const DELAY_THRESHOLDS_MS: [(Backoff, [f64; 2]); 3] =
+    [(Backoff::Light, [0.0, 25.0]), (Backoff::Heavy, [15.0, 50.0]), (Backoff::Congested, [70.0, 260.0])];
+/// A backoff starts only if the delay changes by this much, because on a longer route it is constant. Video is omitted
+/// only while it grows by this much.
+const MIN_CHANGE: Duration = Duration::from_millis(15);
+/// A period for loss has at least this length and this many packets.
+const LOSS_PERIOD: Duration = Duration::from_millis(300);
+const MIN_PERIOD_PACKET_COUNT: u32 = 8;
+
+/// Loss above these shares is an overflow: without a standing delay, with one that may be a longer route, and with
+/// one that has caused a backoff. Repair handles any lower loss.
 const OVERFLOW_LOSS: f64 = 0.45;
+const DELAYED_OVERFLOW_LOSS: f64 = 0.35;
+const QUEUED_OVERFLOW_LOSS: f64 = 0.27;
 /// The standard deviation of one packet's loss at 20%. The lost packets must exceed the share by their deviation.
 const LOSS_DEVIATION: f64 = 0.4;
-/// A period with fewer packets cannot show an overflow.
-const MIN_PERIOD_PACKET_COUNT: f64 = 8.0;
 /// The range of the overflow scores at which links count as congested. An overflowing period adds 1 and another
 /// subtracts 1, so an outage, which touches two periods, stays below the range.
 const OVERFLOW_THRESHOLDS: [f64; 2] = [2.5, 5.0];
-/// What an overflowing period with a standing queue adds. One such period on a longer route can be chance.
-const QUEUED_OVERFLOW_SCORE: f64 = 2.0;
-/// How long a link stays congested. Those with the lowest thresholds recover last.
-const HOLD_DURATIONS_S: [f64; 2] = [8.0, 2.0];
+/// What an overflowing period with a standing delay adds. One such period on a longer route can be chance.
+const DELAYED_OVERFLOW_SCORE: f64 = 2.0;
+/// How long a link keeps a backoff before it takes the next lower one. Those with the lowest thresholds recover last.
+const HOLD_DURATIONS_S: [f64; 2] = [6.0, 2.0];
 
+#[derive(Default)]
 pub struct CongestionDetector {
     /// The link's position in each range, from 0 to 1.
     tolerance: f64,
-    previous_delay_ms: u16,
+    delay_period_end: Instant,
+    /// The least queue delay of the current period.
+    least_delay: Duration,
+    has_standing_delay: bool,
+    loss_period_end: Instant,
+    /// The packets of the current period for loss.
+    expected_count: u32,
+    received_count: u32,
     overflow_score: f64,
+    backoff: Backoff,
     hold_end: Instant,
-    is_congested: bool,
 }
 
 impl CongestionDetector {
     /// `seed` must differ at random between links.
     pub fn new(seed: u8) -> Self {
-        let tolerance = f64::from(seed) / f64::from(u8::MAX);
-        Self { tolerance, previous_delay_ms: 0, overflow_score: 0.0, hold_end: Instant::ZERO, is_congested: false }
+        Self { tolerance: f64::from(seed) / f64::from(u8::MAX), ..Self::default() }
     }
 
-    /// Returns whether the link must reduce its load.
-    pub fn is_congested(&self) -> bool {
-        self.is_congested
+    pub fn backoff(&self) -> Backoff {
+        self.backoff
     }
 
-    /// Returns whether the queue drops so much that more repair would only add to it.
-    pub fn is_overflowing(&self) -> bool {
-        self.overflow_score >= self.interpolate(OVERFLOW_THRESHOLDS)
-    }
-
-    /// Records a period with a least queue delay of `delay_ms`, in which `received_count` of `expected_count` packets
-    /// arrived.
-    pub fn record_period(&mut self, now: Instant, delay_ms: u16, expected_count: f64, received_count: f64) {
-        let previous_delay_ms = std::mem::replace(&mut self.previous_delay_ms, delay_ms);
-        let has_queue = delay_ms.min(previous_delay_ms) >= MIN_QUEUE_DELAY_MS;
-        let is_queue_long = has_queue
-            && delay_ms.abs_diff(previous_delay_ms) >= MIN_CHANGE_MS
-            && f64::from(delay_ms) >= self.interpolate(DELAY_THRESHOLDS_MS);
-        let (max_loss, score) =
-            if has_queue { (QUEUED_OVERFLOW_LOSS, QUEUED_OVERFLOW_SCORE) } else { (OVERFLOW_LOSS, 1.0) };
-        if expected_count - received_count <= expected_count * max_loss + LOSS_DEVIATION * expected_count.sqrt() {
-            self.overflow_score = (self.overflow_score - 1.0).max(0.0);
-        } else if expected_count >= MIN_PERIOD_PACKET_COUNT {
-            self.overflow_score = (self.overflow_score + score).min(OVERFLOW_THRESHOLDS[1]);
-        }
-        if is_queue_long || self.is_overflowing() {
+    /// Holds `backoff` from `now` on, unless the current one is higher.
+    pub fn raise_backoff(&mut self, now: Instant, backoff: Backoff) {
+        if backoff >= self.backoff {
+            self.backoff = backoff;
             self.hold_end = now + Duration::from_secs_f64(self.interpolate(HOLD_DURATIONS_S));
         }
-        self.is_congested = now < self.hold_end;
+    }
+
+    /// Records a packet that waited for `queue_delay`, and that followed `skipped_count` missing ones.
+    pub fn record_packet(&mut self, now: Instant, queue_delay: Duration, skipped_count: u32, base_rtt: Duration) {
+        if now >= self.delay_period_end {
+            self.lower_expired_backoff(now);
+            self.judge_delay(now, queue_delay, base_rtt);
+            (self.delay_period_end, self.least_delay) = (now + DELAY_PERIOD, queue_delay);
+        }
+        self.least_delay = self.least_delay.min(queue_delay);
+        self.expected_count = self.expected_count.saturating_add(skipped_count).saturating_add(1);
+        self.received_count += 1;
+
+        if now >= self.loss_period_end && self.expected_count >= MIN_PERIOD_PACKET_COUNT {
+            self.judge_loss(now);
+            (self.loss_period_end, self.expected_count, self.received_count) = (now + LOSS_PERIOD, 0, 0);
+        }
+    }
+
+    fn lower_expired_backoff(&mut self, now: Instant) {
+        if now >= self.hold_end {
+            self.backoff = self.backoff.get_lower();
+            self.raise_backoff(now, self.backoff);
+        }
+    }
+
+    fn judge_delay(&mut self, now: Instant, queue_delay: Duration, base_rtt: Duration) {
+        let previous_delay = self.least_delay;
+        let excess_ms =
+            queue_delay.min(previous_delay).saturating_sub(JITTER_ALLOWANCE + base_rtt / 3).as_secs_f64() * 1e3;
+        self.has_standing_delay = excess_ms > 0.0;
+        let has_grown = queue_delay >= previous_delay + MIN_CHANGE;
+        let is_queue = self.backoff.is_active() || queue_delay.abs_diff(previous_delay) >= MIN_CHANGE;
+        for (backoff, thresholds) in DELAY_THRESHOLDS_MS {
+            if excess_ms > self.interpolate(thresholds)
+                && if backoff == Backoff::Congested { has_grown } else { is_queue }
+            {
+                self.raise_backoff(now, backoff);
+            }
+        }
+    }
+
+    fn judge_loss(&mut self, now: Instant) {
+        let (expected_count, lost_count) =
+            (f64::from(self.expected_count), f64::from(self.expected_count - self.received_count));
+        let (max_loss, score) = match (self.has_standing_delay, self.backoff.is_active()) {
+            (false, _) => (OVERFLOW_LOSS, 1.0),
+            (true, false) => (DELAYED_OVERFLOW_LOSS, DELAYED_OVERFLOW_SCORE),
+            (true, true) => (QUEUED_OVERFLOW_LOSS, DELAYED_OVERFLOW_SCORE),
+        };
+        let has_overflowed = lost_count > expected_count * max_loss + LOSS_DEVIATION * expected_count.sqrt();
+        self.overflow_score =
+            (self.overflow_score + if has_overflowed { score } else { -1.0 }).clamp(0.0, OVERFLOW_THRESHOLDS[1]);
+        if self.overflow_score >= self.interpolate(OVERFLOW_THRESHOLDS) {
+            self.raise_backoff(now, Backoff::Congested);
+        }
     }
 
     fn interpolate(&self, [start, end]: [f64; 2]) -> f64 {

@@ -8,6 +8,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod arrivals;
+mod backoff;
 mod cipher;
 mod congestion;
 mod endpoint;
@@ -22,6 +23,7 @@ mod rate_limit;
 mod selector;
 mod tap;
 
+pub use backoff::Backoff;
 pub use endpoint::{Endpoint, EndpointConfig, Event, LinkId};
 pub use fanout::Fanout;
 pub use flow::{Flow, MediaProfile};

@@ -4,7 +4,7 @@ use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{DecodeError, Instant, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::flow::Flow;
+use crate::{Backoff, Flow};
 
 pub const PROTOCOL_VERSION: u8 = 1;
 pub const TAG_LENGTH: usize = 16;
@@ -79,6 +79,7 @@ pub struct Preamble {
     pub requests_feedback: bool,
     /// The sender has no more symbols of this block to send until it is asked.
     pub ends_burst: bool,
+    pub backoff: Backoff,
 }
 
 impl Preamble {
@@ -89,6 +90,7 @@ impl Preamble {
             has_feedback: false,
             requests_feedback: false,
             ends_burst: false,
+            backoff: Backoff::None,
         }
     }
 
@@ -96,7 +98,7 @@ impl Preamble {
         let [high, low] = self.timestamp.to_be_bytes();
         let flags =
             u8::from(self.has_feedback) << 7 | u8::from(self.requests_feedback) << 6 | u8::from(self.ends_burst) << 5;
-        [high, low, flags | self.body_type as u8]
+        [high, low, flags | (self.backoff as u8) << 3 | self.body_type as u8]
     }
 
     /// Splits `plaintext` into the preamble, the feedback and the body.
@@ -104,10 +106,11 @@ impl Preamble {
         let (&[high, low, flags], remainder) = plaintext.split_first_chunk().ok_or(DecodeError)?;
         let preamble = Self {
             timestamp: u16::from_be_bytes([high, low]),
-            body_type: BodyType::from_repr(flags & 0x1f).ok_or(DecodeError)?,
+            body_type: BodyType::from_repr(flags & 0x07).ok_or(DecodeError)?,
             has_feedback: flags & 0x80 != 0,
             requests_feedback: flags & 0x40 != 0,
             ends_burst: flags & 0x20 != 0,
+            backoff: Backoff::from_repr(flags >> 3 & 0x03).ok_or(DecodeError)?,
         };
         if !preamble.has_feedback {
             return Ok((preamble, None, remainder));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use crate::congestion::CongestionDetector;
+use crate::Backoff;
 use crate::packet::{ArrivalReport, Train, to_timestamp};
 
 /// Rates are in bytes per second.
@@ -85,14 +85,16 @@ pub struct Path {
     recent_train: (Train, Instant),
     /// Consecutive reports whose train was spread.
     spread_train_count: u8,
-    congestion: CongestionDetector,
+
+    /// What the peer's newest packet stated.
+    pub peer_backoff: Backoff,
     tokens: f64,
     last_refill: Option<Instant>,
 }
 
 impl Path {
-    /// `rtt` stands until the first report. `seed` must differ at random between links.
-    pub fn new(rtt: Duration, seed: u8) -> Self {
+    /// `rtt` stands until the first report.
+    pub fn new(rtt: Duration) -> Self {
         Self {
             rtt: rtt.min(MAX_RTT),
             base_rtt: None,
@@ -105,7 +107,8 @@ impl Path {
             period: Period::default(),
             recent_train: Default::default(),
             spread_train_count: 0,
-            congestion: CongestionDetector::new(seed),
+
+            peer_backoff: Backoff::None,
             tokens: INITIAL_BURST_LENGTH,
             last_refill: None,
         }
@@ -137,13 +140,9 @@ impl Path {
         self.is_rate_measured
     }
 
-    pub fn congestion(&self) -> &CongestionDetector {
-        &self.congestion
-    }
-
     /// Returns the loss that redundancy is computed for.
     pub fn get_protected_loss(&self) -> f64 {
-        if self.congestion.is_congested() { self.loss().min(MAX_CONGESTED_LOSS) } else { self.loss() }
+        if self.peer_backoff == Backoff::Congested { self.loss().min(MAX_CONGESTED_LOSS) } else { self.loss() }
     }
 
     /// Starts from the `rate` that the peer measured on another link, instead of probing up to it.
@@ -228,9 +227,7 @@ impl Path {
         let received_count = f64::from(report.received_count.saturating_sub(period.first_report.received_count));
         let delivery_rate = f64::from(report.received_length.wrapping_sub(period.first_report.received_length))
             / (now - period.start).as_secs_f64();
-        if let Some(delay_ms) = period.least_delay_ms {
-            self.congestion.record_period(now, delay_ms, expected_count, received_count);
-        }
+
         let has_overflowed = period.greatest_delay_ms >= STANDING_QUEUE_MS
             && expected_count >= MIN_OVERFLOW_PACKET_COUNT
             && received_count < expected_count * (1.0 - OVERFLOW_LOSS);

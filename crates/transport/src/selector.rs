@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindrelay_proto::{Contact, Instant};
 
 use crate::message::Refusal;
-use crate::{Endpoint, Event, LinkId};
+use crate::{Backoff, Endpoint, Event, LinkId};
 
 /// A relay is suspect after this much silence plus one and a half round trips. Pings start well before.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(350);
@@ -298,6 +298,11 @@ impl Selector {
         }
     }
 
+    /// Returns the highest backoff of any link. The queue may be on this side, where every link passes it.
+    fn get_backoff(&self, endpoint: &Endpoint) -> Backoff {
+        self.links().filter_map(|link| endpoint.get_status(link)).map(|status| status.backoff).max().unwrap_or_default()
+    }
+
     /// Without `prefers_earlier` all relays rank the same, so the oldest healthy link stays.
     fn get_rank(&self, attempt: &Attempt) -> usize {
         if !self.policy.prefers_earlier {
@@ -314,7 +319,8 @@ impl Selector {
     /// Returns when an activated link turns unhealthy unless it shows more life or progress.
     fn get_failure_time(&self, attempt: &Attempt, endpoint: &Endpoint) -> Option<Instant> {
         let status = endpoint.get_status(attempt.link).filter(|_| !attempt.is_retiring)?;
-        let silence_time = status.last_received + SILENCE_TIMEOUT + status.rtt * 3 / 2;
+        let margin = self.get_backoff(endpoint).get_delay() * 2;
+        let silence_time = status.last_received + margin + SILENCE_TIMEOUT + status.rtt * 3 / 2;
         let stall_timeout = match (attempt.phase, self.policy.stall_timeout) {
             (Phase::Connecting | Phase::Connected, _) => return None,
             (Phase::Proven, None) => return Some(silence_time),
@@ -324,7 +330,7 @@ impl Selector {
                 (timeout.unwrap_or(ATTEMPT_TIMEOUT) + status.rtt * 4) * backoff
             }
         };
-        Some(silence_time.min(attempt.since + stall_timeout))
+        Some(silence_time.min(attempt.since + stall_timeout + margin))
     }
 
     /// Closes all but `kept_links` and the attempts on other, better candidates than `worst_rank`.
@@ -375,6 +381,7 @@ impl Selector {
         else {
             return false;
         };
+        endpoint.raise_backoff(now, self.attempts[index].link, self.get_backoff(endpoint));
         let mut attempt = self.attempts.remove(index);
         (attempt.phase, attempt.since) = (Phase::Activated, now);
         self.events.push_back(SelectorEvent::Activated(attempt.link));
@@ -397,7 +404,12 @@ impl Selector {
         let local_duration = if is_answered { ANSWERED_LOCAL_SEARCH_DURATION } else { LOCAL_SEARCH_DURATION };
         let is_local = self.local_count > 0 && now < search_start + local_duration;
         let rank_limit = if is_local { rank_limit.min(self.local_count) } else { rank_limit };
-        let attempt_count = if lacks_links { self.policy.race_count.max(self.policy.link_count) } else { 1 };
+        let backoff = self.get_backoff(endpoint);
+        let attempt_count = if lacks_links && backoff < Backoff::Congested {
+            self.policy.race_count.max(self.policy.link_count)
+        } else {
+            1
+        };
         for _ in 0..attempt_count {
             let Some(index) = self.find_candidate(now, rank_limit, endpoint) else {
                 if lacks_links && !is_local {
@@ -428,7 +440,7 @@ impl Selector {
                 redirect_end: Instant::ZERO,
             });
             self.cursor = if self.policy.prefers_earlier && index + 1 < MAX_ATTEMPT_COUNT { 0 } else { index + 1 };
-            self.next_attempt = now + ATTEMPT_INTERVAL;
+            self.next_attempt = now + ATTEMPT_INTERVAL + backoff.get_delay();
         }
     }
 

@@ -414,7 +414,7 @@ impl CallNode {
         let status = self.path.and_then(|link| self.uplink.endpoint.get_status(link));
         if let Some(status) = &status {
             self.outgoing.bundle_interval =
-                adjust_bundle_interval(self.outgoing.bundle_interval, status, self.relay_utilization_percent);
+                adjust_bundle_interval(self.outgoing.bundle_interval, status.backoff, self.relay_utilization_percent);
         }
         if let (Some(status), Some(peer_rate)) = (status, self.peer_rate) {
             let estimate = self.outgoing.update_bitrate(now, status.get_media_rate().min(peer_rate));
@@ -424,7 +424,8 @@ impl CallNode {
             return false;
         }
         let healthy_links = self.uplink.get_healthy_links(now);
-        let path_timeout = PATH_TIMEOUT + status.map_or(Duration::ZERO, |status| status.rtt * 3);
+        let path_timeout =
+            PATH_TIMEOUT + status.map_or(Duration::ZERO, |status| (status.rtt + status.backoff.get_delay()) * 3);
         let is_peer_silent = now >= self.last_heard.max(self.path_since) + path_timeout;
         let has_relay_failed = self.path.is_none_or(|link| {
             !healthy_links.contains(&link) && (status.is_none() || self.uplink.selector.is_proven(link))

@@ -17,7 +17,7 @@ use crate::flow::{Batch, Flow, MediaProfile, ReceiveLimits, Urgency};
 use crate::handshake::{Initiator, Responder};
 use crate::link::{Link, LinkStatus};
 use crate::packet::{BodyType, ConnectionId};
-use crate::{DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
+use crate::{Backoff, DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
 
 /// The low bits of a connection token and of a [`LinkId`] hold the slot index.
 const INDEX_BIT_COUNT: u32 = 20;
@@ -169,6 +169,13 @@ impl Endpoint {
     pub fn apply_rate_hint(&mut self, link: LinkId, rate: u32) {
         if let Some(link) = self.get_link_mut(link) {
             link.apply_rate_hint(rate.into());
+        }
+    }
+
+    /// Starts the new `link` with the `backoff` of another link, which probably shares its queue.
+    pub(crate) fn raise_backoff(&mut self, now: Instant, link: LinkId, backoff: Backoff) {
+        if let Some(link) = self.get_link_mut(link) {
+            link.raise_backoff(now, backoff);
         }
     }
 

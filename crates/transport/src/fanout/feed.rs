@@ -128,7 +128,7 @@ impl Feed {
             }
         }
         if self.next_index == end_index {
-            self.schedule_next_send(now, profile.get_send_interval(status.base_rtt, status.loss));
+            self.schedule_next_send(now, profile.get_send_interval(status.base_rtt, status.loss, status.backoff));
         }
         true
     }

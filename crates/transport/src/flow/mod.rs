@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Backoff;
 pub(crate) use block::Batch;
 pub(crate) use receiver::{FlowReceiver, ReceiveLimits};
 pub(crate) use sender::{FlowSender, Urgency};
@@ -68,12 +69,12 @@ impl MediaProfile {
     /// Returns the least time between two batches.
     ///
     /// A relay's cost is mostly per send, so a viewer gets the longest interval that leaves time for two repairs.
-    pub(crate) fn get_send_interval(self, rtt: Duration, loss: f64) -> Duration {
+    pub(crate) fn get_send_interval(self, rtt: Duration, loss: f64, backoff: Backoff) -> Duration {
         if self != Self::Viewer {
             return Duration::ZERO;
         }
         let repair_duration = if loss > 0.01 { rtt * 2 } else { rtt };
         let step_count = VIEWER_DELAY_BUDGET.saturating_sub(repair_duration).div_duration_f32(INTERVAL_STEP) as u32;
-        INTERVAL_STEP * step_count.clamp(3, 5)
+        INTERVAL_STEP * step_count.clamp(3, 5) + backoff.get_delay()
     }
 }

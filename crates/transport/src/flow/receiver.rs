@@ -10,9 +10,9 @@ use bytes::Bytes;
 use super::block::split_messages;
 use super::{Flow, WINDOW_BLOCK_COUNT};
 use crate::packet::{RepairRequest, SymbolHeader};
-use crate::{DropReason, MAX_MESSAGE_LENGTH};
+use crate::{Backoff, DropReason, MAX_MESSAGE_LENGTH};
 
-/// A request may be lost too, so each round is sent several times.
+/// A request may be lost too, so each round is sent several times, and once less for each step of backoff.
 const REQUEST_COPY_COUNT: u8 = 3;
 const REQUEST_COPY_INTERVAL: Duration = Duration::from_millis(12);
 /// Added to the round trip before a new round of requests.
@@ -237,20 +237,27 @@ impl FlowReceiver {
     }
 
     /// Appends the requests that are due.
-    pub fn take_requests(&mut self, now: Instant, flow: Flow, rtt: Duration, requests: &mut Vec<RepairRequest>) {
+    pub fn take_requests(
+        &mut self,
+        now: Instant,
+        flow: Flow,
+        rtt: Duration,
+        backoff: Backoff,
+        requests: &mut Vec<RepairRequest>,
+    ) {
         let due_slots =
             self.slots.iter_mut().enumerate().filter(|(_, slot)| !slot.is_complete() && slot.next_request <= now);
         for (offset, slot) in due_slots.take(MAX_REQUEST_COUNT - requests.len()) {
             if slot.remaining_copy_count == 0 {
                 slot.round = slot.round % u8::MAX + 1;
-                slot.remaining_copy_count = REQUEST_COPY_COUNT;
+                slot.remaining_copy_count = REQUEST_COPY_COUNT.saturating_sub(backoff as u8).max(1);
             }
             slot.remaining_copy_count -= 1;
             slot.next_request = now
                 + if slot.remaining_copy_count > 0 {
                     REQUEST_COPY_INTERVAL
                 } else {
-                    rtt + ROUND_MARGIN - REQUEST_COPY_INTERVAL
+                    rtt + backoff.get_delay() / 2 + ROUND_MARGIN - REQUEST_COPY_INTERVAL
                 };
             requests.push(RepairRequest {
                 flow,

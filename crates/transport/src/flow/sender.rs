@@ -10,6 +10,7 @@ use bytes::Bytes;
 use super::WINDOW_BLOCK_COUNT;
 use super::block::{Batch, Block, MAX_BATCH_MESSAGE_COUNT};
 use super::redundancy::get_symbol_count;
+use crate::Backoff;
 use crate::packet::{DATA_OVERHEAD, RepairRequest, SYMBOL_HEADER_LENGTH, SymbolHeader};
 use crate::path::Path;
 
@@ -213,11 +214,11 @@ impl FlowSender {
             .then(|| self.last_sent + (rtt + PROBE_MARGIN) * backoff)
     }
 
-    /// Plans one more symbol of the newest block, or two if the flow is urgent.
-    pub fn plan_probe(&mut self) {
+    /// Plans one more symbol of the newest block, or two if the flow is urgent and has no `backoff`.
+    pub fn plan_probe(&mut self, backoff: Backoff) {
         let newest_index = self.blocks.len().min(WINDOW_BLOCK_COUNT).saturating_sub(1);
         if let Some(block) = self.blocks.get_mut(newest_index) {
-            let symbol_count = 1 + usize::from(self.is_urgent);
+            let symbol_count = 1 + usize::from(self.is_urgent && !backoff.is_active());
             block.planned_count += symbol_count;
             self.due_length += symbol_count * block.get_datagram_length();
             self.probe_count += 1;

@@ -43,7 +43,7 @@ fn symbol_of_an_unauthorized_peer_allocates_no_large_window() {
 
 #[test]
 fn repair_request_in_every_millisecond_gets_a_bounded_answer() {
-    let (mut sender, mut path) = (FlowSender::default(), Path::new(Duration::from_millis(1), 0));
+    let (mut sender, mut path) = (FlowSender::default(), Path::new(Duration::from_millis(1)));
     sender.push_batch(Instant::ZERO, &Batch::new([Bytes::from(vec![1; 2000])].iter()), 0.0, 0.01);
     let mut indexes = Vec::new();
     for time_ms in 0..20_000 {

@@ -14,10 +14,11 @@ pub(crate) use receive::Delivery;
 
 use crate::arrivals::Arrivals;
 use crate::cipher::{PacketOpener, PacketSealer};
+use crate::congestion::CongestionDetector;
 use crate::flow::{Batch, Flow, FlowReceiver, FlowSender, MediaProfile, ReceiveLimits, Urgency};
 use crate::packet::{BodyType, ConnectionId};
 use crate::path::Path;
-use crate::{DropReason, MAX_MESSAGE_LENGTH};
+use crate::{Backoff, DropReason, MAX_MESSAGE_LENGTH};
 
 /// A link closes after this much silence.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,6 +55,8 @@ pub struct LinkStatus {
     pub is_rate_measured: bool,
     /// Whether the link omits video because of a full queue that it shares with others. A backbone link never does.
     pub is_congested: bool,
+    /// The higher backoff of the two ends.
+    pub backoff: Backoff,
     /// A lower bound of the bottleneck rate from the peer, in bytes per second; 0 if unknown.
     pub receive_rate: f64,
     /// The bytes of media that the pacer holds back.
@@ -92,6 +95,7 @@ pub(crate) struct Link {
     pub profile: MediaProfile,
     limits: ReceiveLimits,
     path: Path,
+    congestion: CongestionDetector,
     arrivals: Arrivals,
     senders: [FlowSender; 3],
     receivers: [FlowReceiver; 3],
@@ -125,7 +129,8 @@ impl Link {
             peer_load: 0,
             profile: MediaProfile::Backbone,
             limits: if is_initiator { ReceiveLimits::LARGE } else { ReceiveLimits::SMALL },
-            path: Path::new(rtt, secrets.transcript_hash[0]),
+            path: Path::new(rtt),
+            congestion: CongestionDetector::new(secrets.transcript_hash[0]),
             arrivals: Arrivals::default(),
             senders: Default::default(),
             receivers: Default::default(),
@@ -151,7 +156,8 @@ impl Link {
             rate: self.path.rate(),
             receive_rate: self.arrivals.receive_rate,
             is_rate_measured: self.path.is_rate_measured(),
-            is_congested: self.profile != MediaProfile::Backbone && self.path.congestion().is_congested(),
+            is_congested: self.profile != MediaProfile::Backbone && self.path.peer_backoff == Backoff::Congested,
+            backoff: self.get_backoff(),
             queued_media_length: self.senders[Flow::Media as usize].get_queued_length(),
             peer_load: self.peer_load,
             sent_length: self.sent_length,
@@ -169,6 +175,10 @@ impl Link {
 
     pub fn apply_rate_hint(&mut self, rate: f64) {
         self.path.apply_rate_hint(rate);
+    }
+
+    pub fn raise_backoff(&mut self, now: Instant, backoff: Backoff) {
+        self.congestion.raise_backoff(now, backoff);
     }
 
     pub fn start_close(&mut self, now: Instant) {
@@ -203,7 +213,8 @@ impl Link {
     }
 
     pub fn push_media(&mut self, now: Instant, batch: &Batch, is_constrained: bool) {
-        let failure_target = if is_constrained {
+        let saves_datagrams = self.get_backoff().is_active() && self.profile == MediaProfile::Viewer;
+        let failure_target = if is_constrained || saves_datagrams {
             CONSTRAINED_FAILURE_TARGET
         } else {
             self.profile.get_failure_target(self.path.base_rtt(), self.path.loss())
@@ -228,11 +239,15 @@ impl Link {
         self.feedback_deadline = Some(self.feedback_deadline.map_or(deadline, |current| current.min(deadline)));
     }
 
+    fn get_backoff(&self) -> Backoff {
+        self.congestion.backoff().max(self.path.peer_backoff)
+    }
+
     fn get_idle_time(&self) -> Instant {
         self.last_received + if self.profile == MediaProfile::Viewer { VIEWER_IDLE_TIMEOUT } else { IDLE_TIMEOUT }
     }
 
     fn get_media_deadline(&self) -> Duration {
-        self.profile.get_deadline(self.path.rtt())
+        self.profile.get_deadline(self.path.rtt()) + self.get_backoff().get_delay()
     }
 }

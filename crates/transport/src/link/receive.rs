@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::Link;
 use crate::DropReason;
-use crate::flow::{Flow, ReceiveLimits};
+use crate::flow::{Flow, MediaProfile, ReceiveLimits};
 use crate::packet::{BodyType, Feedback, Preamble, SymbolHeader};
 
 /// How long an acknowledgement waits for the rest of the burst, or for a packet that can carry it.
@@ -39,7 +39,11 @@ impl Link {
         let (counter, plaintext) = self.opener.open(datagram)?;
         let (preamble, feedback, body) = Preamble::decode(plaintext).map_err(|_| DropReason::MalformedDatagram)?;
         self.last_received = now;
-        let is_newest = self.arrivals.record(now, counter, preamble.timestamp, length);
+        let skipped_count = self.arrivals.record(now, counter, preamble.timestamp, length, self.congestion.backoff());
+        if let Some(skipped_count) = skipped_count {
+            self.path.peer_backoff = preamble.backoff;
+            self.detect_congestion(now, skipped_count);
+        }
         if preamble.requests_feedback {
             self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY);
         }
@@ -49,7 +53,7 @@ impl Link {
         if source != self.address && !self.is_initiator {
             self.validate_address(
                 source,
-                is_newest,
+                skipped_count.is_some(),
                 (preamble.body_type == BodyType::PathResponse).then_some(body),
                 entropy,
             )?;
@@ -82,6 +86,19 @@ impl Link {
         let receiver = &mut self.receivers[flow as usize];
         receiver.handle_symbol(now, header, symbol, request_time, self.limits)?;
         receiver.deliver_messages(self.limits, |message| deliver(Delivery::Message(flow, message)))
+    }
+
+    /// A backbone link keeps its pace, because its delay reaches every viewer and its share of the load is small.
+    fn detect_congestion(&mut self, now: Instant, skipped_count: u32) {
+        if self.profile == MediaProfile::Backbone {
+            return;
+        }
+        let previous_backoff = self.congestion.backoff();
+
+        self.congestion.record_packet(now, self.arrivals.queue_delay(), skipped_count, self.path.base_rtt());
+        if self.congestion.backoff() > previous_backoff {
+            self.schedule_feedback(now);
+        }
     }
 
     /// Moves the link to `source` once the peer has echoed a challenge from there, so a copied or spoofed packet

@@ -8,12 +8,15 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
 use super::{Delivery, Link};
+use crate::Backoff;
 use crate::cipher::PacketSealer;
-use crate::flow::{Flow, FlowReceiver, FlowSender};
+use crate::flow::{Flow, FlowReceiver, FlowSender, MediaProfile};
 use crate::packet::{BodyType, DATA_OVERHEAD, Feedback, Preamble};
 
 /// The accepted probability that the first burst of a reliable block does not decode.
 const RELIABLE_FAILURE_TARGET: f64 = 0.01;
+/// The same during a backoff.
+const BACKOFF_FAILURE_TARGET: f64 = 0.1;
 /// The initiator asks for a sign of life after this much silence, and then again at the interval.
 const PING_SILENCE: Duration = Duration::from_millis(260);
 const PING_INTERVAL: Duration = Duration::from_millis(40);
@@ -31,6 +34,7 @@ struct PacketWriter<'a> {
     sealer: &'a mut PacketSealer,
     outbox: &'a mut Outbox,
     sent_length: &'a mut u64,
+    backoff: Backoff,
     /// Encoded feedback that waits for a packet with room.
     feedback: Vec<u8>,
 }
@@ -46,6 +50,7 @@ impl PacketWriter<'_> {
         let bare_length = DATA_OVERHEAD + body[0].len() + body[1].len();
         preamble.has_feedback =
             may_carry_feedback && !self.feedback.is_empty() && bare_length + self.feedback.len() <= MAX_DATAGRAM_LENGTH;
+        preamble.backoff = self.backoff;
         let feedback = if preamble.has_feedback { std::mem::take(&mut self.feedback) } else { Vec::new() };
         let datagram = self.outbox.append(destination, bare_length + feedback.len());
         self.sealer.seal(&[&preamble.encode(), &feedback, body[0], body[1]], datagram);
@@ -65,9 +70,10 @@ impl Link {
         while self.get_skip_time().is_some_and(|skip_time| skip_time <= now) {
             self.skip_media_blocks(1, counters, deliver);
         }
-        // An overflowing queue leaves time for one round of repair.
-        let repair_duration =
-            if self.path.congestion().is_overflowing() { self.path.rtt() / 2 } else { self.get_media_deadline() };
+
+        // A congested viewer gets one round of repair. A call keeps every round, because its audio would suffer more.
+        let is_repair_limited = self.profile == MediaProfile::Viewer && self.path.peer_backoff == Backoff::Congested;
+        let repair_duration = if is_repair_limited { self.path.rtt() / 2 } else { self.get_media_deadline() };
         let media_cutoff = now - (repair_duration + self.path.rtt());
         self.senders[Flow::Media as usize].expire_blocks(media_cutoff);
         self.path.refill_tokens(now);
@@ -84,8 +90,13 @@ impl Link {
         let has_ended = self.get_end_time() <= now || self.sealer.is_exhausted();
 
         let (address, is_peer_alive) = (self.address, self.get_idle_time() > now);
-        let mut writer =
-            PacketWriter { sealer: &mut self.sealer, outbox, sent_length: &mut self.sent_length, feedback };
+        let mut writer = PacketWriter {
+            sealer: &mut self.sealer,
+            outbox,
+            sent_length: &mut self.sent_length,
+            backoff: self.congestion.backoff(),
+            feedback,
+        };
         // The short packets come last, so that they can end the segmented send of a media batch.
         let paced_flows: &[Flow] = if is_paced_due { &[Flow::Media, Flow::Bulk] } else { &[] };
         for &flow in paced_flows.iter().chain(is_control_due.then_some(&Flow::Control)) {
@@ -131,7 +142,7 @@ impl Link {
             (!self.queued_packets.is_empty()).then_some(Instant::ZERO),
             self.get_release_time(),
             self.get_reliable_time(Flow::Control),
-            self.senders[Flow::Bulk as usize].get_probe_time(self.path.rtt()),
+            self.senders[Flow::Bulk as usize].get_probe_time(self.get_retry_rtt()),
             self.get_feedback_time(),
             self.get_skip_time(),
             self.get_ping_time(),
@@ -145,19 +156,33 @@ impl Link {
         if !is_link_sending && self.get_reliable_time(flow).is_none_or(|due_time| due_time > now) {
             return false;
         }
+        let (rtt, backoff) = (self.get_retry_rtt(), self.get_backoff());
+        let failure_target = if backoff.is_active() { BACKOFF_FAILURE_TARGET } else { RELIABLE_FAILURE_TARGET };
         let sender = &mut self.senders[flow as usize];
-        sender.encode_messages(now, self.path.get_protected_loss(), RELIABLE_FAILURE_TARGET);
-        if sender.get_probe_time(self.path.rtt()).is_some_and(|probe_time| probe_time <= now) {
-            sender.plan_probe();
+        sender.encode_messages(now, self.path.get_protected_loss(), failure_target);
+        if sender.get_probe_time(rtt).is_some_and(|probe_time| probe_time <= now) {
+            sender.plan_probe(backoff);
         }
         sender.get_sendable_length() > 0
     }
 
     fn get_reliable_time(&self, flow: Flow) -> Option<Instant> {
         let sender = &self.senders[flow as usize];
-        let due_time =
-            if sender.get_sendable_length() > 0 { Instant::ZERO } else { sender.get_probe_time(self.path.rtt())? };
-        Some(if sender.is_urgent() { due_time } else { due_time.max(sender.last_sent() + MAX_DEFERRAL) })
+        let due_time = if sender.get_sendable_length() > 0 {
+            Instant::ZERO
+        } else {
+            sender.get_probe_time(self.get_retry_rtt())?
+        };
+        Some(if sender.is_urgent() {
+            due_time
+        } else {
+            due_time.max(sender.last_sent() + MAX_DEFERRAL + self.get_backoff().get_delay())
+        })
+    }
+
+    /// Returns the round trip that retries assume. It includes the time for which the peer holds back its feedback.
+    fn get_retry_rtt(&self) -> Duration {
+        self.path.rtt() + self.get_backoff().get_delay()
     }
 
     fn get_release_time(&self) -> Option<Instant> {
@@ -167,7 +192,9 @@ impl Link {
     }
 
     fn get_feedback_time(&self) -> Option<Instant> {
-        find_earliest(self.receivers.iter().map(FlowReceiver::get_request_time).chain([self.feedback_deadline]))
+        let report_time =
+            self.feedback_deadline.map(|deadline| deadline.max(self.last_feedback + self.get_backoff().get_delay()));
+        find_earliest(self.receivers.iter().map(FlowReceiver::get_request_time).chain([report_time]))
     }
 
     fn get_skip_time(&self) -> Option<Instant> {
@@ -176,9 +203,12 @@ impl Link {
 
     fn get_ping_time(&self) -> Option<Instant> {
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
-        let interval =
-            (PING_INTERVAL + self.path.get_queue_delay() / 2).max((self.last_ping - self.last_received) / 10);
-        self.is_initiator.then(|| (self.last_received + PING_SILENCE).max(self.last_ping + interval))
+        let delay = self.get_backoff().get_delay();
+        let interval = (PING_INTERVAL + delay / 2 + self.path.get_queue_delay() / 2)
+            .max((self.last_ping - self.last_received) / 10);
+        // A growing queue stretches the time between batches.
+        let silence = PING_SILENCE + delay + self.arrivals.queue_delay().min(PING_SILENCE);
+        self.is_initiator.then(|| (self.last_received + silence).max(self.last_ping + interval))
     }
 
     pub fn get_end_time(&self) -> Instant {
@@ -189,9 +219,9 @@ impl Link {
     }
 
     fn take_feedback(&mut self, now: Instant) -> Vec<u8> {
-        let mut requests = Vec::new();
+        let (mut requests, backoff) = (Vec::new(), self.get_backoff());
         for (flow, receiver) in Flow::ALL.into_iter().zip(&mut self.receivers) {
-            receiver.take_requests(now, flow, self.path.rtt(), &mut requests);
+            receiver.take_requests(now, flow, self.path.rtt(), backoff, &mut requests);
         }
         self.feedback_deadline = None;
         self.last_feedback = now;
