@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_proto::key_update::{KeySlice, UpdateBody};
 use blindrelay_proto::{
-    Bundle, Contact, Entropy, Identity, Incarnation, Manifest, Node, Now, Outbox, RelayEntry, Role, Route, Serial,
-    Signed, Signer, StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime,
+    Bundle, Contact, Entropy, Identity, Incarnation, KeyCursor, KeyUpdate, Manifest, Node, Now, Outbox, RelayEntry,
+    Role, Route, Serial, Signed, Signer, StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, codec,
 };
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_transport::message::{Admission, Message, Start};
@@ -145,6 +146,20 @@ impl Network {
         self.run_for(5);
     }
 
+    fn send_key_update(&mut self, link: LinkId, identity: &Identity, generation: u64) {
+        let body = UpdateBody {
+            generation,
+            height: 1,
+            commitment: identity.sign("commitment", &[]),
+            wrapped_secret: [0; 24],
+            evicted_leaves: Vec::new(),
+            masks: &[1],
+            wraps: &[0; 24],
+        };
+        let update = KeyUpdate::sign(&body, &CHANNEL, 1, identity).unwrap();
+        self.send_message(link, &Message::KeyUpdate(update.bytes().clone()));
+    }
+
     fn find_messages(&self, link: LinkId) -> impl Iterator<Item = &Message> {
         self.messages.iter().filter(move |(receiver, _)| *receiver == link).map(|(_, message)| message)
     }
@@ -193,4 +208,22 @@ fn child_supplies_bundles_only_after_the_source_has_stalled() {
     network.send_heartbeat(child, &identity, 3);
     network.run_for(400);
     assert_eq!(network.sequences, [1, 2, 3].map(|sequence| (viewer, sequence)));
+}
+
+#[test]
+fn key_update_is_served_until_10_seconds_after_its_successor_arrived() {
+    let mut network = Network::new();
+    let (publisher, identity, _) = network.connect_publisher();
+    network.send_key_update(publisher, &identity, 1);
+    for generation in [2, 3] {
+        network.run_for(11_000);
+        network.send_key_update(publisher, &identity, generation);
+    }
+    let viewer = network.connect_viewer();
+    network.send_message(viewer, &Message::FollowKeys(KeyCursor { incarnation: 1, leaf: 0, next_generation: 1 }));
+    let get_generation = |message: &Message| match message {
+        Message::KeySlice(bytes) => Some(codec::decode::<KeySlice<'_>>(bytes).unwrap().cursor.next_generation),
+        _ => None,
+    };
+    assert_eq!(network.find_messages(viewer).filter_map(get_generation).collect::<Vec<_>>(), [2, 3]);
 }

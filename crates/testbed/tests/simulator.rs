@@ -62,9 +62,9 @@ fn one_seed_gives_one_history() {
 
 #[test]
 fn schedules_that_exposed_defects_pass() {
-    // Stalls after one withheld control message, a removed ticket's admission, a reporter without a route, and
-    // genuine bundles that were discarded behind an altered one.
-    for seed in [69, 431, 26, 3434, 4962, 1769] {
+    // Stalls after one withheld control message, a removed ticket's admission, a reporter without a route,
+    // genuine bundles that were discarded behind an altered one, and a key update that expired before its frames.
+    for seed in [69, 431, 26, 3434, 4962, 1769, 1764] {
         let report = simulate_random(seed).report;
         assert!(report.is_passed, "{report}");
     }

@@ -9,6 +9,8 @@ use blindrelay_transport::message::{Message, Start};
 use blindrelay_transport::{Fanout, LinkId};
 use bytes::Bytes;
 
+/// An update is kept this long after the arrival of its successor. Until then its generation seals frames, so its
+/// own age says nothing about whether a viewer needs it.
 const UPDATE_RETENTION: Duration = Duration::from_secs(10);
 const MAX_UPDATE_COUNT: usize = 128;
 
@@ -84,8 +86,9 @@ impl Content {
         let update = KeyUpdate::verify(bytes, &header.channel, &header.incarnation)?;
         let is_new = update.generation() >= self.get_next_generation();
         if is_new {
-            self.updates.retain(|(arrival, _)| *arrival + UPDATE_RETENTION >= now);
-            if self.updates.len() == MAX_UPDATE_COUNT {
+            while self.updates.len() == MAX_UPDATE_COUNT
+                || self.updates.get(1).is_some_and(|(arrival, _)| *arrival + UPDATE_RETENTION < now)
+            {
                 self.updates.pop_front();
             }
             self.updates.push_back((now, update.clone()));
