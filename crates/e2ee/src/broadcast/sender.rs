@@ -29,6 +29,9 @@ use crate::wrap::SecretKey;
 
 const MIN_GENERATION_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_GENERATION_INTERVAL: Duration = Duration::from_secs(10);
+/// For this long after a restart, every viewer counts as a member since the restart. Viewers of the previous
+/// incarnation buffer frames until their new handshake finishes, and no session identifies them.
+const REJOIN_PERIOD: Duration = Duration::from_secs(30);
 /// The most key updates that wait to be polled.
 const MAX_UPDATE_COUNT: usize = 32;
 /// Exceeds the length of a first handshake message with any ticket.
@@ -68,6 +71,8 @@ pub struct BroadcastSender {
     identity: Identity,
     trust: Trust,
     entropy: Entropy,
+    /// The start of this incarnation, unless it is the first of its channel.
+    restarted_at: Option<Instant>,
     schedule: KeySchedule,
     tree: KeyTree,
     sessions: SessionTable,
@@ -102,6 +107,7 @@ impl BroadcastSender {
             identity,
             trust,
             entropy,
+            restarted_at: (incarnation_number > 1).then_some(now.instant),
             schedule: KeySchedule::new(FrameSealer::new(now.instant, auditor)),
             tree: KeyTree::new(),
             sessions: SessionTable::default(),
@@ -343,7 +349,8 @@ impl BroadcastSender {
         if self.schedule.poll_keyframe_request(now) {
             self.output.push_event(SenderEvent::KeyframeRequested);
         }
-        let member_since = self.sessions.find_device(applicant).map(|session| session.admitted_at);
+        let member_since = (self.restarted_at.filter(|restarted_at| now < *restarted_at + REJOIN_PERIOD))
+            .or_else(|| self.sessions.find_device(applicant).map(|session| session.admitted_at));
         Grant {
             cursor: KeyCursor { incarnation: self.header.incarnation.number, leaf, next_generation },
             timestamp_ms: self.schedule.sealer.get_timestamp_ms(now),

@@ -136,6 +136,19 @@ fn frames_that_precede_the_handshake_with_a_restarted_publisher_are_kept() {
 }
 
 #[test]
+fn viewer_that_waits_over_3_seconds_for_a_restarted_publisher_loses_no_frame() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.restart_sender(2);
+    broadcast.keyframe_interval_ms = 1000;
+    broadcast.signal_loss_percent = 100;
+    broadcast.run_rotating(3000);
+    broadcast.signal_loss_percent = 0;
+    broadcast.run_rotating(1500);
+    broadcast.assert_gapless(0);
+    assert_eq!(broadcast.viewers[0].frames.len(), broadcast.recorder.seals.lock().unwrap().len());
+}
+
+#[test]
 fn restarted_viewer_continues_after_its_last_position() {
     let mut broadcast = Broadcast::with_viewers(1);
     let position = broadcast.viewers[0].frames[20].position;

@@ -77,6 +77,20 @@ fn joiner_reads_nothing_before_the_documented_window() {
 }
 
 #[test]
+fn joiner_reads_5_seconds_back_only_in_the_first_30_seconds_after_a_restart() {
+    // The time since the restart, and the start of the window: 5 s before the admission, or the keyframe.
+    for (elapsed_ms, window_start_ms) in [(29_610, 124_660), (31_610, 130_000)] {
+        let mut broadcast = Broadcast::new(3);
+        broadcast.restart_sender(2);
+        broadcast.run_rotating(elapsed_ms);
+        let index = broadcast.add_viewer(0);
+        broadcast.run_rotating(1000);
+        let first_readable_ms = broadcast.find_readable_times(&[index])[0];
+        assert!((window_start_ms - 500..=window_start_ms).contains(&first_readable_ms), "{first_readable_ms}");
+    }
+}
+
+#[test]
 fn duplicate_first_messages_run_one_job_and_get_the_same_reply() {
     let mut broadcast = Broadcast::with_viewers(0);
     let (now, sender) = (broadcast.now(), &mut broadcast.sender);
