@@ -48,6 +48,8 @@ struct Network {
     /// The index of the relay of each `RelayChanged` event.
     used_relays: Vec<usize>,
     accepted_link_count: usize,
+    /// The counter of each accepted frame.
+    frame_counters: Vec<u64>,
 }
 
 impl Network {
@@ -92,6 +94,7 @@ impl Network {
             viewer: ViewerNode::new(config, now, entropy),
             used_relays: Vec::new(),
             accepted_link_count: 0,
+            frame_counters: Vec::new(),
         };
         network.run_for(1);
         assert_eq!(network.used_relays.len(), 1);
@@ -148,8 +151,10 @@ impl Network {
             }
         }
         while let Some(event) = self.viewer.poll_event() {
-            if let ViewerEvent::RelayChanged { address } = event {
-                self.used_relays.push(find_relay(address));
+            match event {
+                ViewerEvent::RelayChanged { address } => self.used_relays.push(find_relay(address)),
+                ViewerEvent::Frame(frame) => self.frame_counters.push(frame.position.counter),
+                _ => {}
             }
         }
     }
@@ -245,4 +250,21 @@ fn viewer_keeps_an_honest_relay_while_the_publisher_is_paused_or_idle() {
     }
     assert_eq!(network.sender.get_stats().session_count, 1);
     assert_eq!((network.used_relays.len(), network.accepted_link_count), (1, link_count));
+}
+
+#[test]
+fn bundles_behind_an_altered_one_are_accepted_if_the_next_relay_starts_after_them() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    network.run_for(2);
+    for counter in 0..4 {
+        let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Bytes::new() };
+        network.sender.seal_frame(network.now, &frame).unwrap();
+        let mut bundle = network.sender.finish_bundle(network.now).to_vec();
+        *bundle.last_mut().unwrap() ^= u8::from(counter == 0);
+        network.get_first_relay().bundles.push_back(bundle.into());
+    }
+    network.has_frames = true;
+    network.run_for(2);
+    assert_eq!((network.used_relays.len(), &network.frame_counters[..3]), (2, &[1, 2, 3][..]));
 }

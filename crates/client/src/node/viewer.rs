@@ -111,6 +111,19 @@ pub enum ViewerEvent {
     },
 }
 
+/// An unverified bundle that arrived behind an invalid one.
+struct HeldBundle {
+    /// When it is used even if the gap before it remains.
+    release_time: Instant,
+    position: Option<(u64, u64)>,
+    bytes: Bytes,
+}
+
+/// Returns the unverified incarnation number and sequence number of a bundle, unless it is malformed.
+fn decode_position(bytes: &[u8]) -> Option<(u64, u64)> {
+    Bundle::decode(bytes).ok().map(|bundle| (bundle.incarnation, bundle.sequence))
+}
+
 /// The state machine of a viewer.
 pub struct ViewerNode {
     uplink: Uplink,
@@ -135,8 +148,8 @@ pub struct ViewerNode {
     unadmitted_since: BTreeMap<LinkId, Instant>,
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
-    /// Unverified bundles of rejected relays, each with the time at which it is used anyway.
-    held_bundles: VecDeque<(Instant, Bytes)>,
+    /// In the order of arrival.
+    held_bundles: VecDeque<HeldBundle>,
     is_video_omitted: bool,
     /// When a relay first reported the loss of its source, if no bundle has arrived since.
     source_lost_since: Option<Instant>,
@@ -385,14 +398,35 @@ impl ViewerNode {
         }
     }
 
+    /// Uses the held bundles that precede `next_bundle`. A relay sends in order, so it will not supply those, and
+    /// the receiver would reject them after `next_bundle` (I6).
+    fn release_earlier_bundles(&mut self, now: Now, next_bundle: &[u8]) {
+        let next_position = decode_position(next_bundle);
+        let (mut earlier, later): (VecDeque<_>, _) =
+            self.held_bundles.drain(..).partition(|held| held.position < next_position);
+        self.held_bundles = later;
+        earlier.make_contiguous().sort_by_key(|held| held.position);
+        for held in earlier {
+            // The receiver counts those that are invalid or already superseded.
+            let _ = self.receiver.handle_bundle(now, held.bytes);
+        }
+    }
+
     fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
+        if !self.held_bundles.is_empty() {
+            self.release_earlier_bundles(now, &bytes);
+        }
         let Some(header) = &self.header else { return };
         let sequence = match self.receiver.handle_bundle(now, bytes.clone()) {
             Ok(sequence) => sequence,
             Err(BundleError::Malformed | BundleError::BadSignature) => {
                 let later_bundles =
                     self.uplink.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT - self.held_bundles.len());
-                self.held_bundles.extend(later_bundles.map(|bytes| (now.instant + HOLD_DURATION, bytes.clone())));
+                self.held_bundles.extend(later_bundles.map(|bytes| HeldBundle {
+                    release_time: now.instant + HOLD_DURATION,
+                    position: decode_position(bytes),
+                    bytes: bytes.clone(),
+                }));
                 return self.uplink.selector.reject(now.instant, link, &mut self.uplink.endpoint);
             }
             Err(_) => return,
@@ -529,9 +563,9 @@ impl Node for ViewerNode {
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if !self.has_ended() {
-            while let Some((_, bytes)) = self.held_bundles.pop_front_if(|(time, _)| *time <= now.instant) {
+            while let Some(held) = self.held_bundles.pop_front_if(|held| held.release_time <= now.instant) {
                 // The receiver counts those that are invalid or already superseded.
-                let _ = self.receiver.handle_bundle(now, bytes);
+                let _ = self.receiver.handle_bundle(now, held.bytes);
             }
             self.receiver.advance(now);
             self.process_receiver_output(now.instant);
@@ -545,7 +579,7 @@ impl Node for ViewerNode {
 
     fn poll_timeout(&self) -> Option<Instant> {
         let receiver_time = self.receiver.poll_timeout().filter(|_| !self.has_ended());
-        let release_time = self.held_bundles.front().map(|(time, _)| *time).filter(|_| !self.has_ended());
+        let release_time = self.held_bundles.front().map(|held| held.release_time).filter(|_| !self.has_ended());
         find_earliest([self.uplink.poll_timeout(), receiver_time, release_time, self.get_playing_deadline()])
     }
 }
