@@ -32,6 +32,8 @@ struct Context<'a> {
     endpoint: &'a mut Endpoint,
     redirector: &'a mut Redirector,
     load_meter: &'a LoadMeter,
+    /// The worker's viewers on all streams.
+    viewer_count: usize,
 }
 
 impl Context<'_> {

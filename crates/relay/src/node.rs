@@ -194,6 +194,7 @@ impl RelayNode {
                 endpoint: &mut self.endpoint,
                 redirector: &mut self.redirector,
                 load_meter: &self.load_meter,
+                viewer_count: self.viewer_count,
             },
         );
         if stream.timer != Some(Instant::ZERO) {
@@ -404,6 +405,7 @@ impl RelayNode {
             endpoint: &mut self.endpoint,
             redirector: &mut self.redirector,
             load_meter: &self.load_meter,
+            viewer_count: self.viewer_count,
         };
         let (deadline, is_unused) = match &mut stream.service {
             Service::Line(line) => (line.advance(context), line.is_unused()),
@@ -444,8 +446,8 @@ impl Node for RelayNode {
         self.process_events(now);
         self.load_meter.record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));
         let is_refusing = self.is_full() || self.drain_deadline.is_some();
-        self.redirector.viewer_count = self.viewer_count;
-        self.endpoint.set_load(if is_refusing { u32::MAX } else { self.redirector.get_load() });
+
+        self.endpoint.set_load(if is_refusing { u32::MAX } else { self.redirector.get_load(self.viewer_count) });
         self.update_drain(now.instant);
     }
 

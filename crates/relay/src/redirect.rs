@@ -20,15 +20,15 @@ const CONGESTED_LOAD: f64 = 4.0;
 /// Follows the congestion of one worker's viewers.
 #[derive(Default)]
 pub struct Redirector {
-    pub viewer_count: usize,
     congested_share: f64,
     limit: RateLimit,
 }
 
 impl Redirector {
-    /// Records a batch for the viewer with `status`. Returns whether that viewer should look for another relay.
-    pub fn record_batch(&mut self, now: Instant, status: &LinkStatus) -> bool {
-        let viewer_count = self.viewer_count.max(1) as f64;
+    /// Records a batch for the viewer with `status`, one of `viewer_count`. Returns whether that viewer should look for
+    /// another relay.
+    pub fn record_batch(&mut self, now: Instant, status: &LinkStatus, viewer_count: usize) -> bool {
+        let viewer_count = viewer_count.max(1) as f64;
         self.congested_share +=
             (f64::from(status.is_congested) - self.congested_share) / (WINDOW_BATCH_COUNT * viewer_count);
         status.is_congested
@@ -38,7 +38,7 @@ impl Redirector {
     }
 
     /// Returns the load that handshake responses state.
-    pub fn get_load(&self) -> u32 {
-        (self.viewer_count as f64 * (1.0 + self.congested_share * CONGESTED_LOAD)).round() as u32
+    pub fn get_load(&self, viewer_count: usize) -> u32 {
+        (viewer_count as f64 * (1.0 + self.congested_share * CONGESTED_LOAD)).round() as u32
     }
 }

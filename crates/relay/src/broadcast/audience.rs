@@ -58,7 +58,7 @@ impl Audience {
     pub fn redirect_if_congested(&self, context: &mut Context<'_>, link: LinkId) {
         if self.contains(link)
             && let Some(status) = context.endpoint.get_status(link)
-            && context.redirector.record_batch(context.now.instant, &status)
+            && context.redirector.record_batch(context.now.instant, &status, context.viewer_count)
         {
             context.endpoint.send(link, &Message::Refusal(Refusal::Full));
             context.endpoint.counters_mut().increment("viewer_redirected");
