@@ -48,3 +48,18 @@ fn relays_fetch_the_backlog_from_a_new_parent_without_probing_the_rate() {
     let report = simulate(&Scenario::parse(text).unwrap(), &Hazards::default()).report;
     assert!(report.viewers.total.resume_ms.p50.unwrap() < 780, "{report}");
 }
+
+#[test]
+fn a_rolling_restart_leaves_the_load_balanced() {
+    let create_event =
+        |index| format!("{{ at_s = {}, action = 'drain', target = 'relay:random', duration_s = 1 }},", 3 + 3 * index);
+    let text = format!(
+        "name = 'failover'\nseed = 1\nduration_s = 28\ncluster = {{ relay_count = 12, roster_count = 1 }}\n\
+         media.m = {{ audio_kbps = 32 }}\nlink.l = {{ rtt_ms = 20 }}\n\
+         network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}\n\
+         broadcast = [{{ name = 'b', media = 'm', ramp_s = 2, viewer_count = 480 }}]\nevent = [{}]",
+        (0..8).map(create_event).collect::<String>()
+    );
+    let report = simulate(&Scenario::parse(&text).unwrap(), &Hazards::default()).report;
+    assert!(report.is_passed && report.relay.max_to_mean_load.unwrap() < 1.3, "{report}");
+}

@@ -20,6 +20,10 @@ const ANSWERED_LOCAL_SEARCH_DURATION: Duration = Duration::from_millis(1600);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
 /// After the first answer of a race, the other answers are awaited this long to compare loads.
 const COMPARISON_DELAY: Duration = Duration::from_millis(25);
+/// A race has this many candidates while the link in use still delivers, so that it finds a relay that has restarted.
+const WIDE_RACE_COUNT: usize = 5;
+/// In such a race each load is raised by a random share of up to this, or a crowd would pick one of many equal relays.
+const WIDE_RACE_DITHER: f64 = 0.25;
 /// A candidate that failed or was full is not tried again for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The same for a candidate that distrusts this side, is draining or sent invalid data. It drops to
@@ -303,6 +307,15 @@ impl Selector {
         self.links().filter_map(|link| endpoint.get_status(link)).map(|status| status.backoff).max().unwrap_or_default()
     }
 
+    /// Returns whether a relay is draining, which leaves the time to compare more loads.
+    fn is_race_wide(&self) -> bool {
+        !self.policy.prefers_earlier && self.attempts.iter().any(|attempt| attempt.draining_since.is_some())
+    }
+
+    fn get_race_count(&self) -> usize {
+        if self.is_race_wide() { WIDE_RACE_COUNT } else { self.policy.race_count }
+    }
+
     /// Without `prefers_earlier` all relays rank the same, so the oldest healthy link stays.
     fn get_rank(&self, attempt: &Attempt) -> usize {
         if !self.policy.prefers_earlier {
@@ -370,13 +383,17 @@ impl Selector {
                 .filter(|(_, attempt)| attempt.phase == Phase::Connected && self.get_rank(attempt) < rank_limit)
         };
         let Some(first_answer) = connected().map(|(_, attempt)| attempt.since).min() else { return false };
-        let awaits_comparison = connected().count() < self.policy.race_count
+        let awaits_comparison = connected().count() < self.get_race_count()
             && self.attempts.iter().any(|attempt| attempt.phase == Phase::Connecting);
         if awaits_comparison && now < first_answer + COMPARISON_DELAY {
             self.next_check = first_answer + COMPARISON_DELAY;
             return true;
         }
-        let get_load = |attempt: &Attempt| endpoint.get_status(attempt.link).map(|status| status.peer_load);
+        let dither = if self.is_race_wide() { WIDE_RACE_DITHER / 256.0 } else { 0.0 };
+        let get_load = |attempt: &Attempt| {
+            let factor = 1.0 + dither * f64::from(endpoint.get_channel_binding(attempt.link)?[0]);
+            Some((f64::from(endpoint.get_status(attempt.link)?.peer_load) * factor) as u64)
+        };
         let Some((index, _)) = connected().min_by_key(|(_, attempt)| (self.get_rank(attempt), get_load(attempt)))
         else {
             return false;
@@ -406,7 +423,7 @@ impl Selector {
         let rank_limit = if is_local { rank_limit.min(self.local_count) } else { rank_limit };
         let backoff = self.get_backoff(endpoint);
         let attempt_count = if lacks_links && backoff < Backoff::Congested {
-            self.policy.race_count.max(self.policy.link_count)
+            self.get_race_count().max(self.policy.link_count)
         } else {
             1
         };
