@@ -14,6 +14,15 @@ const CALLS: &str = "calls = { count = 10, media = 'audio', ramp_s = 2, mean_dur
 
 /// Runs `workload` for 24 s. The limits hold from 6 s on.
 fn simulate_limits(workload: &str, scope: BottleneckScope, datagrams_per_s: f64, bytes_per_s: f64) -> Simulation {
+    simulate_queue(workload, scope, [datagrams_per_s, bytes_per_s], Duration::from_secs(2))
+}
+
+fn simulate_queue(
+    workload: &str,
+    scope: BottleneckScope,
+    [datagrams_per_s, bytes_per_s]: [f64; 2],
+    max_queue_delay: Duration,
+) -> Simulation {
     let text = format!(
         "name = 'congestion'\nseed = 1\nduration_s = 24\ncluster = {{ relay_count = 2, roster_count = 1 }}\n\
          media.video = {{ audio_kbps = 32, video_kbps = 400 }}\nmedia.audio = {{ audio_kbps = 32 }}\n\
@@ -21,7 +30,7 @@ fn simulate_limits(workload: &str, scope: BottleneckScope, datagrams_per_s: f64,
          link.l = {{ loss_percent = 10, rtt_ms = 40 }}\n\
          network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}\n{workload}"
     );
-    let (period, max_queue_delay) = (Duration::from_secs(6)..Duration::MAX, Duration::from_secs(2));
+    let period = Duration::from_secs(6)..Duration::MAX;
     let bottleneck = Some(Bottleneck { scope, period, datagrams_per_s, bytes_per_s, max_queue_delay });
     simulate(&Scenario::parse(&text).unwrap(), &Hazards { bottleneck, ..Hazards::default() })
 }
@@ -49,6 +58,19 @@ fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
     let (demand, _) = measure_demand(THIN_VIEWERS, BottleneckScope::Clients);
     let report = simulate_limits(THIN_VIEWERS, BottleneckScope::Clients, demand / 1.25, f64::INFINITY).report;
     assert!(report.is_passed && report.viewers.total.deliveries.all.delivered_percent.unwrap() > 90.0, "{report}");
+}
+
+#[test]
+fn repair_does_not_multiply_the_load_on_a_short_queue() {
+    let workload = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 200 }]";
+    let (demand, _) = measure_demand(workload, BottleneckScope::Clients);
+    let simulation =
+        simulate_queue(workload, BottleneckScope::Clients, [demand / 1.1, f64::INFINITY], Duration::from_millis(25));
+    let offered_count: u64 = simulation.offered_loads[10..20].iter().map(|load| load.datagram_count).sum();
+    assert!(
+        offered_count as f64 / 10.0 < demand * 1.1,
+        "{offered_count} datagrams in 10 s, at a demand of {demand} a second"
+    );
 }
 
 #[test]

@@ -1,14 +1,13 @@
 //! Detects a queue that a link shares with many others, such as a relay's uplink. See `journal/congestion.md`.
 //!
 //! Such a bottleneck is much faster than one link, so it does not spread packet trains and no rate estimate shows it.
-//! The receiver judges its arrivals, because a report would itself wait in the queue. Links differ in their thresholds,
-//! so those with the lowest reduce their load first, and the others keep their delay and their video.
+//! The receiver judges its arrivals, because a report would itself wait in the queue.
 
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use crate::Backoff;
+use crate::backoff::{Backoff, HeldBackoff, Tolerance};
 
 /// A queue is standing if it delays every packet of a period of this length, and the next packet.
 const DELAY_PERIOD: Duration = Duration::from_millis(100);
@@ -36,13 +35,10 @@ const LOSS_DEVIATION: f64 = 0.4;
 const OVERFLOW_THRESHOLDS: [f64; 2] = [2.5, 5.0];
 /// What an overflowing period with a standing delay adds. One such period on a longer route can be chance.
 const DELAYED_OVERFLOW_SCORE: f64 = 2.0;
-/// How long a link keeps a backoff before it takes the next lower one. Those with the lowest thresholds recover last.
-const HOLD_DURATIONS_S: [f64; 2] = [6.0, 2.0];
 
 #[derive(Default)]
 pub struct CongestionDetector {
-    /// The link's position in each range, from 0 to 1.
-    tolerance: f64,
+    tolerance: Tolerance,
     delay_period_end: Instant,
     /// The least queue delay of the current period.
     least_delay: Duration,
@@ -52,32 +48,32 @@ pub struct CongestionDetector {
     expected_count: u32,
     received_count: u32,
     overflow_score: f64,
-    backoff: Backoff,
-    hold_end: Instant,
+    held: HeldBackoff,
 }
 
 impl CongestionDetector {
     /// `seed` must differ at random between links.
     pub fn new(seed: u8) -> Self {
-        Self { tolerance: f64::from(seed) / f64::from(u8::MAX), ..Self::default() }
+        Self { tolerance: Tolerance(seed), ..Self::default() }
+    }
+
+    pub fn tolerance(&self) -> Tolerance {
+        self.tolerance
     }
 
     pub fn backoff(&self) -> Backoff {
-        self.backoff
+        self.held.backoff
     }
 
     /// Holds `backoff` from `now` on, unless the current one is higher.
     pub fn raise_backoff(&mut self, now: Instant, backoff: Backoff) {
-        if backoff >= self.backoff {
-            self.backoff = backoff;
-            self.hold_end = now + Duration::from_secs_f64(self.interpolate(HOLD_DURATIONS_S));
-        }
+        self.held.update(now, backoff, self.tolerance);
     }
 
     /// Records a packet that waited for `queue_delay`, and that followed `skipped_count` missing ones.
     pub fn record_packet(&mut self, now: Instant, queue_delay: Duration, skipped_count: u32, base_rtt: Duration) {
         if now >= self.delay_period_end {
-            self.lower_expired_backoff(now);
+            self.raise_backoff(now, Backoff::None);
             self.judge_delay(now, queue_delay, base_rtt);
             (self.delay_period_end, self.least_delay) = (now + DELAY_PERIOD, queue_delay);
         }
@@ -91,22 +87,15 @@ impl CongestionDetector {
         }
     }
 
-    fn lower_expired_backoff(&mut self, now: Instant) {
-        if now >= self.hold_end {
-            self.backoff = self.backoff.get_lower();
-            self.raise_backoff(now, self.backoff);
-        }
-    }
-
     fn judge_delay(&mut self, now: Instant, queue_delay: Duration, base_rtt: Duration) {
         let previous_delay = self.least_delay;
         let excess_ms =
             queue_delay.min(previous_delay).saturating_sub(JITTER_ALLOWANCE + base_rtt / 3).as_secs_f64() * 1e3;
         self.has_standing_delay = excess_ms > 0.0;
         let has_grown = queue_delay >= previous_delay + MIN_CHANGE;
-        let is_queue = self.backoff.is_active() || queue_delay.abs_diff(previous_delay) >= MIN_CHANGE;
+        let is_queue = self.backoff().is_active() || queue_delay.abs_diff(previous_delay) >= MIN_CHANGE;
         for (backoff, thresholds) in DELAY_THRESHOLDS_MS {
-            if excess_ms > self.interpolate(thresholds)
+            if excess_ms > self.tolerance.interpolate(thresholds)
                 && if backoff == Backoff::Congested { has_grown } else { is_queue }
             {
                 self.raise_backoff(now, backoff);
@@ -117,7 +106,7 @@ impl CongestionDetector {
     fn judge_loss(&mut self, now: Instant) {
         let (expected_count, lost_count) =
             (f64::from(self.expected_count), f64::from(self.expected_count - self.received_count));
-        let (max_loss, score) = match (self.has_standing_delay, self.backoff.is_active()) {
+        let (max_loss, score) = match (self.has_standing_delay, self.backoff().is_active()) {
             (false, _) => (OVERFLOW_LOSS, 1.0),
             (true, false) => (DELAYED_OVERFLOW_LOSS, DELAYED_OVERFLOW_SCORE),
             (true, true) => (QUEUED_OVERFLOW_LOSS, DELAYED_OVERFLOW_SCORE),
@@ -125,12 +114,8 @@ impl CongestionDetector {
         let has_overflowed = lost_count > expected_count * max_loss + LOSS_DEVIATION * expected_count.sqrt();
         self.overflow_score =
             (self.overflow_score + if has_overflowed { score } else { -1.0 }).clamp(0.0, OVERFLOW_THRESHOLDS[1]);
-        if self.overflow_score >= self.interpolate(OVERFLOW_THRESHOLDS) {
+        if self.overflow_score >= self.tolerance.interpolate(OVERFLOW_THRESHOLDS) {
             self.raise_backoff(now, Backoff::Congested);
         }
-    }
-
-    fn interpolate(&self, [start, end]: [f64; 2]) -> f64 {
-        start + (end - start) * self.tolerance
     }
 }

@@ -21,6 +21,7 @@ mod packet;
 mod path;
 mod rate_limit;
 mod selector;
+mod shared_loss;
 mod tap;
 
 pub use backoff::Backoff;

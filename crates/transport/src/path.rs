@@ -54,8 +54,8 @@ const PRIOR_LOSS: f64 = 0.15;
 const PRIOR_COUNT: f64 = 10.0;
 /// Redundancy stops growing here, so that repair cannot feed a collapse.
 const MAX_PROTECTED_LOSS: f64 = 0.3;
-/// The same limit on a congested link.
-const MAX_CONGESTED_LOSS: f64 = 0.1;
+/// The same limit during a backoff.
+const MAX_BACKOFF_LOSS: f64 = 0.1;
 const MAX_RTT: Duration = Duration::from_secs(3);
 
 /// The reports since the last check for congestion.
@@ -85,9 +85,7 @@ pub struct Path {
     recent_train: (Train, Instant),
     /// Consecutive reports whose train was spread.
     spread_train_count: u8,
-
-    /// What the peer's newest packet stated.
-    pub peer_backoff: Backoff,
+    loss_sample: Option<f64>,
     tokens: f64,
     last_refill: Option<Instant>,
 }
@@ -107,8 +105,7 @@ impl Path {
             period: Period::default(),
             recent_train: Default::default(),
             spread_train_count: 0,
-
-            peer_backoff: Backoff::None,
+            loss_sample: None,
             tokens: INITIAL_BURST_LENGTH,
             last_refill: None,
         }
@@ -141,8 +138,13 @@ impl Path {
     }
 
     /// Returns the loss that redundancy is computed for.
-    pub fn get_protected_loss(&self) -> f64 {
-        if self.peer_backoff == Backoff::Congested { self.loss().min(MAX_CONGESTED_LOSS) } else { self.loss() }
+    pub fn get_protected_loss(&self, backoff: Backoff) -> f64 {
+        if backoff.is_active() { self.loss().min(MAX_BACKOFF_LOSS) } else { self.loss() }
+    }
+
+    /// Returns the loss of the latest period, once.
+    pub fn take_loss_sample(&mut self) -> Option<f64> {
+        self.loss_sample.take()
     }
 
     /// Starts from the `rate` that the peer measured on another link, instead of probing up to it.
@@ -227,7 +229,7 @@ impl Path {
         let received_count = f64::from(report.received_count.saturating_sub(period.first_report.received_count));
         let delivery_rate = f64::from(report.received_length.wrapping_sub(period.first_report.received_length))
             / (now - period.start).as_secs_f64();
-
+        self.loss_sample = (expected_count > 0.0).then(|| (1.0 - received_count / expected_count).max(0.0));
         let has_overflowed = period.greatest_delay_ms >= STANDING_QUEUE_MS
             && expected_count >= MIN_OVERFLOW_PACKET_COUNT
             && received_count < expected_count * (1.0 - OVERFLOW_LOSS);

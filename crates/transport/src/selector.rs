@@ -332,6 +332,7 @@ impl Selector {
     /// Returns when an activated link turns unhealthy unless it shows more life or progress.
     fn get_failure_time(&self, attempt: &Attempt, endpoint: &Endpoint) -> Option<Instant> {
         let status = endpoint.get_status(attempt.link).filter(|_| !attempt.is_retiring)?;
+        // A backoff delays both the next batch and its repair. Progress needs both, and a sign of life only the first.
         let margin = self.get_backoff(endpoint).get_delay() * 2;
         let silence_time = status.last_received + margin + SILENCE_TIMEOUT + status.rtt * 3 / 2;
         let stall_timeout = match (attempt.phase, self.policy.stall_timeout) {
@@ -343,7 +344,7 @@ impl Selector {
                 (timeout.unwrap_or(ATTEMPT_TIMEOUT) + status.rtt * 4) * backoff
             }
         };
-        Some(silence_time.min(attempt.since + stall_timeout + margin))
+        Some(silence_time.min(attempt.since + stall_timeout + margin * 2))
     }
 
     /// Closes all but `kept_links` and the attempts on other, better candidates than `worst_rank`.
@@ -398,7 +399,8 @@ impl Selector {
         else {
             return false;
         };
-        endpoint.raise_backoff(now, self.attempts[index].link, self.get_backoff(endpoint));
+        // The queue may also be the old relay's, so the new link starts with its video.
+        endpoint.raise_backoff(now, self.attempts[index].link, self.get_backoff(endpoint).min(Backoff::Heavy));
         let mut attempt = self.attempts.remove(index);
         (attempt.phase, attempt.since) = (Phase::Activated, now);
         self.events.push_back(SelectorEvent::Activated(attempt.link));

@@ -17,6 +17,7 @@ use crate::flow::{Batch, Flow, MediaProfile, ReceiveLimits, Urgency};
 use crate::handshake::{Initiator, Responder};
 use crate::link::{Link, LinkStatus};
 use crate::packet::{BodyType, ConnectionId};
+use crate::shared_loss::{MIN_LINK_COUNT, SharedLoss};
 use crate::{Backoff, DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
 
 /// The low bits of a connection token and of a [`LinkId`] hold the slot index.
@@ -84,6 +85,7 @@ pub struct Endpoint {
     replies: Vec<(SocketAddr, Vec<u8>)>,
     output: Output,
     counters: Counters,
+    shared_loss: SharedLoss,
     /// The UDP payload bytes that ended links had sent, by [`MediaProfile`].
     ended_sent_lengths: [u64; 3],
 }
@@ -102,6 +104,7 @@ impl Endpoint {
             replies: Vec::new(),
             output: Output { now: Instant::ZERO, events: VecDeque::new(), tap: None },
             counters: Counters::default(),
+            shared_loss: SharedLoss::default(),
             ended_sent_lengths: [0; 3],
         }
     }
@@ -262,7 +265,15 @@ impl Endpoint {
                 get_bundles().into_iter().flat_map(|bundle| tap.rewrite(now, link, Flow::Media, bundle)).collect();
             Batch::new(bundles.iter())
         });
-        if let Some(link) = self.get_link_mut(link) {
+        let link_count = self.slots.len();
+        self.mark_ready(link);
+        if let Some(link) = find_link_mut(&mut self.slots, link) {
+            if link_count >= MIN_LINK_COUNT {
+                link.exchange_loss(now, &mut self.shared_loss);
+            }
+            if link.get_backoff().is_active() {
+                self.counters.increment("batch_backed_off");
+            }
             link.push_media(now, rewritten.as_ref().unwrap_or(batch), is_constrained);
         }
     }
@@ -273,6 +284,11 @@ impl Endpoint {
         for _ in 0..packet_count {
             self.queue_packet(link, BodyType::Padding, Bytes::from_static(&PADDING[..length / packet_count]));
         }
+    }
+
+    /// Returns whether the uplink drops datagrams of all links.
+    pub(crate) fn has_shared_loss(&self) -> bool {
+        self.shared_loss.has_excess()
     }
 
     /// Returns how many links wait for the next `advance`.
@@ -316,10 +332,7 @@ impl Endpoint {
     /// Returns the established link `id`, and schedules it for the next `advance`.
     fn get_link_mut(&mut self, id: LinkId) -> Option<&mut Link> {
         self.mark_ready(id);
-        match self.slots.get_mut(id.index()) {
-            Some(Slot { id: slot_id, state: State::Established(link), .. }) if *slot_id == id => Some(link),
-            _ => None,
-        }
+        find_link_mut(&mut self.slots, id)
     }
 
     fn mark_ready(&mut self, id: LinkId) {
@@ -412,6 +425,13 @@ impl Endpoint {
             }
             self.timers.pop();
         }
+    }
+}
+
+fn find_link_mut(slots: &mut Slab<Slot>, id: LinkId) -> Option<&mut Link> {
+    match slots.get_mut(id.index()) {
+        Some(Slot { id: slot_id, state: State::Established(link), .. }) if *slot_id == id => Some(link),
+        _ => None,
     }
 }
 

@@ -152,10 +152,11 @@ impl Fanout {
 
     /// Serves the subscribed viewer at `link` ahead of its turn, after it has lost another relay.
     ///
-    /// A crowd of such viewers can saturate the owner. They then get no video until the next keyframe.
+    /// A crowd of such viewers can saturate the owner or its network. They then get no video until the next keyframe.
     pub fn resume_viewer(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
         let current_duration = self.scan_index.map_or(Duration::ZERO, |_| now - self.scan_start);
-        if self.scan_duration.max(current_duration) >= MAX_SCAN_DURATION
+
+        if (endpoint.has_shared_loss() || self.scan_duration.max(current_duration) >= MAX_SCAN_DURATION)
             && let Some(feed) = self.feeds.get_mut(&link)
         {
             feed.omit_video(now);

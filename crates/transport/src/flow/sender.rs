@@ -185,15 +185,14 @@ impl FlowSender {
     }
 
     /// Plans more symbols for `request`. Returns false if the block is no longer held.
-    pub fn handle_request(&mut self, now: Instant, request: &RepairRequest, path: &Path) -> bool {
+    pub fn handle_request(&mut self, now: Instant, request: &RepairRequest, rtt: Duration, loss: f64) -> bool {
         let Some(block) = self.blocks.get_mut(usize::from(request.block.wrapping_sub(self.oldest_sequence))) else {
             return false;
         };
         let min_interval =
             if block.answer_count < MAX_PROMPT_ANSWER_COUNT { Duration::ZERO } else { LATE_REPAIR_INTERVAL };
         // A request that crossed the block's last symbols on the wire overstates what is missing.
-        let is_current =
-            block.sent_count == block.planned_count && now - block.last_sent >= min_interval.max(path.rtt() / 2);
+        let is_current = block.sent_count == block.planned_count && now - block.last_sent >= min_interval.max(rtt / 2);
         if is_current && request.round != block.answered_round {
             (block.answered_round, block.answer_count) = (request.round, block.answer_count.saturating_add(1));
             let source_count = block.block.source_count();
@@ -201,7 +200,7 @@ impl FlowSender {
                 0 => source_count,
                 missing_count => missing_count.min(source_count),
             };
-            block.planned_count += get_symbol_count(missing_count, path.get_protected_loss(), REPAIR_FAILURE_TARGET);
+            block.planned_count += get_symbol_count(missing_count, loss, REPAIR_FAILURE_TARGET);
             self.due_length += block.get_due_length();
         }
         true

@@ -49,7 +49,7 @@ fn repair_request_in_every_millisecond_gets_a_bounded_answer() {
     for time_ms in 0..20_000 {
         let now = Instant::from_micros(time_ms * 1000);
         let request = RepairRequest { flow: Flow::Control, block: 0, missing_count: 0, round: time_ms as u8 };
-        sender.handle_request(now, &request, &path);
+        sender.handle_request(now, &request, path.rtt(), path.loss());
         sender.send_symbols(now, &mut path, false, usize::MAX, |header, _, _| indexes.push(header.index));
     }
     assert!((100..400).contains(&indexes.len()), "{} symbols", indexes.len());

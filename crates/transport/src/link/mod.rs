@@ -1,5 +1,6 @@
 //! An established link: its keys, flows, path estimates and timers.
 
+mod backoff;
 mod receive;
 mod transmit;
 
@@ -13,6 +14,7 @@ use bytes::Bytes;
 pub(crate) use receive::Delivery;
 
 use crate::arrivals::Arrivals;
+use crate::backoff::HeldBackoff;
 use crate::cipher::{PacketOpener, PacketSealer};
 use crate::congestion::CongestionDetector;
 use crate::flow::{Batch, Flow, FlowReceiver, FlowSender, MediaProfile, ReceiveLimits, Urgency};
@@ -96,9 +98,15 @@ pub(crate) struct Link {
     limits: ReceiveLimits,
     path: Path,
     congestion: CongestionDetector,
+    /// What the peer's newest packet stated.
+    peer_backoff: Backoff,
+    /// What the loss of the endpoint's links calls for.
+    shared_backoff: HeldBackoff,
     arrivals: Arrivals,
     senders: [FlowSender; 3],
     receivers: [FlowReceiver; 3],
+    /// Whether media gets only one round of repair.
+    is_repair_limited: bool,
     queued_packets: Vec<QueuedPacket>,
     sent_length: u64,
     last_received: Instant,
@@ -131,9 +139,12 @@ impl Link {
             limits: if is_initiator { ReceiveLimits::LARGE } else { ReceiveLimits::SMALL },
             path: Path::new(rtt),
             congestion: CongestionDetector::new(secrets.transcript_hash[0]),
+            peer_backoff: Backoff::None,
+            shared_backoff: HeldBackoff::default(),
             arrivals: Arrivals::default(),
             senders: Default::default(),
             receivers: Default::default(),
+            is_repair_limited: false,
             queued_packets: Vec::new(),
             sent_length: 0,
             last_received: now,
@@ -156,7 +167,7 @@ impl Link {
             rate: self.path.rate(),
             receive_rate: self.arrivals.receive_rate,
             is_rate_measured: self.path.is_rate_measured(),
-            is_congested: self.profile != MediaProfile::Backbone && self.path.peer_backoff == Backoff::Congested,
+            is_congested: self.get_send_backoff() == Backoff::Congested,
             backoff: self.get_backoff(),
             queued_media_length: self.senders[Flow::Media as usize].get_queued_length(),
             peer_load: self.peer_load,
@@ -175,10 +186,6 @@ impl Link {
 
     pub fn apply_rate_hint(&mut self, rate: f64) {
         self.path.apply_rate_hint(rate);
-    }
-
-    pub fn raise_backoff(&mut self, now: Instant, backoff: Backoff) {
-        self.congestion.raise_backoff(now, backoff);
     }
 
     pub fn start_close(&mut self, now: Instant) {
@@ -213,13 +220,16 @@ impl Link {
     }
 
     pub fn push_media(&mut self, now: Instant, batch: &Batch, is_constrained: bool) {
+        // A call keeps its redundancy and its rounds of repair, because its deadline is short. So does a joiner's keyframe.
         let saves_datagrams = self.get_backoff().is_active() && self.profile == MediaProfile::Viewer;
+        self.is_repair_limited = saves_datagrams && is_constrained && self.get_send_backoff() == Backoff::Congested;
         let failure_target = if is_constrained || saves_datagrams {
             CONSTRAINED_FAILURE_TARGET
         } else {
             self.profile.get_failure_target(self.path.base_rtt(), self.path.loss())
         };
-        self.senders[Flow::Media as usize].push_batch(now, batch, self.path.get_protected_loss(), failure_target);
+        let loss = self.path.get_protected_loss(self.get_send_backoff());
+        self.senders[Flow::Media as usize].push_batch(now, batch, loss, failure_target);
     }
 
     pub fn push_packet(
@@ -237,10 +247,6 @@ impl Link {
 
     fn schedule_feedback(&mut self, deadline: Instant) {
         self.feedback_deadline = Some(self.feedback_deadline.map_or(deadline, |current| current.min(deadline)));
-    }
-
-    fn get_backoff(&self) -> Backoff {
-        self.congestion.backoff().max(self.path.peer_backoff)
     }
 
     fn get_idle_time(&self) -> Instant {

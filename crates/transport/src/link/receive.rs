@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::Link;
 use crate::DropReason;
-use crate::flow::{Flow, MediaProfile, ReceiveLimits};
+use crate::flow::{Flow, ReceiveLimits};
 use crate::packet::{BodyType, Feedback, Preamble, SymbolHeader};
 
 /// How long an acknowledgement waits for the rest of the burst, or for a packet that can carry it.
@@ -41,8 +41,7 @@ impl Link {
         self.last_received = now;
         let skipped_count = self.arrivals.record(now, counter, preamble.timestamp, length, self.congestion.backoff());
         if let Some(skipped_count) = skipped_count {
-            self.path.peer_backoff = preamble.backoff;
-            self.detect_congestion(now, skipped_count);
+            self.update_backoff(now, preamble.backoff, skipped_count);
         }
         if preamble.requests_feedback {
             self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY);
@@ -88,19 +87,6 @@ impl Link {
         receiver.deliver_messages(self.limits, |message| deliver(Delivery::Message(flow, message)))
     }
 
-    /// A backbone link keeps its pace, because its delay reaches every viewer and its share of the load is small.
-    fn detect_congestion(&mut self, now: Instant, skipped_count: u32) {
-        if self.profile == MediaProfile::Backbone {
-            return;
-        }
-        let previous_backoff = self.congestion.backoff();
-
-        self.congestion.record_packet(now, self.arrivals.queue_delay(), skipped_count, self.path.base_rtt());
-        if self.congestion.backoff() > previous_backoff {
-            self.schedule_feedback(now);
-        }
-    }
-
     /// Moves the link to `source` once the peer has echoed a challenge from there, so a copied or spoofed packet
     /// redirects nothing. A challenge is no longer than three times the shortest packet.
     fn validate_address(
@@ -136,8 +122,9 @@ impl Link {
         for (sender, next_block) in self.senders.iter_mut().zip(feedback.next_blocks) {
             sender.handle_acknowledgement(next_block);
         }
+        let (rtt, loss) = (self.path.rtt(), self.path.get_protected_loss(self.get_send_backoff()));
         for request in &feedback.requests {
-            if !self.senders[request.flow as usize].handle_request(now, request, &self.path)
+            if !self.senders[request.flow as usize].handle_request(now, request, rtt, loss)
                 && request.flow == Flow::Media
             {
                 // The reply's `oldest_media_block` tells the peer to stop waiting.

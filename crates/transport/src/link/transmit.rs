@@ -10,7 +10,7 @@ use blindrelay_proto::{Counters, Instant, Outbox, codec};
 use super::{Delivery, Link};
 use crate::Backoff;
 use crate::cipher::PacketSealer;
-use crate::flow::{Flow, FlowReceiver, FlowSender, MediaProfile};
+use crate::flow::{Flow, FlowReceiver, FlowSender};
 use crate::packet::{BodyType, DATA_OVERHEAD, Feedback, Preamble};
 
 /// The accepted probability that the first burst of a reliable block does not decode.
@@ -70,10 +70,7 @@ impl Link {
         while self.get_skip_time().is_some_and(|skip_time| skip_time <= now) {
             self.skip_media_blocks(1, counters, deliver);
         }
-
-        // A congested viewer gets one round of repair. A call keeps every round, because its audio would suffer more.
-        let is_repair_limited = self.profile == MediaProfile::Viewer && self.path.peer_backoff == Backoff::Congested;
-        let repair_duration = if is_repair_limited { self.path.rtt() / 2 } else { self.get_media_deadline() };
+        let repair_duration = if self.is_repair_limited { self.path.rtt() / 2 } else { self.get_media_deadline() };
         let media_cutoff = now - (repair_duration + self.path.rtt());
         self.senders[Flow::Media as usize].expire_blocks(media_cutoff);
         self.path.refill_tokens(now);
@@ -89,14 +86,9 @@ impl Link {
         let feedback = if is_feedback_due { self.take_feedback(now) } else { Vec::new() };
         let has_ended = self.get_end_time() <= now || self.sealer.is_exhausted();
 
-        let (address, is_peer_alive) = (self.address, self.get_idle_time() > now);
-        let mut writer = PacketWriter {
-            sealer: &mut self.sealer,
-            outbox,
-            sent_length: &mut self.sent_length,
-            backoff: self.congestion.backoff(),
-            feedback,
-        };
+        let (address, is_peer_alive, backoff) = (self.address, self.get_idle_time() > now, self.get_stated_backoff());
+        let mut writer =
+            PacketWriter { sealer: &mut self.sealer, outbox, sent_length: &mut self.sent_length, backoff, feedback };
         // The short packets come last, so that they can end the segmented send of a media batch.
         let paced_flows: &[Flow] = if is_paced_due { &[Flow::Media, Flow::Bulk] } else { &[] };
         for &flow in paced_flows.iter().chain(is_control_due.then_some(&Flow::Control)) {
@@ -158,8 +150,9 @@ impl Link {
         }
         let (rtt, backoff) = (self.get_retry_rtt(), self.get_backoff());
         let failure_target = if backoff.is_active() { BACKOFF_FAILURE_TARGET } else { RELIABLE_FAILURE_TARGET };
+        let loss = self.path.get_protected_loss(self.get_send_backoff());
         let sender = &mut self.senders[flow as usize];
-        sender.encode_messages(now, self.path.get_protected_loss(), failure_target);
+        sender.encode_messages(now, loss, failure_target);
         if sender.get_probe_time(rtt).is_some_and(|probe_time| probe_time <= now) {
             sender.plan_probe(backoff);
         }

@@ -1,0 +1,62 @@
+//! The backoff of a link, from its own arrivals, from its peer's, and from the loss of the endpoint's other links.
+
+use blindrelay_proto::Instant;
+
+use super::Link;
+use crate::shared_loss::SharedLoss;
+use crate::{Backoff, MediaProfile};
+
+impl Link {
+    /// Returns the backoff that timers and batches follow: the higher of the two directions.
+    pub fn get_backoff(&self) -> Backoff {
+        self.congestion.backoff().max(self.get_send_backoff())
+    }
+
+    /// Returns the backoff that the path towards the peer calls for.
+    pub(super) fn get_send_backoff(&self) -> Backoff {
+        self.peer_backoff.max(self.shared_backoff.backoff)
+    }
+
+    /// Returns the backoff that packets state. It never echoes the peer's, which would then not fall, and the loss of
+    /// this side's uplink is no reason for the peer to omit video.
+    pub(super) fn get_stated_backoff(&self) -> Backoff {
+        self.congestion.backoff().max(self.shared_backoff.backoff.min(Backoff::Heavy))
+    }
+
+    /// Holds `backoff` as if this link's arrivals had called for it.
+    pub fn raise_backoff(&mut self, now: Instant, backoff: Backoff) {
+        self.congestion.raise_backoff(now, backoff);
+    }
+
+    /// Adds this link's latest loss to `shared_loss`, and follows the result.
+    pub fn exchange_loss(&mut self, now: Instant, shared_loss: &mut SharedLoss) {
+        if !self.may_back_off() {
+            return;
+        }
+        if let Some(loss) = self.path.take_loss_sample() {
+            shared_loss.record_sample(now, loss);
+        }
+        let tolerance = self.congestion.tolerance();
+        self.shared_backoff.update(now, shared_loss.get_backoff(now, tolerance), tolerance);
+    }
+
+    /// Records the newest packet, which stated `peer_backoff` and followed `skipped_count` missing ones.
+    pub(super) fn update_backoff(&mut self, now: Instant, peer_backoff: Backoff, skipped_count: u32) {
+        if !self.may_back_off() {
+            return;
+        }
+        self.peer_backoff = peer_backoff;
+        // It must fall on a link that no longer sends media, too.
+        self.shared_backoff.update(now, Backoff::None, self.congestion.tolerance());
+        let previous_backoff = self.congestion.backoff();
+        self.congestion.record_packet(now, self.arrivals.queue_delay(), skipped_count, self.path.base_rtt());
+        if self.congestion.backoff() > previous_backoff {
+            self.schedule_feedback(now);
+        }
+    }
+
+    /// A backbone link keeps its pace, because its delay reaches every viewer and its share of the load is small.
+    fn may_back_off(&self) -> bool {
+        self.profile != MediaProfile::Backbone
+    }
+}
