@@ -11,12 +11,10 @@ use crate::link::Link;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The initiation is sent at intervals of half the elapsed time, within these limits. Loss is the likely cause
+/// The initiation is sent twice at intervals of half the elapsed time, within these limits. Loss is the likely cause
 /// of an early silence, and a queue that of a long one.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(70);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(350);
-/// Each initiation of this first period is sent twice.
-const DUPLICATION_DURATION: Duration = Duration::from_millis(200);
 /// The first round trip includes any retries, so it is capped until the link has measured one.
 const MAX_INITIAL_RTT: Duration = Duration::from_millis(600);
 
@@ -65,8 +63,7 @@ impl Initiator {
                 cookie: self.cookie,
                 noise_message: &self.noise_message,
             }));
-            (0..1 + usize::from(elapsed < DUPLICATION_DURATION))
-                .for_each(|_| outbox.push(self.contact.address, &datagram));
+            (0..2).for_each(|_| outbox.push(self.contact.address, &datagram));
             self.next_send = now + (elapsed / 2).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
         }
         elapsed < CONNECT_TIMEOUT
