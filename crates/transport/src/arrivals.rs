@@ -11,6 +11,9 @@ use crate::packet::{ArrivalReport, Train, to_timestamp};
 const BASE_DELAY_PERIOD: Duration = Duration::from_secs(4);
 /// A standing queue must not become part of that minimum, so a period lasts this much longer while there is one.
 const MAX_BASE_DELAY_HOLD: Duration = Duration::from_secs(12);
+/// A link that keeps its bottleneck busy for more than this share of about this time causes the queue itself.
+const MAX_SHARED_BUSY_SHARE: f32 = 0.25;
+const BUSY_WINDOW_US: f32 = 1_000_000.0;
 const MIN_RATE_TRAIN_LENGTH: u32 = 2400;
 /// Jitter behind a bottleneck can compress the later half of a train by about this much.
 const JITTER_MARGIN: Duration = Duration::from_millis(12);
@@ -38,6 +41,8 @@ pub struct Arrivals {
     checkpoints: [(u32, Instant); 2],
     /// How long the bottleneck takes for one byte, smoothed.
     byte_time_us: f32,
+    /// The time that the bottleneck took for the recent packets, exponentially decayed.
+    busy_time_us: f32,
     fastest_train: Train,
     /// A lower bound of the bottleneck's bytes per second, from the latest report that had a long train.
     pub receive_rate: f64,
@@ -69,7 +74,9 @@ impl Arrivals {
             self.compare_train();
             (self.train, self.train_start, self.checkpoints) = (Train::default(), now, [(0, now); 2]);
         }
+        self.busy_time_us += self.byte_time_us * length as f32;
         if self.latest != (timestamp, now) {
+            self.busy_time_us *= BUSY_WINDOW_US / (BUSY_WINDOW_US + (now - self.latest.1).as_micros() as f32);
             self.record_delay(now, timestamp, backoff >= Backoff::Heavy);
         }
         self.expected_count = counter.saturating_add(1);
@@ -80,6 +87,11 @@ impl Arrivals {
     /// Returns the one-way delay of the packet with the highest counter, above the path's minimum.
     pub fn queue_delay(&self) -> Duration {
         self.queue_delay
+    }
+
+    /// Returns [`queue_delay`](Self::queue_delay) unless the bottleneck is the link's own, where pacing is the remedy.
+    pub fn get_shared_queue_delay(&self) -> Duration {
+        if self.busy_time_us > BUSY_WINDOW_US * MAX_SHARED_BUSY_SHARE { Duration::ZERO } else { self.queue_delay }
     }
 
     /// Returns after how much silence a burst of packets of `length` bytes has ended, even if its last packet was lost.

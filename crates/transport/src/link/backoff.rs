@@ -49,7 +49,7 @@ impl Link {
         // It must fall on a link that no longer sends media, too.
         self.shared_backoff.update(now, Backoff::None, self.congestion.tolerance());
         let previous_backoff = self.congestion.backoff();
-        self.congestion.record_packet(now, self.arrivals.queue_delay(), skipped_count, self.path.base_rtt());
+        self.congestion.record_packet(now, self.arrivals.get_shared_queue_delay(), skipped_count, self.path.base_rtt());
         if self.congestion.backoff() > previous_backoff {
             self.schedule_feedback(now);
         }
