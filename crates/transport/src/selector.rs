@@ -481,9 +481,9 @@ impl Selector {
     /// on its old link, so it may be tried again beside that link.
     fn find_candidate(&self, now: Instant, rank_limit: usize, endpoint: &Endpoint) -> Option<usize> {
         let is_responsive = |attempt: &Attempt| {
-            endpoint
-                .get_status(attempt.link)
-                .is_none_or(|status| now - status.last_received < SILENCE_TIMEOUT * 2 + status.rtt * 2)
+            endpoint.get_status(attempt.link).is_none_or(|status| {
+                now - status.last_received < (SILENCE_TIMEOUT + status.rtt + status.backoff.get_delay() * 2) * 2
+            })
         };
         let count = self.candidates.len().min(rank_limit);
         (0..count).map(|offset| (self.cursor + offset) % count).find(|index| {

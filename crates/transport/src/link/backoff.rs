@@ -14,7 +14,7 @@ impl Link {
 
     /// Returns the backoff that the path towards the peer calls for.
     pub(super) fn get_send_backoff(&self) -> Backoff {
-        self.peer_backoff.max(self.shared_backoff.backoff)
+        if self.may_back_off() { self.peer_backoff.max(self.shared_backoff.backoff) } else { Backoff::None }
     }
 
     /// Returns the backoff that packets state. It never echoes the peer's, which would then not fall, and the loss of
@@ -42,10 +42,11 @@ impl Link {
 
     /// Records the newest packet, which stated `peer_backoff` and followed `skipped_count` missing ones.
     pub(super) fn update_backoff(&mut self, now: Instant, peer_backoff: Backoff, skipped_count: u32) {
+        // An accepted link gets its profile only after the packet with the hello.
+        self.peer_backoff = peer_backoff;
         if !self.may_back_off() {
             return;
         }
-        self.peer_backoff = peer_backoff;
         // It must fall on a link that no longer sends media, too.
         self.shared_backoff.update(now, Backoff::None, self.congestion.tolerance());
         let previous_backoff = self.congestion.backoff();
