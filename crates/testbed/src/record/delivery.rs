@@ -18,6 +18,8 @@ pub struct FrameCounts {
     pub accepted_count: u64,
     /// Genuine frames that arrived whole and were never accepted.
     pub undecoded_count: u64,
+    /// Those of them that first arrived behind a later frame while a relay was made to reorder frames.
+    pub reordered_count: u64,
     /// Due video frames.
     pub video_count: u64,
     /// Due video frames that were missing or late, or that followed a missing one before the next keyframe.
@@ -30,6 +32,7 @@ impl FrameCounts {
         self.due_count += other.due_count;
         self.accepted_count += other.accepted_count;
         self.undecoded_count += other.undecoded_count;
+        self.reordered_count += other.reordered_count;
         self.video_count += other.video_count;
         self.frozen_count += other.frozen_count;
     }

@@ -28,8 +28,14 @@ pub(super) struct AcceptedFrame {
     pub is_frozen: bool,
 }
 
-/// A frame that arrived and was not accepted so far, with its estimated capture time.
-type PendingFrame = (Arrival, RunTime);
+/// A frame that arrived and was not accepted so far.
+struct PendingFrame {
+    arrival: Arrival,
+    /// An estimate.
+    capture_time: RunTime,
+    /// When it arrived, if a later frame had arrived before.
+    late_arrival_time: Option<RunTime>,
+}
 
 pub(super) struct Ledger {
     info: ReceiverInfo,
@@ -76,7 +82,8 @@ impl Ledger {
             self.next_counters.push((arrival.incarnation, 0));
             self.next_counters.len() - 1
         });
-        let is_new = if arrival.id.counter >= self.next_counters[index].1 {
+        let is_in_order = arrival.id.counter >= self.next_counters[index].1;
+        let is_new = if is_in_order {
             self.next_counters[index].1 = arrival.id.counter.saturating_add(1);
             true
         } else {
@@ -84,32 +91,39 @@ impl Ledger {
             let uncounted_start = self.uncounted.as_ref().map(|uncounted| uncounted.start + ESTIMATE_TOLERANCE);
             estimate.zip(uncounted_start).is_some_and(|(time, start)| time >= start)
                 && !self.accepted.iter().rev().any(|frame| frame.id == arrival.id)
-                && !self.pending.iter().any(|(pending, _)| pending.id == arrival.id)
+                && !self.pending.iter().any(|pending| pending.arrival.id == arrival.id)
         };
         let time = estimate.unwrap_or(now);
         // P4 forbids accepting a frame that arrives after the freshness window.
         if is_new && now - time < self.info.role.get_freshness_window() && time < self.due_end {
-            self.pending.push_back((arrival, time));
+            self.pending.push_back(PendingFrame {
+                arrival,
+                capture_time: time,
+                late_arrival_time: (!is_in_order).then_some(now),
+            });
         }
     }
 
     pub fn add_accepted(&mut self, recorder: &mut Recorder, now: RunTime, capture_time: RunTime, frame: AcceptedFrame) {
-        let arrival = match self.pending.front() {
-            Some((arrival, _)) if arrival.id == frame.id => self.pending.pop_front(),
-            _ => {
-                self.pending.iter().position(|(arrival, _)| arrival.id == frame.id).and_then(|i| self.pending.remove(i))
-            }
+        let pending = match self.pending.front() {
+            Some(pending) if pending.arrival.id == frame.id => self.pending.pop_front(),
+            _ => self
+                .pending
+                .iter()
+                .position(|pending| pending.arrival.id == frame.id)
+                .and_then(|i| self.pending.remove(i)),
         };
-        if let Some((arrival, _)) = arrival {
+        if let Some(PendingFrame { arrival, .. }) = pending {
             let origin_us = capture_time.as_micros() as i64 - i64::from(frame.id.timestamp_ms) * 1000;
             if self.timestamp_origin.replace((arrival.incarnation, origin_us)).map(|old| old.0)
                 != Some(arrival.incarnation)
             {
                 // Frames that waited for this incarnation's keys were dated by their arrival.
-                for (pending, time) in
-                    self.pending.iter_mut().filter(|(other, _)| other.incarnation == arrival.incarnation)
+                for pending in self.pending.iter_mut().filter(|other| other.arrival.incarnation == arrival.incarnation)
                 {
-                    *time = RunTime::from_micros((origin_us + i64::from(pending.id.timestamp_ms) * 1000).max(0) as u64);
+                    pending.capture_time = RunTime::from_micros(
+                        (origin_us + i64::from(pending.arrival.id.timestamp_ms) * 1000).max(0) as u64,
+                    );
                 }
             }
         }
@@ -150,7 +164,7 @@ impl Ledger {
             }
             let grid = self.info.grid;
             self.accepted.retain(|frame| grid.get_capture_time(frame.track, frame.index) >= interval.end);
-            self.pending.retain(|(_, time)| *time >= interval.end);
+            self.pending.retain(|pending| pending.capture_time >= interval.end);
         }
     }
 
@@ -198,11 +212,18 @@ impl Ledger {
                 group.steady.delay_ms.record_value(frame.delay_ms.into());
             }
         }
-        for (_, time) in
-            self.pending.iter().filter(|(frame, time)| tracks.contains(&frame.track) && interval.contains(time))
-        {
-            all.undecoded_count += 1;
-            steady.undecoded_count += u64::from(is_steady(*time));
+        let is_counted = |pending: &&PendingFrame| {
+            tracks.contains(&pending.arrival.track) && interval.contains(&pending.capture_time)
+        };
+        let is_reordering =
+            |time| recorder.schedule.reordering_intervals.iter().any(|interval| interval.contains(&time));
+        for pending in self.pending.iter().filter(is_counted) {
+            let reordered_count = u64::from(pending.late_arrival_time.is_some_and(is_reordering));
+            let counts = FrameCounts { undecoded_count: 1, reordered_count, ..FrameCounts::default() };
+            all.merge(&counts);
+            if is_steady(pending.capture_time) {
+                steady.merge(&counts);
+            }
         }
 
         if interval.start >= recorder.schedule.ramp_end {

@@ -8,7 +8,7 @@ use blindrelay_sframe::Header;
 use blindrelay_transport::{Flow, Tap};
 
 use super::*;
-use crate::report::Report;
+use crate::report::{Report, Status};
 use crate::scenario::Scenario;
 
 const GRID: CaptureGrid =
@@ -29,9 +29,15 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let text = "name = '<t>'\nduration_s = 23\ncluster = { relay_count = 2, roster_count = 1 }\n\
-                    event = [{ at_s = 10, action = 'kill', target = 'relay:random', duration_s = 1 }]";
-        let scenario = Scenario::parse(text).unwrap();
+        Self::with_action("action = 'kill'")
+    }
+
+    fn with_action(action: &str) -> Self {
+        let text = format!(
+            "name = '<t>'\nduration_s = 23\ncluster = {{ relay_count = 2, roster_count = 1 }}\n\
+             event = [{{ at_s = 10, {action}, target = 'relay:random', duration_s = 1 }}]"
+        );
+        let scenario = Scenario::parse(&text).unwrap();
         let mut recorder = Recorder::new(Arc::new(Schedule::new(&scenario)));
         let (time, end_time) = (get_time(10_000), Some(get_time(11_000)));
         let (relays, ingest_streams, description) = (vec![0], Vec::new(), String::new());
@@ -68,6 +74,10 @@ impl Fixture {
     }
 
     fn deliver_frames(&mut self, range_ms: Range<u64>, is_accepted: bool) {
+        self.deliver_delayed_frames(range_ms, is_accepted, DELAY);
+    }
+
+    fn deliver_delayed_frames(&mut self, range_ms: Range<u64>, is_accepted: bool, delay: Duration) {
         for (received, stamp) in Self::list_frames(range_ms) {
             let mut ciphertext = Vec::new();
             Header { key_id: 0, counter: received.position.counter }.encode(&mut ciphertext);
@@ -76,7 +86,7 @@ impl Fixture {
                 Entry::Frame(FrameHeader { track, is_keyframe, timestamp_ms: received.timestamp_ms }, &ciphertext);
             let bundle =
                 Bundle { incarnation: 1, sequence: 1, heartbeat: None, signature: None, entries: vec![entry] }.encode();
-            let now = stamp.send_time + DELAY;
+            let now = stamp.send_time + delay;
             // Every frame arrives twice, and must count once.
             (0..2).for_each(|_| self.tap.observe(now, Flow::Media, &bundle));
             self.viewer.record_arrivals(now);
@@ -129,6 +139,25 @@ fn delivery_follows_the_definitions() {
     let second = &report.viewers.timeline[10];
     assert_eq!((second.viewer_count, second.playing_count, second.delivery.delivered_percent), (1, 1, Some(50.0)));
     assert_eq!(report.viewers.timeline[19].viewer_count, 0);
+}
+
+#[test]
+fn only_frames_that_arrive_out_of_order_during_a_replay_are_exempt() {
+    for (start_ms, is_reordered, expected_status) in
+        [(9600, true, Status::Held), (9600, false, Status::Violated), (6600, true, Status::Violated)]
+    {
+        let mut fixture = Fixture::with_action("action = 'tamper', mode = 'replay', percent = 50, replace = true");
+        let (undecoded, later) = (start_ms..start_ms + 350, start_ms + 350..start_ms + 500);
+        fixture.deliver_frames(500..start_ms, true);
+        if is_reordered {
+            fixture.deliver_frames(later, true);
+        }
+        fixture.deliver_delayed_frames(undecoded, false, Duration::from_millis(600));
+        fixture.deliver_frames(start_ms + 950..23_000, true);
+        let report = fixture.finish();
+        assert!(report.viewers.total.deliveries.steady.decoded_percent.unwrap() < 99.0, "{report}");
+        assert_eq!(report.promises[4].status, expected_status, "{report}");
+    }
 }
 
 #[test]

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use super::fields::{AudienceReport, PromiseReport, Report, Status, TimelineEntry, compute_percent};
-use crate::record::{Check, FrameCounts, LeakSearch, Outcomes, Record, SETTLING_DURATION, Series, TAIL_DURATION};
-use crate::scenario::{Action, Effect, Event, LinkProfile, Scenario, Selector, TamperMode, Target};
+use crate::record::{
+    Check, FrameCounts, Group, LeakSearch, Outcomes, Record, SETTLING_DURATION, Series, TAIL_DURATION,
+};
+use crate::scenario::{Action, Effect, Event, LinkProfile, Scenario, Selector, Target};
 
 const MIN_DECODED_PERCENT: f64 = 99.0;
 const MAX_RESUME_MS: u64 = 3000;
@@ -110,11 +112,12 @@ fn find_event_exemption(scenario: &Scenario, event: &Event) -> Option<String> {
     if let Some(name) = find_event_link(scenario, event, is_lossy) {
         return Some(format!("link {name} loses over {MAX_LOSS_PERCENT}%"));
     }
-    let Action::Fault { effect: Effect::Tamper(tamper), .. } = &event.action else { return None };
+    let Action::Fault { effect: Effect::Tamper(_), .. } = &event.action else { return None };
     if count_unusable_relays(scenario, event) >= scenario.cluster.relay_count {
         return Some(format!("`{event}` may leave no honest relay to deliver keys"));
     }
-    (tamper.is_replacing && tamper.mode == TamperMode::Replay)
+    event
+        .is_reordering()
         .then(|| format!("`{event}` makes genuine frames arrive after later ones, and P4 forbids accepting those"))
 }
 
@@ -197,12 +200,7 @@ fn has_honest_path(scenario: &Scenario, record: &Record, timeline: &[TimelineEnt
     };
     let counted_seconds = &timeline[..timeline.len().saturating_sub(TAIL_DURATION.as_secs() as usize)];
     let usable_ms = 1000 * counted_seconds.split(|it| !is_usable(it)).map(<[_]>::len).max().unwrap_or(0) as u64;
-    let link_index = scenario.links.keys().position(|name| name == client_link);
-    let has_arrivals = record.groups.iter().any(|(id, group)| {
-        id.series == Series::Viewers
-            && link_index.is_none_or(|index| index == usize::from(id.link))
-            && group.arrival_count > 0
-    });
+    let has_arrivals = list_viewer_groups(scenario, record, client_link).any(|group| group.arrival_count > 0);
     // Without an arrival as evidence, only a path that P5 covers for longer than a join may take counts.
     if has_arrivals {
         usable_ms > 0
@@ -219,7 +217,32 @@ fn compute_decoded_percent_outside(record: &Record, events: &[&Event]) -> Option
             counts.merge(&second.delivery.counts);
         }
     }
-    compute_percent(counts.accepted_count, counts.accepted_count + counts.undecoded_count)
+    compute_decodable_percent(&counts)
+}
+
+/// Returns the decoded share in the steady time of the viewers with the profile `client_link`.
+fn compute_steady_decoded_percent(scenario: &Scenario, record: &Record, client_link: &str) -> Option<f64> {
+    let mut counts = FrameCounts::default();
+    list_viewer_groups(scenario, record, client_link).for_each(|group| counts.merge(&group.steady.counts));
+    compute_decodable_percent(&counts)
+}
+
+/// Returns the accepted share of the arrived frames, apart from those that P4 forbids accepting. A relay can reorder
+/// frames that were captured before its fault, so their capture time does not exempt them.
+fn compute_decodable_percent(counts: &FrameCounts) -> Option<f64> {
+    compute_percent(counts.accepted_count, counts.accepted_count + counts.undecoded_count - counts.reordered_count)
+}
+
+/// Iterates over the groups of the viewers with the profile `client_link`, or all if `scenario` has no such profile.
+fn list_viewer_groups<'a>(
+    scenario: &Scenario,
+    record: &'a Record,
+    client_link: &str,
+) -> impl Iterator<Item = &'a Group> {
+    let link_index = scenario.links.keys().position(|name| name == client_link);
+    record.groups.iter().filter_map(move |(id, group)| {
+        (id.series == Series::Viewers && link_index.is_none_or(|index| index == usize::from(id.link))).then_some(group)
+    })
 }
 
 fn judge_availability(scenario: &Scenario, record: &Record, report: &Report) -> PromiseReport {
@@ -241,7 +264,7 @@ fn judge_availability(scenario: &Scenario, record: &Record, report: &Report) -> 
         scenario.events.iter().filter(|event| find_event_exemption(scenario, event).is_some()).collect();
     // Each link profile is judged alone, so that one that P5 does not cover exempts no other.
     for &(link, audience) in &audiences {
-        let (all, steady) = (&audience.deliveries.all, &audience.deliveries.steady);
+        let all = &audience.deliveries.all;
         // A viewer's arrivals count only from its first accepted frame, so the decoded share misses this case.
         let is_never_playing = all.delay_ms.count == 0 && audience.join_ms.max > Some(MAX_RESUME_MS);
         if is_never_playing && has_honest_path(scenario, record, &report.viewers.timeline, link) {
@@ -256,9 +279,10 @@ fn judge_availability(scenario: &Scenario, record: &Record, report: &Report) -> 
             promise.add_decoded_percent(all.decoded_percent);
         } else if exempt_events.iter().all(|event| event.duration.is_some()) {
             // `steady` includes most of a fault without a duration, so only the timeline can exclude that.
-            promise.add_decoded_percent(steady.decoded_percent);
+            let steady_percent = decoded_percent.and(compute_steady_decoded_percent(scenario, record, link));
+            promise.add_decoded_percent(steady_percent);
             let describe = |percent| format!("decoded {percent:.3}% on link {link} in steady time");
-            promise.details.extend(steady.decoded_percent.map(describe));
+            promise.details.extend(steady_percent.map(describe));
         }
         if let Some(reason) = find_timing_exemption(scenario, link) {
             promise.details.push(format!("only [expect] bounds the times on link {link}, because {reason}"));
@@ -302,7 +326,7 @@ pub(super) fn judge_promises(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::{Group, GroupId, Second};
+    use crate::record::{GroupId, Second};
 
     const PUBLISHER_KILL: &str = "at_s = 8, duration_s = 1, action = 'kill', target = 'publisher:b'";
     const EXEMPT_FAULTS: [&str; 3] = [
