@@ -132,7 +132,7 @@ None of the findings below was fixed by this check.
    70 and 80% of the video over 12 s, against 100% before. Omitted frames do not arrive, so the testbed's P5 verdict holds.
    The likely cause is that the added delay counts as a standing queue, which lowers the loss threshold to 30%.
 10. **A suspended sender seals its `udp://` backlog as fresh.** Viewers got frames 13.9 s after capture, and a listener after 4.1 s.
-    The threat model now states this limit.
+    Fixed later: the capture time was the end of the wait on the socket, and is now the last read that found it empty.
 11. **The P5 verdict can pass a viewer that decodes nothing.** Arrivals count only from the first accepted frame. A build whose viewers
     discard every frame passed a scenario with a publisher kill, which exempts the joins' times, with P5 not examined.
 12. **Some exemptions of the decoded share are too wide.** A build that discards 2.5% of frames fails without faults, with a publisher

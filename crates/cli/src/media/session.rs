@@ -109,7 +109,7 @@ struct Totals {
     sent_frame_count: u64,
     /// Frames of the input that were dropped during a pause.
     unsent_frame_count: u64,
-    /// Frames of a live input that were dropped because the link was too slow.
+    /// Frames of a live input that were dropped because the link was too slow or the process was suspended.
     late_frame_count: u64,
     received_frame_count: u64,
     received_byte_count: u64,
@@ -120,7 +120,7 @@ impl std::fmt::Display for Totals {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let sent = match self.late_frame_count {
             0 => format!("sent {} frames", self.sent_frame_count),
-            late_count => format!("sent {} frames, dropped {late_count} on a slow link", self.sent_frame_count),
+            late_count => format!("sent {} frames, dropped {late_count} that were late", self.sent_frame_count),
         };
         let bytes = indicatif::HumanBytes(self.received_byte_count);
         let received =

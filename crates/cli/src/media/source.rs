@@ -1,6 +1,6 @@
 //! The frames that a publisher or a call party sends.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read as _};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,7 @@ use blindrelay_testbed::media::{MediaPool, MediaSource};
 use blindrelay_testbed::record::RunTime;
 use blindrelay_testbed::scenario::MediaProfile;
 use clap::Args;
+use socket2::SockRef;
 use tokio::io::{BufReader, Stdin};
 use tokio::net::UdpSocket;
 
@@ -21,6 +22,8 @@ const SYNTHETIC_AUDIO_KBPS: f64 = 32.0;
 const MAX_UDP_PAYLOAD_LENGTH: usize = 65_535;
 /// Holds the burst of datagrams of one large keyframe.
 const UDP_RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
+/// How often an empty socket is read again. A datagram's age is overestimated by up to this much.
+const UDP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct SourceOptions {
@@ -41,7 +44,8 @@ pub enum Source {
     Udp {
         socket: UdpSocket,
         buffer: Vec<u8>,
-        /// When a wait on the empty `socket` last ended. It is the capture time of the queued datagrams.
+        /// When `socket` was last found empty. It is the capture time of the queued datagrams, because the process
+        /// may have been suspended at any time since.
         queue_start: Instant,
     },
 }
@@ -59,7 +63,7 @@ impl Source {
             MediaEndpoint::Udp(address) => {
                 let socket =
                     UdpSocket::bind(address).await.with_context(|| format!("cannot listen on udp://{address}"))?;
-                socket2::SockRef::from(&socket).set_recv_buffer_size(UDP_RECEIVE_BUFFER_LENGTH)?;
+                SockRef::from(&socket).set_recv_buffer_size(UDP_RECEIVE_BUFFER_LENGTH)?;
                 Self::Udp { socket, buffer: vec![0; MAX_UDP_PAYLOAD_LENGTH], queue_start: Instant::now() }
             }
         })
@@ -90,15 +94,19 @@ impl Source {
             },
             Self::Stdin(reader) => Ok(read_frame(reader).await?.map(|frame| (frame, None))),
             Self::Udp { socket, buffer, queue_start } => {
-                // `try_recv` never yields, so a flood would otherwise starve the session's other futures.
+                // `read` never yields, so a flood would otherwise starve the session's other futures.
                 tokio::task::consume_budget().await;
-                let length = match socket.try_recv(buffer) {
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                        let length = socket.recv(buffer).await?;
-                        *queue_start = Instant::now();
-                        length
+                let length = loop {
+                    let read_time = Instant::now();
+                    // `try_recv` would answer from cached readiness, which is stale after a suspension.
+                    match (&*SockRef::from(&*socket)).read(buffer) {
+                        Err(error) if error.kind() == ErrorKind::WouldBlock => *queue_start = read_time,
+                        result => break result?,
                     }
-                    result => result?,
+                    let deadline = read_time + UDP_POLL_INTERVAL;
+                    if let Ok(result) = tokio::time::timeout_at(deadline.into(), socket.recv(buffer)).await {
+                        break result?;
+                    }
                 };
                 let frame = Frame { track: Track::Data, is_keyframe: false, payload: buffer[..length].to_vec().into() };
                 Ok(Some((frame, Some(*queue_start))))
@@ -129,13 +137,12 @@ mod tests {
         assert!(read_capture_time(&mut udp).await.elapsed() >= DELAY);
         assert!(synthetic.read_frame().await.unwrap().unwrap().1.is_some());
 
+        let send_time = Instant::now() + DELAY;
         let send_later = async {
-            tokio::time::sleep(DELAY).await;
-            let send_time = Instant::now();
+            tokio::time::sleep_until(send_time.into()).await;
             sender.send(b"fresh").unwrap();
-            send_time
         };
-        let (capture_time, send_time) = tokio::join!(biased; read_capture_time(&mut udp), send_later);
-        assert!(capture_time >= send_time);
+        let (capture_time, ()) = tokio::join!(biased; read_capture_time(&mut udp), send_later);
+        assert!(capture_time + UDP_POLL_INTERVAL >= send_time);
     }
 }

@@ -1,6 +1,8 @@
 use std::net::{Ipv4Addr, UdpSocket};
 use std::time::Duration;
 
+use blindrelay_net::process::Signal;
+
 use crate::support::{Cluster, Port, Process, wait_until};
 
 /// Returns 40 frames of all four kinds and of lengths from 0 to 39,000 bytes, with their prefixes.
@@ -100,6 +102,33 @@ fn publisher_input_is_dropped_during_a_pause() {
     cluster.roster[0].kill_process();
     publisher.wait_for_state("paused");
     write_dropped_frame(&mut publisher, 1);
+}
+
+#[test]
+fn udp_input_from_a_suspension_is_dropped_as_late() {
+    const STALE_COUNT: u64 = 10;
+    let (cluster, port) = (Cluster::start(1, 1), Port::reserve());
+    let mut publisher = cluster.start_publisher(&format!("--input udp://127.0.0.1:{}", port.number));
+    let viewer = cluster.start_viewer("ada", "--output -");
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let send_datagram = |payload: &[u8]| drop(socket.send_to(payload, (Ipv4Addr::LOCALHOST, port.number)));
+    let has_received = |payload: &[u8]| viewer.get_stdout().windows(payload.len()).any(|window| window == payload);
+    wait_for_playback(&viewer, || send_datagram(b"padding"));
+
+    // The publisher must be waiting on an empty socket when it stops.
+    std::thread::sleep(Duration::from_millis(500));
+    publisher.send_signal(Signal::Stop);
+    std::thread::sleep(Duration::from_millis(200));
+    (0..STALE_COUNT).for_each(|_| send_datagram(b"stale"));
+    std::thread::sleep(Duration::from_secs(1));
+    publisher.send_signal(Signal::Continue);
+    let has_resumed = || {
+        send_datagram(b"fresh");
+        has_received(b"fresh")
+    };
+    wait_until(has_resumed, || viewer.get_stderr());
+    assert!(!has_received(b"stale"));
+    wait_until(|| publisher.get_progress("late_frame_count") >= STALE_COUNT, || publisher.get_stderr());
 }
 
 #[test]
