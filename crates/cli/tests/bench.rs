@@ -64,6 +64,25 @@ fn the_smoke_scenario_passes_and_every_check_has_cases() {
 }
 
 #[test]
+fn the_counters_of_a_killed_relay_are_reported() {
+    let directory = create_directory(
+        r#"
+        name = "killed-forger"
+        duration_s = 12
+        cluster = { relay_count = 1, roster_count = 1 }
+        media.voice = { audio_kbps = 32 }
+        broadcast = [{ name = "news", media = "voice", viewer_count = 3, ramp_s = 1 }]
+        event = [
+            { at_s = 4, action = "tamper", target = "relay:ingest", mode = "forge", percent = 100, duration_s = 2 },
+            { at_s = 8, action = "kill", target = "relay:ingest", duration_s = 0.5 },
+        ]
+        expect = { "counters.relay.keyed_forgery" = { min = 1 } }
+        "#,
+    );
+    run_bench(directory.path(), "scenario.toml", 0);
+}
+
+#[test]
 fn shards_merge_into_one_verdict() {
     let directory = create_directory(SMALL_SCENARIO);
     let directory = directory.path();

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context as _, bail, ensure};
 use blindrelay_net::process::raise_descriptor_limit;
 use blindrelay_net::{EventLoop, Socket, get_now};
-use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox};
+use blindrelay_proto::{Counters, Entropy, Instant, Node, Now, Outbox};
 use blindrelay_relay::RelayNode;
 use blindrelay_relay::server::{Server, ServerConfig};
 use blindrelay_roster::server::{self as roster_server, ServerHandle};
@@ -172,7 +172,21 @@ impl Worker {
         let server = self.start_relay(member)?;
         let (mut next_load, mut next_sample, mut has_colluders) = (Instant::ZERO, context.origin, false);
         let mut needs_colluders = self.earlier_faults.iter().any(|fault| fault.is_forged_by(member));
-        let save_sample = |now: Now| {
+        let mut saved_counters = Counters::default();
+        // A killed relay saves nothing at its exit, so each sample carries the counts since the previous one.
+        let mut save_counters = |mut record: Record, mut counters: Counters| {
+            let forgery_counts =
+                server.call_workers(|actor, _| actor.tap().map_or(0, TapHandle::get_keyed_forgery_count));
+            counters.add("keyed_forgery", forgery_counts.iter().sum());
+            let mut increments = Counters::default();
+            for (reason, count) in counters.iter() {
+                increments.add(reason, count.saturating_sub(saved_counters.get(reason)));
+            }
+            saved_counters.merge(&increments);
+            record.add_counters("relay", &increments);
+            self.save_record(&record)
+        };
+        let mut save_sample = |now: Now| {
             let stats = server.get_stats();
             let (instance, time, viewer_count) =
                 (self.config.instance, context.get_run_time(now), stats.viewer_count as u32);
@@ -184,7 +198,7 @@ impl Worker {
                 viewer_count,
                 backbone_bytes: stats.backbone_bytes,
             };
-            self.save_record(&Record { relay_samples: vec![sample], ..Record::default() })
+            save_counters(Record { relay_samples: vec![sample], ..Record::default() }, stats.counters)
         };
         while !is_terminated.load(Ordering::Relaxed) {
             match faults.recv_timeout(RELAY_POLL_INTERVAL) {
@@ -209,19 +223,12 @@ impl Worker {
                 save_sample(now)?;
             }
         }
-        let mut record = Record::default();
         let mut counters = server.get_stats().counters;
         if is_terminated.load(Ordering::Relaxed) {
             counters.add("drain_timeout", u64::from(!server.drain(DRAIN_TIMEOUT)));
             thread::sleep(DRAIN_FLUSH_DURATION);
         }
-        if has_colluders {
-            let forgery_counts =
-                server.call_workers(|actor, _| actor.tap().map_or(0, TapHandle::get_keyed_forgery_count));
-            counters.add("keyed_forgery", forgery_counts.iter().sum());
-        }
-        record.add_counters("relay", &counters);
-        self.save_record(&record)?;
+        save_counters(Record::default(), counters)?;
         Ok(server.stop()?)
     }
 
