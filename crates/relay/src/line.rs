@@ -115,8 +115,9 @@ impl Line {
             && let Some(status) = context.endpoint.get_status(direction.receiver)
         {
             direction.next_rate_report = now + RATE_REPORT_INTERVAL;
-            let (peer_rate, utilization_percent) =
-                (status.get_media_rate() as u32, context.load_meter.get_utilization_percent());
+            // No rate estimate shows a shared bottleneck, so 0 tells the sender that the link omits its video.
+            let peer_rate = if status.is_congested { 0 } else { (status.get_media_rate() as u32).max(1) };
+            let utilization_percent = context.load_meter.get_utilization_percent();
             context
                 .endpoint
                 .send_deferred_message(link, Message::CallStatus { peer_rate, utilization_percent }.encode());

@@ -20,7 +20,7 @@ use zeroize::Zeroizing;
 use super::GapDetector;
 use super::bundle_interval::{MIN_BUNDLE_INTERVAL, adjust_bundle_interval};
 use super::deficit::FrameDeficit;
-use super::sending::{FLUSH_DURATION, Outgoing};
+use super::sending::{CongestionLimit, FLUSH_DURATION, Outgoing};
 use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
 /// The source takes the other path after this much silence from the reporter, plus three round trips to the relay.
@@ -80,7 +80,7 @@ pub enum CallEvent {
     },
     /// The other party needs a keyframe.
     KeyframeRequested,
-    /// The path to the other party carries at least this much media.
+    /// The media rate to send: what the path to the other party carries, or less during and after shared congestion.
     Bitrate {
         /// The estimate, after headers and repair.
         bits_per_second: u64,
@@ -107,6 +107,9 @@ pub struct CallNode {
     outgoing: Outgoing,
     /// What the other party's link carries, in bytes per second.
     peer_rate: Option<f64>,
+    /// The relay has said that the other party's link omits video because of shared congestion.
+    is_peer_congested: bool,
+    congestion_limit: CongestionLimit,
     relay_utilization_percent: u8,
     /// When the other party was last heard, or the node started.
     last_heard: Instant,
@@ -163,6 +166,8 @@ impl CallNode {
             is_peer_absent: false,
             relay: None,
             peer_rate: None,
+            is_peer_congested: false,
+            congestion_limit: CongestionLimit::default(),
             relay_utilization_percent: 0,
             last_heard: now,
             last_frame: now,
@@ -185,6 +190,7 @@ impl CallNode {
     pub fn send_frame(&mut self, now: Now, frame: &Frame) -> Result<u64, SealError> {
         let counter = self.session.seal_frame(now, frame)?;
         self.outgoing.record_frame(frame.payload.len());
+        self.congestion_limit.record_frame(frame.payload.len());
         if self.session.is_bundle_full() {
             self.finish_bundle(now);
         }
@@ -336,7 +342,10 @@ impl CallNode {
                 self.outgoing.fanout.unsubscribe(link);
             }
             Message::CallStatus { peer_rate, utilization_percent } if is_on_path => {
-                (self.peer_rate, self.relay_utilization_percent) = (Some(peer_rate.into()), utilization_percent)
+                (self.is_peer_congested, self.relay_utilization_percent) = (peer_rate == 0, utilization_percent);
+                if !self.is_peer_congested {
+                    self.peer_rate = Some(peer_rate.into());
+                }
             }
             Message::Bridged | Message::CallStatus { .. } => {}
             _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
@@ -378,6 +387,7 @@ impl CallNode {
             e2ee::CallEvent::Connected { invite, safety_code } => {
                 // The bundles of an earlier session would not open.
                 self.outgoing = Outgoing::new(self.uplink.stream(), MIN_BUNDLE_INTERVAL);
+                (self.is_peer_congested, self.congestion_limit) = (false, CongestionLimit::default());
                 let state = CallState::Connected { invite, safety_code };
                 (self.connected_state, self.last_heard) = (Some(state.clone()), now);
                 self.set_state(state);
@@ -416,9 +426,14 @@ impl CallNode {
             self.outgoing.bundle_interval =
                 adjust_bundle_interval(self.outgoing.bundle_interval, status.backoff, self.relay_utilization_percent);
         }
-        if let (Some(status), Some(peer_rate)) = (status, self.peer_rate) {
-            let estimate = self.outgoing.update_bitrate(now, status.get_media_rate().min(peer_rate));
-            self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
+        if let Some(status) = status {
+            let path_rate = status.get_media_rate().min(self.peer_rate.unwrap_or(f64::INFINITY));
+            let is_congested = status.is_congested || self.is_peer_congested;
+            let rate = self.congestion_limit.limit_rate(now, path_rate, is_congested);
+            if self.peer_rate.is_some() || is_congested {
+                let estimate = self.outgoing.update_bitrate(now, rate);
+                self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
+            }
         }
         if !self.is_source() {
             return false;

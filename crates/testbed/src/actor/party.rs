@@ -101,7 +101,11 @@ impl Client for Party {
                     }
                 }
                 CallEvent::State(state) => self.is_connected = matches!(state, CallState::Connected { .. }),
-                CallEvent::Gap { .. } | CallEvent::Bitrate { .. } => {}
+                CallEvent::Bitrate { bits_per_second } => {
+                    let member = if self.is_caller { Member::Caller(self.call) } else { Member::Listener(self.call) };
+                    shared.recorder.record.call_bitrates.entry(member).or_default().push((time, bits_per_second));
+                }
+                CallEvent::Gap { .. } => {}
             }
         }
         !self.host.node().is_finished() || self.host.is_sending() || self.source.is_some()

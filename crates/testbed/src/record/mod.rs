@@ -29,6 +29,7 @@ pub use self::keys::*;
 pub use self::receiver::{Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Stamp};
 pub use self::schedule::*;
 pub use self::violations::{Check, Outcome, Outcomes};
+use crate::plan::Member;
 
 /// The true time since the cluster became ready, which all processes share. Nodes' own clocks may differ from it.
 pub type RunTime = blindrelay_proto::Instant;
@@ -213,6 +214,9 @@ pub struct Record {
     pub clock_error_us: u64,
     /// The product's own counts by role and reason. They are reported, and no check reads them.
     pub counters: BTreeMap<String, BTreeMap<String, u64>>,
+    /// The bits per second that each call party was told, in the order of time. Only the simulator keeps them.
+    #[serde(skip)]
+    pub call_bitrates: BTreeMap<Member, Vec<(RunTime, u64)>>,
     /// The machines whose records are absent, as after the loss of a machine.
     pub missing_shards: Vec<u32>,
     /// Why P5 does not apply to the run, if the driver injected faults that the scenario does not show.
@@ -252,6 +256,9 @@ impl Record {
         self.clock_error_us = self.clock_error_us.max(other.clock_error_us);
         for (role, counts) in other.counters {
             add_counts(self.counters.entry(role).or_default(), counts);
+        }
+        for (member, bitrates) in other.call_bitrates {
+            self.call_bitrates.entry(member).or_default().extend(bitrates);
         }
         self.availability_exemption = self.availability_exemption.take().or(other.availability_exemption);
         self.missing_shards.extend(other.missing_shards);

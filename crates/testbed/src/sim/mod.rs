@@ -22,6 +22,7 @@ pub use self::bottleneck::{Bottleneck, BottleneckScope, OfferedLoad};
 pub use self::hazards::{ControlFaultPeriod, Hazards};
 pub use self::random::RandomSchedule;
 use crate::bench::convert_result;
+use crate::record::RunTime;
 use crate::report::{OutputArgs, Report};
 use crate::scenario::Scenario;
 
@@ -62,6 +63,8 @@ pub struct Simulation {
     pub history_digest: u64,
     /// The load on [`Hazards::bottleneck`] in each second.
     pub offered_loads: Vec<OfferedLoad>,
+    /// For each call party, the time and the bits per second of its `Bitrate` events.
+    pub call_bitrates: Vec<Vec<(RunTime, u64)>>,
 }
 
 /// Runs the validated `scenario` with `hazards`.
@@ -71,6 +74,7 @@ pub fn simulate(scenario: &Scenario, hazards: &Hazards) -> Simulation {
         report: Report::new(scenario, &wire.record),
         history_digest: wire.get_digest(),
         offered_loads: wire.shared_queue.map(|queue| queue.offered_loads).unwrap_or_default(),
+        call_bitrates: wire.record.call_bitrates.into_values().collect(),
     }
 }
 
