@@ -55,7 +55,7 @@ pub enum Message {
     PeerAbsent,
     /// Relay to call party, once a second.
     CallStatus {
-        /// The media bytes per second that the other party's link carries.
+        /// The media bytes per second that the other party's link carries, or 0 while that link is congested.
         peer_rate: u32,
         /// The share of time in which the relay's thread is working.
         utilization_percent: u8,
