@@ -33,8 +33,8 @@ struct PendingFrame {
     arrival: Arrival,
     /// An estimate.
     capture_time: RunTime,
-    /// When it arrived, if a later frame had arrived before.
-    late_arrival_time: Option<RunTime>,
+    /// If later frames had arrived before: when it arrived, and the highest of their counters.
+    late_arrival: Option<(RunTime, u32)>,
 }
 
 pub(super) struct Ledger {
@@ -82,7 +82,8 @@ impl Ledger {
             self.next_counters.push((arrival.incarnation, 0));
             self.next_counters.len() - 1
         });
-        let is_in_order = arrival.id.counter >= self.next_counters[index].1;
+        let next_counter = self.next_counters[index].1;
+        let is_in_order = arrival.id.counter >= next_counter;
         let is_new = if is_in_order {
             self.next_counters[index].1 = arrival.id.counter.saturating_add(1);
             true
@@ -99,7 +100,7 @@ impl Ledger {
             self.pending.push_back(PendingFrame {
                 arrival,
                 capture_time: time,
-                late_arrival_time: (!is_in_order).then_some(now),
+                late_arrival: (!is_in_order).then(|| (now, next_counter - 1)),
             });
         }
     }
@@ -215,10 +216,12 @@ impl Ledger {
         let is_counted = |pending: &&PendingFrame| {
             tracks.contains(&pending.arrival.track) && interval.contains(&pending.capture_time)
         };
-        let is_reordering =
-            |time| recorder.schedule.reordering_intervals.iter().any(|interval| interval.contains(&time));
+        let is_reordered = |(time, later_counter)| {
+            recorder.schedule.reordering_intervals.iter().any(|interval| interval.contains(&time))
+                && self.accepted.iter().any(|frame| frame.id.counter == later_counter)
+        };
         for pending in self.pending.iter().filter(is_counted) {
-            let reordered_count = u64::from(pending.late_arrival_time.is_some_and(is_reordering));
+            let reordered_count = u64::from(pending.late_arrival.is_some_and(is_reordered));
             let counts = FrameCounts { undecoded_count: 1, reordered_count, ..FrameCounts::default() };
             all.merge(&counts);
             if is_steady(pending.capture_time) {

@@ -143,14 +143,18 @@ fn delivery_follows_the_definitions() {
 
 #[test]
 fn only_frames_that_arrive_out_of_order_during_a_replay_are_exempt() {
-    for (start_ms, is_reordered, expected_status) in
-        [(9600, true, Status::Held), (9600, false, Status::Violated), (6600, true, Status::Violated)]
-    {
+    // The second field says whether later frames arrive first, and if so whether they are accepted.
+    for (start_ms, is_later_accepted, expected_status) in [
+        (9600, Some(true), Status::Held),
+        (9600, Some(false), Status::Violated),
+        (9600, None, Status::Violated),
+        (6600, Some(true), Status::Violated),
+    ] {
         let mut fixture = Fixture::with_action("action = 'tamper', mode = 'replay', percent = 50, replace = true");
-        let (undecoded, later) = (start_ms..start_ms + 350, start_ms + 350..start_ms + 500);
+        let (undecoded, later) = (start_ms..start_ms + 350, start_ms + 400..start_ms + 500);
         fixture.deliver_frames(500..start_ms, true);
-        if is_reordered {
-            fixture.deliver_frames(later, true);
+        if let Some(is_accepted) = is_later_accepted {
+            fixture.deliver_frames(later, is_accepted);
         }
         fixture.deliver_delayed_frames(undecoded, false, Duration::from_millis(600));
         fixture.deliver_frames(start_ms + 950..23_000, true);

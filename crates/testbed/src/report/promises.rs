@@ -217,19 +217,19 @@ fn compute_decoded_percent_outside(record: &Record, events: &[&Event]) -> Option
             counts.merge(&second.delivery.counts);
         }
     }
-    compute_decodable_percent(&counts)
+    compute_judged_decoded_percent(&counts)
 }
 
 /// Returns the decoded share in the steady time of the viewers with the profile `client_link`.
 fn compute_steady_decoded_percent(scenario: &Scenario, record: &Record, client_link: &str) -> Option<f64> {
     let mut counts = FrameCounts::default();
     list_viewer_groups(scenario, record, client_link).for_each(|group| counts.merge(&group.steady.counts));
-    compute_decodable_percent(&counts)
+    compute_judged_decoded_percent(&counts)
 }
 
 /// Returns the accepted share of the arrived frames, apart from those that P4 forbids accepting. A relay can reorder
 /// frames that were captured before its fault, so their capture time does not exempt them.
-fn compute_decodable_percent(counts: &FrameCounts) -> Option<f64> {
+fn compute_judged_decoded_percent(counts: &FrameCounts) -> Option<f64> {
     compute_percent(counts.accepted_count, counts.accepted_count + counts.undecoded_count - counts.reordered_count)
 }
 
