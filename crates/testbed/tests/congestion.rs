@@ -119,3 +119,31 @@ fn a_longer_route_is_no_congestion() {
         assert!(delivery.delivered_percent.unwrap() > 99.99 && delivery.delay_ms.p99.unwrap() < 500, "{report}");
     }
 }
+
+/// Runs 120 viewers whose links all change to `link_fields` at 10 s. A relay is killed 3 s later.
+fn simulate_link_change(seed: u64, link_fields: &str) -> Report {
+    let text = format!(
+        "name = 'change'\nseed = {seed}\nduration_s = 22\ncluster = {{ relay_count = 3, roster_count = 1 }}\n\
+         media.m = {{ audio_kbps = 32, video_kbps = 300 }}\nlink.server = {{ rtt_ms = 20 }}\n\
+         link.l = {{ rtt_ms = 40, loss_percent = 5 }}\nlink.worse = {{ {link_fields} }}\n\
+         network = {{ backbone = 'server', publisher = 'server', clients = {{ l = 1 }} }}\n\
+         broadcast = [{{ name = 'b', media = 'm', viewer_count = 120, ramp_s = 2 }}]\n\
+         event = [{{ at_s = 10, action = 'set_link', target = 'viewer:random', count = 120, link = 'worse' }},\n\
+         {{ at_s = 13, action = 'kill', target = 'relay:busiest' }}]"
+    );
+    simulate(&Scenario::parse(&text).unwrap(), &Hazards::default()).report
+}
+
+#[test]
+fn a_longer_route_with_jitter_delays_no_failover() {
+    for seed in [2, 5] {
+        let report = simulate_link_change(seed, "rtt_ms = 200, loss_percent = 20, jitter_ms = 30");
+        assert!(report.is_passed && report.viewers.total.deliveries.all.delivered_percent.unwrap() > 99.5, "{report}");
+    }
+}
+
+#[test]
+fn loss_of_20_percent_on_all_links_is_no_overflow() {
+    let report = simulate_link_change(1, "rtt_ms = 40, loss_percent = 20");
+    assert!(report.is_passed && !report.counters["relay"].contains_key("batch_backed_off"), "{report}");
+}

@@ -10,7 +10,7 @@ use crate::packet::{ArrivalReport, Train, to_timestamp};
 /// The path's minimum delay is taken over the last one to two of these periods, so it follows a route change.
 const BASE_DELAY_PERIOD: Duration = Duration::from_secs(4);
 /// A standing queue must not become part of that minimum, so a period lasts this much longer while there is one.
-const MAX_BASE_DELAY_HOLD: Duration = Duration::from_secs(12);
+const MAX_BASE_DELAY_HOLD: Duration = Duration::from_secs(6);
 /// A link that keeps its bottleneck busy for more than this share of about this time causes the queue itself.
 const MAX_SHARED_BUSY_SHARE: f32 = 0.25;
 const BUSY_WINDOW_US: f32 = 1_000_000.0;

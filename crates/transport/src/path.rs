@@ -8,6 +8,7 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 
 use crate::Backoff;
+use crate::congestion::PacketCounts;
 use crate::packet::{ArrivalReport, Train, to_timestamp};
 
 /// Rates are in bytes per second.
@@ -85,7 +86,7 @@ pub struct Path {
     recent_train: (Train, Instant),
     /// Consecutive reports whose train was spread.
     spread_train_count: u8,
-    loss_sample: Option<f64>,
+    loss_sample: Option<PacketCounts>,
     tokens: f64,
     last_refill: Option<Instant>,
 }
@@ -142,8 +143,8 @@ impl Path {
         if backoff.is_active() { self.loss().min(MAX_BACKOFF_LOSS) } else { self.loss() }
     }
 
-    /// Returns the loss of the latest period, once.
-    pub fn take_loss_sample(&mut self) -> Option<f64> {
+    /// Returns the packets of the latest period, once.
+    pub fn take_loss_sample(&mut self) -> Option<PacketCounts> {
         self.loss_sample.take()
     }
 
@@ -229,7 +230,7 @@ impl Path {
         let received_count = f64::from(report.received_count.saturating_sub(period.first_report.received_count));
         let delivery_rate = f64::from(report.received_length.wrapping_sub(period.first_report.received_length))
             / (now - period.start).as_secs_f64();
-        self.loss_sample = (expected_count > 0.0).then(|| (1.0 - received_count / expected_count).max(0.0));
+        self.loss_sample = Some(PacketCounts { expected_count, received_count });
         let has_overflowed = period.greatest_delay_ms >= STANDING_QUEUE_MS
             && expected_count >= MIN_OVERFLOW_PACKET_COUNT
             && received_count < expected_count * (1.0 - OVERFLOW_LOSS);

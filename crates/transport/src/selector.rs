@@ -20,9 +20,9 @@ const ANSWERED_LOCAL_SEARCH_DURATION: Duration = Duration::from_millis(1600);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
 /// After the first answer of a race, the other answers are awaited this long to compare loads.
 const COMPARISON_DELAY: Duration = Duration::from_millis(25);
-/// A race has this many candidates while the link in use still delivers, so that it finds a relay that has restarted.
+/// A race has this many candidates while the relay in use is draining, so that it finds a relay that has restarted.
 const WIDE_RACE_COUNT: usize = 5;
-/// In such a race each load is raised by a random share of up to this, or a crowd would pick one of many equal relays.
+/// In such a race each load is raised by a random share of up to this, or all viewers would pick the same of many equal relays.
 const WIDE_RACE_DITHER: f64 = 0.25;
 /// A candidate that failed or was full is not tried again for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -210,6 +210,13 @@ impl Selector {
         }
     }
 
+    /// Starts the stall timeout of `link` again, but at most that timeout later, so a backoff lengthens it only once.
+    pub fn extend_stall_timeout(&mut self, now: Instant, link: LinkId) {
+        if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.link == link) {
+            attempt.since = now.min(attempt.since + self.policy.stall_timeout.unwrap_or_default());
+        }
+    }
+
     /// Replaces `link`. A proven link of a draining or full relay stays until its replacement is proven.
     pub fn handle_refusal(&mut self, now: Instant, link: LinkId, refusal: Refusal, endpoint: &mut Endpoint) {
         match self.attempts.iter_mut().find(|attempt| attempt.link == link) {
@@ -340,8 +347,8 @@ impl Selector {
             (Phase::Proven, None) => return Some(silence_time),
             (Phase::Proven, Some(timeout)) => timeout + status.rtt * 2,
             (Phase::Activated, timeout) => {
-                let backoff = 1 << (self.unproven_activation_count / 2).min(MAX_STALL_BACKOFF_EXPONENT);
-                (timeout.unwrap_or(ATTEMPT_TIMEOUT) + status.rtt * 4) * backoff
+                let factor = 1 << (self.unproven_activation_count / 2).min(MAX_STALL_BACKOFF_EXPONENT);
+                (timeout.unwrap_or(ATTEMPT_TIMEOUT) + status.rtt * 4) * factor
             }
         };
         Some(silence_time.min(attempt.since + stall_timeout + margin * 2))
@@ -392,15 +399,15 @@ impl Selector {
         }
         let dither = if self.is_race_wide() { WIDE_RACE_DITHER / 256.0 } else { 0.0 };
         let get_load = |attempt: &Attempt| {
-            let factor = 1.0 + dither * f64::from(endpoint.get_channel_binding(attempt.link)?[0]);
+            let factor = 1.0 + dither * f64::from(endpoint.get_channel_binding(attempt.link)?[1]);
             Some((f64::from(endpoint.get_status(attempt.link)?.peer_load) * factor) as u64)
         };
         let Some((index, _)) = connected().min_by_key(|(_, attempt)| (self.get_rank(attempt), get_load(attempt)))
         else {
             return false;
         };
-        // The queue may also be the old relay's, so the new link starts with its video.
-        endpoint.raise_backoff(now, self.attempts[index].link, self.get_backoff(endpoint).min(Backoff::Heavy));
+        // The new link may pass the same queue. It keeps its video, because the queue may also be the old relay's.
+        endpoint.hold_backoff(now, self.attempts[index].link, self.get_backoff(endpoint).min(Backoff::Heavy));
         let mut attempt = self.attempts.remove(index);
         (attempt.phase, attempt.since) = (Phase::Activated, now);
         self.events.push_back(SelectorEvent::Activated(attempt.link));

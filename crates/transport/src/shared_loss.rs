@@ -1,88 +1,71 @@
 //! Detects a short queue that overflows on an endpoint's own uplink. See `journal/congestion.md`.
 //!
 //! Such a queue adds too little delay to measure, and one link needs seconds to tell its drops from ordinary loss.
-//! Repair multiplies the load in that time. The mean over many links shows the drops within one round of reports.
+//! Repair multiplies the load in that time. The share of links with such drops shows them within one round of reports.
+//! Peers can report false loss, so the result lengthens batches and keeps video omitted, but does not start omitting it.
 
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use crate::backoff::{Backoff, Tolerance};
+use crate::congestion::PacketCounts;
 
-/// With fewer links, the loss may be their own.
-pub const MIN_LINK_COUNT: usize = 16;
-/// A period has at least this length and this many samples.
-const PERIOD: Duration = Duration::from_millis(150);
-const MIN_SAMPLE_COUNT: f64 = 48.0;
-/// This many standard errors of a period's mean are chance.
-const STANDARD_ERROR_COUNT: f64 = 3.0;
-/// The usual loss is the mean over about this time, and at most what links must be able to repair.
-const USUAL_LOSS_WINDOW_S: f64 = 5.0;
-const MAX_USUAL_LOSS: f64 = 0.2;
-/// The range of the excess over the usual loss at which links back off.
-const HEAVY_THRESHOLDS: [f64; 2] = [0.01, 0.04];
-/// The range of the loss at which links omit video, if there has been an excess for longer than a short outage shows.
-const CONGESTED_THRESHOLDS: [f64; 2] = [0.22, 0.5];
-const MIN_EXCESS_DURATION: Duration = Duration::from_millis(900);
+/// A sample is lossy if it exceeds this loss by this many standard deviations.
+const MAX_ORDINARY_LOSS: f64 = 0.2;
+const DEVIATION_COUNT: f64 = 2.5;
+/// A period has at least this length and this many samples. Each link supplies up to five a second.
+const MIN_PERIOD: Duration = Duration::from_millis(150);
+const MIN_SAMPLE_COUNT: u32 = 60;
+/// A period that takes longer has too few links to be conclusive, and its result is valid for this long.
+const MAX_PERIOD: Duration = Duration::from_millis(700);
+/// The uplink overflows if the share of lossy samples exceeds this plus a multiple of its baseline.
+const MIN_LOSSY_SHARE: f64 = 0.07;
+const BASELINE_FACTOR: f64 = 2.5;
+/// The baseline is the mean share over about this time. Links that lose packets in bursts have a high one.
+const BASELINE_WINDOW_S: f64 = 15.0;
+/// A period of overflow counts as this much above the baseline.
+const MAX_BASELINE_EXCESS: f64 = 0.03;
 
-#[derive(Default)]
-struct Period {
-    start: Instant,
-    sample_count: f64,
-    sum: f64,
-    square_sum: f64,
-}
-
-/// The mean loss of an endpoint's links to viewers and call parties.
+/// Follows how many of an endpoint's links to viewers and call parties lose more than links must be able to repair.
 #[derive(Default)]
 pub struct SharedLoss {
-    period: Period,
-    /// A lower bound of the last complete period's mean.
-    loss: f64,
-    usual_loss: Option<f64>,
-    /// Since when every period has had an excess.
-    excess_start: Instant,
+    period_start: Instant,
+    sample_count: u32,
+    lossy_count: u32,
+    /// The baseline share, and the length of the periods that it covers.
+    baseline_share: f64,
+    baseline_duration_s: f64,
+    overflow_end: Instant,
 }
 
 impl SharedLoss {
-    /// Records the `loss` of one link over a few hundred milliseconds.
-    pub fn record_sample(&mut self, now: Instant, loss: f64) {
-        let period = &mut self.period;
-        period.sample_count += 1.0;
-        period.sum += loss;
-        period.square_sum += loss * loss;
-        if now < period.start + PERIOD || period.sample_count < MIN_SAMPLE_COUNT {
-            return;
+    /// Records the packets of one link over a few hundred milliseconds.
+    pub fn record_sample(&mut self, now: Instant, counts: PacketCounts) {
+        self.sample_count += 1;
+        self.lossy_count += u32::from(counts.exceeds_loss(MAX_ORDINARY_LOSS, DEVIATION_COUNT));
+        let duration = now - self.period_start;
+        if duration <= MAX_PERIOD {
+            if duration < MIN_PERIOD || self.sample_count < MIN_SAMPLE_COUNT {
+                return;
+            }
+            self.evaluate_period(now, duration);
         }
-        let period = std::mem::replace(period, Period { start: now, ..Period::default() });
-        if !self.has_excess() {
-            self.excess_start = now;
-        }
-        let mean = period.sum / period.sample_count;
-        let variance = (period.square_sum / period.sample_count - mean * mean).max(0.0);
-        self.loss = mean - STANDARD_ERROR_COUNT * (variance / period.sample_count).sqrt();
-        let usual_loss = self.usual_loss.unwrap_or(MAX_USUAL_LOSS);
-        let weight = ((now - period.start).as_secs_f64() / USUAL_LOSS_WINDOW_S).min(0.5);
-        self.usual_loss = Some((usual_loss + (mean - usual_loss) * weight).min(MAX_USUAL_LOSS));
+        (self.period_start, self.sample_count, self.lossy_count) = (now, 0, 0);
     }
 
-    /// Returns whether any link must back off.
-    pub fn has_excess(&self) -> bool {
-        self.get_excess() > HEAVY_THRESHOLDS[0]
+    pub fn is_overflowing(&self, now: Instant) -> bool {
+        now < self.overflow_end
     }
 
-    /// Returns the backoff for a link with `tolerance`.
-    pub fn get_backoff(&self, now: Instant, tolerance: Tolerance) -> Backoff {
-        if self.loss > tolerance.interpolate(CONGESTED_THRESHOLDS) && now >= self.excess_start + MIN_EXCESS_DURATION {
-            Backoff::Congested
-        } else if self.get_excess() > tolerance.interpolate(HEAVY_THRESHOLDS) {
-            Backoff::Heavy
-        } else {
-            Backoff::None
+    fn evaluate_period(&mut self, now: Instant, duration: Duration) {
+        let mut share = f64::from(self.lossy_count) / f64::from(self.sample_count);
+        let max_share = MIN_LOSSY_SHARE + self.baseline_share * BASELINE_FACTOR;
+        if self.baseline_duration_s > 0.0 && share > max_share {
+            self.overflow_end = now + MAX_PERIOD;
+            // An overflow must not hide itself, but a lasting change of the links must become the baseline.
+            share = self.baseline_share + MAX_BASELINE_EXCESS;
         }
-    }
-
-    fn get_excess(&self) -> f64 {
-        self.loss - self.usual_loss.unwrap_or(MAX_USUAL_LOSS)
+        self.baseline_duration_s = (self.baseline_duration_s + duration.as_secs_f64()).min(BASELINE_WINDOW_S);
+        self.baseline_share += (share - self.baseline_share) * duration.as_secs_f64() / self.baseline_duration_s;
     }
 }

@@ -340,7 +340,7 @@ impl ViewerNode {
             Message::SourceLost if self.source_lost_since.is_none() => {
                 self.source_lost_since = Some(now.instant);
                 if self.media_link == Some(link) {
-                    self.uplink.selector.report_progress(now.instant, link);
+                    self.uplink.selector.extend_stall_timeout(now.instant, link);
                 }
             }
             Message::Welcome { .. } | Message::SourceLost => {}
@@ -399,7 +399,7 @@ impl ViewerNode {
     }
 
     /// Uses the held bundles that precede `next_bundle`. A relay sends in order, so it will not supply those, and
-    /// the receiver would reject them after `next_bundle` (I6).
+    /// the receiver would reject them after `next_bundle` (I6). A forged position only forfeits the gap, as a genuine one can.
     fn release_earlier_bundles(&mut self, now: Now, next_bundle: &[u8]) {
         let next_position = decode_position(next_bundle);
         let (mut earlier, later): (VecDeque<_>, _) =
@@ -453,7 +453,7 @@ impl ViewerNode {
             self.unreadable_links.insert(link);
         }
         if !self.unreadable_links.contains(&link) && !self.check_admission_timeout(now.instant, link, &bundle) {
-            // Only progress renews the allowance for `SourceLost`, which also counts as progress.
+            // Only progress renews the allowance for `SourceLost`.
             self.source_lost_since = None;
             self.uplink.selector.report_progress(now.instant, link);
             self.follow_best_link(now, link);

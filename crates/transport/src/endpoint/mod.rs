@@ -17,7 +17,7 @@ use crate::flow::{Batch, Flow, MediaProfile, ReceiveLimits, Urgency};
 use crate::handshake::{Initiator, Responder};
 use crate::link::{Link, LinkStatus};
 use crate::packet::{BodyType, ConnectionId};
-use crate::shared_loss::{MIN_LINK_COUNT, SharedLoss};
+use crate::shared_loss::SharedLoss;
 use crate::{Backoff, DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
 
 /// The low bits of a connection token and of a [`LinkId`] hold the slot index.
@@ -176,9 +176,9 @@ impl Endpoint {
     }
 
     /// Starts the new `link` with the `backoff` of another link, which probably shares its queue.
-    pub(crate) fn raise_backoff(&mut self, now: Instant, link: LinkId, backoff: Backoff) {
+    pub(crate) fn hold_backoff(&mut self, now: Instant, link: LinkId, backoff: Backoff) {
         if let Some(link) = self.get_link_mut(link) {
-            link.raise_backoff(now, backoff);
+            link.hold_backoff(now, backoff);
         }
     }
 
@@ -265,12 +265,10 @@ impl Endpoint {
                 get_bundles().into_iter().flat_map(|bundle| tap.rewrite(now, link, Flow::Media, bundle)).collect();
             Batch::new(bundles.iter())
         });
-        let link_count = self.slots.len();
+
         self.mark_ready(link);
         if let Some(link) = find_link_mut(&mut self.slots, link) {
-            if link_count >= MIN_LINK_COUNT {
-                link.exchange_loss(now, &mut self.shared_loss);
-            }
+            link.update_shared_loss(now, &mut self.shared_loss);
             if link.get_backoff().is_active() {
                 self.counters.increment("batch_backed_off");
             }
@@ -287,8 +285,8 @@ impl Endpoint {
     }
 
     /// Returns whether the uplink drops datagrams of all links.
-    pub(crate) fn has_shared_loss(&self) -> bool {
-        self.shared_loss.has_excess()
+    pub(crate) fn has_shared_loss(&self, now: Instant) -> bool {
+        self.shared_loss.is_overflowing(now)
     }
 
     /// Returns how many links wait for the next `advance`.

@@ -95,7 +95,8 @@ impl Feed {
             return false;
         }
 
-        let can_resume_video = self.select_tracks(now, &status, cache);
+        let is_path_full = status.is_congested || endpoint.has_shared_loss(now);
+        let can_resume_video = self.select_tracks(now, &status, is_path_full, cache);
         let omits_video = self.next_probe.is_some();
         let start_index = self.next_index;
         let mut length = 0;
@@ -119,7 +120,7 @@ impl Feed {
 
         if let Some(next_probe) = &mut self.next_probe {
             endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
-            if *next_probe <= now && !can_resume_video && !status.is_congested {
+            if *next_probe <= now && !can_resume_video && !is_path_full {
                 *next_probe = now + PROBE_INTERVAL;
                 endpoint.send_rate_probe(
                     link,
@@ -134,7 +135,7 @@ impl Feed {
     }
 
     /// Starts or stops omitting video. Returns whether omitted video resumes at the next keyframe.
-    fn select_tracks(&mut self, now: Instant, status: &LinkStatus, cache: &Cache) -> bool {
+    fn select_tracks(&mut self, now: Instant, status: &LinkStatus, is_path_full: bool, cache: &Cache) -> bool {
         let next_bundle = cache.get(self.next_index);
         let lag = now - next_bundle.arrival;
         let headroom = status.get_media_rate() / cache.get_rate();
@@ -148,7 +149,7 @@ impl Feed {
             }
             return false;
         }
-        let can_resume_video = headroom >= RESUME_HEADROOM && !status.is_congested;
+        let can_resume_video = headroom >= RESUME_HEADROOM && !is_path_full;
         if can_resume_video && next_bundle.has_keyframe {
             self.next_probe = None;
             return false;

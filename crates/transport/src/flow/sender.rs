@@ -208,9 +208,9 @@ impl FlowSender {
 
     /// Returns when a reliable flow sends a probe, which makes the receiver report what it lacks.
     pub fn get_probe_time(&self, rtt: Duration) -> Option<Instant> {
-        let backoff = 1 + self.probe_count / 8;
+        let factor = 1 + self.probe_count / 8;
         (!self.blocks.is_empty() && self.get_sendable_length() == 0)
-            .then(|| self.last_sent + (rtt + PROBE_MARGIN) * backoff)
+            .then(|| self.last_sent + (rtt + PROBE_MARGIN) * factor)
     }
 
     /// Plans one more symbol of the newest block, or two if the flow is urgent and has no `backoff`.

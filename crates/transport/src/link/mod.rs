@@ -1,6 +1,6 @@
 //! An established link: its keys, flows, path estimates and timers.
 
-mod backoff;
+mod congestion;
 mod receive;
 mod transmit;
 
@@ -14,7 +14,7 @@ use bytes::Bytes;
 pub(crate) use receive::Delivery;
 
 use crate::arrivals::Arrivals;
-use crate::backoff::HeldBackoff;
+
 use crate::cipher::{PacketOpener, PacketSealer};
 use crate::congestion::CongestionDetector;
 use crate::flow::{Batch, Flow, FlowReceiver, FlowSender, MediaProfile, ReceiveLimits, Urgency};
@@ -100,8 +100,7 @@ pub(crate) struct Link {
     congestion: CongestionDetector,
     /// What the peer's newest packet stated.
     peer_backoff: Backoff,
-    /// What the loss of the endpoint's links calls for.
-    shared_backoff: HeldBackoff,
+
     arrivals: Arrivals,
     senders: [FlowSender; 3],
     receivers: [FlowReceiver; 3],
@@ -140,7 +139,7 @@ impl Link {
             path: Path::new(rtt),
             congestion: CongestionDetector::new(secrets.transcript_hash[0]),
             peer_backoff: Backoff::None,
-            shared_backoff: HeldBackoff::default(),
+
             arrivals: Arrivals::default(),
             senders: Default::default(),
             receivers: Default::default(),
@@ -228,7 +227,7 @@ impl Link {
         } else {
             self.profile.get_failure_target(self.path.base_rtt(), self.path.loss())
         };
-        let loss = self.path.get_protected_loss(self.get_send_backoff());
+        let loss = self.path.get_protected_loss(self.get_backoff());
         self.senders[Flow::Media as usize].push_batch(now, batch, loss, failure_target);
     }
 

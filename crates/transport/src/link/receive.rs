@@ -122,7 +122,7 @@ impl Link {
         for (sender, next_block) in self.senders.iter_mut().zip(feedback.next_blocks) {
             sender.handle_acknowledgement(next_block);
         }
-        let (rtt, loss) = (self.path.rtt(), self.path.get_protected_loss(self.get_send_backoff()));
+        let (rtt, loss) = (self.path.rtt(), self.path.get_protected_loss(self.get_backoff()));
         for request in &feedback.requests {
             if !self.senders[request.flow as usize].handle_request(now, request, rtt, loss)
                 && request.flow == Flow::Media

@@ -34,6 +34,7 @@ struct PacketWriter<'a> {
     sealer: &'a mut PacketSealer,
     outbox: &'a mut Outbox,
     sent_length: &'a mut u64,
+    /// This side's own. If it echoed the peer's, neither would fall.
     backoff: Backoff,
     /// Encoded feedback that waits for a packet with room.
     feedback: Vec<u8>,
@@ -86,7 +87,7 @@ impl Link {
         let feedback = if is_feedback_due { self.take_feedback(now) } else { Vec::new() };
         let has_ended = self.get_end_time() <= now || self.sealer.is_exhausted();
 
-        let (address, is_peer_alive, backoff) = (self.address, self.get_idle_time() > now, self.get_stated_backoff());
+        let (address, is_peer_alive, backoff) = (self.address, self.get_idle_time() > now, self.congestion.backoff());
         let mut writer =
             PacketWriter { sealer: &mut self.sealer, outbox, sent_length: &mut self.sent_length, backoff, feedback };
         // The short packets come last, so that they can end the segmented send of a media batch.
@@ -150,7 +151,7 @@ impl Link {
         }
         let (rtt, backoff) = (self.get_retry_rtt(), self.get_backoff());
         let failure_target = if backoff.is_active() { BACKOFF_FAILURE_TARGET } else { RELIABLE_FAILURE_TARGET };
-        let loss = self.path.get_protected_loss(self.get_send_backoff());
+        let loss = self.path.get_protected_loss(backoff);
         let sender = &mut self.senders[flow as usize];
         sender.encode_messages(now, loss, failure_target);
         if sender.get_probe_time(rtt).is_some_and(|probe_time| probe_time <= now) {

@@ -12,32 +12,27 @@ impl Link {
         self.congestion.backoff().max(self.get_send_backoff())
     }
 
-    /// Returns the backoff that the path towards the peer calls for.
+    /// Returns the backoff that the path towards the peer requires.
     pub(super) fn get_send_backoff(&self) -> Backoff {
-        if self.may_back_off() { self.peer_backoff.max(self.shared_backoff.backoff) } else { Backoff::None }
+        if self.may_back_off() { self.peer_backoff } else { Backoff::None }
     }
 
-    /// Returns the backoff that packets state. It never echoes the peer's, which would then not fall, and the loss of
-    /// this side's uplink is no reason for the peer to omit video.
-    pub(super) fn get_stated_backoff(&self) -> Backoff {
-        self.congestion.backoff().max(self.shared_backoff.backoff.min(Backoff::Heavy))
-    }
-
-    /// Holds `backoff` as if this link's arrivals had called for it.
-    pub fn raise_backoff(&mut self, now: Instant, backoff: Backoff) {
-        self.congestion.raise_backoff(now, backoff);
+    /// Holds `backoff` as if this link's arrivals required it.
+    pub fn hold_backoff(&mut self, now: Instant, backoff: Backoff) {
+        self.congestion.hold_backoff(now, backoff);
     }
 
     /// Adds this link's latest loss to `shared_loss`, and follows the result.
-    pub fn exchange_loss(&mut self, now: Instant, shared_loss: &mut SharedLoss) {
+    pub fn update_shared_loss(&mut self, now: Instant, shared_loss: &mut SharedLoss) {
         if !self.may_back_off() {
             return;
         }
-        if let Some(loss) = self.path.take_loss_sample() {
-            shared_loss.record_sample(now, loss);
+        if let Some(counts) = self.path.take_loss_sample() {
+            shared_loss.record_sample(now, counts);
         }
-        let tolerance = self.congestion.tolerance();
-        self.shared_backoff.update(now, shared_loss.get_backoff(now, tolerance), tolerance);
+        if shared_loss.is_overflowing(now) {
+            self.hold_backoff(now, Backoff::Heavy);
+        }
     }
 
     /// Records the newest packet, which stated `peer_backoff` and followed `skipped_count` missing ones.
@@ -47,8 +42,7 @@ impl Link {
         if !self.may_back_off() {
             return;
         }
-        // It must fall on a link that no longer sends media, too.
-        self.shared_backoff.update(now, Backoff::None, self.congestion.tolerance());
+
         let previous_backoff = self.congestion.backoff();
         self.congestion.record_packet(now, self.arrivals.get_shared_queue_delay(), skipped_count, self.path.base_rtt());
         if self.congestion.backoff() > previous_backoff {
