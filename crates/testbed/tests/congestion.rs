@@ -147,3 +147,11 @@ fn loss_of_20_percent_on_all_links_is_no_overflow() {
     let report = simulate_link_change(1, "rtt_ms = 40, loss_percent = 20");
     assert!(report.is_passed && !report.counters["relay"].contains_key("batch_backed_off"), "{report}");
 }
+
+#[test]
+fn an_address_change_of_many_viewers_causes_no_lasting_backoff() {
+    let workload = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 200 }]\n\
+        event = [{ at_s = 10, action = 'rebind', target = 'viewer:random', count = 100 }]";
+    let report = simulate_limits(workload, BottleneckScope::Clients, f64::INFINITY, f64::INFINITY).report;
+    assert!(report.viewers.timeline[13].delivery.delay_ms.p50.unwrap() < 180, "{report}");
+}

@@ -23,7 +23,7 @@ const MIN_GROWTH: Duration = Duration::from_millis(15);
 /// `MIN_GROWTH` plus this share of the round trip.
 const MIN_STEP: Duration = Duration::from_millis(30);
 const ROUTE_JITTER_SHARE: f64 = 0.15;
-/// The link backs off for this long after a step, because a queue would then drain or go on growing.
+/// Under a backoff of this length, a queue drains or goes on growing.
 const TRIAL_DURATION: Duration = Duration::from_millis(500);
 /// A period for loss has at least this length and this many packets.
 const LOSS_PERIOD: Duration = Duration::from_millis(300);
@@ -60,13 +60,6 @@ impl PacketCounts {
     }
 }
 
-/// A sudden standing delay that has been constant since.
-struct Step {
-    delay: Duration,
-    trial_end: Instant,
-    trial_backoff: Backoff,
-}
-
 #[derive(Default)]
 pub struct CongestionDetector {
     /// The link's position in each range, from 0 to 1.
@@ -77,13 +70,16 @@ pub struct CongestionDetector {
     /// The result of the previous period, and whether it exceeded jitter.
     standing_delay: Duration,
     has_excess: bool,
-    step: Option<Step>,
+    /// A sudden standing delay that has been constant since.
+    step_delay: Option<Duration>,
     loss_period_end: Instant,
     /// The packets of the current period for loss.
     counts: PacketCounts,
     overflow_score: f64,
     backoff: Backoff,
     hold_end: Instant,
+    trial_backoff: Backoff,
+    trial_end: Instant,
 }
 
 impl CongestionDetector {
@@ -93,7 +89,7 @@ impl CongestionDetector {
     }
 
     pub fn backoff(&self) -> Backoff {
-        self.backoff.max(self.step.as_ref().map_or(Backoff::None, |step| step.trial_backoff))
+        self.backoff.max(self.trial_backoff)
     }
 
     /// Holds `backoff` from `now` on. A higher one falls by one step whenever its hold ends.
@@ -105,8 +101,16 @@ impl CongestionDetector {
         }
     }
 
+    /// Applies `backoff` for `TRIAL_DURATION` only, for evidence that a single event can also cause.
+    pub fn try_backoff(&mut self, now: Instant, backoff: Backoff) {
+        (self.trial_backoff, self.trial_end) = (backoff, now + TRIAL_DURATION);
+    }
+
     /// Records a packet that waited for `queue_delay`, and that followed `skipped_count` missing ones.
     pub fn record_packet(&mut self, now: Instant, queue_delay: Duration, skipped_count: u32, base_rtt: Duration) {
+        if now >= self.trial_end {
+            self.trial_backoff = Backoff::None;
+        }
         if now >= self.delay_period_end {
             self.evaluate_delay(now, queue_delay, base_rtt);
             (self.delay_period_end, self.least_delay) = (now + DELAY_PERIOD, queue_delay);
@@ -129,19 +133,17 @@ impl CongestionDetector {
         if queue_delay < self.least_delay + MIN_GROWTH {
             backoff = backoff.min(Backoff::Heavy);
         }
-        if self.has_excess && !had_excess && !self.backoff.is_active() && standing_delay >= previous_delay + MIN_STEP {
-            let (trial_end, trial_backoff) = (now + TRIAL_DURATION, backoff.min(Backoff::Heavy));
-            self.step.get_or_insert(Step { delay: standing_delay, trial_end, trial_backoff });
+        let is_step = self.has_excess && !had_excess && standing_delay >= previous_delay + MIN_STEP;
+        if is_step && self.step_delay.is_none() && !self.backoff.is_active() {
+            self.step_delay = Some(standing_delay);
+            self.try_backoff(now, backoff.min(Backoff::Heavy));
         }
-        if let Some(step) = &mut self.step {
-            if now >= step.trial_end {
-                step.trial_backoff = Backoff::None;
-            }
-            let route_jitter = MIN_GROWTH + (base_rtt + step.delay * 2).mul_f64(ROUTE_JITTER_SHARE);
-            if standing_delay.abs_diff(step.delay) < route_jitter {
+        if let Some(step_delay) = self.step_delay {
+            let route_jitter = MIN_GROWTH + (base_rtt + step_delay * 2).mul_f64(ROUTE_JITTER_SHARE);
+            if standing_delay.abs_diff(step_delay) < route_jitter {
                 backoff = Backoff::None;
             } else {
-                (backoff, self.step) = (backoff.max(step.trial_backoff), None);
+                (backoff, self.step_delay) = (backoff.max(self.trial_backoff), None);
             }
         }
         self.hold_backoff(now, backoff);

@@ -16,8 +16,14 @@ const DEVIATION_COUNT: f64 = 2.5;
 /// A period has at least this length and this many samples. Each link supplies up to five a second.
 const MIN_PERIOD: Duration = Duration::from_millis(150);
 const MIN_SAMPLE_COUNT: u32 = 60;
-/// A period that takes longer has too few links to be conclusive, and its result is valid for this long.
+/// A period that takes longer has too few links to be conclusive.
 const MAX_PERIOD: Duration = Duration::from_millis(700);
+/// An overflow counts for this long after its period.
+const OVERFLOW_DURATION: Duration = Duration::from_millis(500);
+/// The loss of a single event is reported within this time.
+const MAX_EVENT_DURATION: Duration = Duration::from_millis(900);
+/// Overflows that are at most this far apart form a series.
+const MAX_SERIES_GAP: Duration = Duration::from_secs(10);
 /// The uplink overflows if the share of lossy samples exceeds this plus a multiple of its baseline.
 const MIN_LOSSY_SHARE: f64 = 0.07;
 const BASELINE_FACTOR: f64 = 2.5;
@@ -35,7 +41,9 @@ pub struct SharedLoss {
     /// The baseline share, and the length of the periods that it covers.
     baseline_share: f64,
     baseline_duration_s: f64,
+    /// The latest overflow, and the start of the series that it belongs to.
     overflow_end: Instant,
+    series_start: Instant,
 }
 
 impl SharedLoss {
@@ -57,11 +65,19 @@ impl SharedLoss {
         now < self.overflow_end
     }
 
+    /// Returns whether the overflow has lasted or returned, unlike the loss of a short outage or an address change.
+    pub fn is_persistent(&self) -> bool {
+        self.overflow_end > self.series_start + MAX_EVENT_DURATION + OVERFLOW_DURATION
+    }
+
     fn evaluate_period(&mut self, now: Instant, duration: Duration) {
         let mut share = f64::from(self.lossy_count) / f64::from(self.sample_count);
         let max_share = MIN_LOSSY_SHARE + self.baseline_share * BASELINE_FACTOR;
         if self.baseline_duration_s > 0.0 && share > max_share {
-            self.overflow_end = now + MAX_PERIOD;
+            if now > self.overflow_end + MAX_SERIES_GAP || self.overflow_end == Instant::ZERO {
+                self.series_start = now;
+            }
+            self.overflow_end = now + OVERFLOW_DURATION;
             // An overflow must not hide itself, but a lasting change of the links must become the baseline.
             share = self.baseline_share + MAX_BASELINE_EXCESS;
         }

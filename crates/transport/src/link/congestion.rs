@@ -30,8 +30,13 @@ impl Link {
         if let Some(counts) = self.path.take_loss_sample() {
             shared_loss.record_sample(now, counts);
         }
-        if shared_loss.is_overflowing(now) {
-            self.hold_backoff(now, Backoff::Heavy);
+        if !shared_loss.is_overflowing(now) {
+            return;
+        }
+        if shared_loss.is_persistent() {
+            self.congestion.hold_backoff(now, Backoff::Heavy);
+        } else {
+            self.congestion.try_backoff(now, Backoff::Heavy);
         }
     }
 
