@@ -12,7 +12,7 @@ use blindrelay_proto::{
     StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
 };
 use blindrelay_transport::message::{Message, Start};
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, Fanout, LinkId, MediaProfile};
+use blindrelay_transport::{Backoff, Endpoint, EndpointConfig, Event, Fanout, LinkId, MediaProfile};
 use bytes::Bytes;
 
 const CHANNEL: StreamId = StreamId([7; 16]);
@@ -35,6 +35,9 @@ struct Relay {
     /// Whether the relay sends `SourceLost` between its heartbeats.
     reports_source_loss: bool,
     viewer_link: Option<LinkId>,
+    /// The relay receives one in this many of the viewer's datagrams.
+    receive_stride: usize,
+    datagram_count: usize,
 }
 
 struct Network {
@@ -75,6 +78,8 @@ impl Network {
                 forwards_signals: false,
                 reports_source_loss: false,
                 viewer_link: None,
+                receive_stride: 1,
+                datagram_count: 0,
             };
             (contact, relay)
         };
@@ -107,7 +112,11 @@ impl Network {
     }
 
     fn run_for(&mut self, duration_s: u64) {
-        for _ in 0..duration_s * 1000 / STEP_MS {
+        self.run_for_ms(duration_s * 1000);
+    }
+
+    fn run_for_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / STEP_MS {
             self.now.instant += Duration::from_millis(STEP_MS);
             self.advance_publisher();
             self.advance_viewer();
@@ -145,9 +154,12 @@ impl Network {
         self.viewer.advance(self.now, &mut outbox);
         let find_relay = |address: SocketAddr| usize::from(address.port() - 1);
         for transmit in outbox.iter() {
-            let endpoint = &mut self.relays[find_relay(transmit.destination)].endpoint;
+            let relay = &mut self.relays[find_relay(transmit.destination)];
             for datagram in transmit.datagrams() {
-                endpoint.handle_datagram(self.now, ([127, 0, 0, 1], 3).into(), &mut datagram.to_vec());
+                relay.datagram_count += 1;
+                if relay.datagram_count.is_multiple_of(relay.receive_stride) {
+                    relay.endpoint.handle_datagram(self.now, ([127, 0, 0, 1], 3).into(), &mut datagram.to_vec());
+                }
             }
         }
         while let Some(event) = self.viewer.poll_event() {
@@ -267,4 +279,39 @@ fn bundles_behind_an_altered_one_are_accepted_if_the_next_relay_starts_after_the
     network.has_frames = true;
     network.run_for(2);
     assert_eq!((network.used_relays.len(), &network.frame_counters[..3]), (2, &[1, 2, 3][..]));
+}
+
+#[test]
+fn viewer_resumes_within_3_s_from_a_relay_that_states_a_backoff_and_reports_source_loss() {
+    for report_time_ms in (0..2000).step_by(100) {
+        let mut network = Network::start();
+        (network.has_roster, network.has_frames) = (true, true);
+        network.run_for(2);
+
+        // Loss from the viewer makes the relay state a backoff, which it still holds during the stall.
+        let relay = network.get_first_relay();
+        let link = relay.viewer_link.unwrap();
+        relay.endpoint.set_media_profile(link, MediaProfile::Viewer);
+        relay.receive_stride = 3;
+        let has_backoff = (0..60).any(|_| {
+            network.run_for(1);
+            network.get_first_relay().endpoint.get_status(link).unwrap().backoff >= Backoff::Heavy
+        });
+        assert!(has_backoff && network.used_relays.len() == 1);
+        let relay = network.get_first_relay();
+        (relay.receive_stride, relay.forwarding_interval_ms) = (1, 1_000_000);
+
+        let (mut frame_count, mut last_frame_ms, mut max_gap_ms) = (network.frame_counters.len(), 0, 0);
+        for time_ms in (0..5000).step_by(STEP_MS as usize) {
+            if time_ms == report_time_ms {
+                network.get_first_relay().endpoint.send(link, &Message::SourceLost);
+            }
+            network.run_for_ms(STEP_MS);
+            max_gap_ms = max_gap_ms.max(time_ms - last_frame_ms);
+            if network.frame_counters.len() > frame_count {
+                (frame_count, last_frame_ms) = (network.frame_counters.len(), time_ms);
+            }
+        }
+        assert!(max_gap_ms < 3000, "report_time_ms = {report_time_ms}, max_gap_ms = {max_gap_ms}");
+    }
 }
