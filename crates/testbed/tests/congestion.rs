@@ -136,7 +136,7 @@ fn simulate_link_change(seed: u64, link_fields: &str) -> Report {
 
 #[test]
 fn a_longer_route_with_jitter_delays_no_failover() {
-    for seed in [2, 5] {
+    for seed in [2, 5, 39, 86] {
         let report = simulate_link_change(seed, "rtt_ms = 200, loss_percent = 20, jitter_ms = 30");
         assert!(report.is_passed && report.viewers.total.deliveries.all.delivered_percent.unwrap() > 99.5, "{report}");
     }

@@ -406,8 +406,6 @@ impl Selector {
         else {
             return false;
         };
-        // The new link may pass the same queue. It keeps its video, because the queue may also be the old relay's.
-        endpoint.hold_backoff(now, self.attempts[index].link, self.get_backoff(endpoint).min(Backoff::Heavy));
         let mut attempt = self.attempts.remove(index);
         (attempt.phase, attempt.since) = (Phase::Activated, now);
         self.events.push_back(SelectorEvent::Activated(attempt.link));

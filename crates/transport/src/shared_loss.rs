@@ -2,7 +2,8 @@
 //!
 //! Such a queue adds too little delay to measure, and one link needs seconds to tell its drops from ordinary loss.
 //! Repair multiplies the load in that time. The share of links with such drops shows them within one round of reports.
-//! Peers can report false loss, so the result lengthens batches and keeps video omitted, but does not start omitting it.
+//! Peers can report false loss, so the result costs a playing viewer only delay. Video is withheld only from
+//! viewers that change relays, or that had lost it for a reason of their own.
 
 use std::time::Duration;
 

@@ -18,7 +18,7 @@ pub struct FrameCounts {
     pub accepted_count: u64,
     /// Genuine frames that arrived whole and were never accepted.
     pub undecoded_count: u64,
-    /// Those of them that first arrived behind a later, accepted frame while a relay was made to reorder frames.
+    /// Those of them that first arrived after a later frame was accepted, while a relay was made to reorder frames.
     pub reordered_count: u64,
     /// Due video frames.
     pub video_count: u64,

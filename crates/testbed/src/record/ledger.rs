@@ -18,6 +18,9 @@ const DEPARTURE_MARGIN: Duration = Duration::from_secs(1);
 /// Bounds the difference between the capture time of a frame and the estimate from its timestamp.
 const ESTIMATE_TOLERANCE: Duration = Duration::from_millis(100);
 
+/// The unit of [`AcceptedFrame::delay_ms`].
+const DELAY_RESOLUTION: Duration = Duration::from_millis(1);
+
 /// A frame that the receiver accepted.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct AcceptedFrame {
@@ -216,9 +219,14 @@ impl Ledger {
         let is_counted = |pending: &&PendingFrame| {
             tracks.contains(&pending.arrival.track) && interval.contains(&pending.capture_time)
         };
-        let is_reordered = |(time, later_counter)| {
+        let get_acceptance_time = |frame: &AcceptedFrame| {
+            grid.get_capture_time(frame.track, frame.index) + Duration::from_millis(frame.delay_ms.into())
+        };
+        let is_reordered = |(time, later_counter): (RunTime, u32)| {
             recorder.schedule.reordering_intervals.iter().any(|interval| interval.contains(&time))
-                && self.accepted.iter().any(|frame| frame.id.counter == later_counter)
+                && self.accepted.iter().any(|frame| {
+                    frame.id.counter == later_counter && get_acceptance_time(frame) <= time + DELAY_RESOLUTION
+                })
         };
         for pending in self.pending.iter().filter(is_counted) {
             let reordered_count = u64::from(pending.late_arrival.is_some_and(is_reordered));

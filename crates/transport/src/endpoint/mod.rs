@@ -18,7 +18,7 @@ use crate::handshake::{Initiator, Responder};
 use crate::link::{Link, LinkStatus};
 use crate::packet::{BodyType, ConnectionId};
 use crate::shared_loss::SharedLoss;
-use crate::{Backoff, DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
+use crate::{DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
 
 /// The low bits of a connection token and of a [`LinkId`] hold the slot index.
 const INDEX_BIT_COUNT: u32 = 20;
@@ -172,13 +172,6 @@ impl Endpoint {
     pub fn apply_rate_hint(&mut self, link: LinkId, rate: u32) {
         if let Some(link) = self.get_link_mut(link) {
             link.apply_rate_hint(rate.into());
-        }
-    }
-
-    /// Starts the new `link` with the `backoff` of another link, which probably shares its queue.
-    pub(crate) fn hold_backoff(&mut self, now: Instant, link: LinkId, backoff: Backoff) {
-        if let Some(link) = self.get_link_mut(link) {
-            link.hold_backoff(now, backoff);
         }
     }
 

@@ -17,11 +17,6 @@ impl Link {
         if self.may_back_off() { self.peer_backoff } else { Backoff::None }
     }
 
-    /// Holds `backoff` as if this link's arrivals required it.
-    pub fn hold_backoff(&mut self, now: Instant, backoff: Backoff) {
-        self.congestion.hold_backoff(now, backoff);
-    }
-
     /// Adds this link's latest loss to `shared_loss`, and follows the result.
     pub fn update_shared_loss(&mut self, now: Instant, shared_loss: &mut SharedLoss) {
         if !self.may_back_off() {
