@@ -1,5 +1,7 @@
 # Congestion of a queue that many links share
 
+This is the first design. [backoff.md](backoff.md) replaced its detector and removed the limit that its results show.
+
 ## Problem
 
 `separate-machines` had joins of 18 to 20 s. It looked like a failover regression, because the run kills three machines. That

@@ -43,12 +43,17 @@ A viewer holds the bundles behind an invalid one for 1.5 s, so that another rela
 after them, or had gaps itself, its bundles were accepted first and I6 then excluded the held ones. The viewer now uses the
 held bundles that precede an arriving bundle before that bundle.
 
-## 300132: the verdict, not changed
+## 300132 and 17: the verdict
 
 A relay that withholds and replays bundles starts at 3.90 s. Frames 304 to 307 of one viewer and 308 to 310 of another were
 captured at 3.80 to 3.87 s and were still at the relay. It withheld them, sent later frames, and replayed them at 4.33 and
 4.17 s. P4 forbids accepting them then. The verdict exempts this fault by capture time, so these 7 frames count as steady,
 and the schedule has only 224 steady frames. The timeline's share outside the exempt faults is 100%.
+
+Seed 17 failed in the same way after a change of timing. The verdict now also exempts a frame that first arrives during such a fault
+after a later frame was accepted. The first version required only that the later frame had arrived. An independent review showed with
+seed 82 that this hid frames which P4 allowed. A second review found the next version as strict as the old verdict on these seeds, apart
+from the forbidden frames, and asked for the order of acceptance and arrival to be checked, which it now is.
 
 ## 797: not fixed
 
@@ -79,3 +84,6 @@ Seeds 3000 to 7999 also showed two failures that `26e1074` has too. Both have 20
 | --- | --- |
 | 6168 | A joiner receives its first bundle after 4.4 s, without a relay fault |
 | 7782 | One viewer accepts nothing for 2.1 s, 10 s after the last event, and then continues without a gap |
+
+Both passed after later changes of timing, which does not show that their causes are gone. On `34c91f0`, seeds 2912 (a 3.8 s join) and
+410126 (98.8% decoded after two publisher kills; 98.9% on `19db4a7`) fail, and are not traced.

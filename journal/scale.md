@@ -2,11 +2,11 @@
 
 Machines have 8 vCPUs and an MTU of 1,500, with about 640 Mbit/s between two of them. Builds are lettered in order: A to D
 are earlier commits, E is the one just before F, and F is `c29a8a6`. G is F with a doubled stall timeout during repair; it
-did not help and was dropped. H (`ea3d6e0`) adds shared congestion control, I is `91e85b3`, and J is `19db4a7`. No run broke P1 to P4.
+did not help and was dropped. H (`ea3d6e0`) adds shared congestion control, I is `91e85b3`, J is `19db4a7`, and K (`34c91f0`) adds the [backoff](backoff.md). No run broke P1 to P4.
 
 ## The busy night
 
-`busy-night.toml` passed on A (20 machines), F, G and J (21 machines). Every run of `busy-night-faults.toml`:
+`busy-night.toml` passed on A (20 machines), F, G, J and K (21 machines). Every run of `busy-night-faults.toml`:
 
 | Build | Result | Bottleneck, and the change that followed |
 | --- | --- | --- |
@@ -19,6 +19,7 @@ did not help and was dropped. H (`ea3d6e0`) adds shared congestion control, I is
 | H | Passed: resumption p99 1,493 ms, restart 2,770 ms | The tail was the ingest relay's death: new links between relays started at 2 Mbit/s. A rate hint saved up to 180 ms at the median (simulated) |
 | I | Failed: resumption p99 2,089 ms | The zone that lost two relays was on a slow host, and its last relay saturated. See [congestion.md](congestion.md) |
 | J | Passed: resumption p99 1,403 ms, restart 3,312 ms | That zone had a faster host this time, so the run does not show that the change suffices on a slow one |
+| K | Passed: resumption p99 1,443 ms, restart 4,874 ms | A generator lagged by up to 956 ms, and some links backed off. Whether that or the hosts slowed the restart was not separated |
 
 Staying in the zone costs balance: where a zone lost two of its three relays, the third carried 3.04 times the mean, against a
 target of 1.3. Meeting it would send about 1.8 Gbit/s over that machine's 640 Mbit/s (computed). Moving viewers back to a
@@ -29,7 +30,7 @@ recovered relay was not built: it would not lower the peak, and each move counts
 200,000 viewers at 132 kbit/s passed on B, with 4,923 viewers per core against 4,612 for 40,000, on F, with 5,446 against 5,577,
 and on J, with 4,912 against 4,826. Each pair ran on other hosts.
 
-## Relays and clients on separate machines: unresolved
+## Relays and clients on separate machines
 
 25 server machines and 25 client machines; three server machines are killed at the peak.
 
@@ -45,23 +46,40 @@ and on J, with 4,912 against 4,826. Each pair ran on other hosts.
 | H | 132 | Failed P5 by one join | 6,109 ms | 99.69% |
 | J | 132 | Passed | 2,753 ms | 99.82% |
 | J | 132 | Failed P5: the slowest client machine collapsed, and the servers omitted video | 28.9 s | 97.4% |
+| K | 132 | Passed, with 4 vCPUs for each server instead of 8, and with the three machines destroyed | 1,514 ms | 99.996% |
 
 The first guess was a limit in bytes, and the second a regression in failover. Each machine's own record showed a limit in
-datagrams on the slowest hosts; [congestion.md](congestion.md) has the diagnosis and what it fixed. This layout remains beyond what
-the network carries reliably, at any bitrate tried.
+datagrams on the slowest hosts; [congestion.md](congestion.md) has the diagnosis and what it fixed. Up to J, this layout was beyond
+what the network carried reliably, at any bitrate tried.
 
 About the same cores as 60 server and 50 client machines halve each machine's datagrams. There J passed at 132, 332 and
 532 kbit/s, one run each, with seven machines killed. Video was first omitted at 332, and 0.38% was frozen at 532. No higher rate was tried.
 
 That layout is an additional configuration, and no replacement. A second opinion found it less strict, because it removes the
-condition under which the product's own repair and failover traffic collapses the network. The failure on 25 and 25 machines is
-therefore open. Its delivery fell to 76% on every client machine, so the servers' links were full too. In both layouts a machine
-was lost by SIGKILL of its processes, with its kernel still running.
+condition under which the product's own repair and failover traffic collapses the network. In J's failure, delivery fell to 76%
+on every client machine, so the servers' links were full too. Up to J, a machine was lost by SIGKILL of its processes.
+
+K ran once on 25 and 25, and J passed one of two runs there, so that run alone is weak evidence. The alternated runs on two machines in
+[backoff.md](backoff.md) show the difference. In K's run 19 of the 22 remaining servers dropped 700 to 53,000 datagrams at their interface.
+The 60 and 50 layout, `five-nights` and a higher bitrate were not run on K, for lack of machine time.
 
 ## Cost of the congestion changes
 
 Three alternated runs on an idle 32-core machine, in viewers per core, F against J: 5,050–6,065 against 5,423–6,458 on clean links, and
 4,178–4,637 against 3,913–4,525 on lossy ones. The ranges overlap, but J was 2 to 8% lower in each lossy pair.
+
+## Cost of the backoff
+
+Alternated runs, J against K, in viewers per core: 5,310–6,314 against 5,681–6,799 on clean links (six runs each), and 3,583–4,156
+against 3,744–3,957 on lossy ones (three). With 4,000 clean viewers each build failed one run of six: J its delay bound, and K a
+verdict whose text was not kept. Passing runs had joins of up to 2.8 s, because the full relay refuses newcomers during the ramp.
+
+## Balance in a rolling restart
+
+A viewer compared two relays, so a restarted relay got only 2 in 11 of the next drained relay's viewers, and the busiest reached 1.50
+times the mean. A drain leaves time to compare five. Each load is raised by a random 0 to 25%, or all viewers would pick the same
+one of many equal relays. The result is 1.25 (1.49–1.54 to 1.26–1.27 in three simulated seeds). Moving playing viewers by the loads
+that relays state was rejected, because a hostile relay could then collect the whole audience.
 
 ## Large keyframes
 
