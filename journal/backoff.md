@@ -21,7 +21,7 @@ killed). Three alternated runs; the new build is `e586a8d`, before the correctio
 | Build | Frames delivered | Slowest join, s | Server's peak datagrams/s | P5 |
 | --- | --- | --- | --- | --- |
 | `19db4a7` | 54.7, 81.2, 67.6% | 24.4, 14.5, 12.2 | 222,000–281,000 | Violated in all |
-| With the backoff | 99.9, 99.8, 98.8% | 1.3, 1.4, 2.2 | 116,000–132,000 | Held in all |
+| With the backoff | 99.9, 99.8, 98.8% | 1.3, 1.4, 2.2 | 115,000–132,000 | Held in all |
 
 At 1.5 times the share on those machines both passed, and the backoff raised the delay p99 from 346 to 694 ms (one run each).
 
@@ -84,5 +84,5 @@ reduction or the redirects, and a longer hold.
 - Subscribers with a tenth of a worker's links can keep its clients backed off by intermittent false reports. With 30% lying, viewers
   that failed over to that relay had no video for about 20 s. The threat model states this.
 - A relay that states a backoff and reports a lost source holds a viewer for 2.4 s instead of 1.4 s.
-- Load on the receiving machine looks like a queue. `evening` on a shared machine backed off about 0.4% of its batches (computed).
+- Load on the receiving machine looks like a queue. `evening` on a shared machine backed off 17,000 batches, and none on an idle one.
 - `Path::check_congestion` still has its own thresholds, for the pacing rate. Disabling its reduction cost the congested-uplink case 0.5% of frames.

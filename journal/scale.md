@@ -60,7 +60,7 @@ condition under which the product's own repair and failover traffic collapses th
 on every client machine, so the servers' links were full too. Up to J, a machine was lost by SIGKILL of its processes.
 
 K ran once on 25 and 25, and J passed one of two runs there, so that run alone is weak evidence. The alternated runs on two machines in
-[backoff.md](backoff.md) show the difference. In K's run 19 of the 22 remaining servers dropped 700 to 53,000 datagrams at their interface.
+[backoff.md](backoff.md) show the difference. In K's run 18 of the 22 remaining servers dropped 700 to 53,000 datagrams at their interface.
 The 60 and 50 layout, `five-nights` and a higher bitrate were not run on K, for lack of machine time.
 
 ## Cost of the congestion changes

@@ -1,8 +1,8 @@
-//! How far a link reduces its load while a queue stands on its path. See `journal/congestion.md`.
+//! How far a link reduces its load while a queue stands on its path. See `journal/backoff.md`.
 
 use std::time::Duration;
 
-/// Every packet states the backoff that its sender has detected the need for, and both ends follow the higher of the two.
+/// Every packet states its sender's backoff, and both ends follow the higher of the two.
 ///
 /// Many networks are limited in datagrams rather than bytes. Larger batches and fewer retries relieve those at the cost
 /// of delay only, so they come before the omission of video.

@@ -1,4 +1,4 @@
-//! Detects a queue that a link shares with many others, such as a relay's uplink. See `journal/congestion.md`.
+//! Detects a queue that a link shares with many others, such as a relay's uplink. See `journal/backoff.md`.
 //!
 //! Such a bottleneck is much faster than one link, so it does not spread packet trains and no rate estimate shows it.
 //! The receiver evaluates its arrivals, because a report would itself wait in the queue. Links differ in their
@@ -28,7 +28,6 @@ const TRIAL_DURATION: Duration = Duration::from_millis(500);
 /// A period for loss has at least this length and this many packets.
 const LOSS_PERIOD: Duration = Duration::from_millis(300);
 const MIN_PERIOD_PACKET_COUNT: f64 = 8.0;
-
 /// Loss above these shares is an overflow: with no other evidence, with a standing delay or a backoff, and with
 /// both. Repair handles any lower loss.
 const OVERFLOW_LOSS: f64 = 0.45;
@@ -39,9 +38,8 @@ const LOSS_DEVIATION: f64 = 0.4;
 /// The range of the overflow scores at which links count as congested. An overflowing period adds 1 and another
 /// subtracts 1, so an outage, which touches two periods, stays below the range.
 const OVERFLOW_THRESHOLDS: [f64; 2] = [2.5, 5.0];
-/// What an overflowing period with such evidence adds. One such period on a longer route can be random.
+/// What an overflowing period with such evidence adds. One such period on a longer route can be random loss.
 const DELAYED_OVERFLOW_SCORE: f64 = 2.0;
-
 /// How long a link keeps a backoff before it takes the next lower one. Those with the lowest thresholds recover last.
 const HOLD_DURATIONS_S: [f64; 2] = [6.0, 2.0];
 
@@ -118,7 +116,6 @@ impl CongestionDetector {
         self.least_delay = self.least_delay.min(queue_delay);
         self.counts.expected_count += f64::from(skipped_count) + 1.0;
         self.counts.received_count += 1.0;
-
         if now >= self.loss_period_end && self.counts.expected_count >= MIN_PERIOD_PACKET_COUNT {
             self.evaluate_loss(now);
             self.loss_period_end = now + LOSS_PERIOD;

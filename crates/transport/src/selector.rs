@@ -22,7 +22,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(900);
 const COMPARISON_DELAY: Duration = Duration::from_millis(25);
 /// A race has this many candidates while the relay in use is draining, so that it finds a relay that has restarted.
 const WIDE_RACE_COUNT: usize = 5;
-/// In such a race each load is raised by a random share of up to this, or all viewers would pick the same of many equal relays.
+/// In such a race each load is raised by a random share of up to this, so that viewers spread over equal relays.
 const WIDE_RACE_DITHER: f64 = 0.25;
 /// A candidate that failed or was full is not tried again for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(500);

@@ -1,8 +1,8 @@
-//! Detects a short queue that overflows on an endpoint's own uplink. See `journal/congestion.md`.
+//! Detects a short queue that overflows on an endpoint's own uplink. See `journal/backoff.md`.
 //!
 //! Such a queue adds too little delay to measure, and one link needs seconds to tell its drops from ordinary loss.
 //! Repair multiplies the load in that time. The share of links with such drops shows them within one round of reports.
-//! Peers can report false loss, so the result costs a playing viewer only delay. Video is withheld only from
+//! Peers can report false loss, so the result costs a playing viewer little but delay. Video is withheld only from
 //! viewers that change relays, or that had lost it for a reason of their own.
 
 use std::time::Duration;

@@ -258,7 +258,6 @@ impl Endpoint {
                 get_bundles().into_iter().flat_map(|bundle| tap.rewrite(now, link, Flow::Media, bundle)).collect();
             Batch::new(bundles.iter())
         });
-
         self.mark_ready(link);
         if let Some(link) = find_link_mut(&mut self.slots, link) {
             link.update_shared_loss(now, &mut self.shared_loss);

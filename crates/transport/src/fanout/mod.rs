@@ -155,7 +155,6 @@ impl Fanout {
     /// A crowd of such viewers can saturate the owner or its network. They then get no video until the next keyframe.
     pub fn resume_viewer(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
         let current_duration = self.scan_index.map_or(Duration::ZERO, |_| now - self.scan_start);
-
         if (endpoint.has_shared_loss(now) || self.scan_duration.max(current_duration) >= MAX_SCAN_DURATION)
             && let Some(feed) = self.feeds.get_mut(&link)
         {

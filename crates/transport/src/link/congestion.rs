@@ -42,7 +42,6 @@ impl Link {
         if !self.may_back_off() {
             return;
         }
-
         let previous_backoff = self.congestion.backoff();
         self.congestion.record_packet(now, self.arrivals.get_shared_queue_delay(), skipped_count, self.path.base_rtt());
         if self.congestion.backoff() > previous_backoff {
