@@ -36,6 +36,10 @@ const MIN_SPREAD_TRAIN_COUNT: u8 = 2;
 const TRAIN_RATE_FACTOR: f64 = 950.0;
 /// One train raises the rate by at most this factor.
 const MAX_RATE_INCREASE: f64 = 4.0;
+/// The trains that one stall of the path or the receiver compressed are reported within this time.
+const COMPRESSION_WINDOW: Duration = Duration::from_millis(200);
+/// A train that may be compressed raises the rate by at most this factor.
+const MAX_UNCONFIRMED_INCREASE: f64 = 1.1;
 /// A lower bound within this factor of the measured rate confirms the bottleneck.
 const CONFIRMATION_RATIO: f64 = 1.5;
 /// A congested period lowers the rate by at least this factor, unless its trains were fast.
@@ -86,6 +90,8 @@ pub struct Path {
     recent_train: (Train, Instant),
     /// Consecutive reports whose train was spread.
     spread_train_count: u8,
+    /// Since when every train has been faster than its queue delay can prove.
+    fast_trains_start: Option<Instant>,
     loss_sample: Option<PacketCounts>,
     tokens: f64,
     last_refill: Option<Instant>,
@@ -106,6 +112,7 @@ impl Path {
             period: Period::default(),
             recent_train: Default::default(),
             spread_train_count: 0,
+            fast_trains_start: None,
             loss_sample: None,
             tokens: INITIAL_BURST_LENGTH,
             last_refill: None,
@@ -162,7 +169,7 @@ impl Path {
         }
         self.update_rtt(to_timestamp(now).wrapping_sub(report.echoed_timestamp) as i16);
         self.update_loss(now, &report);
-        self.apply_train(now, report.train);
+        self.apply_train(now, report.train, report.queue_delays_ms.map_or(0, |(_, greatest)| greatest));
         self.check_congestion(now, &report);
         self.last_report = report;
     }
@@ -188,7 +195,7 @@ impl Path {
     }
 
     /// A train sets the rate if the bottleneck spread it, and otherwise gives a lower bound.
-    fn apply_train(&mut self, now: Instant, train: Train) {
+    fn apply_train(&mut self, now: Instant, train: Train, queue_delay_ms: u16) {
         if train.get_rate_bound() > self.recent_train.0.get_rate_bound()
             || now > self.recent_train.1 + TRAIN_WINDOW + self.rtt
         {
@@ -206,12 +213,27 @@ impl Path {
         } else {
             train.get_rate_bound()
         };
+        let rate = self.limit_compressed_rate(now, rate, train, queue_delay_ms);
         if is_conclusive || rate > self.rate {
             self.set_rate(
                 rate.min(self.rate * MAX_RATE_INCREASE),
                 is_conclusive || (self.is_rate_measured && rate < self.rate * CONFIRMATION_RATIO),
             );
         }
+    }
+
+    /// Returns `rate`, which `train` suggests, or less if a stall of `queue_delay_ms` may have compressed the train.
+    ///
+    /// Packets that waited behind the bottleneck arrive together, and pacing at their rate would overflow its queue.
+    fn limit_compressed_rate(&mut self, now: Instant, rate: f64, train: Train, queue_delay_ms: u16) -> f64 {
+        let proven_rate = Train { spread_ms: train.spread_ms.max(queue_delay_ms), ..train }.get_rate_bound();
+        let limit = proven_rate.max(self.rate * MAX_UNCONFIRMED_INCREASE);
+        if train.length > 0 {
+            self.fast_trains_start = (rate > limit).then(|| self.fast_trains_start.unwrap_or(now));
+        }
+        let is_suspect = self.is_rate_measured || queue_delay_ms >= STANDING_QUEUE_MS;
+        let is_confirmed = self.fast_trains_start.is_some_and(|start| now > start + COMPRESSION_WINDOW);
+        if is_suspect && !is_confirmed { rate.min(limit) } else { rate }
     }
 
     /// Lowers the rate to what the path delivers if its queue overflowed, or never drained, during a whole period.

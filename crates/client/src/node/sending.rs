@@ -69,13 +69,11 @@ impl Outgoing {
         (self.last_bundle, self.open_length) = (now, None);
     }
 
-    /// Returns how long `link` needs for the unsent bundles. It is zero unless `link` is healthy.
+    /// Returns how long `link` needs for the unsent bundles. It is zero once the relay has been silent for 2 s, and
+    /// not before, because an unpaced source would overflow the cache in any moment without backpressure.
     pub fn get_backlog(&self, now: Instant, link: Option<LinkId>, uplink: &Uplink) -> Duration {
-        let healthy_link = link.filter(|link| uplink.get_healthy_links(now).contains(link));
         let extra_length = self.open_length.unwrap_or(0) * OPEN_BUNDLE_WEIGHT;
-        healthy_link
-            .and_then(|link| self.fanout.get_backlog(now, link, extra_length, &uplink.endpoint))
-            .unwrap_or_default()
+        link.and_then(|link| self.fanout.get_backlog(now, link, extra_length, &uplink.endpoint)).unwrap_or_default()
     }
 
     /// Returns the bits per second to report for an estimate of `rate` bytes per second, if it has changed enough.

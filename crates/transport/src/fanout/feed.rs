@@ -30,6 +30,11 @@ const MAX_PROBE_LENGTH: f64 = 24_000.0;
 const MAX_BATCH_DURATION_S: f64 = 0.2;
 const MAX_BATCH_LENGTH: f64 = 90_000.0;
 
+/// Returns whether a feed sends nothing to the link with this `status` until its peer speaks again.
+pub fn is_peer_silent(now: Instant, status: &LinkStatus) -> bool {
+    now - status.last_received > SILENCE_LIMIT + status.rtt
+}
+
 pub struct Feed {
     /// The cache index of the next bundle to send.
     pub next_index: u64,
@@ -74,7 +79,7 @@ impl Feed {
             self.next_index = end_index;
             return false;
         };
-        if now - status.last_received > SILENCE_LIMIT + status.rtt {
+        if is_peer_silent(now, &status) {
             self.next_send = now + PROBE_INTERVAL;
             return false;
         }

@@ -12,7 +12,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use self::cache::{Cache, MAX_CACHED_LENGTH};
-use self::feed::Feed;
+use self::feed::{Feed, is_peer_silent};
 use crate::message::Start;
 use crate::{Endpoint, LinkId};
 
@@ -90,7 +90,7 @@ impl Fanout {
     }
 
     /// Returns how long `link` needs for the media that it has not sent and for `extra_length` more bytes, or `None`
-    /// if it is not established.
+    /// if it is not established or its peer has been silent for so long that it gets no media.
     ///
     /// The rate counts as at most one cache capacity per second, so a backlog below 1 s fits the cache.
     pub fn get_backlog(
@@ -100,7 +100,7 @@ impl Fanout {
         extra_length: usize,
         endpoint: &Endpoint,
     ) -> Option<Duration> {
-        let status = endpoint.get_status(link)?;
+        let status = endpoint.get_status(link).filter(|status| !is_peer_silent(now, status))?;
         let unsent_length = match self.feeds.get(&link) {
             Some(feed) => feed.get_unsent_length(&self.cache) + status.queued_media_length,
             None => {

@@ -18,6 +18,8 @@ pub(crate) use sender::{FlowSender, Urgency};
 
 /// The most blocks between a flow's oldest undelivered block and its newest.
 const WINDOW_BLOCK_COUNT: usize = 256;
+/// The media deadline applies to repair. A block's first burst, which the pacer or a stall can delay, may take this long.
+const MAX_FIRST_BURST_DURATION: Duration = Duration::from_secs(2);
 /// What a viewer's last hop may spend on batching and repair together.
 const VIEWER_DELAY_BUDGET: Duration = Duration::from_millis(360);
 /// The publisher's bundle interval. Send intervals are multiples of it, so that a batch leaves as a bundle arrives.

@@ -8,7 +8,7 @@ use blindrelay_proto::Instant;
 use bytes::Bytes;
 
 use super::block::split_messages;
-use super::{Flow, WINDOW_BLOCK_COUNT};
+use super::{Flow, MAX_FIRST_BURST_DURATION, WINDOW_BLOCK_COUNT};
 use crate::packet::{RepairRequest, SymbolHeader};
 use crate::{Backoff, DropReason, MAX_MESSAGE_LENGTH};
 
@@ -101,8 +101,8 @@ impl PartialBlock {
 /// One position in the window.
 struct Slot {
     block: Option<PartialBlock>,
-    /// When the block was first known to exist.
-    noticed: Instant,
+    /// When the block was first known to exist, or when it last got a symbol as the newest block.
+    wait_start: Instant,
     next_request: Instant,
     round: u8,
     /// Copies of the current round that are still to be sent; at 0 the next request starts a new round.
@@ -158,12 +158,13 @@ impl FlowReceiver {
         while self.slots.len() <= offset {
             self.slots.push_back(Slot {
                 block: None,
-                noticed: now,
+                wait_start: now,
                 next_request: now,
                 round: 0,
                 remaining_copy_count: 0,
             });
         }
+        let is_newest = offset + 1 == self.slots.len();
         let slot = &mut self.slots[offset];
         if slot.is_complete() {
             return Ok(());
@@ -183,6 +184,9 @@ impl FlowReceiver {
         };
         if block.symbol_length != symbol.len() || block.header.source_count != header.source_count {
             return Err(DropReason::MalformedDatagram);
+        }
+        if is_newest {
+            slot.wait_start = now;
         }
         slot.next_request = request_time;
         slot.remaining_copy_count = 0;
@@ -227,9 +231,11 @@ impl FlowReceiver {
         self.slots.pop_front()?.block.inspect(|block| self.buffered_length -= block.get_length())
     }
 
-    /// Returns since when the next block has been missing.
-    pub fn get_blocked_since(&self) -> Option<Instant> {
-        self.slots.front().map(|slot| slot.noticed)
+    /// Returns when the next block has been missing for `deadline`. One that delays no other block may still be in its
+    /// first burst, and gets the time for that.
+    pub fn get_skip_time(&self, deadline: Duration) -> Option<Instant> {
+        let timeout = if self.slots.len() > 1 { deadline } else { deadline.max(MAX_FIRST_BURST_DURATION) };
+        self.slots.front().map(|slot| slot.wait_start + timeout)
     }
 
     pub fn get_request_time(&self) -> Option<Instant> {

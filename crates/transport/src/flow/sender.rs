@@ -7,9 +7,9 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use bytes::Bytes;
 
-use super::WINDOW_BLOCK_COUNT;
 use super::block::{Batch, Block, MAX_BATCH_MESSAGE_COUNT};
 use super::redundancy::get_symbol_count;
+use super::{MAX_FIRST_BURST_DURATION, WINDOW_BLOCK_COUNT};
 use crate::Backoff;
 use crate::packet::{DATA_OVERHEAD, RepairRequest, SYMBOL_HEADER_LENGTH, SymbolHeader};
 use crate::path::Path;
@@ -43,6 +43,7 @@ struct SentBlock {
     planned_count: usize,
     last_sent: Instant,
     queued: Instant,
+    first_burst_end: Option<Instant>,
     answered_round: u8,
     answer_count: u8,
 }
@@ -50,6 +51,13 @@ struct SentBlock {
 impl SentBlock {
     fn get_datagram_length(&self) -> usize {
         DATA_OVERHEAD + SYMBOL_HEADER_LENGTH + self.block.symbol_length()
+    }
+
+    fn get_expiry(&self, repair_duration: Duration) -> Instant {
+        match self.first_burst_end {
+            Some(end) => end + repair_duration,
+            None => self.queued + repair_duration.max(MAX_FIRST_BURST_DURATION),
+        }
     }
 
     fn get_due_length(&self) -> usize {
@@ -94,6 +102,7 @@ impl FlowSender {
                 planned_count: get_symbol_count(block.source_count(), loss, failure_target),
                 last_sent: Instant::ZERO,
                 queued: now,
+                first_burst_end: None,
                 answered_round: 0,
                 answer_count: 0,
             };
@@ -169,9 +178,9 @@ impl FlowSender {
         }
     }
 
-    /// Forgets the blocks that were queued before `cutoff`.
-    pub fn expire_blocks(&mut self, cutoff: Instant) {
-        while self.blocks.front().is_some_and(|block| block.queued < cutoff) {
+    /// Forgets the blocks whose first burst ended more than `repair_duration` ago, or is overdue.
+    pub fn expire_blocks(&mut self, now: Instant, repair_duration: Duration) {
+        while self.blocks.front().is_some_and(|block| block.get_expiry(repair_duration) < now) {
             self.remove_oldest_block();
         }
     }
@@ -259,6 +268,9 @@ impl FlowSender {
             );
             block.sent_count += count;
             block.last_sent = now;
+            if block.sent_count == block.planned_count {
+                block.first_burst_end.get_or_insert(now);
+            }
 
             path.consume_tokens(count * length);
             self.due_length -= count * length;

@@ -14,7 +14,6 @@ use bytes::Bytes;
 pub(crate) use receive::Delivery;
 
 use crate::arrivals::Arrivals;
-
 use crate::cipher::{PacketOpener, PacketSealer};
 use crate::congestion::CongestionDetector;
 use crate::flow::{Batch, Flow, FlowReceiver, FlowSender, MediaProfile, ReceiveLimits, Urgency};
@@ -139,7 +138,6 @@ impl Link {
             path: Path::new(rtt),
             congestion: CongestionDetector::new(secrets.transcript_hash[0]),
             peer_backoff: Backoff::None,
-
             arrivals: Arrivals::default(),
             senders: Default::default(),
             receivers: Default::default(),
@@ -219,7 +217,7 @@ impl Link {
     }
 
     pub fn push_media(&mut self, now: Instant, batch: &Batch, is_constrained: bool) {
-        // A call keeps its redundancy and its rounds of repair, because its deadline is short. So does a joiner's keyframe.
+        // A call keeps its failure target and its rounds of repair, because its deadline is short.
         let saves_datagrams = self.get_backoff().is_active() && self.profile == MediaProfile::Viewer;
         self.is_repair_limited = saves_datagrams && is_constrained && self.get_send_backoff() == Backoff::Congested;
         let failure_target = if is_constrained || saves_datagrams {

@@ -72,8 +72,7 @@ impl Link {
             self.skip_media_blocks(1, counters, deliver);
         }
         let repair_duration = if self.is_repair_limited { self.path.rtt() / 2 } else { self.get_media_deadline() };
-        let media_cutoff = now - (repair_duration + self.path.rtt());
-        self.senders[Flow::Media as usize].expire_blocks(media_cutoff);
+        self.senders[Flow::Media as usize].expire_blocks(now, repair_duration + self.path.rtt());
         self.path.refill_tokens(now);
 
         let is_paced_due = self.get_release_time().is_some_and(|release_time| release_time <= now);
@@ -192,7 +191,7 @@ impl Link {
     }
 
     fn get_skip_time(&self) -> Option<Instant> {
-        self.receivers[Flow::Media as usize].get_blocked_since().map(|since| since + self.get_media_deadline())
+        self.receivers[Flow::Media as usize].get_skip_time(self.get_media_deadline())
     }
 
     fn get_ping_time(&self) -> Option<Instant> {

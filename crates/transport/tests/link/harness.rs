@@ -29,6 +29,8 @@ pub struct Pair {
     pub client_datagrams: Vec<Vec<u8>>,
     /// The bytes that the server sent to addresses other than the client's.
     pub stray_length: usize,
+    /// While this is set, the client does not run, and its impaired link holds what arrives.
+    pub is_client_stalled: bool,
 }
 
 impl Pair {
@@ -50,6 +52,7 @@ impl Pair {
             client_link,
             client_datagrams: Vec::new(),
             stray_length: 0,
+            is_client_stalled: false,
         };
         pair.set_profile(profile);
         pair.server_link = loop {
@@ -86,7 +89,7 @@ impl Pair {
             }
         }
         outbox.clear();
-        if self.client.poll_timeout().is_some_and(|timeout| timeout <= self.now.instant) {
+        if !self.is_client_stalled && self.client.poll_timeout().is_some_and(|timeout| timeout <= self.now.instant) {
             self.client.advance(self.now, &mut outbox);
         }
         for datagram in outbox.iter().flat_map(|transmit| transmit.datagrams()) {

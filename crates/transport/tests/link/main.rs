@@ -4,3 +4,4 @@ mod guards;
 mod harness;
 mod media;
 mod messages;
+mod saturation;

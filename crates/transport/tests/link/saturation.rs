@@ -1,0 +1,120 @@
+//! A sender that keeps its bottleneck busy, as backpressure makes an unpaced one do.
+
+use std::time::Duration;
+
+use blindrelay_net::impairment::LinkProfile;
+use blindrelay_proto::bundle::{Entry, FrameHeader};
+use blindrelay_proto::{Bundle, StreamId, Track};
+use blindrelay_transport::message::Start;
+use blindrelay_transport::{Fanout, MediaProfile};
+
+use crate::harness::{Pair, create_profile};
+
+const MAX_BACKLOG: Duration = Duration::from_millis(500);
+const BUNDLE_INTERVAL_MS: u64 = 40;
+const FRAME: [u8; 4000] = [0; 4000];
+
+/// The server sends and the client receives.
+struct Transfer {
+    pair: Pair,
+    fanout: Fanout,
+    sent_count: u64,
+    received_count: u64,
+}
+
+impl Transfer {
+    fn start(media_profile: MediaProfile, bandwidth_kbps: f64, seed: u64) -> Self {
+        let mut pair = Pair::connect(LinkProfile { bandwidth_kbps, ..create_profile(0.0, 30.0) }, seed);
+        pair.server.set_media_profile(pair.server_link, media_profile);
+        pair.client.node_mut().set_media_profile(pair.client_link, media_profile);
+        let mut fanout = Fanout::new(StreamId([0; 16]));
+        fanout.subscribe(pair.now.instant, pair.server_link, Start::Recent(0));
+        Self { pair, fanout, sent_count: 0, received_count: 0 }
+    }
+
+    /// Appends a bundle that takes a fifth of the remaining backlog, as the SDK does.
+    fn append_bundle(&mut self) {
+        let Self { pair, fanout, sent_count, .. } = self;
+        let has_room = |frame_count: &usize| {
+            let backlog =
+                fanout.get_backlog(pair.now.instant, pair.server_link, 5 * frame_count * FRAME.len(), &pair.server);
+            backlog.unwrap() <= MAX_BACKLOG
+        };
+        let header = FrameHeader { track: Track::Data, is_keyframe: false, timestamp_ms: 0 };
+        let entries: Vec<_> = (0..).take_while(has_room).map(|_| Entry::Frame(header, &FRAME)).collect();
+        if !entries.is_empty() {
+            *sent_count += 1;
+            let bundle = Bundle { incarnation: 1, sequence: *sent_count, heartbeat: None, signature: None, entries };
+            fanout.append(pair.now.instant, bundle.encode().into(), &bundle, None);
+        }
+    }
+
+    fn run_for(&mut self, duration_ms: u64, has_input: bool) {
+        for elapsed_ms in 0..duration_ms {
+            if has_input && elapsed_ms.is_multiple_of(BUNDLE_INTERVAL_MS) {
+                self.append_bundle();
+            }
+            self.fanout.advance(self.pair.now.instant, &mut self.pair.server);
+            self.received_count += self.pair.run_for(1).len() as u64;
+        }
+    }
+
+    /// Goes on for 3 s, lets the backlog drain, and returns how many bundles did not arrive.
+    fn count_lost_bundles(mut self) -> u64 {
+        self.run_for(3000, true);
+        self.run_for(4000, false);
+        assert!(self.sent_count >= 15, "sent_count is {}", self.sent_count);
+        self.sent_count - self.received_count
+    }
+}
+
+#[test]
+fn stall_of_the_receiver_does_not_raise_the_measured_rate() {
+    for (seed, stall_ms) in (0..).zip([50, 100, 300, 600].repeat(5)) {
+        let mut transfer = Transfer::start(MediaProfile::Call, 1600.0, seed);
+        transfer.run_for(1000 + seed * 7, true);
+        transfer.pair.is_client_stalled = true;
+        transfer.run_for(stall_ms, true);
+        transfer.pair.is_client_stalled = false;
+        for _ in 0..20 {
+            transfer.run_for(BUNDLE_INTERVAL_MS, true);
+            let rate_kbps = transfer.pair.server.get_status(transfer.pair.server_link).unwrap().rate / 125.0;
+            assert!(rate_kbps < 2400.0, "rate_kbps is {rate_kbps} for seed {seed} and stall_ms {stall_ms}");
+        }
+        assert_eq!(transfer.count_lost_bundles(), 0, "seed {seed}, stall_ms {stall_ms}");
+    }
+}
+
+#[test]
+fn stall_of_both_ends_beyond_the_media_deadline_loses_no_bundle() {
+    for media_profile in [MediaProfile::Call, MediaProfile::Backbone] {
+        for seed in 0..10 {
+            let mut transfer = Transfer::start(media_profile, 1600.0, seed);
+            transfer.run_for(1000 + seed * 17, true);
+            transfer.pair.now.instant += Duration::from_millis(1100);
+            assert_eq!(transfer.count_lost_bundles(), 0, "{media_profile:?}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn link_at_a_fifth_of_the_initial_rate_loses_no_bundle() {
+    for media_profile in [MediaProfile::Call, MediaProfile::Backbone] {
+        for seed in 0..10 {
+            let transfer = Transfer::start(media_profile, 400.0, seed);
+            assert_eq!(transfer.count_lost_bundles(), 0, "{media_profile:?}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn backlog_counts_until_the_peer_has_been_silent_for_two_seconds() {
+    let mut transfer = Transfer::start(MediaProfile::Backbone, 1600.0, 1);
+    transfer.run_for(1000, true);
+    transfer.pair.is_client_stalled = true;
+    for (duration_ms, expects_backlog) in [(1800, true), (600, false)] {
+        transfer.run_for(duration_ms, false);
+        let Transfer { pair, fanout, .. } = &transfer;
+        assert_eq!(fanout.get_backlog(pair.now.instant, pair.server_link, 0, &pair.server).is_some(), expects_backlog);
+    }
+}
