@@ -13,6 +13,7 @@ use rand::{Rng, RngExt};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
+use crate::check::leak::{PATTERN_LENGTH, Pattern};
 use crate::plan::create_generator;
 use crate::record::{CaptureGrid, Payload, RunTime, Stamp, compute_marker};
 use crate::scenario::MediaProfile;
@@ -22,6 +23,10 @@ const VIDEO_FRAMES_PER_S: f64 = 30.0;
 const VIDEO_SIZE_SIGMA: f64 = 0.3;
 /// Six little-endian `u32`: source, instance, index, sequence, microseconds from capture to send, checksum.
 const HEADER_LENGTH: usize = 24;
+/// The header and the whole marker. The P1 search could not find the plaintext of a shorter payload.
+const MIN_PAYLOAD_LENGTH: usize = HEADER_LENGTH + PATTERN_LENGTH;
+/// The least audio bitrate at which every payload contains the plaintext marker.
+pub(crate) const MIN_AUDIO_KBPS: f64 = MIN_PAYLOAD_LENGTH as f64 * AUDIO_FRAMES_PER_S / 125.0;
 /// Small enough to stay in the CPU cache of a generator.
 const POOL_LENGTH: usize = 32 * 1024;
 /// A sender that was frozen for longer than this skips the frames that it missed, as a capture device would.
@@ -31,7 +36,7 @@ const MAX_RATE_CORRECTION: f64 = 0.25;
 
 /// The bytes that the payloads of a run consist of. A relay process must never create it.
 pub struct MediaPool {
-    marker: [u8; 16],
+    marker: Pattern,
     bytes: Vec<u8>,
 }
 
@@ -138,13 +143,13 @@ impl VideoEncoder {
         let deviation: f64 = self.generator.sample(StandardNormal);
         let factor = (VIDEO_SIZE_SIGMA * (deviation - VIDEO_SIZE_SIGMA / 2.0)).exp();
         let mean_length = self.mean_delta_length * if is_keyframe { self.keyframe_size_ratio } else { 1.0 };
-        let length = ((mean_length * factor).round() as usize).clamp(HEADER_LENGTH, MAX_FRAME_LENGTH);
+        let length = ((mean_length * factor).round() as usize).clamp(MIN_PAYLOAD_LENGTH, MAX_FRAME_LENGTH);
         self.surplus_length += length as f64 - self.mean_length;
         (length, is_keyframe)
     }
 }
 
-/// One instance of a sender's microphone and camera. Audio below 16 kbit/s has room for only a part of the marker.
+/// One instance of a sender's microphone and camera.
 pub struct MediaSource {
     pool: Arc<MediaPool>,
     id: u32,
@@ -219,7 +224,7 @@ impl MediaSource {
             self.encoder.encode_frame()
         } else {
             let get_total_length = |frame_count: u32| (f64::from(frame_count) * self.mean_audio_length) as usize;
-            ((get_total_length(index + 1) - get_total_length(index)).max(HEADER_LENGTH), false)
+            ((get_total_length(index + 1) - get_total_length(index)).max(MIN_PAYLOAD_LENGTH), false)
         };
         let fields = [self.id, self.instance, index, self.sequence, (now - capture_time).as_micros() as u32];
         self.next_indices[track as usize] += 1;
@@ -258,6 +263,17 @@ mod tests {
         assert_eq!(measure_kbps(Track::Audio), 33.0);
         assert!((measure_kbps(Track::Video) - 1200.0).abs() < 2.0, "{} kbit/s", measure_kbps(Track::Video));
         assert_eq!(frames.iter().filter(|frame| frame.is_keyframe).count(), 200);
+    }
+
+    #[test]
+    fn every_frame_contains_the_marker_at_the_minimum_bitrates() {
+        for keyframe_size_ratio in [8.0, 1000.0] {
+            let profile = MediaProfile { audio_kbps: 16.0, video_kbps: 20.0, keyframe_size_ratio, ..PROFILE };
+            let mut source = MediaSource::new(Arc::new(MediaPool::new(1)), 1, 7, 0, &profile, RunTime::ZERO);
+            let frames = capture_frames(&mut source, 60);
+            let is_unmarked = |frame: &&Frame| !frame.payload[HEADER_LENGTH..].starts_with(&compute_marker(1));
+            assert_eq!(frames.iter().filter(is_unmarked).count(), 0, "keyframe_size_ratio is {keyframe_size_ratio}");
+        }
     }
 
     #[test]
