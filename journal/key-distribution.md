@@ -79,6 +79,27 @@ about 180 µs at the primitives' separately measured costs. Jobs run on any thre
 - **A first message names its device.** Otherwise a viewer that repeats its handshake would push the same subscriber's other
   devices over the session cap, and each of those would push out the next.
 
+## Retention of key updates
+
+The publisher dropped an update that was over 10 s old when it created the next one. A quiet broadcast rotates every 10 s and
+a real timer is late, so only the newest update remained. Viewers apply slices in order, so one update that no relay had
+received made all of them handshake again. The publisher now shares the relay's `UpdateCache`, which keeps an update until
+10 s after its successor. That costs one more cached update.
+
+Simulated with seed 1, 3 relays, 7 viewers and 15% loss. Rotations are due at about 14.3 and 24.3 s. Simulated timers are
+exact, which hides the defect in outages of 12 and 18 s, so a 0.6 s pause of the publisher delays a rotation.
+
+| Fault | Repeated handshakes, before and after | Longest resumption in ms, before and after |
+| --- | --- | --- |
+| Ingest relay killed at 14.55, 14.7 or 15 s, first rotation delayed | 0, 0 | 734, 734 |
+| All relays down for 12 s from 13.5 s, second rotation delayed | 7, 0 | 12,550, 12,550 |
+| The same for 18 s | 7, 0 | 19,148, 18,502 |
+| Ingest relay killed at 14 s, publisher paused for 10.5 s from 14.3 s | 7, 0 | 11,888, 11,298 |
+| Publisher partitioned from all relays for 22 s from 13.5 s | 7, 6 | |
+
+The first guess, a failure of the ingest relay just after a rotation, is harmless: viewers then lack only the newest
+update. Every case decoded 100% of the arriving frames, before and after.
+
 ## What failed
 
 The test of 70,000 rotations lost frames. The age bound loosens by 1 ms a second to allow for clock drift, and the receiver

@@ -62,7 +62,8 @@ implements `AsMut`, which removes the roster example's forwarding `impl Node`. T
 implementations for publishers and calls, only forwards. These remain:
 
 - The publisher and the relay each have a 10 s cache of key updates, with the same retention and replay logic. The
-  publisher's takes about six lines, fewer than a shared type would add.
+  publisher's takes about six lines, fewer than a shared type would add. That judgment was wrong: a later fix reached only
+  the relay's copy. Both now use `UpdateCache` ([key-distribution.md](key-distribution.md#retention-of-key-updates)).
 - A publisher holds three copies of `Trust`, and a new manifest travels in both directions between its uplink and its
   roster watcher. Either may receive one first, and one copy would have to be passed into every call of both.
 - `ViewerNode` decodes each bundle again after `BroadcastReceiver` has decoded it.

@@ -19,6 +19,7 @@ pub mod noise;
 pub mod signed;
 pub mod stream;
 pub mod time;
+pub mod update_cache;
 
 pub use access::{Invite, ViewerAccess};
 pub use bundle::{Bundle, Track};
@@ -34,3 +35,4 @@ pub use node::{Node, Outbox, Transmit};
 pub use signed::{Signable, Signed};
 pub use stream::{Incarnation, Route, StreamHeader};
 pub use time::{Instant, Now, UnixTime};
+pub use update_cache::UpdateCache;

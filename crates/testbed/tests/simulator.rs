@@ -143,6 +143,19 @@ fn publisher_that_moves_to_another_relay_during_a_removal_locks_out() {
 }
 
 #[test]
+fn relay_outage_across_two_rotations_causes_no_new_handshake() {
+    // The removal puts the next rotations at about 14.3 and 24.3 s. Simulated timers are exact, so the pause makes the
+    // second one late, as a real timer is. The first update is then over 10 s old, and no relay has received it.
+    let events = [
+        "at_s = 4, action = 'remove', broadcast = 'b'",
+        "at_s = 13.5, action = 'partition', target = 'publisher:b', peer = 'relay:all', duration_s = 12",
+        "at_s = 24, action = 'pause', target = 'publisher:b', duration_s = 0.6",
+    ];
+    let report = Case::new(35, &events).run();
+    assert_eq!(report.counters["viewer"].get("handshake_repeated"), None, "{report}");
+}
+
+#[test]
 fn publisher_killed_at_any_point_repeats_no_nonce_although_wall_clocks_step() {
     // Instance number `index` lasts for `index` times 70 ms, which covers its registration and its first generations.
     let mut case = Case::new(

@@ -8,11 +8,10 @@ use std::time::Duration;
 use blindrelay_e2ee::{
     BroadcastSender, Frame, HandshakeJob, HandshakeResult, KeyLog, SealError, SenderEvent, SenderStats,
 };
-use blindrelay_proto::key_update::KeyUpdate;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Counters, Delegated, Entropy, Identity, Instant, Node, Now, Outbox, Role, Route, Signer, StreamHeader, StreamId,
-    Trust, TrustError,
+    Trust, TrustError, UpdateCache,
 };
 use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, WatcherEvent};
 use blindrelay_transport::message::{Admission, Message};
@@ -25,7 +24,6 @@ use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 const BUNDLE_INTERVAL: Duration = Duration::from_millis(40);
 /// An idle or paused publisher sends an empty bundle at this interval.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-const UPDATE_RETENTION: Duration = Duration::from_secs(10);
 /// An ingest relay that has not subscribed after this long is replaced.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Replies are dropped while this much waits on their link. Viewers retry.
@@ -89,8 +87,8 @@ pub enum PublisherEvent {
 struct Broadcast {
     sender: BroadcastSender,
     header: Box<Delegated<StreamHeader>>,
-    /// Recent key updates with their creation times, for a relay that subscribes.
-    updates: VecDeque<(Instant, KeyUpdate)>,
+    /// Recent key updates, for a relay that subscribes.
+    updates: UpdateCache,
 }
 
 /// The state machine of a publisher.
@@ -291,9 +289,7 @@ impl PublisherNode {
         match message {
             Message::Subscribe { incarnation, start, next_generation } if incarnation == own_header.incarnation => {
                 self.outgoing.fanout.subscribe(now.instant, link, start);
-                for (_, update) in
-                    broadcast.updates.iter().filter(|(_, update)| Some(update.generation()) >= next_generation)
-                {
+                for update in broadcast.updates.iterate_updates(next_generation.unwrap_or(0)) {
                     self.uplink.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
                 }
             }
@@ -348,7 +344,7 @@ impl PublisherNode {
             sender.set_key_log(key_log);
         }
         let header = Box::new(self.signer.sign(sender.header()));
-        self.broadcast = Some(Broadcast { sender, header, updates: VecDeque::new() });
+        self.broadcast = Some(Broadcast { sender, header, updates: UpdateCache::default() });
         for link in self.uplink.selector.active_links().collect::<Vec<_>>() {
             self.send_announcement(link);
         }
@@ -361,8 +357,7 @@ impl PublisherNode {
             for link in self.uplink.selector.active_links().filter(|link| self.outgoing.fanout.is_subscribed(*link)) {
                 endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
             }
-            broadcast.updates.retain(|(creation, _)| *creation + UPDATE_RETENTION >= now);
-            broadcast.updates.push_back((now, update));
+            broadcast.updates.insert_update(now, update);
         }
         while let Some((mut route, payload)) = broadcast.sender.poll_signal() {
             match route.0.pop().map(LinkId).filter(|link| endpoint.get_queued_length(*link) < MAX_QUEUED_LENGTH) {

@@ -1,18 +1,10 @@
 //! What a relay holds of a broadcast's newest incarnation.
 
-use std::collections::VecDeque;
-use std::time::Duration;
-
 use blindrelay_proto::key_update::KeyUpdate;
-use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader};
+use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader, UpdateCache};
 use blindrelay_transport::message::{Message, Start};
 use blindrelay_transport::{Fanout, LinkId};
 use bytes::Bytes;
-
-/// An update is kept this long after the arrival of its successor. Until then its generation seals frames, so its
-/// own age says nothing about whether a viewer needs it.
-const UPDATE_RETENTION: Duration = Duration::from_secs(10);
-const MAX_UPDATE_COUNT: usize = 128;
 
 /// Why a neighbor's bundle or key update is discarded.
 pub enum Rejection {
@@ -25,8 +17,7 @@ pub enum Rejection {
 pub struct Content {
     pub header: Box<Delegated<StreamHeader>>,
     pub fanout: Fanout,
-    /// By generation, each with its arrival time.
-    updates: VecDeque<(Instant, KeyUpdate)>,
+    updates: UpdateCache,
     pub last_bundle: Option<Instant>,
     pub last_frame: Option<Instant>,
 }
@@ -37,7 +28,7 @@ impl Content {
         Self {
             fanout: Fanout::new(header.get_unverified().channel),
             header,
-            updates: VecDeque::new(),
+            updates: UpdateCache::default(),
             last_bundle: None,
             last_frame: None,
         }
@@ -56,7 +47,7 @@ impl Content {
         Message::Subscribe {
             incarnation: self.incarnation(),
             start: self.fanout.get_last_sequence().map_or(Start::Backfill, Start::After),
-            next_generation: Some(self.get_next_generation()),
+            next_generation: Some(self.updates.get_next_generation()),
         }
     }
 
@@ -84,26 +75,12 @@ impl Content {
     pub fn insert_update(&mut self, now: Instant, bytes: Bytes) -> Option<(KeyUpdate, bool)> {
         let header = self.header.get_unverified();
         let update = KeyUpdate::verify(bytes, &header.channel, &header.incarnation)?;
-        let is_new = update.generation() >= self.get_next_generation();
-        if is_new {
-            while self.updates.len() == MAX_UPDATE_COUNT
-                || self.updates.get(1).is_some_and(|(arrival, _)| *arrival + UPDATE_RETENTION < now)
-            {
-                self.updates.pop_front();
-            }
-            self.updates.push_back((now, update.clone()));
-        }
+        let is_new = self.updates.insert_update(now, update.clone());
         Some((update, is_new))
     }
 
     /// Iterates over the cached updates from `generation` on.
     pub fn iterate_updates(&self, generation: u64) -> impl Iterator<Item = &KeyUpdate> {
-        self.updates
-            .range(self.updates.partition_point(|(_, update)| update.generation() < generation)..)
-            .map(|(_, update)| update)
-    }
-
-    fn get_next_generation(&self) -> u64 {
-        self.updates.back().map_or(0, |(_, update)| update.generation().saturating_add(1))
+        self.updates.iterate_updates(generation)
     }
 }
