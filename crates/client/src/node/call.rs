@@ -19,8 +19,9 @@ use zeroize::Zeroizing;
 
 use super::GapDetector;
 use super::bundle_interval::{MIN_BUNDLE_INTERVAL, adjust_bundle_interval};
+use super::congestion_limit::CongestionLimit;
 use super::deficit::FrameDeficit;
-use super::sending::{CongestionLimit, FLUSH_DURATION, Outgoing};
+use super::sending::{FLUSH_DURATION, Outgoing};
 use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
 /// The source takes the other path after this much silence from the reporter, plus three round trips to the relay.

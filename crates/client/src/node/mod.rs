@@ -4,6 +4,7 @@
 
 mod bundle_interval;
 mod call;
+mod congestion_limit;
 mod deficit;
 mod publisher;
 mod sending;
