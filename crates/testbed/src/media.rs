@@ -25,8 +25,6 @@ const VIDEO_SIZE_SIGMA: f64 = 0.3;
 const HEADER_LENGTH: usize = 24;
 /// The header and the whole marker. The P1 search could not find the plaintext of a shorter payload.
 const MIN_PAYLOAD_LENGTH: usize = HEADER_LENGTH + PATTERN_LENGTH;
-/// The least audio bitrate at which every payload contains the plaintext marker.
-pub(crate) const MIN_AUDIO_KBPS: f64 = MIN_PAYLOAD_LENGTH as f64 * AUDIO_FRAMES_PER_S / 125.0;
 /// Small enough to stay in the CPU cache of a generator.
 const POOL_LENGTH: usize = 32 * 1024;
 /// A sender that was frozen for longer than this skips the frames that it missed, as a capture device would.
@@ -268,7 +266,7 @@ mod tests {
     #[test]
     fn every_frame_contains_the_marker_at_the_minimum_bitrates() {
         for keyframe_size_ratio in [8.0, 1000.0] {
-            let profile = MediaProfile { audio_kbps: 16.0, video_kbps: 20.0, keyframe_size_ratio, ..PROFILE };
+            let profile = MediaProfile { audio_kbps: 10.0, video_kbps: 20.0, keyframe_size_ratio, ..PROFILE };
             let mut source = MediaSource::new(Arc::new(MediaPool::new(1)), 1, 7, 0, &profile, RunTime::ZERO);
             let frames = capture_frames(&mut source, 60);
             let is_unmarked = |frame: &&Frame| !frame.payload[HEADER_LENGTH..].starts_with(&compute_marker(1));

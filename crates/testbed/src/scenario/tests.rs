@@ -26,7 +26,6 @@ fn invalid_input_gives_one_line_with_the_cause() {
         ("relay_count = 3", "relay_count = 2.5", "expected a non-negative integer"),
         ("relay_count = 3", "relay_count = 0", "cluster.relay_count is 0"),
         ("loss_percent = 15.0", "loss_percent = 150", "link.mobile: loss_percent is 150"),
-        ("audio_kbps = 32", "audio_kbps = 15.9", "audio_kbps is 15.9, but must be between 16 and"),
         ("duration_s = 20", "duration_s = nan", "duration_s is NaN"),
         ("media = \"call\"", "media = \"a\\nb\"", "there is no [media.a\\nb]"),
         ("home = 0.4", "house = 0.4", "there is no [link.house]"),

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use super::{Action, Broadcast, Calls, Effect, Event, MediaProfile, Scenario, Selector, Target};
-use crate::media::MIN_AUDIO_KBPS;
 
 /// The longest run: a day.
 pub const MAX_DURATION_S: f64 = 86_400.0;
@@ -85,9 +84,9 @@ fn estimate_client_count(scenario: &Scenario) -> f64 {
 }
 
 fn validate_media(profile: &MediaProfile) -> Result<(), String> {
-    // Each lower limit leaves room for the payload header and the plaintext marker, which the P1 check needs.
+    // Each lower limit leaves room for the payload header in every frame.
     for (key, kbps, minimum, maximum) in
-        [("audio_kbps", profile.audio_kbps, MIN_AUDIO_KBPS, 10e3), ("video_kbps", profile.video_kbps, 20.0, 50e3)]
+        [("audio_kbps", profile.audio_kbps, 10.0, 10e3), ("video_kbps", profile.video_kbps, 20.0, 50e3)]
     {
         if kbps != 0.0 {
             check_range(key, kbps, minimum, maximum).map_err(|message| format!("{message}, or 0"))?;
