@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use crate::Backoff;
 use crate::congestion::PacketCounts;
 use crate::packet::{ArrivalReport, Train, to_timestamp};
+use crate::{Backoff, MediaProfile};
 
 /// Rates are in bytes per second.
 const INITIAL_RATE: f64 = 250_000.0;
@@ -36,10 +36,8 @@ const MIN_SPREAD_TRAIN_COUNT: u8 = 2;
 const TRAIN_RATE_FACTOR: f64 = 950.0;
 /// One train raises the rate by at most this factor.
 const MAX_RATE_INCREASE: f64 = 4.0;
-/// The trains that one stall of the path or the receiver compressed are reported within this time.
-const COMPRESSION_WINDOW: Duration = Duration::from_millis(200);
-/// A train that may be compressed raises the rate by at most this factor.
-const MAX_UNCONFIRMED_INCREASE: f64 = 1.1;
+/// The same for a train that a stall may have compressed.
+const MAX_UNPROVEN_INCREASE: f64 = 1.1;
 /// A lower bound within this factor of the measured rate confirms the bottleneck.
 const CONFIRMATION_RATIO: f64 = 1.5;
 /// A congested period lowers the rate by at least this factor, unless its trains were fast.
@@ -90,8 +88,8 @@ pub struct Path {
     recent_train: (Train, Instant),
     /// Consecutive reports whose train was spread.
     spread_train_count: u8,
-    /// Since when every train has been faster than its queue delay can prove.
-    fast_trains_start: Option<Instant>,
+    /// Until this time a train may be a rate probe.
+    probe_end: Instant,
     loss_sample: Option<PacketCounts>,
     tokens: f64,
     last_refill: Option<Instant>,
@@ -112,7 +110,7 @@ impl Path {
             period: Period::default(),
             recent_train: Default::default(),
             spread_train_count: 0,
-            fast_trains_start: None,
+            probe_end: Instant::ZERO,
             loss_sample: None,
             tokens: INITIAL_BURST_LENGTH,
             last_refill: None,
@@ -163,13 +161,17 @@ impl Path {
         }
     }
 
-    pub fn handle_report(&mut self, now: Instant, report: ArrivalReport) {
+    pub fn record_rate_probe(&mut self, now: Instant) {
+        self.probe_end = now + TRAIN_WINDOW + self.rtt;
+    }
+
+    pub fn handle_report(&mut self, now: Instant, report: ArrivalReport, profile: MediaProfile) {
         if report.expected_count == 0 || report.expected_count < self.last_report.expected_count {
             return;
         }
         self.update_rtt(to_timestamp(now).wrapping_sub(report.echoed_timestamp) as i16);
         self.update_loss(now, &report);
-        self.apply_train(now, report.train, report.queue_delays_ms.map_or(0, |(_, greatest)| greatest));
+        self.apply_train(now, report.train, self.compute_rate_limit(now, &report, profile));
         self.check_congestion(now, &report);
         self.last_report = report;
     }
@@ -194,8 +196,26 @@ impl Path {
         self.lost_weight = (self.lost_weight * decay + expected_count - received_count).max(0.0);
     }
 
+    /// Returns the highest rate that the train of `report` may set. See `journal/stalls.md`.
+    ///
+    /// Packets that a stall held behind the bottleneck arrive together, and sending a backlog at their rate would
+    /// overflow its queue. Such a train proves only that its bytes passed within its queue delay.
+    fn compute_rate_limit(&self, now: Instant, report: &ArrivalReport, profile: MediaProfile) -> f64 {
+        let max_rate = self.rate * MAX_RATE_INCREASE;
+        // These links omit video instead of keeping a backlog, and under jitter a lower limit would delay its return.
+        if profile == MediaProfile::Viewer || now < self.probe_end {
+            return max_rate;
+        }
+        let delay_ms = report.queue_delays_ms.map_or(0, |(_, greatest)| greatest).max(report.train.spread_ms);
+        if !self.is_rate_measured && delay_ms < STANDING_QUEUE_MS {
+            return max_rate;
+        }
+        let proven_rate = Train { spread_ms: delay_ms, ..report.train }.get_rate_bound();
+        proven_rate.clamp(self.rate * MAX_UNPROVEN_INCREASE, max_rate)
+    }
+
     /// A train sets the rate if the bottleneck spread it, and otherwise gives a lower bound.
-    fn apply_train(&mut self, now: Instant, train: Train, queue_delay_ms: u16) {
+    fn apply_train(&mut self, now: Instant, train: Train, rate_limit: f64) {
         if train.get_rate_bound() > self.recent_train.0.get_rate_bound()
             || now > self.recent_train.1 + TRAIN_WINDOW + self.rtt
         {
@@ -213,27 +233,10 @@ impl Path {
         } else {
             train.get_rate_bound()
         };
-        let rate = self.limit_compressed_rate(now, rate, train, queue_delay_ms);
         if is_conclusive || rate > self.rate {
-            self.set_rate(
-                rate.min(self.rate * MAX_RATE_INCREASE),
-                is_conclusive || (self.is_rate_measured && rate < self.rate * CONFIRMATION_RATIO),
-            );
+            let rate = rate.min(rate_limit);
+            self.set_rate(rate, is_conclusive || (self.is_rate_measured && rate < self.rate * CONFIRMATION_RATIO));
         }
-    }
-
-    /// Returns `rate`, which `train` suggests, or less if a stall of `queue_delay_ms` may have compressed the train.
-    ///
-    /// Packets that waited behind the bottleneck arrive together, and pacing at their rate would overflow its queue.
-    fn limit_compressed_rate(&mut self, now: Instant, rate: f64, train: Train, queue_delay_ms: u16) -> f64 {
-        let proven_rate = Train { spread_ms: train.spread_ms.max(queue_delay_ms), ..train }.get_rate_bound();
-        let limit = proven_rate.max(self.rate * MAX_UNCONFIRMED_INCREASE);
-        if train.length > 0 {
-            self.fast_trains_start = (rate > limit).then(|| self.fast_trains_start.unwrap_or(now));
-        }
-        let is_suspect = self.is_rate_measured || queue_delay_ms >= STANDING_QUEUE_MS;
-        let is_confirmed = self.fast_trains_start.is_some_and(|start| now > start + COMPRESSION_WINDOW);
-        if is_suspect && !is_confirmed { rate.min(limit) } else { rate }
     }
 
     /// Lowers the rate to what the path delivers if its queue overflowed, or never drained, during a whole period.

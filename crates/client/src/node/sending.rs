@@ -10,7 +10,7 @@ use super::uplink::Uplink;
 
 /// After its last frame, a sender stays this long to answer repair requests.
 pub const FLUSH_DURATION: Duration = Duration::from_millis(500);
-/// The open bundle counts this many times in the backlog. A link sends a bundle as a unit within the media deadline,
+/// The open bundle counts this many times in the backlog. A link sends a bundle as a unit with one timeout,
 /// so backpressure must keep each bundle much shorter than the whole backlog.
 const OPEN_BUNDLE_WEIGHT: usize = 5;
 const BITRATE_REPORT_INTERVAL: Duration = Duration::from_secs(1);

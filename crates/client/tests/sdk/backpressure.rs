@@ -62,8 +62,10 @@ async fn reporter_receives_every_frame_of_an_unpaced_source() {
 async fn send_frame_completes_without_a_relay() {
     let mut cluster = Cluster::start_with(&[1], 100);
     let (publisher, _viewer) = start_broadcast(&cluster).await;
+    let start = Instant::now();
     cluster.relays.clear();
     send_unpaced_frames(async |frame| publisher.send_frame(frame).await).await;
+    assert!(start.elapsed() > Duration::from_secs(1), "backpressure ended after {:?} of silence", start.elapsed());
 }
 
 #[tokio::test]

@@ -31,7 +31,7 @@ const MAX_BATCH_DURATION_S: f64 = 0.2;
 const MAX_BATCH_LENGTH: f64 = 90_000.0;
 
 /// Returns whether a feed sends nothing to the link with this `status` until its peer speaks again.
-pub fn is_peer_silent(now: Instant, status: &LinkStatus) -> bool {
+pub fn exceeds_silence_limit(now: Instant, status: &LinkStatus) -> bool {
     now - status.last_received > SILENCE_LIMIT + status.rtt
 }
 
@@ -79,7 +79,7 @@ impl Feed {
             self.next_index = end_index;
             return false;
         };
-        if is_peer_silent(now, &status) {
+        if exceeds_silence_limit(now, &status) {
             self.next_send = now + PROBE_INTERVAL;
             return false;
         }
@@ -125,7 +125,8 @@ impl Feed {
 
         if let Some(next_probe) = &mut self.next_probe {
             endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
-            if *next_probe <= now && !can_resume_video && !is_path_full {
+            // The batches of a backlog measure the rate themselves.
+            if *next_probe <= now && self.next_index == end_index && !can_resume_video && !is_path_full {
                 *next_probe = now + PROBE_INTERVAL;
                 endpoint.send_rate_probe(
                     link,

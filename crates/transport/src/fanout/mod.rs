@@ -12,7 +12,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use self::cache::{Cache, MAX_CACHED_LENGTH};
-use self::feed::{Feed, is_peer_silent};
+use self::feed::{Feed, exceeds_silence_limit};
 use crate::message::Start;
 use crate::{Endpoint, LinkId};
 
@@ -100,7 +100,7 @@ impl Fanout {
         extra_length: usize,
         endpoint: &Endpoint,
     ) -> Option<Duration> {
-        let status = endpoint.get_status(link).filter(|status| !is_peer_silent(now, status))?;
+        let status = endpoint.get_status(link).filter(|status| !exceeds_silence_limit(now, status))?;
         let unsent_length = match self.feeds.get(&link) {
             Some(feed) => feed.get_unsent_length(&self.cache) + status.queued_media_length,
             None => {

@@ -101,7 +101,7 @@ impl PartialBlock {
 /// One position in the window.
 struct Slot {
     block: Option<PartialBlock>,
-    /// When the block was first known to exist, or when it last got a symbol as the newest block.
+    /// When the block was first known to exist, or when it last got a new symbol as the newest block.
     wait_start: Instant,
     next_request: Instant,
     round: u8,
@@ -185,12 +185,14 @@ impl FlowReceiver {
         if block.symbol_length != symbol.len() || block.header.source_count != header.source_count {
             return Err(DropReason::MalformedDatagram);
         }
-        if is_newest {
-            slot.wait_start = now;
-        }
         slot.next_request = request_time;
         slot.remaining_copy_count = 0;
-        block.insert_symbol(header.index, symbol)
+        let missing_count = block.get_missing_count();
+        block.insert_symbol(header.index, symbol)?;
+        if is_newest && block.get_missing_count() < missing_count {
+            slot.wait_start = now;
+        }
+        Ok(())
     }
 
     /// Passes the messages of the leading complete blocks to `deliver`.

@@ -32,6 +32,22 @@ fn distant_skip_takes_one_step_after_the_window() {
 }
 
 #[test]
+fn block_is_skipped_a_timeout_after_its_last_new_symbol() {
+    let (mut receiver, deadline) = (FlowReceiver::default(), Duration::from_millis(400));
+    let mut get_skip_time_after = |time_ms: u64, block, index| {
+        let now = Instant::from_micros(time_ms * 1000);
+        let header = SymbolHeader { block, source_count: 4, starts_batch: true, ends_batch: true, index };
+        receiver.handle_symbol(now, header, &[0], now, ReceiveLimits::LARGE).unwrap();
+        receiver.get_skip_time(deadline).unwrap().as_micros() / 1000
+    };
+    assert_eq!(get_skip_time_after(0, 0, 0), 2000);
+    assert_eq!(get_skip_time_after(100, 0, 1), 2100);
+    assert_eq!(get_skip_time_after(200, 0, 1), 2100, "after a duplicate");
+    assert_eq!(get_skip_time_after(300, 1, 0), 500, "after a later block");
+    assert_eq!(get_skip_time_after(400, 0, 2), 500, "after a repair");
+}
+
+#[test]
 fn symbol_of_an_unauthorized_peer_allocates_no_large_window() {
     let (mut receiver, now) = (FlowReceiver::default(), Instant::ZERO);
     let header = SymbolHeader { block: 255, source_count: 1, starts_batch: true, ends_batch: true, index: 0 };

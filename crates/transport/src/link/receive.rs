@@ -118,7 +118,7 @@ impl Link {
         counters: &mut Counters,
         deliver: &mut impl FnMut(Delivery),
     ) {
-        self.path.handle_report(now, feedback.arrivals);
+        self.path.handle_report(now, feedback.arrivals, self.profile);
         for (sender, next_block) in self.senders.iter_mut().zip(feedback.next_blocks) {
             sender.handle_acknowledgement(next_block);
         }

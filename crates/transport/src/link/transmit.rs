@@ -102,10 +102,11 @@ impl Link {
             });
         }
         for packet in std::mem::take(&mut self.queued_packets) {
-            let preamble = Preamble {
-                requests_feedback: packet.body_type == BodyType::Padding,
-                ..Preamble::new(now, packet.body_type)
-            };
+            let is_rate_probe = packet.body_type == BodyType::Padding;
+            if is_rate_probe {
+                self.path.record_rate_probe(now);
+            }
+            let preamble = Preamble { requests_feedback: is_rate_probe, ..Preamble::new(now, packet.body_type) };
             writer.write_packet(
                 packet.destination.unwrap_or(address),
                 preamble,

@@ -128,6 +128,20 @@ fn slow_link_keeps_audio_and_video_returns_within_five_seconds() {
 }
 
 #[test]
+fn video_of_a_call_returns_within_five_seconds_despite_jitter() {
+    for seed in 0..5 {
+        let profile = LinkProfile { jitter_ms: 60.0, ..create_profile(5.0, 60.0) };
+        let mut session = Session::start(LinkProfile { bandwidth_kbps: 200.0, ..profile }, seed);
+        session.pair.server.set_media_profile(session.pair.server_link, MediaProfile::Call);
+        session.play(10_000);
+        session.pair.set_profile(profile);
+        session.play(5000);
+        let outcome = session.play(2000);
+        assert!(outcome.has_all_bundles(2) && outcome.video_count == outcome.sorted_delays_ms.len(), "seed {seed}");
+    }
+}
+
+#[test]
 fn catch_up_does_not_overflow_a_link_with_little_headroom() {
     for (seed, bandwidth_kbps) in [1800.0, 2500.0, 4000.0, 10_000.0].into_iter().enumerate() {
         let mut session = Session::start(LinkProfile { bandwidth_kbps, ..create_profile(5.0, 60.0) }, seed as u64);

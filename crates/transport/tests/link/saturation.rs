@@ -59,6 +59,12 @@ impl Transfer {
         }
     }
 
+    fn stall_receiver(&mut self, duration_ms: u64) {
+        self.pair.is_client_stalled = true;
+        self.run_for(duration_ms, true);
+        self.pair.is_client_stalled = false;
+    }
+
     /// Goes on for 3 s, lets the backlog drain, and returns how many bundles did not arrive.
     fn count_lost_bundles(mut self) -> u64 {
         self.run_for(3000, true);
@@ -69,19 +75,27 @@ impl Transfer {
 }
 
 #[test]
-fn stall_of_the_receiver_does_not_raise_the_measured_rate() {
-    for (seed, stall_ms) in (0..).zip([50, 100, 300, 600].repeat(5)) {
-        let mut transfer = Transfer::start(MediaProfile::Call, 1600.0, seed);
-        transfer.run_for(1000 + seed * 7, true);
-        transfer.pair.is_client_stalled = true;
-        transfer.run_for(stall_ms, true);
-        transfer.pair.is_client_stalled = false;
-        for _ in 0..20 {
-            transfer.run_for(BUNDLE_INTERVAL_MS, true);
-            let rate_kbps = transfer.pair.server.get_status(transfer.pair.server_link).unwrap().rate / 125.0;
-            assert!(rate_kbps < 2400.0, "rate_kbps is {rate_kbps} for seed {seed} and stall_ms {stall_ms}");
+fn stalls_of_the_receiver_lose_no_bundle() {
+    for stalls_ms in [&[50][..], &[100], &[300], &[600], &[300, 300]] {
+        for seed in 0..30 {
+            let (bandwidth_kbps, start_ms) = if seed < 20 { (1600.0, 1000) } else { (400.0, 3000) };
+            let mut transfer = Transfer::start(MediaProfile::Call, bandwidth_kbps, seed);
+            transfer.run_for(start_ms + seed * 7, true);
+            for stall_ms in stalls_ms {
+                transfer.stall_receiver(*stall_ms);
+                transfer.run_for(30, true);
+            }
+            assert_eq!(transfer.count_lost_bundles(), 0, "seed {seed}, stalls_ms {stalls_ms:?}");
         }
-        assert_eq!(transfer.count_lost_bundles(), 0, "seed {seed}, stall_ms {stall_ms}");
+    }
+}
+
+#[test]
+fn stall_before_the_first_measurement_loses_no_bundle() {
+    for seed in 0..10 {
+        let mut transfer = Transfer::start(MediaProfile::Call, 1600.0, seed);
+        transfer.stall_receiver(300);
+        assert_eq!(transfer.count_lost_bundles(), 0, "seed {seed}");
     }
 }
 
