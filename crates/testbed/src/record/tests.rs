@@ -165,6 +165,33 @@ fn only_frames_that_arrive_out_of_order_during_a_replay_are_exempt() {
 }
 
 #[test]
+fn frames_that_arrive_before_a_later_frame_is_accepted_are_not_exempt() {
+    // The undecoded frames arrive from 10.2 s to 10.55 s, after the later frames.
+    for (acceptance_ms, expected_status) in [(10_190, Status::Held), (10_560, Status::Violated)] {
+        let mut fixture = Fixture::with_action("action = 'tamper', mode = 'replay', percent = 50, replace = true");
+        let accept_later_frames = |fixture: &mut Fixture| {
+            for (received, stamp) in Fixture::list_frames(10_000..10_100) {
+                let now = get_time(acceptance_ms);
+                fixture.viewer.record_frame(&mut fixture.recorder, now, &received, Payload::Genuine(stamp));
+            }
+        };
+        fixture.deliver_frames(500..9600, true);
+        fixture.deliver_frames(10_000..10_100, false);
+        let is_accepted_first = acceptance_ms < 10_200;
+        if is_accepted_first {
+            accept_later_frames(&mut fixture);
+        }
+        fixture.deliver_delayed_frames(9600..9950, false, Duration::from_millis(600));
+        if !is_accepted_first {
+            accept_later_frames(&mut fixture);
+        }
+        fixture.deliver_frames(10_550..23_000, true);
+        let report = fixture.finish();
+        assert_eq!(report.promises[4].status, expected_status, "acceptance_ms = {acceptance_ms}: {report}");
+    }
+}
+
+#[test]
 fn attempts_that_never_finish_last_until_the_end() {
     assert_eq!(Fixture::new().finish().viewers.total.join_ms.max, Some(23_000));
     let mut fixture = Fixture::new();
