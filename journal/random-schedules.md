@@ -76,6 +76,46 @@ its own copy of the stream for at least 5 s, so every ordinary failover would co
 kept. A general fix needs end-to-end evidence of delivery, such as receipts from sampled viewers, and a rule for changing
 relays that a hostile subscriber cannot abuse.
 
+## 91011010: the previous incarnation was erased too early
+
+A resumed relay had 32 bundles of incarnation 2 queued for each of two viewers when it announced incarnation 3. Signals
+overtake media, so the handshakes finished at 14.9 s and the bundles arrived at 15.1 and 15.4 s. The viewers had erased
+incarnation 2 on admission, although the frames were 4.5 s old at most and I6 still allowed them.
+
+A viewer now keeps the superseded incarnation until it accepts a frame of the new one, for at most 10 s. Any change of the
+manifest erases it, which avoids tracking a third header for revocation. An incarnation with the same number is not kept,
+because the viewer node could not distinguish their sequence numbers. The decoded share rose from 98.28% to 100%.
+
+## 91010593: bundles were held without a gap
+
+Both relays of the publisher send forged copies beside the genuine bundles. A viewer held everything behind the first forgery
+for 1.5 s, although the genuine copy followed it. One viewer left with 82 due frames held, and one was killed with 88. The
+verdict was right to count them, since they had arrived and P4 allowed them.
+
+| Change | Decoded | Delivered | Longest delay |
+| --- | --- | --- | --- |
+| None | 93.33% | 90.62% | 3.3 s |
+| Bundles that continue `last_sequence` are used immediately | 96.93% | 92.62% | 2.2 s |
+| Also, a released bundle advances `last_sequence` | 100% | 96.91% | 2.5 s |
+
+Without the second change, a joiner that had accepted bundle 111 subscribed after 97, and saw a gap before 102. Frames
+that wait behind a real gap when their viewer leaves still count as undecoded.
+
+## 410126: the keys never arrived (not fixed)
+
+Of the 208 undecoded frames, 8 had the cause of 91011010. The other 200 belong to three viewers of one relay. Their handshakes
+with incarnation 2 left at 9.90 s. The relay changed its parent before the replies returned, and they were lost with the link.
+The first retry after a restart comes after 1.8 s (`SURGE_RETRY_INTERVAL`), at 11.70 s, and the publisher was killed at 11.57 s.
+The viewers had buffered the frames, but no process could supply their keys any more. The share is now 98.86%.
+
+| Tried in the relay, and not kept | Result |
+| --- | --- |
+| A parent's announcement of a new incarnation counts as progress | 98.86%, the same 200 frames |
+| A replaced parent's link stays open for 500 ms after a request | 98.86%. That parent alters frames, and is rejected 86 ms after the requests |
+
+An earlier retry was not tried. It would lengthen the queue of a publisher that readmits 40,000 viewers, and a publisher that
+dies sooner would have the same effect.
+
 ## Open
 
 Seeds 3000 to 7999 also showed two failures that `26e1074` has too. Both have 20% loss in bursts and one relay, and neither is traced.
@@ -85,5 +125,5 @@ Seeds 3000 to 7999 also showed two failures that `26e1074` has too. Both have 20
 | 6168 | A joiner receives its first bundle after 4.4 s, without a relay fault |
 | 7782 | One viewer accepts nothing for 2.1 s, 10 s after the last event, and then continues without a gap |
 
-Both passed after later changes of timing, which does not show that their causes are gone. On `34c91f0`, seeds 2912 (a 3.8 s join) and
-410126 (98.8% decoded after two publisher kills; 98.9% on `19db4a7`) fail, and are not traced.
+Both passed after later changes of timing, which does not show that their causes are gone. On `34c91f0`, seed 2912 (a 3.8 s join)
+fails, and is not traced.

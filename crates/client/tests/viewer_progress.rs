@@ -8,11 +8,11 @@ use blindrelay_client::node::ViewerNode;
 use blindrelay_client::{Frame, Track, ViewerConfig, ViewerEvent};
 use blindrelay_e2ee::BroadcastSender;
 use blindrelay_proto::{
-    Bundle, Contact, Delegated, Entropy, Identity, Node, Now, Outbox, Role, Route, Serial, Signer, StreamHeader,
-    StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
+    Bundle, Contact, Delegated, Entropy, Identity, Instant, Node, Now, Outbox, Role, Route, Serial, Signer,
+    StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
 };
 use blindrelay_transport::message::{Message, Start};
-use blindrelay_transport::{Backoff, Endpoint, EndpointConfig, Event, Fanout, LinkId, MediaProfile};
+use blindrelay_transport::{Backoff, Endpoint, EndpointConfig, Event, Fanout, Flow, LinkId, MediaProfile, Tap};
 use bytes::Bytes;
 
 const CHANNEL: StreamId = StreamId([7; 16]);
@@ -53,6 +53,8 @@ struct Network {
     accepted_link_count: usize,
     /// The counter of each accepted frame.
     frame_counters: Vec<u64>,
+    /// The start of the newest subscription.
+    last_start: Option<Start>,
 }
 
 impl Network {
@@ -100,6 +102,7 @@ impl Network {
             used_relays: Vec::new(),
             accepted_link_count: 0,
             frame_counters: Vec::new(),
+            last_start: None,
         };
         network.run_for(1);
         assert_eq!(network.used_relays.len(), 1);
@@ -189,7 +192,8 @@ impl Network {
                     relay.endpoint.set_media_profile(link, MediaProfile::Backbone);
                     relay.endpoint.send(link, &Message::Announce(self.header.clone()));
                 }
-                Message::Subscribe { .. } if !relay.fanout.is_subscribed(link) => {
+                Message::Subscribe { start, .. } if !relay.fanout.is_subscribed(link) => {
+                    self.last_start = Some(start);
                     relay.fanout.subscribe(now.instant, link, Start::Recent(0));
                 }
                 Message::Request { payload, .. } if relay.forwards_signals => {
@@ -279,6 +283,45 @@ fn bundles_behind_an_altered_one_are_accepted_if_the_next_relay_starts_after_the
     network.has_frames = true;
     network.run_for(2);
     assert_eq!((network.used_relays.len(), &network.frame_counters[..3]), (2, &[1, 2, 3][..]));
+}
+
+/// Sends an altered copy before each bundle.
+struct AlteredCopyTap;
+
+impl Tap for AlteredCopyTap {
+    fn is_rewriting(&self, _now: Instant) -> bool {
+        true
+    }
+
+    fn rewrite(&mut self, _now: Instant, _link: LinkId, flow: Flow, payload: Bytes) -> Vec<Bytes> {
+        let mut altered = payload.to_vec();
+        *altered.last_mut().unwrap() ^= 1;
+        if flow == Flow::Media { vec![altered.into(), payload] } else { vec![payload] }
+    }
+}
+
+#[test]
+fn bundles_behind_an_altered_copy_wait_only_for_a_gap_and_are_not_requested_again() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    network.run_for(2);
+    network.get_first_relay().endpoint.set_tap(Box::new(AlteredCopyTap));
+    let mut last_sequence = 0;
+    for counter in 0..5 {
+        let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Bytes::new() };
+        network.sender.seal_frame(network.now, &frame).unwrap();
+        let bytes = network.sender.finish_bundle(network.now);
+        last_sequence = Bundle::decode(&bytes).unwrap().sequence;
+        network.get_first_relay().bundles.extend((counter != 3).then_some(bytes));
+    }
+    network.run_for_ms(100);
+    assert_eq!(network.frame_counters, [0, 1, 2]);
+
+    // Both relays stall, so the viewer keeps subscribing.
+    network.relays.iter_mut().for_each(|relay| relay.forwarding_interval_ms = 1_000_000);
+    network.run_for(8);
+    assert_eq!(network.frame_counters, [0, 1, 2, 4]);
+    assert_eq!(network.last_start, Some(Start::After(last_sequence)));
 }
 
 #[test]

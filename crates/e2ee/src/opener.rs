@@ -49,6 +49,11 @@ impl FrameOpener {
         self.incarnation.number = number;
     }
 
+    /// Returns whether a frame of this incarnation was accepted, by this opener or before `new`.
+    pub fn has_accepted_frame(&self) -> bool {
+        self.last_counter.is_some()
+    }
+
     /// Adds an authenticated epoch, unless it precedes the last accepted frame.
     pub fn insert_epoch(&mut self, epoch: Epoch) {
         self.auditor.log_epoch(&epoch);

@@ -324,6 +324,7 @@ impl ViewerNode {
     /// A publisher whose credential is revoked is no longer listened to.
     fn handle_manifest_change(&mut self, now: Now) {
         self.select_relays(Vec::new());
+        self.receiver.erase_superseded_incarnation();
         for slot in [&mut self.header, &mut self.admitted_header] {
             if let Some(header) = slot.take_if(|header| self.uplink.trust.verify(header, now.wall).is_err()) {
                 self.receiver.revoke_incarnation(header.get_unverified().incarnation);
@@ -407,8 +408,34 @@ impl ViewerNode {
         self.held_bundles = later;
         earlier.make_contiguous().sort_by_key(|held| held.position);
         for held in earlier {
-            // The receiver counts those that are invalid or already superseded.
-            let _ = self.receiver.handle_bundle(now, held.bytes);
+            self.use_held_bundle(now, held);
+        }
+    }
+
+    /// Holds the bundles that `link` delivered behind an invalid one. Those that continue `last_sequence` of
+    /// `incarnation` are used immediately, because no gap precedes them.
+    fn hold_later_bundles(&mut self, now: Now, link: LinkId, incarnation: u64) {
+        let later_bundles: Vec<_> =
+            self.uplink.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT).cloned().collect();
+        for bytes in later_bundles {
+            let held =
+                HeldBundle { release_time: now.instant + HOLD_DURATION, position: decode_position(&bytes), bytes };
+            if self.last_sequence.is_some_and(|last| held.position == Some((incarnation, last.saturating_add(1)))) {
+                self.use_held_bundle(now, held);
+            } else if self.held_bundles.len() < MAX_HELD_BUNDLE_COUNT {
+                self.held_bundles.push_back(held);
+            }
+        }
+    }
+
+    /// Passes `held` to the receiver, which counts it if it is invalid. If it is authentic, the next subscription starts
+    /// after it, unless `last_sequence` is `None`, because a joiner still needs its keyframe.
+    fn use_held_bundle(&mut self, now: Now, held: HeldBundle) {
+        if let Ok(sequence) = self.receiver.handle_bundle(now, held.bytes)
+            && let Some(header) = &self.header
+            && held.position == Some((header.get_unverified().incarnation.number, sequence))
+        {
+            self.last_sequence = self.last_sequence.map(|last| last.max(sequence));
         }
     }
 
@@ -420,13 +447,7 @@ impl ViewerNode {
         let sequence = match self.receiver.handle_bundle(now, bytes.clone()) {
             Ok(sequence) => sequence,
             Err(BundleError::Malformed | BundleError::BadSignature) => {
-                let later_bundles =
-                    self.uplink.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT - self.held_bundles.len());
-                self.held_bundles.extend(later_bundles.map(|bytes| HeldBundle {
-                    release_time: now.instant + HOLD_DURATION,
-                    position: decode_position(bytes),
-                    bytes: bytes.clone(),
-                }));
+                self.hold_later_bundles(now, link, header.get_unverified().incarnation.number);
                 return self.uplink.selector.reject(now.instant, link, &mut self.uplink.endpoint);
             }
             Err(_) => return,
@@ -564,8 +585,7 @@ impl Node for ViewerNode {
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if !self.has_ended() {
             while let Some(held) = self.held_bundles.pop_front_if(|held| held.release_time <= now.instant) {
-                // The receiver counts those that are invalid or already superseded.
-                let _ = self.receiver.handle_bundle(now, held.bytes);
+                self.use_held_bundle(now, held);
             }
             self.receiver.advance(now);
             self.process_receiver_output(now.instant);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Bundle, Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket,
 };
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use super::path::{SliceError, decode_slice};
 use super::signal::{Refusal, ViewerMessage};
 use super::signature_cache::SignatureCache;
-use super::subscription::{Context, Subscription};
+use super::subscription::{Context, FRESHNESS_WINDOW, Subscription};
 use crate::audit::KeyLog;
 use crate::frame::{BundleError, Position, ReceivedFrame};
 use crate::output::{Output, SignalError, decode_signal};
@@ -29,6 +30,13 @@ pub enum ReceiverEvent {
     Refused(Refusal),
 }
 
+/// The incarnation before the adopted one. Signals overtake media, so its last bundles may arrive after the handshake.
+struct Superseded {
+    subscription: Box<Subscription>,
+    /// When every frame that was sealed before that handshake is stale.
+    expiry: Instant,
+}
+
 /// Joins a broadcast, follows its keys and accepts its frames, across relays and publisher restarts.
 pub struct BroadcastReceiver {
     context: Context,
@@ -36,6 +44,7 @@ pub struct BroadcastReceiver {
     adopted: Option<Box<Subscription>>,
     /// A higher incarnation that has not admitted it yet. While there is one, all signals are for it.
     announced: Option<Box<Subscription>>,
+    superseded: Option<Superseded>,
     has_ended: bool,
 }
 
@@ -58,7 +67,7 @@ impl BroadcastReceiver {
             key_log: None,
             output: Output::new(),
         };
-        Self { context, adopted: None, announced: None, has_ended: false }
+        Self { context, adopted: None, announced: None, superseded: None, has_ended: false }
     }
 
     /// Shares the results of signature checks with the other users of `cache`.
@@ -94,9 +103,23 @@ impl BroadcastReceiver {
     /// If it had admitted this viewer, only higher incarnations are accepted afterwards (I6).
     pub fn revoke_incarnation(&mut self, incarnation: Incarnation) {
         self.announced.take_if(|announced| announced.header.incarnation == incarnation);
+        self.erase_superseded_incarnation();
         if self.adopted.take_if(|adopted| adopted.header.incarnation == incarnation).is_some() {
             self.context.initial_position = Some(Position { incarnation, counter: u64::MAX });
         }
+    }
+
+    /// Erases the keys that are kept for late frames of the incarnation before the adopted one.
+    /// Call it when that incarnation's credential may have been revoked.
+    pub fn erase_superseded_incarnation(&mut self) {
+        self.superseded = None;
+    }
+
+    /// Erases the superseded incarnation at its expiry, or once a frame of the adopted one was accepted (I6).
+    fn expire_superseded_incarnation(&mut self, now: Instant) {
+        self.superseded.take_if(|superseded| {
+            now >= superseded.expiry || self.adopted.as_ref().is_none_or(|adopted| adopted.has_accepted_frame())
+        });
     }
 
     /// Processes a signal from the publisher.
@@ -108,7 +131,11 @@ impl BroadcastReceiver {
         match result {
             Ok(None) => {
                 if let Some(admitted) = self.announced.take_if(|announced| announced.get_cursor().is_some()) {
-                    self.adopted = Some(admitted);
+                    // Callers could not distinguish the sequence numbers of two incarnations with the same number.
+                    let number = admitted.header.incarnation.number;
+                    self.superseded = (self.adopted.replace(admitted))
+                        .filter(|previous| previous.header.incarnation.number < number)
+                        .map(|subscription| Superseded { subscription, expiry: now.instant + FRESHNESS_WINDOW });
                 }
                 self.advance(now);
             }
@@ -121,7 +148,7 @@ impl BroadcastReceiver {
     }
 
     fn erase_subscriptions(&mut self) {
-        (self.adopted, self.announced, self.has_ended) = (None, None, true);
+        (self.adopted, self.announced, self.superseded, self.has_ended) = (None, None, None, true);
     }
 
     /// Returns the next signal for the publisher.
@@ -161,7 +188,9 @@ impl BroadcastReceiver {
     fn accept_bundle(&mut self, now: Instant, bytes: &Bytes) -> Result<u64, BundleError> {
         let bundle = Bundle::decode(bytes).map_err(|_| BundleError::Malformed)?;
         let mut error = BundleError::UnknownIncarnation;
-        for subscription in self.announced.iter_mut().chain(&mut self.adopted) {
+        self.expire_superseded_incarnation(now);
+        let superseded = self.superseded.as_mut().map(|superseded| &mut superseded.subscription);
+        for subscription in self.announced.iter_mut().chain(&mut self.adopted).chain(superseded) {
             if subscription.header.incarnation.number == bundle.incarnation {
                 if subscription.verify_bundle(&bundle, bytes, &self.context) {
                     return subscription
@@ -189,6 +218,7 @@ impl BroadcastReceiver {
 
     /// Retransmits requests, challenges the publisher if frame ages are in doubt, and handshakes again if keys are late.
     pub fn advance(&mut self, now: Now) {
+        self.expire_superseded_incarnation(now.instant);
         if let Some((subscription, context)) = self.get_newest() {
             subscription.advance(now.instant, context);
         }
@@ -196,7 +226,8 @@ impl BroadcastReceiver {
 
     /// Returns when `advance` must run next.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.announced.as_ref().or(self.adopted.as_ref())?.poll_timeout()
+        let newest = self.announced.as_ref().or(self.adopted.as_ref())?;
+        find_earliest([newest.poll_timeout(), self.superseded.as_ref().map(|superseded| superseded.expiry)])
     }
 
     /// Returns the counts of dropped input. `frame_without_key` counts authentic frames that could not be decrypted.

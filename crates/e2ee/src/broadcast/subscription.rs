@@ -26,7 +26,7 @@ use crate::frame::{BundleError, Position};
 use crate::opener::FrameOpener;
 use crate::output::{Output, SignalError};
 
-const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
+pub const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
 /// Every hop repairs signals, so a retry matters only when the path has vanished or the publisher is overloaded.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(700);
 /// A restarted publisher answers a large audience over seconds, and early retries would only lengthen its queue.
@@ -131,6 +131,10 @@ impl Subscription {
 
     pub fn get_cursor(&self) -> Option<KeyCursor> {
         self.membership.as_ref().map(|membership| membership.path.cursor)
+    }
+
+    pub fn has_accepted_frame(&self) -> bool {
+        self.membership.as_ref().is_some_and(|membership| membership.opener.has_accepted_frame())
     }
 
     /// Processes `signal`, and returns the publisher's refusal if it is one.

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use blindrelay_e2ee::{BroadcastReceiver, BundleError, Frame, SealError, SliceError};
 use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use blindrelay_proto::{Bundle, Track};
+use bytes::Bytes;
 
 use crate::harness::{Broadcast, create_frame};
 
@@ -121,6 +122,51 @@ fn restarts_and_two_copies_repeat_no_nonce_and_old_frames_stay_rejected() {
     receiver.handle_header(now, &old_header);
     assert_eq!(receiver.poll_signal(), None);
     assert_eq!(receiver.handle_bundle(now, old_bundle), Err(BundleError::UnknownIncarnation));
+}
+
+/// Returns a broadcast whose viewer incarnation 2 has admitted, and the bundles of incarnation 1 that are in transit.
+/// The viewer has received no bundle of incarnation 2.
+fn restart_with_late_bundles() -> (Broadcast, Vec<Bytes>) {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.viewers[0].receives_bundles = false;
+    broadcast.run(200);
+    let late_bundles = broadcast.bundles.split_off(broadcast.viewers[0].next_bundle_index);
+    broadcast.restart_sender(2);
+    broadcast.run(500);
+    assert_eq!(broadcast.viewers[0].admission_count, 2);
+    (broadcast, late_bundles)
+}
+
+#[test]
+fn previous_incarnation_is_accepted_until_the_first_frame_of_the_next() {
+    let (mut broadcast, late_bundles) = restart_with_late_bundles();
+    let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[0]);
+    let frame_count = viewer.frames.len();
+    for bytes in [&late_bundles[0], &late_bundles[0], broadcast.bundles.last().unwrap()] {
+        viewer.receiver.handle_bundle(now, bytes.clone()).unwrap();
+    }
+    assert_eq!(viewer.receiver.handle_bundle(now, late_bundles[1].clone()), Err(BundleError::UnknownIncarnation));
+    viewer.drain_events();
+    let numbers: Vec<_> = viewer.frames[frame_count..].iter().map(|frame| frame.position.incarnation.number).collect();
+    assert_eq!(numbers, [1, 1, 2, 2]);
+}
+
+#[test]
+fn previous_incarnation_is_erased_by_a_timeout_a_revocation_or_leaving() {
+    let actions: [fn(&mut Broadcast); 3] = [
+        |broadcast| broadcast.run(10_000),
+        |broadcast| broadcast.viewers[0].receiver.revoke_incarnation(broadcast.sender.header().incarnation),
+        |broadcast| {
+            let now = broadcast.now();
+            broadcast.viewers[0].receiver.leave(now);
+        },
+    ];
+    for action in actions {
+        let (mut broadcast, late_bundles) = restart_with_late_bundles();
+        action(&mut broadcast);
+        let (now, receiver) = (broadcast.now(), &mut broadcast.viewers[0].receiver);
+        assert_eq!(receiver.handle_bundle(now, late_bundles[0].clone()), Err(BundleError::UnknownIncarnation));
+    }
 }
 
 #[test]
