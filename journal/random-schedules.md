@@ -127,3 +127,6 @@ Seeds 3000 to 7999 also showed two failures that `26e1074` has too. Both have 20
 
 Both passed after later changes of timing, which does not show that their causes are gone. On `34c91f0`, seed 2912 (a 3.8 s join)
 fails, and is not traced.
+
+Five of the seeds 5200000 to 5202999 fail, both on `d4d774c` and with the fixes for 91011010 and 91010593, and are not traced:
+5201028, 5201246, 5202438 and 5202912 (90.1 to 93.8% decoded), and 5202985 (a 3.1 s join).
