@@ -155,3 +155,18 @@ fn an_address_change_of_many_viewers_causes_no_lasting_backoff() {
     let report = simulate_limits(workload, BottleneckScope::Clients, f64::INFINITY, f64::INFINITY).report;
     assert!(report.viewers.timeline[13].delivery.delay_ms.p50.unwrap() < 180, "{report}");
 }
+
+#[test]
+fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
+    let text = "name = 'dip'\nseed = 2\nduration_s = 30\ncluster = { relay_count = 2, roster_count = 1 }\n\
+         media.m = { audio_kbps = 32, video_kbps = 1000 }\nlink.l = { rtt_ms = 40 }\n\
+         link.thin = { rtt_ms = 40, bandwidth_kbps = 60 }\n\
+         network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }\n\
+         calls = { count = 3, media = 'm', video_share = 1, ramp_s = 2 }\n\
+         event = [{ at_s = 8, action = 'set_link', target = 'caller:random', count = 6, link = 'thin', duration_s = 5 }]";
+    let report = simulate(&Scenario::parse(text).unwrap(), &Hazards::default()).report;
+    for second in 19..24 {
+        let delivered_percent = report.calls.audio.timeline[second].delivery.delivered_percent.unwrap();
+        assert!(delivered_percent > 99.0, "delivered_percent is {delivered_percent} in second {second}");
+    }
+}

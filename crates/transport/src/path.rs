@@ -202,7 +202,7 @@ impl Path {
     /// overflow its queue. Such a train proves only that its bytes passed within its queue delay.
     fn compute_rate_limit(&self, now: Instant, report: &ArrivalReport, profile: MediaProfile) -> f64 {
         let max_rate = self.rate * MAX_RATE_INCREASE;
-        // These links omit video instead of keeping a backlog, and under jitter a lower limit would delay its return.
+        // Under jitter, a lower limit would cost viewers video, and keep probes from bringing it back.
         if profile == MediaProfile::Viewer || now < self.probe_end {
             return max_rate;
         }

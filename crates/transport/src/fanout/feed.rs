@@ -26,6 +26,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const PROBE_DURATION_S: f64 = 0.05;
 const MIN_PROBE_LENGTH: f64 = 500.0;
 const MAX_PROBE_LENGTH: f64 = 24_000.0;
+/// A backlog that is sent in batches of this length forms trains that measure the rate without a probe.
+const MIN_TRAIN_BATCH_LENGTH: usize = 3600;
 /// A batch, or the queue ahead of it, occupies the bottleneck for at most this long.
 const MAX_BATCH_DURATION_S: f64 = 0.2;
 const MAX_BATCH_LENGTH: f64 = 90_000.0;
@@ -125,8 +127,8 @@ impl Feed {
 
         if let Some(next_probe) = &mut self.next_probe {
             endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
-            // The batches of a backlog measure the rate themselves.
-            if *next_probe <= now && self.next_index == end_index && !can_resume_video && !is_path_full {
+            let needs_probe = self.next_index == end_index || length < MIN_TRAIN_BATCH_LENGTH;
+            if *next_probe <= now && needs_probe && !can_resume_video && !is_path_full {
                 *next_probe = now + PROBE_INTERVAL;
                 endpoint.send_rate_probe(
                     link,

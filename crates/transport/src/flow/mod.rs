@@ -18,8 +18,6 @@ pub(crate) use sender::{FlowSender, Urgency};
 
 /// The most blocks between a flow's oldest undelivered block and its newest.
 const WINDOW_BLOCK_COUNT: usize = 256;
-/// The media deadline applies to repair. A block's first burst, which the pacer or a stall can delay, may take this long.
-const MAX_FIRST_BURST_DURATION: Duration = Duration::from_secs(2);
 /// What a viewer's last hop may spend on batching and repair together.
 const VIEWER_DELAY_BUDGET: Duration = Duration::from_millis(360);
 /// The publisher's bundle interval. Send intervals are multiples of it, so that a batch leaves as a bundle arrives.
@@ -56,6 +54,13 @@ impl MediaProfile {
     pub(crate) fn get_deadline(self, rtt: Duration) -> Duration {
         let minimum = Duration::from_millis(if self == Self::Call { 400 } else { 1000 });
         minimum.max(rtt * 4)
+    }
+
+    /// Returns how long the pacer or a stall may delay a block's first burst without shortening its time for repair.
+    ///
+    /// A viewer's batches are long, so on a link that has slowed down they would delay its audio instead.
+    pub(crate) fn get_burst_allowance(self) -> Duration {
+        if self == Self::Viewer { Duration::ZERO } else { Duration::from_millis(1500) }
     }
 
     /// Returns the accepted probability that a block's first burst does not decode.

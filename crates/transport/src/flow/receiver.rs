@@ -8,7 +8,7 @@ use blindrelay_proto::Instant;
 use bytes::Bytes;
 
 use super::block::split_messages;
-use super::{Flow, MAX_FIRST_BURST_DURATION, WINDOW_BLOCK_COUNT};
+use super::{Flow, WINDOW_BLOCK_COUNT};
 use crate::packet::{RepairRequest, SymbolHeader};
 use crate::{Backoff, DropReason, MAX_MESSAGE_LENGTH};
 
@@ -234,9 +234,9 @@ impl FlowReceiver {
     }
 
     /// Returns when the next block has been missing for `deadline`. One that delays no other block may still be in its
-    /// first burst, and gets the time for that.
-    pub fn get_skip_time(&self, deadline: Duration) -> Option<Instant> {
-        let timeout = if self.slots.len() > 1 { deadline } else { deadline.max(MAX_FIRST_BURST_DURATION) };
+    /// first burst, and gets `burst_allowance` more.
+    pub fn get_skip_time(&self, deadline: Duration, burst_allowance: Duration) -> Option<Instant> {
+        let timeout = if self.slots.len() > 1 { deadline } else { deadline + burst_allowance };
         self.slots.front().map(|slot| slot.wait_start + timeout)
     }
 

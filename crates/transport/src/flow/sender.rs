@@ -7,9 +7,9 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use bytes::Bytes;
 
+use super::WINDOW_BLOCK_COUNT;
 use super::block::{Batch, Block, MAX_BATCH_MESSAGE_COUNT};
 use super::redundancy::get_symbol_count;
-use super::{MAX_FIRST_BURST_DURATION, WINDOW_BLOCK_COUNT};
 use crate::Backoff;
 use crate::packet::{DATA_OVERHEAD, RepairRequest, SYMBOL_HEADER_LENGTH, SymbolHeader};
 use crate::path::Path;
@@ -53,11 +53,9 @@ impl SentBlock {
         DATA_OVERHEAD + SYMBOL_HEADER_LENGTH + self.block.symbol_length()
     }
 
-    fn get_expiry(&self, repair_duration: Duration) -> Instant {
-        match self.first_burst_end {
-            Some(end) => end + repair_duration,
-            None => self.queued + repair_duration.max(MAX_FIRST_BURST_DURATION),
-        }
+    fn get_repair_start(&self, burst_allowance: Duration) -> Instant {
+        let latest_start = self.queued + burst_allowance;
+        self.first_burst_end.map_or(latest_start, |end| end.min(latest_start))
     }
 
     fn get_due_length(&self) -> usize {
@@ -178,9 +176,10 @@ impl FlowSender {
         }
     }
 
-    /// Forgets the blocks whose first burst ended more than `repair_duration` ago, or is overdue.
-    pub fn expire_blocks(&mut self, now: Instant, repair_duration: Duration) {
-        while self.blocks.front().is_some_and(|block| block.get_expiry(repair_duration) < now) {
+    /// Forgets the blocks whose first burst ended more than `repair_duration` ago. It counts as ended
+    /// `burst_allowance` after the block was queued.
+    pub fn expire_blocks(&mut self, now: Instant, repair_duration: Duration, burst_allowance: Duration) {
+        while self.blocks.front().is_some_and(|block| block.get_repair_start(burst_allowance) + repair_duration < now) {
             self.remove_oldest_block();
         }
     }

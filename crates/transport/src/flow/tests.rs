@@ -38,7 +38,7 @@ fn block_is_skipped_a_timeout_after_its_last_new_symbol() {
         let now = Instant::from_micros(time_ms * 1000);
         let header = SymbolHeader { block, source_count: 4, starts_batch: true, ends_batch: true, index };
         receiver.handle_symbol(now, header, &[0], now, ReceiveLimits::LARGE).unwrap();
-        receiver.get_skip_time(deadline).unwrap().as_micros() / 1000
+        receiver.get_skip_time(deadline, Duration::from_millis(1600)).unwrap().as_micros() / 1000
     };
     assert_eq!(get_skip_time_after(0, 0, 0), 2000);
     assert_eq!(get_skip_time_after(100, 0, 1), 2100);

@@ -72,7 +72,8 @@ impl Link {
             self.skip_media_blocks(1, counters, deliver);
         }
         let repair_duration = if self.is_repair_limited { self.path.rtt() / 2 } else { self.get_media_deadline() };
-        self.senders[Flow::Media as usize].expire_blocks(now, repair_duration + self.path.rtt());
+        let burst_allowance = self.profile.get_burst_allowance();
+        self.senders[Flow::Media as usize].expire_blocks(now, repair_duration + self.path.rtt(), burst_allowance);
         self.path.refill_tokens(now);
 
         let is_paced_due = self.get_release_time().is_some_and(|release_time| release_time <= now);
@@ -192,7 +193,8 @@ impl Link {
     }
 
     fn get_skip_time(&self) -> Option<Instant> {
-        self.receivers[Flow::Media as usize].get_skip_time(self.get_media_deadline())
+        self.receivers[Flow::Media as usize]
+            .get_skip_time(self.get_media_deadline(), self.profile.get_burst_allowance())
     }
 
     fn get_ping_time(&self) -> Option<Instant> {
