@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use blindrelay_client::node::ViewerNode;
 use blindrelay_client::{Frame, Track, ViewerConfig, ViewerEvent};
-use blindrelay_e2ee::BroadcastSender;
+use blindrelay_e2ee::{BroadcastSender, BundleError};
 use blindrelay_proto::{
-    Bundle, Contact, Delegated, Entropy, Identity, Instant, Node, Now, Outbox, Role, Route, Serial, Signer,
-    StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
+    Bundle, Contact, Delegated, Entropy, Identity, Instant, Manifest, Node, Now, Outbox, Role, Route, Serial, Signed,
+    Signer, StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, VerifyingKey, ViewerAccess,
 };
 use blindrelay_transport::message::{Message, Start};
 use blindrelay_transport::{Backoff, Endpoint, EndpointConfig, Event, Fanout, Flow, LinkId, MediaProfile, Tap};
@@ -42,6 +42,7 @@ struct Relay {
 
 struct Network {
     now: Now,
+    organization: Identity,
     sender: BroadcastSender,
     header: Box<Delegated<StreamHeader>>,
     has_roster: bool,
@@ -93,6 +94,7 @@ impl Network {
         let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
         let mut network = Self {
             now,
+            organization,
             sender,
             header: Box::new(header),
             has_roster: false,
@@ -112,6 +114,37 @@ impl Network {
 
     fn get_first_relay(&mut self) -> &mut Relay {
         &mut self.relays[self.used_relays[0]]
+    }
+
+    /// Starts incarnation `number` under a new credential, and returns that credential's key.
+    fn restart_publisher(&mut self, number: u64) -> VerifyingKey {
+        let mut entropy = Entropy::from_seed(number);
+        let (publisher, trust) = (Identity::generate(&mut entropy), Trust::new(self.organization.public().signing));
+        let key = publisher.public().signing;
+        self.sender = BroadcastSender::new(self.now, CHANNEL, number, publisher.clone(), trust, entropy);
+        let signer = Signer::issue(&self.organization, publisher, Role::Publisher(CHANNEL), EXPIRY);
+        *self.header = signer.sign(self.sender.header());
+        self.send_to_viewer(&Message::Announce(self.header.clone()));
+        key
+    }
+
+    fn send_manifest(&mut self, version: u64, revoked: Vec<VerifyingKey>) {
+        let manifest = Manifest { version, expiry: EXPIRY, relays: Vec::new(), roster: Vec::new(), revoked };
+        self.send_to_viewer(&Message::Manifest(Signed::new(manifest, &self.organization)));
+    }
+
+    /// Sends `message` from the first relay, and runs for 200 ms.
+    fn send_to_viewer(&mut self, message: &Message) {
+        let relay = self.get_first_relay();
+        relay.endpoint.send(relay.viewer_link.unwrap(), message);
+        self.run_for_ms(200);
+    }
+
+    /// Returns a bundle of one frame that no relay has received.
+    fn seal_bundle(&mut self) -> Bytes {
+        let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Bytes::new() };
+        self.sender.seal_frame(self.now, &frame).unwrap();
+        self.sender.finish_bundle(self.now)
     }
 
     fn run_for(&mut self, duration_s: u64) {
@@ -357,4 +390,20 @@ fn viewer_resumes_within_3_s_from_a_relay_that_states_a_backoff_and_reports_sour
         }
         assert!(max_gap_ms < 3000, "report_time_ms = {report_time_ms}, max_gap_ms = {max_gap_ms}");
     }
+}
+
+#[test]
+fn manifest_that_revokes_the_superseded_publisher_erases_its_keys() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    let revoked_key = network.restart_publisher(2);
+    let [first_bundle, second_bundle] = [(); 2].map(|()| network.seal_bundle());
+    network.restart_publisher(3);
+    assert_eq!(network.viewer.receiver_mut().key_cursor().unwrap().incarnation, 3);
+    network.viewer.receiver_mut().handle_bundle(network.now, first_bundle).unwrap();
+
+    network.send_manifest(1, vec![revoked_key]);
+    let result = network.viewer.receiver_mut().handle_bundle(network.now, second_bundle);
+    network.run_for_ms(STEP_MS);
+    assert_eq!((result, network.frame_counters), (Err(BundleError::UnknownIncarnation), vec![0]));
 }
