@@ -83,8 +83,8 @@ overtake media, so the handshakes finished at 14.9 s and the bundles arrived at 
 incarnation 2 on admission, although the frames were 4.5 s old at most and I6 still allowed them.
 
 A viewer now keeps the superseded incarnation until it accepts a frame of the new one, for at most 10 s. Any change of the
-manifest erases it, which avoids tracking a third header for revocation. An incarnation with the same number is not kept,
-because the viewer node could not distinguish their sequence numbers. The decoded share rose from 98.28% to 100%.
+manifest erases it, which avoids tracking a third header for revocation.
+The decoded share rose from 98.28% to 100%.
 
 ## 91010593: bundles were held without a gap
 

@@ -129,3 +129,15 @@ The threat model now states four minor limits. One was reproduced: a publisher t
 all five `udp://` datagrams that arrived meanwhile, because their capture time is the end of the wait. Kernel receive
 timestamps would fix that; it is not built. The others are that heartbeats show relays a lost roster majority, that a call
 party learns its relay's utilization, and that subscribers can inflate a relay's load with false congestion.
+
+## Fourth review
+
+Another model reviewed `d21b331`, with which a viewer keeps a superseded incarnation's keys for late frames. It found no way to
+accept an old frame after a new one, and no change to sealing. It reproduced four defects:
+
+| Finding | Outcome |
+| --- | --- |
+| After the revocation of an announced incarnation, a replayed older header replaced the adopted one's. A manifest that revoked the adopted publisher then matched no header, and the viewer accepted 524 frames in 21 s. This predates the change | Fixed with a test: the header falls back to the adopted one |
+| Bundles of two incarnations with one number shared `last_sequence`, so one replayed bundle caused five failovers in 12 s. This also predates it | Fixed with a test: the receiver returns the whole incarnation |
+| Frames that waited for a key were not counted when their incarnation was erased (I9) | Fixed with a test |
+| A relay that mixes delayed frames into unreadable bundles holds a viewer for 13 s instead of 4, now also across a restart | Stated in the threat model |

@@ -130,6 +130,7 @@ pub struct ViewerNode {
     receiver: BroadcastReceiver,
     entropy: Entropy,
     zone: Option<String>,
+    /// The highest valid header. It is never below `admitted_header`, which each admission copies from it.
     header: Option<Box<Delegated<StreamHeader>>>,
     /// The header of the incarnation that admitted this viewer last. It plays on until a higher one has done so.
     admitted_header: Option<Box<Delegated<StreamHeader>>>,
@@ -330,6 +331,9 @@ impl ViewerNode {
                 self.receiver.revoke_incarnation(header.get_unverified().incarnation);
             }
         }
+        if self.header.is_none() {
+            (self.header, self.last_sequence) = (self.admitted_header.clone(), None);
+        }
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
@@ -431,9 +435,8 @@ impl ViewerNode {
     /// Passes `held` to the receiver, which counts it if it is invalid. If it is authentic, the next subscription starts
     /// after it, unless `last_sequence` is `None`, because a joiner still needs its keyframe.
     fn use_held_bundle(&mut self, now: Now, held: HeldBundle) {
-        if let Ok(sequence) = self.receiver.handle_bundle(now, held.bytes)
-            && let Some(header) = &self.header
-            && held.position == Some((header.get_unverified().incarnation.number, sequence))
+        if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, held.bytes)
+            && self.header.as_ref().is_some_and(|header| header.get_unverified().incarnation == incarnation)
         {
             self.last_sequence = self.last_sequence.map(|last| last.max(sequence));
         }
@@ -445,17 +448,14 @@ impl ViewerNode {
         }
         let Some(header) = &self.header else { return };
         let sequence = match self.receiver.handle_bundle(now, bytes.clone()) {
-            Ok(sequence) => sequence,
+            Ok((incarnation, sequence)) if incarnation == header.get_unverified().incarnation => sequence,
             Err(BundleError::Malformed | BundleError::BadSignature) => {
                 self.hold_later_bundles(now, link, header.get_unverified().incarnation.number);
                 return self.uplink.selector.reject(now.instant, link, &mut self.uplink.endpoint);
             }
-            Err(_) => return,
+            _ => return,
         };
-        let is_current = |bundle: &Bundle<'_>| bundle.incarnation == header.get_unverified().incarnation.number;
-        let Some(bundle) =
-            Bundle::decode(&bytes).ok().filter(|bundle| is_current(bundle) && Some(sequence) >= self.last_sequence)
-        else {
+        let Some(bundle) = Bundle::decode(&bytes).ok().filter(|_| Some(sequence) >= self.last_sequence) else {
             return;
         };
         // A copy of the newest bundle proves a second link once, and a relay that repeats it proves nothing.

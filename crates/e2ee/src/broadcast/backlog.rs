@@ -53,6 +53,12 @@ struct WaitingBundle {
     next_frame_index: usize,
 }
 
+impl WaitingBundle {
+    fn count_dropped_frames(&self, counters: &mut Counters) {
+        counters.add(OpenError::WithoutKey { generation: 0 }, (self.frame_count - self.next_frame_index) as u64);
+    }
+}
+
 /// Bundles in the order of their sequence numbers.
 #[derive(Default)]
 pub struct Backlog {
@@ -85,9 +91,14 @@ impl Backlog {
                 || self.bundles.len() > MAX_BUNDLE_COUNT
                 || self.total_length > MAX_TOTAL_LENGTH)
         {
-            counters.add(OpenError::WithoutKey { generation: 0 }, (first.frame_count - first.next_frame_index) as u64);
+            first.count_dropped_frames(counters);
             self.pop_first();
         }
+    }
+
+    /// Drops every bundle, and counts its frames.
+    pub fn discard(self, counters: &mut Counters) {
+        self.bundles.iter().for_each(|bundle| bundle.count_dropped_frames(counters));
     }
 
     fn pop_first(&mut self) {

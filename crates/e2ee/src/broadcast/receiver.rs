@@ -94,6 +94,7 @@ impl BroadcastReceiver {
         {
             // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
             self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
+            self.context.erase_subscription(self.announced.take());
             self.announced = Some(Box::new(Subscription::new(header.clone(), self.adopted.is_some(), &self.context)));
             self.advance(now);
         }
@@ -102,9 +103,11 @@ impl BroadcastReceiver {
     /// Erases the keys and waiting frames of `incarnation`, whose credential is revoked, and accepts no more of it.
     /// If it had admitted this viewer, only higher incarnations are accepted afterwards (I6).
     pub fn revoke_incarnation(&mut self, incarnation: Incarnation) {
-        self.announced.take_if(|announced| announced.header.incarnation == incarnation);
+        self.context
+            .erase_subscription(self.announced.take_if(|announced| announced.header.incarnation == incarnation));
         self.erase_superseded_incarnation();
-        if self.adopted.take_if(|adopted| adopted.header.incarnation == incarnation).is_some() {
+        if self.adopted.as_ref().is_some_and(|adopted| adopted.header.incarnation == incarnation) {
+            self.context.erase_subscription(self.adopted.take());
             self.context.initial_position = Some(Position { incarnation, counter: u64::MAX });
         }
     }
@@ -112,14 +115,16 @@ impl BroadcastReceiver {
     /// Erases the keys that are kept for late frames of the incarnation before the adopted one.
     /// Call it when that incarnation's credential may have been revoked.
     pub fn erase_superseded_incarnation(&mut self) {
-        self.superseded = None;
+        self.context.erase_subscription(self.superseded.take().map(|superseded| superseded.subscription));
     }
 
     /// Erases the superseded incarnation at its expiry, or once a frame of the adopted one was accepted (I6).
     fn expire_superseded_incarnation(&mut self, now: Instant) {
-        self.superseded.take_if(|superseded| {
-            now >= superseded.expiry || self.adopted.as_ref().is_none_or(|adopted| adopted.has_accepted_frame())
-        });
+        if let Some(superseded) = &self.superseded
+            && (now >= superseded.expiry || self.adopted.as_ref().is_none_or(|adopted| adopted.has_accepted_frame()))
+        {
+            self.erase_superseded_incarnation();
+        }
     }
 
     /// Processes a signal from the publisher.
@@ -131,10 +136,8 @@ impl BroadcastReceiver {
         match result {
             Ok(None) => {
                 if let Some(admitted) = self.announced.take_if(|announced| announced.get_cursor().is_some()) {
-                    // Callers could not distinguish the sequence numbers of two incarnations with the same number.
-                    let number = admitted.header.incarnation.number;
+                    self.erase_superseded_incarnation();
                     self.superseded = (self.adopted.replace(admitted))
-                        .filter(|previous| previous.header.incarnation.number < number)
                         .map(|subscription| Superseded { subscription, expiry: now.instant + FRESHNESS_WINDOW });
                 }
                 self.advance(now);
@@ -148,7 +151,10 @@ impl BroadcastReceiver {
     }
 
     fn erase_subscriptions(&mut self) {
-        (self.adopted, self.announced, self.superseded, self.has_ended) = (None, None, None, true);
+        self.context.erase_subscription(self.adopted.take());
+        self.context.erase_subscription(self.announced.take());
+        self.erase_superseded_incarnation();
+        self.has_ended = true;
     }
 
     /// Returns the next signal for the publisher.
@@ -180,12 +186,12 @@ impl BroadcastReceiver {
     }
 
     /// Verifies a bundle and releases its frames, or keeps them for up to 5 s until their keys arrive.
-    /// Returns the bundle's authenticated sequence number, also for a fresh heartbeat or a duplicate.
-    pub fn handle_bundle(&mut self, now: Now, bytes: Bytes) -> Result<u64, BundleError> {
+    /// Returns the bundle's authenticated incarnation and sequence number, also for a fresh heartbeat or a duplicate.
+    pub fn handle_bundle(&mut self, now: Now, bytes: Bytes) -> Result<(Incarnation, u64), BundleError> {
         self.accept_bundle(now.instant, &bytes).inspect_err(|error| self.context.output.counters.increment(*error))
     }
 
-    fn accept_bundle(&mut self, now: Instant, bytes: &Bytes) -> Result<u64, BundleError> {
+    fn accept_bundle(&mut self, now: Instant, bytes: &Bytes) -> Result<(Incarnation, u64), BundleError> {
         let bundle = Bundle::decode(bytes).map_err(|_| BundleError::Malformed)?;
         let mut error = BundleError::UnknownIncarnation;
         self.expire_superseded_incarnation(now);
@@ -195,7 +201,7 @@ impl BroadcastReceiver {
                 if subscription.verify_bundle(&bundle, bytes, &self.context) {
                     return subscription
                         .accept_bundle(now, &bundle, bytes, &mut self.context)
-                        .map(|()| bundle.sequence);
+                        .map(|()| (subscription.header.incarnation, bundle.sequence));
                 }
                 error = BundleError::BadSignature;
             }

@@ -61,6 +61,15 @@ pub struct Context {
     pub output: Output<ReceiverEvent>,
 }
 
+impl Context {
+    /// Erases the keys of `subscription`, and counts the frames that still wait for one.
+    pub fn erase_subscription(&mut self, subscription: Option<Box<Subscription>>) {
+        if let Some(mut subscription) = subscription {
+            std::mem::take(&mut subscription.backlog).discard(&mut self.output.counters);
+        }
+    }
+}
+
 /// The retransmission timer of a request.
 #[derive(Clone, Copy)]
 struct Retry {

@@ -217,3 +217,20 @@ fn frames_and_bundles_stay_within_their_limits() {
     assert_eq!([seal(500_000), seal(MAX_FRAME_LENGTH), seal(1)], [Ok(()), Ok(()), Err(SealError::BundleFull)]);
     assert_eq!(Bundle::decode(&broadcast.sender.finish_bundle(now)).unwrap().entries.len(), 2);
 }
+
+#[test]
+fn late_frames_without_a_key_are_counted_when_their_incarnation_is_erased() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    (broadcast.viewers[0].receives_bundles, broadcast.viewers[0].receives_slices) = (false, false);
+    broadcast.run_rotating(1500);
+    let late_bundle = broadcast.bundles.pop().unwrap();
+    assert_eq!(Bundle::decode(&late_bundle).unwrap().frames().count(), 2);
+    broadcast.restart_sender(2);
+    broadcast.run(500);
+    let (now, frame_count) = (broadcast.now(), broadcast.viewers[0].frames.len());
+    let _ = broadcast.viewers[0].receiver.handle_bundle(now, late_bundle);
+    broadcast.run(11_000);
+    let counters = broadcast.viewers[0].receiver.counters();
+    assert_eq!(broadcast.viewers[0].frames.len(), frame_count);
+    assert_eq!(counters.get("frame_without_key"), 2, "{counters:?}");
+}

@@ -114,7 +114,7 @@ fn audio_verifies_when_video_is_omitted() {
     let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[0]);
     for bytes in &broadcast.bundles[viewer.next_bundle_index..] {
         let bundle = Bundle::decode(bytes).unwrap().omit_video(&CHANNEL);
-        assert_eq!(viewer.receiver.handle_bundle(now, bundle.encode().into()), Ok(bundle.sequence));
+        assert_eq!(viewer.receiver.handle_bundle(now, bundle.encode().into()).unwrap().1, bundle.sequence);
     }
     viewer.drain_events();
     assert_eq!(viewer.frames.iter().map(|frame| frame.frame.track).collect::<Vec<_>>(), [Track::Audio; 50]);
