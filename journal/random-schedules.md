@@ -116,6 +116,81 @@ The viewers had buffered the frames, but no process could supply their keys any 
 An earlier retry was not tried. It would lengthen the queue of a publisher that readmits 40,000 viewers, and a publisher that
 dies sooner would have the same effect.
 
+## 5201246: the hold added to the delay of a backlog
+
+Three of four relays forge half of the bundles. After a stall, viewers received backlogs that were up to 3 s old, and held
+them for another 1.5 s. Meanwhile one viewer left with 79 due frames held, one vanished with 74, and two were removed with 20.
+
+The 1.5 s now start when a bundle would have arrived without the stall, estimated from the accepted frame with the least delay.
+The anchor of I7 is unsuitable, because its drift margin grows to 2.5 s in a long broadcast. The means below are over the 218
+seeds in 0 to 799 that forge or alter bundles.
+
+| Change | 5201246 decoded | Mean delivered | Mean decoded | Mean p99 delay |
+| --- | --- | --- | --- | --- |
+| None | 92.55% | 90.26% | 99.71% | 1,791 ms |
+| A: a due bundle first releases the held ones that precede it | 92.55% | 90.36% | 99.81% | 1,795 ms |
+| A, and release at most 3 s (the relays' retention) after the estimate | 92.86% | 90.37% | 99.81% | 1,769 ms |
+| A, and release 1 s after the estimate | 98.88% | 90.29% | 99.82% | 1,720 ms |
+| B: A, and release 1.5 s after the estimate | 98.84% | 90.31% | 99.82% | 1,718 ms |
+| Kept: B, and `leave` releases the held bundles | 100% | 90.32% | 99.82% | 1,718 ms |
+
+An earlier release skips some gaps that another relay would have filled. The worst seed, 663, delivers 0.9 percentage points
+less than before. A viewer that is killed or removed still loses the frames that it holds.
+
+## 5201028: a viewer left before its slice (not fixed)
+
+Both relays are down until 9.7 s. The restarted one receives the publisher's backfill at 10.028 s, and the key updates at
+10.058 s, because a link sends media before bulk data. In between it sends 2 s of frames to a viewer that lacks generation 4.
+Slices travel with the next media batch. The frames arrive at 10.112 s, and the viewer leaves 78 ms later, before that batch.
+
+These are all 98 undecoded frames. They count because the verdict's departure margin of 1 s applies to the capture time, and
+not to the arrival. Sending slices as soon as an update arrives gave 100%. It was not kept, because it adds a send for each
+viewer and update, also during a failover, and saves only the time until the next batch.
+
+## 5202438: handshakes overloaded the publisher's link (not fixed)
+
+The publisher restarts on a link with 100 kbit/s, 20% loss and a 600 ms round trip. The control flow is not paced, so the
+relay sent the viewers' requests, their retries and the repair symbols at about 320 kbit/s (133 kB from 8.9 to 12.2 s). The
+flow is ordered, and delivered nothing from 8.02 s until 71 requests arrived at 14.06 s, after the link had recovered.
+
+Four viewers lost 102 frames each. Of these, 86 belong to generation 1, which the publisher had erased 0.3 s earlier, 5 s after
+its last frame. The other 16 were 5 s old, but the handshake had taken 6.7 s, so their age bound (I7) exceeded 10 s.
+
+| Tried, and not kept | Decoded |
+| --- | --- |
+| Epochs are kept for 10 s | 91.74% as before, since the age bound then rejects the frames |
+| The control flow is paced once the rate is measured | 94.04%, with a p99 delay of 5.0 s instead of 2.8 s. The rate is first measured at about 11 s |
+
+A fix needs congestion control for the control flow, or relays that drop a request whose copy is still unacknowledged. Either
+must be measured in a restart with 40,000 viewers.
+
+## 5202912: a paused relay forwarded stale frames (not fixed)
+
+The only relay pauses for 11.27 s, just before it reads the restarted publisher's replies to the handshakes. The viewers' links
+time out meanwhile, so those replies are lost. The resumed relay reads 2 s of bundles from its socket and caches them as new.
+Seven viewers receive them at 22.324 s, and each has 167 undecoded frames:
+
+| Frames | Age at arrival | Why they are not decoded |
+| --- | --- | --- |
+| 118 | 10 to 11.5 s | P4 forbids accepting them |
+| 42 | 9.5 to 10 s | The publisher had erased their epoch. With epochs kept for 10 s, the age bound (I7) rejects them |
+| 7 | 0.1 s | They arrived before the pause, and the admission followed 11.5 s later |
+
+The verdict miscounts the first row. `Ledger::add_arrival` excludes a frame that arrives after the freshness window, but dates the
+frames of a new incarnation by their arrival until one is accepted. `add_accepted` then corrects the date without repeating the
+check. The verdict is unchanged. Without the first row the share would be 96.9%, which still misses P5.
+
+## 5202985 and 2912: a relay withheld keyframes (not fixed)
+
+A join ends at the first keyframe. These joiners accepted other frames after 1.7 and 0.5 s, and keyframes are 2 s apart.
+
+In 5202985 the ingest relay withholds every bundle from 7.82 to 10.52 s. A viewer joins it at 8.97 s and changes relays at
+10.50 s. The new relay had just subscribed to the ingest relay, so its cache lacks the keyframe of 10.0 s. The next arrives at 12.10 s.
+
+In 2912 the joiner's relay withholds half of the bundles, including the keyframes of 12.0 and 14.0 s. `FrameDeficit` rejects a
+relay only below a quarter of the frames, so the viewer stays until the keyframe of 16.0 s. A joiner could try another relay
+when its first bundle has no keyframe. That was not built, because viewers would also leave honest relays that omit video under load.
+
 ## Open
 
 Seeds 3000 to 7999 also showed two failures that `26e1074` has too. Both have 20% loss in bursts and one relay, and neither is traced.
@@ -125,8 +200,4 @@ Seeds 3000 to 7999 also showed two failures that `26e1074` has too. Both have 20
 | 6168 | A joiner receives its first bundle after 4.4 s, without a relay fault |
 | 7782 | One viewer accepts nothing for 2.1 s, 10 s after the last event, and then continues without a gap |
 
-Both passed after later changes of timing, which does not show that their causes are gone. On `34c91f0`, seed 2912 (a 3.8 s join)
-fails, and is not traced.
-
-Five of the seeds 5200000 to 5202999 fail, both on `d4d774c` and with the fixes for 91011010 and 91010593, and are not traced:
-5201028, 5201246, 5202438 and 5202912 (90.1 to 93.8% decoded), and 5202985 (a 3.1 s join).
+Both passed after later changes of timing, which does not show that their causes are gone.

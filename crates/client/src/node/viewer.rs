@@ -17,6 +17,7 @@ use bytes::Bytes;
 
 use super::GapDetector;
 use super::deficit::FrameDeficit;
+use super::held_bundles::{HeldBundles, MAX_HELD_BUNDLE_COUNT, decode_position};
 use super::uplink::{Membership, Uplink, UplinkEvent};
 
 /// A relay that reports the loss of its source gets this time once more, so that a fault upstream moves no viewers.
@@ -31,9 +32,6 @@ const REJOIN_TIMEOUT: Duration = Duration::from_secs(6);
 const ADMISSION_TIMEOUT: Duration = REJOIN_TIMEOUT;
 /// The viewer is no longer playing after this long without a frame.
 const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
-/// The bundles that arrived behind an invalid one wait this long for another relay to fill the gap before them.
-const HOLD_DURATION: Duration = Duration::from_millis(1500);
-const MAX_HELD_BUNDLE_COUNT: usize = 256;
 const MAX_CANDIDATE_COUNT: usize = 24;
 
 /// The settings of a [`ViewerNode`].
@@ -111,19 +109,6 @@ pub enum ViewerEvent {
     },
 }
 
-/// An unverified bundle that arrived behind an invalid one.
-struct HeldBundle {
-    /// When it is used even if the gap before it remains.
-    release_time: Instant,
-    position: Option<(u64, u64)>,
-    bytes: Bytes,
-}
-
-/// Returns the unverified incarnation number and sequence number of a bundle, unless it is malformed.
-fn decode_position(bytes: &[u8]) -> Option<(u64, u64)> {
-    Bundle::decode(bytes).ok().map(|bundle| (bundle.incarnation, bundle.sequence))
-}
-
 /// The state machine of a viewer.
 pub struct ViewerNode {
     uplink: Uplink,
@@ -149,8 +134,7 @@ pub struct ViewerNode {
     unadmitted_since: BTreeMap<LinkId, Instant>,
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
-    /// In the order of arrival.
-    held_bundles: VecDeque<HeldBundle>,
+    held_bundles: HeldBundles,
     is_video_omitted: bool,
     /// When a relay first reported the loss of its source, if no bundle has arrived since.
     source_lost_since: Option<Instant>,
@@ -195,7 +179,7 @@ impl ViewerNode {
             unadmitted_since: BTreeMap::new(),
             first_admission: None,
             last_frame: None,
-            held_bundles: VecDeque::new(),
+            held_bundles: HeldBundles::default(),
             is_video_omitted: false,
             source_lost_since: None,
             state: ViewerState::Connecting,
@@ -210,8 +194,12 @@ impl ViewerNode {
         viewer
     }
 
-    /// Says goodbye to the publisher and closes the links.
+    /// Reports the frames that wait behind a gap, says goodbye to the publisher and closes the links.
     pub fn leave(&mut self, now: Now) {
+        for bytes in self.held_bundles.take_all_bundles() {
+            self.use_held_bundle(now, bytes);
+        }
+        self.process_receiver_output(now.instant);
         self.receiver.leave(now);
         self.send_signals();
         self.end(ViewerEnd::Left);
@@ -403,39 +391,27 @@ impl ViewerNode {
         }
     }
 
-    /// Uses the held bundles that precede `next_bundle`. A relay sends in order, so it will not supply those, and
-    /// the receiver would reject them after `next_bundle` (I6). A forged position only forfeits the gap, as a genuine one can.
-    fn release_earlier_bundles(&mut self, now: Now, next_bundle: &[u8]) {
-        let next_position = decode_position(next_bundle);
-        let (mut earlier, later): (VecDeque<_>, _) =
-            self.held_bundles.drain(..).partition(|held| held.position < next_position);
-        self.held_bundles = later;
-        earlier.make_contiguous().sort_by_key(|held| held.position);
-        for held in earlier {
-            self.use_held_bundle(now, held);
-        }
-    }
-
     /// Holds the bundles that `link` delivered behind an invalid one. Those that continue `last_sequence` of
     /// `incarnation` are used immediately, because no gap precedes them.
     fn hold_later_bundles(&mut self, now: Now, link: LinkId, incarnation: u64) {
         let later_bundles: Vec<_> =
             self.uplink.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT).cloned().collect();
         for bytes in later_bundles {
-            let held =
-                HeldBundle { release_time: now.instant + HOLD_DURATION, position: decode_position(&bytes), bytes };
-            if self.last_sequence.is_some_and(|last| held.position == Some((incarnation, last.saturating_add(1)))) {
-                self.use_held_bundle(now, held);
-            } else if self.held_bundles.len() < MAX_HELD_BUNDLE_COUNT {
-                self.held_bundles.push_back(held);
+            if self
+                .last_sequence
+                .is_some_and(|last| decode_position(&bytes) == Some((incarnation, last.saturating_add(1))))
+            {
+                self.use_held_bundle(now, bytes);
+            } else if !self.held_bundles.insert(now.instant, bytes) {
+                self.uplink.endpoint.counters_mut().increment("held_bundles_full");
             }
         }
     }
 
-    /// Passes `held` to the receiver, which counts it if it is invalid. If it is authentic, the next subscription starts
+    /// Passes the bundle `bytes` to the receiver, which counts it if it is invalid. If it is authentic, the next subscription starts
     /// after it, unless `last_sequence` is `None`, because a joiner still needs its keyframe.
-    fn use_held_bundle(&mut self, now: Now, held: HeldBundle) {
-        if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, held.bytes)
+    fn use_held_bundle(&mut self, now: Now, bytes: Bytes) {
+        if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes)
             && self.header.as_ref().is_some_and(|header| header.get_unverified().incarnation == incarnation)
         {
             self.last_sequence = self.last_sequence.map(|last| last.max(sequence));
@@ -443,8 +419,8 @@ impl ViewerNode {
     }
 
     fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
-        if !self.held_bundles.is_empty() {
-            self.release_earlier_bundles(now, &bytes);
+        for earlier_bytes in self.held_bundles.take_earlier_bundles(&bytes) {
+            self.use_held_bundle(now, earlier_bytes);
         }
         let Some(header) = &self.header else { return };
         let sequence = match self.receiver.handle_bundle(now, bytes.clone()) {
@@ -525,6 +501,7 @@ impl ViewerNode {
                     (self.last_frame, self.unreadable_since) = (Some(now), None);
                     self.unreadable_links.clear();
                     self.set_state(if self.is_video_omitted { ViewerState::AudioOnly } else { ViewerState::Playing });
+                    self.held_bundles.record_frame(now, &frame);
                     let missing_count = self.gaps.record_position(frame.position);
                     self.frame_deficit.record_frame(now, missing_count, self.media_link, &mut self.uplink);
                     self.events.extend(missing_count.map(|frame_count| ViewerEvent::Gap { frame_count }));
@@ -584,8 +561,8 @@ impl Node for ViewerNode {
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if !self.has_ended() {
-            while let Some(held) = self.held_bundles.pop_front_if(|held| held.release_time <= now.instant) {
-                self.use_held_bundle(now, held);
+            for bytes in self.held_bundles.take_due_bundles(now.instant) {
+                self.use_held_bundle(now, bytes);
             }
             self.receiver.advance(now);
             self.process_receiver_output(now.instant);
@@ -599,7 +576,7 @@ impl Node for ViewerNode {
 
     fn poll_timeout(&self) -> Option<Instant> {
         let receiver_time = self.receiver.poll_timeout().filter(|_| !self.has_ended());
-        let release_time = self.held_bundles.front().map(|held| held.release_time).filter(|_| !self.has_ended());
+        let release_time = self.held_bundles.poll_timeout().filter(|_| !self.has_ended());
         find_earliest([self.uplink.poll_timeout(), receiver_time, release_time, self.get_playing_deadline()])
     }
 }

@@ -1,0 +1,75 @@
+//! Restarts and revocations of the publisher.
+
+use blindrelay_e2ee::BundleError;
+use blindrelay_proto::{Entropy, Identity, Role, Signer};
+use blindrelay_transport::message::Message;
+
+use crate::network::{CHANNEL, EXPIRY, Network, STEP_MS};
+
+#[test]
+fn manifest_that_revokes_the_superseded_publisher_erases_its_keys() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    let revoked_key = network.restart_publisher(2);
+    let [first_bundle, second_bundle] = [(); 2].map(|()| network.seal_bundle());
+    network.restart_publisher(3);
+    assert_eq!(network.viewer.receiver_mut().key_cursor().unwrap().incarnation, 3);
+    network.viewer.receiver_mut().handle_bundle(network.now, first_bundle).unwrap();
+
+    network.send_manifest(1, vec![revoked_key]);
+    let result = network.viewer.receiver_mut().handle_bundle(network.now, second_bundle);
+    network.run_for_ms(STEP_MS);
+    assert_eq!((result, network.frame_counters), (Err(BundleError::UnknownIncarnation), vec![0]));
+}
+
+#[test]
+fn revoked_publisher_is_rejected_after_the_replay_of_an_older_header() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    let older_header = network.header.clone();
+    let adopted_key = network.restart_publisher(2);
+
+    // `older_header` follows the revocation of an incarnation that has not admitted the viewer.
+    let publisher = Identity::generate(&mut Entropy::from_seed(3));
+    let (announced_key, mut header) = (publisher.public().signing, network.sender.header());
+    header.incarnation.number = 3;
+    let header = Signer::issue(&network.organization, publisher, Role::Publisher(CHANNEL), EXPIRY).sign(header);
+    network.send_to_viewer(&Message::Announce(Box::new(header)));
+    network.send_manifest(1, vec![announced_key]);
+    network.header = older_header.clone();
+    network.send_to_viewer(&Message::Announce(older_header));
+
+    // An invalid slice repeats the handshake with incarnation 2.
+    let mut slice = blindrelay_proto::codec::encode(&network.viewer.receiver_mut().key_cursor().unwrap());
+    slice.extend([0; 66]);
+    network.send_to_viewer(&Message::KeySlice(slice.into()));
+    network.run_for(1);
+    assert_eq!(network.viewer.counters().get("handshake_repeated"), 1);
+
+    network.send_manifest(2, vec![announced_key, adopted_key]);
+    network.has_frames = true;
+    network.run_for(1);
+    assert_eq!(network.frame_counters.len(), 0);
+}
+
+#[test]
+fn bundle_of_another_incarnation_with_the_same_number_does_not_advance_the_subscription() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    network.restart_publisher(2);
+    (0..2000).for_each(|_| drop(network.sender.finish_bundle(network.now)));
+    let (previous_bundle, previous_incarnation) = (network.seal_bundle(), network.sender.header().incarnation);
+    (10..).find(|seed| {
+        network.replace_sender(2, *seed);
+        network.sender.header().incarnation > previous_incarnation
+    });
+    network.get_first_relay().forwards_signals = false;
+    network.send_to_viewer(&Message::Announce(network.header.clone()));
+    network.get_first_relay().bundles.push_back(previous_bundle);
+    network.run_for_ms(50);
+    (network.get_first_relay().forwards_signals, network.has_frames) = (true, true);
+    let link_count = network.accepted_link_count;
+    network.run_for(12);
+    assert!(!network.frame_counters.is_empty());
+    assert_eq!(network.accepted_link_count, link_count);
+}

@@ -1,0 +1,269 @@
+//! A publisher, two emulated relays and a viewer.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_client::node::ViewerNode;
+use blindrelay_client::{Frame, Track, ViewerConfig, ViewerEvent};
+use blindrelay_e2ee::BroadcastSender;
+use blindrelay_proto::{
+    Bundle, Contact, Delegated, Entropy, Identity, Manifest, Node, Now, Outbox, Role, Route, Serial, Signed, Signer,
+    StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, VerifyingKey, ViewerAccess,
+};
+use blindrelay_transport::message::{Message, Start};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Fanout, LinkId, MediaProfile};
+use bytes::Bytes;
+
+pub const CHANNEL: StreamId = StreamId([7; 16]);
+pub const EXPIRY: UnixTime = UnixTime(u64::MAX);
+pub const STEP_MS: u64 = 5;
+pub const BUNDLE_INTERVAL_MS: u64 = 40;
+pub const HEARTBEAT_INTERVAL_MS: u64 = 200;
+
+pub struct Relay {
+    address: SocketAddr,
+    pub endpoint: Endpoint,
+    fanout: Fanout,
+    /// Bundles that the relay has not forwarded.
+    pub bundles: VecDeque<Bytes>,
+    /// Above `STEP_MS`, the relay forwards one bundle in each interval.
+    pub forwarding_interval_ms: u64,
+    /// The relay answers only at this interval, which emulates a round trip.
+    pub response_interval_ms: u64,
+    pub forwards_signals: bool,
+    /// Whether the relay sends `SourceLost` between its heartbeats.
+    pub reports_source_loss: bool,
+    pub viewer_link: Option<LinkId>,
+    /// The relay receives one in this many of the viewer's datagrams.
+    pub receive_stride: usize,
+    datagram_count: usize,
+}
+
+pub struct Network {
+    pub now: Now,
+    pub organization: Identity,
+    pub sender: BroadcastSender,
+    pub header: Box<Delegated<StreamHeader>>,
+    pub has_roster: bool,
+    pub has_frames: bool,
+    pub relays: Vec<Relay>,
+    pub viewer: ViewerNode,
+    /// The index of the relay of each `RelayChanged` event.
+    pub used_relays: Vec<usize>,
+    pub accepted_link_count: usize,
+    /// The counter of each accepted frame.
+    pub frame_counters: Vec<u64>,
+    /// The start of the newest subscription.
+    pub last_start: Option<Start>,
+}
+
+impl Network {
+    /// Returns a network whose publisher has no roster view yet, once the viewer has chosen a relay.
+    /// No signal has reached the publisher by then.
+    pub fn start() -> Self {
+        let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
+        let [organization, administrator, publisher, identity] = [(); 4].map(|()| Identity::generate(&mut entropy));
+        let trust = Trust::new(organization.public().signing);
+        let sender = BroadcastSender::new(now, CHANNEL, 1, publisher.clone(), trust, entropy.fork());
+        let header = Signer::issue(&organization, publisher, Role::Publisher(CHANNEL), EXPIRY).sign(sender.header());
+        let create_relay = |port| {
+            let (identity, address) = (Identity::generate(&mut entropy), ([127, 0, 0, 1], port).into());
+            let contact = Contact { address, key: identity.public().exchange };
+            let config = EndpointConfig { identity: Some(identity), ..Default::default() };
+            let relay = Relay {
+                address,
+                endpoint: Endpoint::new(config, entropy.fork()),
+                fanout: Fanout::new(CHANNEL),
+                bundles: VecDeque::new(),
+                forwarding_interval_ms: STEP_MS,
+                response_interval_ms: STEP_MS,
+                forwards_signals: false,
+                reports_source_loss: false,
+                viewer_link: None,
+                receive_stride: 1,
+                datagram_count: 0,
+            };
+            (contact, relay)
+        };
+        let (bootstrap, relays) = (1..=2).map(create_relay).unzip();
+        let (subscriber, serial) = (SubscriberId([1; 16]), Serial(1));
+        let ticket = Ticket { channel: CHANNEL, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
+        let ticket = Signer::issue(&organization, administrator, Role::Administrator, EXPIRY).sign(ticket);
+        let access = ViewerAccess { organization: organization.public().signing, bootstrap, ticket, identity };
+        let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
+        let mut network = Self {
+            now,
+            organization,
+            sender,
+            header: Box::new(header),
+            has_roster: false,
+            has_frames: false,
+            relays,
+            viewer: ViewerNode::new(config, now, entropy),
+            used_relays: Vec::new(),
+            accepted_link_count: 0,
+            frame_counters: Vec::new(),
+            last_start: None,
+        };
+        network.run_for(1);
+        assert_eq!(network.used_relays.len(), 1);
+        network.relays.iter_mut().for_each(|relay| relay.forwards_signals = true);
+        network
+    }
+
+    pub fn get_first_relay(&mut self) -> &mut Relay {
+        &mut self.relays[self.used_relays[0]]
+    }
+
+    /// Starts incarnation `number` under a new credential, and returns that credential's key.
+    pub fn restart_publisher(&mut self, number: u64) -> VerifyingKey {
+        let key = self.replace_sender(number, number);
+        self.send_to_viewer(&Message::Announce(self.header.clone()));
+        key
+    }
+
+    /// Like [`restart_publisher`](Self::restart_publisher), but announces nothing.
+    pub fn replace_sender(&mut self, number: u64, seed: u64) -> VerifyingKey {
+        let mut entropy = Entropy::from_seed(seed);
+        let (publisher, trust) = (Identity::generate(&mut entropy), Trust::new(self.organization.public().signing));
+        let key = publisher.public().signing;
+        self.sender = BroadcastSender::new(self.now, CHANNEL, number, publisher.clone(), trust, entropy);
+        let signer = Signer::issue(&self.organization, publisher, Role::Publisher(CHANNEL), EXPIRY);
+        *self.header = signer.sign(self.sender.header());
+        key
+    }
+
+    pub fn send_manifest(&mut self, version: u64, revoked: Vec<VerifyingKey>) {
+        let manifest = Manifest { version, expiry: EXPIRY, relays: Vec::new(), roster: Vec::new(), revoked };
+        self.send_to_viewer(&Message::Manifest(Signed::new(manifest, &self.organization)));
+    }
+
+    /// Sends `message` from the first relay, and runs for 200 ms.
+    pub fn send_to_viewer(&mut self, message: &Message) {
+        let relay = self.get_first_relay();
+        relay.endpoint.send(relay.viewer_link.unwrap(), message);
+        self.run_for_ms(200);
+    }
+
+    /// Returns a bundle of one frame that no relay has received.
+    pub fn seal_bundle(&mut self) -> Bytes {
+        let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Bytes::new() };
+        self.sender.seal_frame(self.now, &frame).unwrap();
+        self.sender.finish_bundle(self.now)
+    }
+
+    /// Returns four consecutive bundles of one frame each. The first has an invalid signature.
+    pub fn create_bundles_with_altered_first(&mut self) -> [Bytes; 4] {
+        std::array::from_fn(|index| {
+            let mut bundle = self.seal_bundle().to_vec();
+            *bundle.last_mut().unwrap() ^= u8::from(index == 0);
+            bundle.into()
+        })
+    }
+
+    pub fn run_for(&mut self, duration_s: u64) {
+        self.run_for_ms(duration_s * 1000);
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / STEP_MS {
+            self.now.instant += Duration::from_millis(STEP_MS);
+            self.advance_publisher();
+            self.advance_viewer();
+            (0..self.relays.len()).for_each(|index| self.advance_relay(index));
+        }
+    }
+
+    fn is_due(&self, interval_ms: u64) -> bool {
+        self.now.instant.as_micros().is_multiple_of(interval_ms * 1000)
+    }
+
+    fn advance_publisher(&mut self) {
+        if self.has_roster {
+            self.sender.handle_view_time(self.now, self.now.instant);
+        }
+        while let Some(job) = self.sender.poll_job() {
+            self.sender.handle_job_result(self.now, job.run());
+        }
+        while let Some((mut route, payload)) = self.sender.poll_signal() {
+            let relay = &mut self.relays[route.0.pop().unwrap() as usize];
+            relay.endpoint.send(relay.viewer_link.unwrap(), &Message::Reply { route, payload });
+        }
+        if self.is_due(if self.has_frames { BUNDLE_INTERVAL_MS } else { HEARTBEAT_INTERVAL_MS }) {
+            if self.has_frames {
+                let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Bytes::new() };
+                self.sender.seal_frame(self.now, &frame).unwrap();
+            }
+            let bundle = self.sender.finish_bundle(self.now);
+            self.relays.iter_mut().for_each(|relay| relay.bundles.push_back(bundle.clone()));
+        }
+    }
+
+    fn advance_viewer(&mut self) {
+        let mut outbox = Outbox::default();
+        self.viewer.advance(self.now, &mut outbox);
+        let find_relay = |address: SocketAddr| usize::from(address.port() - 1);
+        for transmit in outbox.iter() {
+            let relay = &mut self.relays[find_relay(transmit.destination)];
+            for datagram in transmit.datagrams() {
+                relay.datagram_count += 1;
+                if relay.datagram_count.is_multiple_of(relay.receive_stride) {
+                    relay.endpoint.handle_datagram(self.now, ([127, 0, 0, 1], 3).into(), &mut datagram.to_vec());
+                }
+            }
+        }
+        while let Some(event) = self.viewer.poll_event() {
+            match event {
+                ViewerEvent::RelayChanged { address } => self.used_relays.push(find_relay(address)),
+                ViewerEvent::Frame(frame) => self.frame_counters.push(frame.position.counter),
+                _ => {}
+            }
+        }
+    }
+
+    fn advance_relay(&mut self, index: usize) {
+        let (now, is_forwarding_due) = (self.now, self.is_due(self.relays[index].forwarding_interval_ms));
+        let is_report_due = self.is_due(HEARTBEAT_INTERVAL_MS / 4);
+        if !self.is_due(self.relays[index].response_interval_ms) {
+            return;
+        }
+        let relay = &mut self.relays[index];
+        while let Some(event) = relay.endpoint.poll_event() {
+            self.accepted_link_count += usize::from(matches!(event, Event::Accepted { .. }));
+            let Event::Message { link, payload, .. } = event else { continue };
+            match relay.endpoint.decode_message(&payload).unwrap() {
+                Message::Hello(_) => {
+                    relay.viewer_link = Some(link);
+                    relay.endpoint.set_authorized(link);
+                    // This profile sends bundles without batching.
+                    relay.endpoint.set_media_profile(link, MediaProfile::Backbone);
+                    relay.endpoint.send(link, &Message::Announce(self.header.clone()));
+                }
+                Message::Subscribe { start, .. } if !relay.fanout.is_subscribed(link) => {
+                    self.last_start = Some(start);
+                    relay.fanout.subscribe(now.instant, link, Start::Recent(0));
+                }
+                Message::Request { payload, .. } if relay.forwards_signals => {
+                    let mut route = Route::default();
+                    route.0.push(index as _);
+                    self.sender.handle_signal(now, route, &payload);
+                }
+                _ => {}
+            }
+        }
+        let bundle_count = if relay.forwarding_interval_ms == STEP_MS { usize::MAX } else { is_forwarding_due.into() };
+        for bytes in std::iter::from_fn(|| relay.bundles.pop_front()).take(bundle_count) {
+            relay.fanout.append(now.instant, bytes.clone(), &Bundle::decode(&bytes).unwrap(), None);
+        }
+        if let Some(link) = relay.viewer_link.filter(|_| relay.reports_source_loss && is_report_due) {
+            relay.endpoint.send(link, &Message::SourceLost);
+        }
+        relay.fanout.advance(now.instant, &mut relay.endpoint);
+        let mut outbox = Outbox::default();
+        relay.endpoint.advance(now, &mut outbox);
+        for datagram in outbox.iter().flat_map(|transmit| transmit.datagrams()) {
+            self.viewer.handle_datagram(now, relay.address, &mut datagram.to_vec());
+        }
+    }
+}

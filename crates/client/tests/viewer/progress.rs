@@ -1,0 +1,89 @@
+//! What a viewer counts as progress.
+
+use blindrelay_transport::message::Message;
+use blindrelay_transport::{Backoff, MediaProfile};
+
+use crate::network::{Network, STEP_MS};
+
+#[test]
+fn viewer_leaves_a_relay_whose_heartbeats_are_older_than_the_freshness_window() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    network.run_for(2);
+    assert_eq!(network.sender.get_stats().session_count, 1);
+    // The heartbeats are 10 s old after 18 s.
+    network.get_first_relay().forwarding_interval_ms = 450;
+    network.run_for(21);
+    assert_eq!(network.used_relays.len(), 2);
+}
+
+#[test]
+fn joiner_leaves_a_relay_that_forwards_only_heartbeats() {
+    for reports_source_loss in [false, true] {
+        let mut network = Network::start();
+        let relay = network.get_first_relay();
+        (relay.forwards_signals, relay.reports_source_loss) = (false, reports_source_loss);
+        network.has_roster = true;
+        network.run_for(5);
+        assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (1, 0));
+        network.run_for(4);
+        assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (2, 1));
+    }
+}
+
+#[test]
+fn joiner_leaves_a_relay_that_withholds_signals_for_a_more_distant_one() {
+    let mut network = Network::start();
+    network.relays[1 - network.used_relays[0]].response_interval_ms = 100;
+    network.get_first_relay().forwards_signals = false;
+    (network.has_roster, network.has_frames) = (true, true);
+    network.run_for(6);
+    assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (2, 1));
+}
+
+#[test]
+fn viewer_keeps_an_honest_relay_while_the_publisher_is_paused_or_idle() {
+    let mut network = Network::start();
+    let link_count = network.accepted_link_count;
+    for has_roster in [false, true, false, true] {
+        network.has_roster = has_roster;
+        network.run_for(30);
+    }
+    assert_eq!(network.sender.get_stats().session_count, 1);
+    assert_eq!((network.used_relays.len(), network.accepted_link_count), (1, link_count));
+}
+
+#[test]
+fn viewer_resumes_within_3_s_from_a_relay_that_states_a_backoff_and_reports_source_loss() {
+    for report_time_ms in (0..2000).step_by(100) {
+        let mut network = Network::start();
+        (network.has_roster, network.has_frames) = (true, true);
+        network.run_for(2);
+
+        // Loss from the viewer makes the relay state a backoff, which it still holds during the stall.
+        let relay = network.get_first_relay();
+        let link = relay.viewer_link.unwrap();
+        relay.endpoint.set_media_profile(link, MediaProfile::Viewer);
+        relay.receive_stride = 3;
+        let has_backoff = (0..60).any(|_| {
+            network.run_for(1);
+            network.get_first_relay().endpoint.get_status(link).unwrap().backoff >= Backoff::Heavy
+        });
+        assert!(has_backoff && network.used_relays.len() == 1);
+        let relay = network.get_first_relay();
+        (relay.receive_stride, relay.forwarding_interval_ms) = (1, 1_000_000);
+
+        let (mut frame_count, mut last_frame_ms, mut max_gap_ms) = (network.frame_counters.len(), 0, 0);
+        for time_ms in (0..5000).step_by(STEP_MS as usize) {
+            if time_ms == report_time_ms {
+                network.get_first_relay().endpoint.send(link, &Message::SourceLost);
+            }
+            network.run_for_ms(STEP_MS);
+            max_gap_ms = max_gap_ms.max(time_ms - last_frame_ms);
+            if network.frame_counters.len() > frame_count {
+                (frame_count, last_frame_ms) = (network.frame_counters.len(), time_ms);
+            }
+        }
+        assert!(max_gap_ms < 3000, "report_time_ms = {report_time_ms}, max_gap_ms = {max_gap_ms}");
+    }
+}
