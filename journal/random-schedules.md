@@ -176,9 +176,9 @@ Seven viewers receive them at 22.324 s, and each has 167 undecoded frames:
 | 42 | 9.5 to 10 s | The publisher had erased their epoch. With epochs kept for 10 s, the age bound (I7) rejects them |
 | 7 | 0.1 s | They arrived before the pause, and the admission followed 11.5 s later |
 
-The verdict miscounts the first row. `Ledger::add_arrival` excludes a frame that arrives after the freshness window, but dates the
-frames of a new incarnation by their arrival until one is accepted. `add_accepted` then corrects the date without repeating the
-check. The verdict is unchanged. Without the first row the share would be 96.9%, which still misses P5.
+The verdict miscounted the first row. `Ledger::add_arrival` excludes a frame that arrives after the freshness window, but dates the
+frames of a new incarnation by their arrival until one is accepted. `add_accepted` then corrected the date without repeating the
+check. With that fixed, the share is 96.9% instead of 90.1%, which still misses P5.
 
 ## 5202985 and 2912: a relay withheld keyframes (not fixed)
 

@@ -40,6 +40,10 @@ struct PendingFrame {
     late_arrival: Option<(RunTime, u32)>,
 }
 
+fn estimate_capture_time(origin_us: i64, id: FrameId) -> RunTime {
+    RunTime::from_micros((origin_us + i64::from(id.timestamp_ms) * 1000).max(0) as u64)
+}
+
 pub(super) struct Ledger {
     info: ReceiverInfo,
     steady_start: RunTime,
@@ -75,12 +79,10 @@ impl Ledger {
     }
 
     pub fn add_arrival(&mut self, now: RunTime, arrival: Arrival) {
-        let estimate =
-            self.timestamp_origin.filter(|(incarnation, _)| *incarnation == arrival.incarnation).map(
-                |(_, origin_us)| {
-                    RunTime::from_micros((origin_us + i64::from(arrival.id.timestamp_ms) * 1000).max(0) as u64)
-                },
-            );
+        let estimate = self
+            .timestamp_origin
+            .filter(|(incarnation, _)| *incarnation == arrival.incarnation)
+            .map(|(_, origin_us)| estimate_capture_time(origin_us, arrival.id));
         let index = self.next_counters.iter().rposition(|entry| entry.0 == arrival.incarnation).unwrap_or_else(|| {
             self.next_counters.push((arrival.incarnation, 0));
             self.next_counters.len() - 1
@@ -122,13 +124,7 @@ impl Ledger {
             if self.timestamp_origin.replace((arrival.incarnation, origin_us)).map(|old| old.0)
                 != Some(arrival.incarnation)
             {
-                // Frames that waited for this incarnation's keys were dated by their arrival.
-                for pending in self.pending.iter_mut().filter(|other| other.arrival.incarnation == arrival.incarnation)
-                {
-                    pending.capture_time = RunTime::from_micros(
-                        (origin_us + i64::from(pending.arrival.id.timestamp_ms) * 1000).max(0) as u64,
-                    );
-                }
+                self.correct_capture_times(arrival.incarnation, origin_us);
             }
         }
         let counted_end = recorder.schedule.get_counted_end().min(self.due_end);
@@ -141,6 +137,18 @@ impl Ledger {
         if uncounted.start < final_end.min(uncounted.end) {
             self.count_until(recorder, final_end);
         }
+    }
+
+    /// Replaces the arrival times that stood for the capture times of `incarnation` until `origin_us` was known, and
+    /// repeats the freshness check of `add_arrival`.
+    fn correct_capture_times(&mut self, incarnation: u64, origin_us: i64) {
+        self.pending.retain_mut(|pending| {
+            let arrival_time = pending.capture_time;
+            if pending.arrival.incarnation == incarnation {
+                pending.capture_time = estimate_capture_time(origin_us, pending.arrival.id);
+            }
+            arrival_time - pending.capture_time < self.info.role.get_freshness_window()
+        });
     }
 
     pub fn close(&mut self, now: RunTime) {

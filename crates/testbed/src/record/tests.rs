@@ -25,6 +25,8 @@ struct Fixture {
     recorder: Recorder,
     viewer: ReceiverRecorder,
     tap: Box<dyn Tap>,
+    /// The incarnation number of the bundles that arrive.
+    incarnation: u64,
 }
 
 impl Fixture {
@@ -52,7 +54,7 @@ impl Fixture {
         let info = ReceiverInfo { role: ReceiverRole::Viewer { stream: 0 }, link: 0, grid: GRID };
         let mut viewer = ReceiverRecorder::new(info, RunTime::ZERO);
         viewer.record_relay(&mut recorder, RunTime::ZERO, 0);
-        Self { scenario, recorder, tap: viewer.create_tap(), viewer }
+        Self { scenario, recorder, tap: viewer.create_tap(), viewer, incarnation: 1 }
     }
 
     /// Returns the frames that are captured in `range_ms`, in order. A keyframe comes every 2 s.
@@ -84,8 +86,14 @@ impl Fixture {
             let Frame { track, is_keyframe, .. } = received.frame;
             let entry =
                 Entry::Frame(FrameHeader { track, is_keyframe, timestamp_ms: received.timestamp_ms }, &ciphertext);
-            let bundle =
-                Bundle { incarnation: 1, sequence: 1, heartbeat: None, signature: None, entries: vec![entry] }.encode();
+            let bundle = Bundle {
+                incarnation: self.incarnation,
+                sequence: 1,
+                heartbeat: None,
+                signature: None,
+                entries: vec![entry],
+            }
+            .encode();
             let now = stamp.send_time + delay;
             // Every frame arrives twice, and must count once.
             (0..2).for_each(|_| self.tap.observe(now, Flow::Media, &bundle));
@@ -188,6 +196,19 @@ fn frames_that_arrive_before_a_later_frame_is_accepted_are_not_exempt() {
         fixture.deliver_frames(10_550..23_000, true);
         let report = fixture.finish();
         assert_eq!(report.promises[4].status, expected_status, "acceptance_ms = {acceptance_ms}: {report}");
+    }
+}
+
+#[test]
+fn first_frames_of_an_incarnation_count_as_undecoded_only_within_the_freshness_window() {
+    for (delay_ms, is_counted) in [(9900, true), (10_100, false)] {
+        let mut fixture = Fixture::new();
+        fixture.deliver_frames(500..3000, true);
+        fixture.incarnation = 2;
+        fixture.deliver_delayed_frames(3000..4000, false, Duration::from_millis(delay_ms));
+        fixture.deliver_frames(15_000..23_000, true);
+        let decoded_percent = fixture.finish().viewers.total.deliveries.all.decoded_percent.unwrap();
+        assert_eq!(decoded_percent < 100.0, is_counted, "delay_ms = {delay_ms}, decoded_percent = {decoded_percent}");
     }
 }
 
