@@ -94,7 +94,7 @@ whether the publisher is paused. A recorded pause can therefore still hold a joi
 pause, replayed every 1.4 s with `SourceLost` in between. The timer is per link, because a shared one that restarts with
 each new link would make the hostile link healthy again. `SourceLost` also counted as progress once after every bundle,
 which bypassed this timeout and the one for unreadable frames; now only progress renews it. The tests are in
-`crates/client/tests/viewer_progress.rs`.
+`crates/client/tests/viewer/progress.rs`.
 
 The timeout for unreadable frames had that defect. Each new link restarted it, so the next bundle of the hostile relay
 counted as progress, and the selector closed the new link before it could deliver. A relay that withheld signals held a
