@@ -10,6 +10,7 @@ use super::arrival_estimator::ArrivalEstimator;
 
 const HOLD_DURATION: Duration = Duration::from_millis(1500);
 pub const MAX_HELD_BUNDLE_COUNT: usize = 256;
+const MAX_HELD_LENGTH: usize = 16 << 20;
 
 /// Returns the unverified incarnation number and sequence number of a bundle, unless it is malformed.
 pub fn decode_position(bytes: &[u8]) -> Option<(u64, u64)> {
@@ -19,7 +20,7 @@ pub fn decode_position(bytes: &[u8]) -> Option<(u64, u64)> {
 struct HeldBundle {
     /// When it is released even if the gap before it remains.
     release_time: Instant,
-    position: Option<(u64, u64)>,
+    position: (u64, u64),
     bytes: Bytes,
 }
 
@@ -37,17 +38,19 @@ impl HeldBundles {
     }
 
     /// Holds `bytes` until `HOLD_DURATION` after they would have arrived without a stall, so that the hold does not add
-    /// to the delay of a backlog. Returns false if `MAX_HELD_BUNDLE_COUNT` bundles are held already.
-    pub fn insert(&mut self, now: Instant, bytes: Bytes) -> bool {
-        if self.bundles.len() == MAX_HELD_BUNDLE_COUNT {
+    /// to the delay of a backlog. Returns false if they are malformed, or exceed `MAX_HELD_BUNDLE_COUNT` or `MAX_HELD_LENGTH`.
+    pub fn insert(&mut self, now: Instant, bytes: &[u8]) -> bool {
+        let held_length: usize = self.bundles.iter().map(|held| held.bytes.len()).sum();
+        if self.bundles.len() == MAX_HELD_BUNDLE_COUNT || held_length + bytes.len() > MAX_HELD_LENGTH {
             return false;
         }
-        let estimated_arrival = Bundle::decode(&bytes).ok().and_then(|bundle| {
-            let (header, _) = bundle.frames().next()?;
-            self.arrival_estimator.estimate_arrival(bundle.incarnation, header.timestamp_ms)
-        });
+        let Ok(bundle) = Bundle::decode(bytes) else { return false };
+        let estimated_arrival = (bundle.frames().next())
+            .and_then(|(header, _)| self.arrival_estimator.estimate_arrival(bundle.incarnation, header.timestamp_ms));
         let release_time = estimated_arrival.map_or(now, |arrival| arrival.min(now)) + HOLD_DURATION;
-        self.bundles.push(HeldBundle { release_time, position: decode_position(&bytes), bytes });
+        // `bytes` may be a slice that keeps a much longer batch allocated.
+        let bytes = Bytes::copy_from_slice(bytes);
+        self.bundles.push(HeldBundle { release_time, position: (bundle.incarnation, bundle.sequence), bytes });
         true
     }
 
@@ -58,7 +61,7 @@ impl HeldBundles {
             return Vec::new();
         }
         let next_position = decode_position(next_bundle);
-        self.take_bundles(|held| held.position < next_position)
+        self.take_bundles(|held| Some(held.position) < next_position)
     }
 
     /// Takes the bundles whose `release_time` has passed, and those that precede them.
@@ -80,4 +83,16 @@ impl HeldBundles {
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.bundles.iter().map(|held| held.release_time).min()
     }
+}
+
+#[test]
+fn malformed_bundles_and_those_beyond_the_length_limit_are_not_held() {
+    use blindrelay_proto::bundle::{Entry, FrameHeader, Track};
+
+    let mut held_bundles = HeldBundles::default();
+    assert!(!held_bundles.insert(Instant::ZERO, &[0xff; 100]));
+    let (header, payload) = (FrameHeader { track: Track::Data, is_keyframe: false, timestamp_ms: 0 }, vec![0; 1 << 20]);
+    let entries = vec![Entry::Frame(header, &payload)];
+    let bytes = Bundle { incarnation: 1, sequence: 1, heartbeat: None, signature: None, entries }.encode();
+    assert_eq!((0..20).filter(|_| held_bundles.insert(Instant::ZERO, &bytes)).count(), 15);
 }

@@ -8,8 +8,8 @@ use blindrelay_e2ee::{BroadcastReceiver, BundleError, Position, ReceivedFrame, R
 use blindrelay_proto::bundle::Entry;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Bundle, Contact, Counters, Delegated, Entropy, Instant, Node, Now, Outbox, Route, StreamHeader, Track, Trust,
-    TrustError, ViewerAccess,
+    Bundle, Contact, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Track,
+    Trust, TrustError, ViewerAccess,
 };
 use blindrelay_transport::message::{Admission, Message, Start};
 use blindrelay_transport::{Candidate, LinkId, MediaProfile, SelectorPolicy, Tap};
@@ -199,9 +199,8 @@ impl ViewerNode {
         for bytes in self.held_bundles.take_all_bundles() {
             self.use_held_bundle(now, bytes);
         }
-        self.process_receiver_output(now.instant);
         self.receiver.leave(now);
-        self.send_signals();
+        self.process_receiver_output(now.instant);
         self.end(ViewerEnd::Left);
     }
 
@@ -320,14 +319,21 @@ impl ViewerNode {
             }
         }
         if self.header.is_none() {
-            (self.header, self.last_sequence) = (self.admitted_header.clone(), None);
+            self.set_header(self.admitted_header.clone());
+            self.send_subscriptions();
         }
+    }
+
+    fn set_header(&mut self, header: Option<Box<Delegated<StreamHeader>>>) {
+        (self.header, self.last_sequence, self.unreadable_since) = (header, None, None);
+        self.unreadable_links.clear();
+        self.unadmitted_since.clear();
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         match message {
             Message::Announce(header) => self.handle_announcement(now, link, header),
-            Message::Reply { payload, .. } => self.receiver.handle_signal(now, &payload),
+            Message::Reply { payload, .. } => self.handle_signal(now, &payload),
             // The receiver counts a bad slice and recovers by itself.
             Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
             Message::SourceLost if self.source_lost_since.is_none() => {
@@ -338,6 +344,18 @@ impl ViewerNode {
             }
             Message::Welcome { .. } | Message::SourceLost => {}
             _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
+        }
+    }
+
+    fn get_incarnation(&self) -> Option<Incarnation> {
+        self.header.as_ref().map(|header| header.get_unverified().incarnation)
+    }
+
+    /// Revocation depends on `admitted_header`, so it does not follow `ReceiverEvent::Admitted`, which a full queue drops.
+    fn handle_signal(&mut self, now: Now, signal: &[u8]) {
+        self.receiver.handle_signal(now, signal);
+        if self.receiver.get_adopted_incarnation() == self.get_incarnation() {
+            self.admitted_header.clone_from(&self.header);
         }
     }
 
@@ -357,14 +375,12 @@ impl ViewerNode {
                 return;
             }
             self.receiver.handle_header(now, header);
-            self.unreadable_links.clear();
-            self.unadmitted_since.clear();
             if self.media_link == Some(link) {
                 // The silence was the publisher's, so the search for another relay ends.
                 self.uplink.selector.report_progress(now.instant, link);
             }
-            (self.header, self.last_sequence, self.unreadable_since, self.signal_link) =
-                (Some(signed), None, None, Some(link));
+            self.set_header(Some(signed));
+            self.signal_link = Some(link);
         } else if self.signal_link.is_none_or(|current| !self.uplink.get_healthy_links(now.instant).contains(&current))
         {
             self.set_signal_link(now, link);
@@ -376,6 +392,12 @@ impl ViewerNode {
     fn set_signal_link(&mut self, now: Now, link: LinkId) {
         if self.signal_link.replace(link) != Some(link) {
             self.receiver.handle_path_change(now);
+        }
+    }
+
+    fn send_subscriptions(&mut self) {
+        for link in self.uplink.selector.active_links().collect::<Vec<_>>() {
+            self.send_subscription(link);
         }
     }
 
@@ -402,8 +424,8 @@ impl ViewerNode {
                 .is_some_and(|last| decode_position(&bytes) == Some((incarnation, last.saturating_add(1))))
             {
                 self.use_held_bundle(now, bytes);
-            } else if !self.held_bundles.insert(now.instant, bytes) {
-                self.uplink.endpoint.counters_mut().increment("held_bundles_full");
+            } else if !self.held_bundles.insert(now.instant, &bytes) {
+                self.uplink.endpoint.counters_mut().increment("bundle_not_held");
             }
         }
     }
@@ -412,7 +434,7 @@ impl ViewerNode {
     /// after it, unless `last_sequence` is `None`, because a joiner still needs its keyframe.
     fn use_held_bundle(&mut self, now: Now, bytes: Bytes) {
         if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes)
-            && self.header.as_ref().is_some_and(|header| header.get_unverified().incarnation == incarnation)
+            && self.get_incarnation() == Some(incarnation)
         {
             self.last_sequence = self.last_sequence.map(|last| last.max(sequence));
         }
@@ -516,10 +538,7 @@ impl ViewerNode {
                 }),
                 ReceiverEvent::Admitted => {
                     self.first_admission.get_or_insert(now);
-                    self.admitted_header = self.header.clone().or(self.admitted_header.take());
-                    for link in self.uplink.selector.active_links().collect::<Vec<_>>() {
-                        self.send_subscription(link);
-                    }
+                    self.send_subscriptions();
                 }
             }
         }

@@ -1,10 +1,21 @@
 //! Restarts and revocations of the publisher.
 
+use blindrelay_client::{Frame, Track};
 use blindrelay_e2ee::BundleError;
-use blindrelay_proto::{Entropy, Identity, Role, Signer};
+use blindrelay_proto::{Entropy, Identity, Role, Signer, VerifyingKey};
 use blindrelay_transport::message::Message;
 
 use crate::network::{CHANNEL, EXPIRY, Network, STEP_MS};
+
+/// Announces the next incarnation, which answers no handshake, and returns the key of its credential.
+fn announce_absent_publisher(network: &mut Network) -> VerifyingKey {
+    let publisher = Identity::generate(&mut Entropy::from_seed(3));
+    let (key, mut header) = (publisher.public().signing, network.sender.header());
+    header.incarnation.number += 1;
+    let header = Signer::issue(&network.organization, publisher, Role::Publisher(CHANNEL), EXPIRY).sign(header);
+    network.send_to_viewer(&Message::Announce(Box::new(header)));
+    key
+}
 
 #[test]
 fn manifest_that_revokes_the_superseded_publisher_erases_its_keys() {
@@ -30,11 +41,7 @@ fn revoked_publisher_is_rejected_after_the_replay_of_an_older_header() {
     let adopted_key = network.restart_publisher(2);
 
     // `older_header` follows the revocation of an incarnation that has not admitted the viewer.
-    let publisher = Identity::generate(&mut Entropy::from_seed(3));
-    let (announced_key, mut header) = (publisher.public().signing, network.sender.header());
-    header.incarnation.number = 3;
-    let header = Signer::issue(&network.organization, publisher, Role::Publisher(CHANNEL), EXPIRY).sign(header);
-    network.send_to_viewer(&Message::Announce(Box::new(header)));
+    let announced_key = announce_absent_publisher(&mut network);
     network.send_manifest(1, vec![announced_key]);
     network.header = older_header.clone();
     network.send_to_viewer(&Message::Announce(older_header));
@@ -72,4 +79,47 @@ fn bundle_of_another_incarnation_with_the_same_number_does_not_advance_the_subsc
     network.run_for(12);
     assert!(!network.frame_counters.is_empty());
     assert_eq!(network.accepted_link_count, link_count);
+}
+
+#[test]
+fn revoked_publisher_is_rejected_after_its_backlog_overflowed_the_event_queue() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    network.relays.iter_mut().for_each(|relay| relay.forwards_signals = false);
+    let revoked_key = network.restart_publisher(2);
+    let frame = Frame { track: Track::Audio, is_keyframe: false, payload: bytes::Bytes::new() };
+    for _ in 0..33 {
+        for _ in 0..256 {
+            network.sender.seal_frame(network.now, &frame).unwrap();
+        }
+        let bundle = network.sender.finish_bundle(network.now);
+        network.get_first_relay().bundles.push_back(bundle);
+        network.run_for_ms(20);
+    }
+    network.run_for_ms(500);
+    network.relays.iter_mut().for_each(|relay| relay.forwards_signals = true);
+    network.run_for(1);
+    assert_eq!(network.viewer.receiver_mut().key_cursor().unwrap().incarnation, 2);
+
+    announce_absent_publisher(&mut network);
+    network.send_manifest(1, vec![revoked_key]);
+    network.frame_counters.clear();
+    network.has_frames = true;
+    network.run_for(1);
+    assert!(network.viewer.counters().get("event_queue_full") > 0);
+    assert_eq!(network.frame_counters.len(), 0);
+}
+
+#[test]
+fn viewer_resumes_the_adopted_incarnation_after_the_revocation_of_an_announced_one() {
+    let mut network = Network::start();
+    (network.has_roster, network.has_frames) = (true, true);
+    network.run_for(1);
+    let announced_key = announce_absent_publisher(&mut network);
+    let relay = network.get_first_relay();
+    relay.fanout.unsubscribe(relay.viewer_link.unwrap());
+    network.run_for_ms(20);
+    network.frame_counters.clear();
+    network.send_manifest(1, vec![announced_key]);
+    assert!(!network.frame_counters.is_empty());
 }

@@ -24,7 +24,7 @@ pub const HEARTBEAT_INTERVAL_MS: u64 = 200;
 pub struct Relay {
     address: SocketAddr,
     pub endpoint: Endpoint,
-    fanout: Fanout,
+    pub fanout: Fanout,
     /// Bundles that the relay has not forwarded.
     pub bundles: VecDeque<Bytes>,
     /// Above `STEP_MS`, the relay forwards one bundle in each interval.

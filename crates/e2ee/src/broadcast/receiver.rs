@@ -171,6 +171,11 @@ impl BroadcastReceiver {
         }
     }
 
+    /// Returns the incarnation that admitted this viewer last, unless it was revoked.
+    pub fn get_adopted_incarnation(&self) -> Option<Incarnation> {
+        self.adopted.as_ref().map(|adopted| adopted.header.incarnation)
+    }
+
     /// Returns which slices this viewer needs, once it is admitted.
     pub fn key_cursor(&self) -> Option<KeyCursor> {
         self.adopted.as_ref()?.get_cursor()
