@@ -141,3 +141,8 @@ accept an old frame after a new one, and no change to sealing. It reproduced fou
 | Bundles of two incarnations with one number shared `last_sequence`, so one replayed bundle caused five failovers in 12 s. This also predates it | Fixed with a test: the receiver returns the whole incarnation |
 | Frames that waited for a key were not counted when their incarnation was erased (I9) | Fixed with a test |
 | A relay that mixes delayed frames into unreadable bundles holds a viewer for 13 s instead of 4, now also across a restart | Stated in the threat model |
+
+Two more models reviewed those fixes. One reproduced a second way past a revocation. A publisher that sent over 8,192 frames before its
+handshake reply pushed the `Admitted` event out of a full queue, so the viewer never recorded its header. The viewer now asks the receiver
+which incarnation it adopted. The other found that held bundles had no limit in bytes, that a restored header was not subscribed to again,
+and that `leave` could close the link before its goodbye. All four are fixed in `a969970`, and all but the last have a test.

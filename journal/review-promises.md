@@ -149,9 +149,22 @@ exempt nothing, and the other faults exempt the decoded share only until 3 s aft
 Two new defects, which discard every frame and one in 40, passed the old verdict and fail this one. Of random seeds 0 to 1999, two
 fail both verdicts and are open: 797 (a 7.2 s join while 2 of 3 relays forge) and 1764 (98.07% decoded with an 11 s pause of all relays).
 
-## Repetition after the last fix
+## Repetition at 19db4a7
 
 The audit's script ran unchanged on `19db4a7`. P1 to P5 held with real processes, and no video was omitted without congestion.
 Two simulated cases failed. At 100 ms of jitter one of 14 runs had a join of 3.5 s, where all 14 failed before; at 80 ms none did.
 Random seed 300132 decoded 96.9% in steady time. Its losses are in the seconds around relays that withhold and replay frames, so
 the narrower exemption probably counts frames that were on their way when such a fault began. The verdict was left strict.
+
+## Third check
+
+Another model wrote a new checker, and ran nine clusters of real processes through 351 faults at `aad08d2`. It detected all 21 mutations
+of its records, and six builds with a defect. P1 to P5 held. Two of 2,300 random simulated schedules decoded under 99%, and both are
+[fixed](random-schedules.md). Consecutive [stalls of a viewer](stalls.md#left-open) cost it video.
+
+Its script ran unchanged on `a969970`, after the last fix, with a new seed, and passed: 117 faults, 795,812 frames, 1,022 joins and 48 removals
+with real processes, 6 generated `bench` schedules and 480 simulated ones. With real processes the slowest lockout took 2.40 s, the slowest
+join 0.86 s and the slowest resumption 1.26 s. Its checks of P1 and P2 sample memory, so they could miss a single frame.
+
+Two reviewers accepted the exclusion of an incarnation's stale first frames from the decoded share. The share's freshness check dates a frame
+by its capture and not its sealing, so after a sender's pause it can exclude a frame that is up to 0.5 s inside the window.

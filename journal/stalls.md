@@ -46,6 +46,10 @@ Calls pay for it on bad links (simulated, means of 8 to 24 seeds). When both lin
 less audio arrives in time. With 60 to 100 ms of jitter, 1 to 2 points more video is frozen. When the round trip rises from 40 to 240 ms,
 17% of video is frozen instead of 13%.
 
+Relay CPU did not change measurably (alternated runs, `aad08d2` against `a969970`). With 3,000 lossy viewers the first three pairs were
+5 to 10% worse, at 4,130–4,351 viewers per core against 4,531–4,689. Six more pairs gave medians of 3,994 against 3,912. That load is at one
+thread's limit: the new build passed 5 of the 9 runs, and the old one 6. The ranges of the other four capacity cases overlap.
+
 ## Left open
 
 Consecutive stalls of a viewer look like a growing queue. After three of 100, 200 and 300 ms, its relay omitted video for about 7 s.
