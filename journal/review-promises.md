@@ -166,5 +166,5 @@ Its script ran unchanged on `a969970`, after the last fix, with a new seed, and 
 with real processes, 6 generated `bench` schedules and 480 simulated ones. With real processes the slowest lockout took 2.40 s, the slowest
 join 0.86 s and the slowest resumption 1.26 s. Its checks of P1 and P2 sample memory, so they could miss a single frame.
 
-Two reviewers accepted the exclusion of an incarnation's stale first frames from the decoded share. The share's freshness check dates a frame
+Two other models accepted the exclusion of an incarnation's stale first frames from the decoded share. The share's freshness check dates a frame
 by its capture and not its sealing, so after a sender's pause it can exclude a frame that is up to 0.5 s inside the window.
