@@ -1,6 +1,5 @@
 //! Bundles that arrive behind an invalid one.
 
-use blindrelay_client::{Frame, Track};
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_transport::message::Start;
 use blindrelay_transport::{Flow, LinkId, Tap};
@@ -13,13 +12,8 @@ fn bundles_behind_an_altered_one_are_accepted_if_the_next_relay_starts_after_the
     let mut network = Network::start();
     network.has_roster = true;
     network.run_for(2);
-    for counter in 0..4 {
-        let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Bytes::new() };
-        network.sender.seal_frame(network.now, &frame).unwrap();
-        let mut bundle = network.sender.finish_bundle(network.now).to_vec();
-        *bundle.last_mut().unwrap() ^= u8::from(counter == 0);
-        network.get_first_relay().bundles.push_back(bundle.into());
-    }
+    let bundles = network.create_bundles_with_altered_first();
+    network.get_first_relay().bundles.extend(bundles);
     network.has_frames = true;
     network.run_for(2);
     assert_eq!((network.used_relays.len(), &network.frame_counters[..3]), (2, &[1, 2, 3][..]));
@@ -48,9 +42,7 @@ fn bundles_behind_an_altered_copy_wait_only_for_a_gap_and_are_not_requested_agai
     network.get_first_relay().endpoint.set_tap(Box::new(AlteredCopyTap));
     let mut last_sequence = 0;
     for counter in 0..5 {
-        let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Bytes::new() };
-        network.sender.seal_frame(network.now, &frame).unwrap();
-        let bytes = network.sender.finish_bundle(network.now);
+        let bytes = network.seal_bundle();
         last_sequence = Bundle::decode(&bytes).unwrap().sequence;
         network.get_first_relay().bundles.extend((counter != 3).then_some(bytes));
     }
