@@ -44,7 +44,7 @@ runs of the first row.
 
 Calls pay for it on bad links (simulated, means of 8 to 24 seeds). When both links fall to 40 to 120 kbit/s for 7 s, 0.6 to 1.5 points
 less audio arrives in time. With 60 to 100 ms of jitter, 1 to 2 points more video is frozen. When the round trip rises from 40 to 240 ms,
-17% of video is frozen instead of 13%.
+17% of video is frozen instead of 13% (measured at `e163c24`).
 
 Relay CPU did not change measurably (alternated runs, `aad08d2` against `a969970`). With 3,000 lossy viewers the first three pairs were
 5 to 10% worse, at 4,130–4,351 viewers per core against 4,531–4,689. Six more pairs gave medians of 3,994 against 3,912. That load is at one
