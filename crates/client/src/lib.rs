@@ -4,11 +4,11 @@
 //! tickets and invites. [`node`] holds the same clients as state machines without I/O.
 
 pub mod admin;
-pub mod node;
 pub mod sdk;
 pub mod store;
 
 pub use admin::Admin;
+pub use blindrelay_client_core as node;
 pub use blindrelay_e2ee::{Frame, Position, ReceivedFrame, SafetyCode, SealError, SenderStats};
 pub use blindrelay_net::{LinkProfile, get_now};
 pub use blindrelay_proto::{Counters, Invite, Signer, Track, Trust, ViewerAccess};

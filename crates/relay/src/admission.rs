@@ -1,7 +1,7 @@
 //! Who gets service: holders of a ticket, pass or credential, and the relays of the manifest.
 
 use blindrelay_proto::{Credential, Role, StreamId, Trust, TrustError, UnixTime, VerifyingKey};
-use blindrelay_transport::message::{Admission, Hello, PROOF_CONTEXT};
+use blindrelay_session::message::{Admission, Hello, PROOF_CONTEXT};
 
 /// What a peer does on its link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

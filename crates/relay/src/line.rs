@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Bundle, Instant, StreamId};
-use blindrelay_transport::message::{Message, Start};
-use blindrelay_transport::{Fanout, LinkId, MediaProfile};
+use blindrelay_session::Fanout;
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Message, Start};
+use blindrelay_transport::{LinkId, MediaProfile};
 use bytes::Bytes;
 
 use crate::admission::PeerRole;

@@ -8,7 +8,8 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Entropy, Identity, Instant, Manifest, Node, Now, Outbox, Signed, StreamId, Trust, TrustError, VerifyingKey,
 };
-use blindrelay_transport::message::{Admission, Hello, Message, Refusal, RelayStatus};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Hello, Message, Refusal, RelayStatus};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile, RateLimit, Tap};
 use bytes::Bytes;
 

@@ -1,8 +1,9 @@
 //! Forwarding of end-to-end signals. The route travels with the signal, so relays keep no state for it.
 
 use blindrelay_proto::Route;
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::Message;
 use blindrelay_transport::LinkId;
-use blindrelay_transport::message::Message;
 use bytes::Bytes;
 
 use crate::Context;

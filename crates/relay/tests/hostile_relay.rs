@@ -9,8 +9,10 @@ use blindrelay_proto::{
     Role, Route, Serial, Signed, Signer, StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, codec,
 };
 use blindrelay_relay::{RelayConfig, RelayNode};
-use blindrelay_transport::message::{Admission, Message, Start};
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, Fanout, Flow, LinkId};
+use blindrelay_session::Fanout;
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Message, Start};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 
 const CHANNEL: StreamId = StreamId([7; 16]);

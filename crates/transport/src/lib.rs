@@ -1,9 +1,6 @@
 //! One hop of blindrelay: encrypted links over UDP, with erasure-coded repair and congestion control.
 //!
-//! - [`Endpoint`] holds the links of one socket.
-//! - [`Fanout`] caches a stream and feeds it to subscribed links.
-//! - [`Selector`] keeps links to healthy relays out of a list of candidates.
-//! - [`message`] defines what clients and relays say to each other.
+//! An [`Endpoint`] holds the links of one socket.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -12,25 +9,20 @@ mod backoff;
 mod cipher;
 mod congestion;
 mod endpoint;
-mod fanout;
 mod flow;
 mod handshake;
 mod link;
-pub mod message;
 mod packet;
 mod path;
 mod rate_limit;
-mod selector;
 mod shared_loss;
 mod tap;
 
 pub use backoff::Backoff;
 pub use endpoint::{Endpoint, EndpointConfig, Event, LinkId};
-pub use fanout::Fanout;
-pub use flow::{Flow, MediaProfile};
+pub use flow::{Batch, Flow, MediaProfile};
 pub use link::LinkStatus;
 pub use rate_limit::RateLimit;
-pub use selector::{Candidate, Selector, SelectorEvent, SelectorPolicy};
 pub use tap::Tap;
 
 /// The longest message that [`Endpoint::send_message`] accepts.

@@ -5,8 +5,9 @@ use blindrelay_proto::bundle::{Entry, FrameHeader};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{Handshake, Pattern, encode_nonce};
 use blindrelay_proto::{Bundle, Entropy, Node, Now, Track};
-use blindrelay_transport::message::Start;
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, Fanout, Flow, LinkId, MediaProfile};
+use blindrelay_session::message::Start;
+use blindrelay_session::{Fanout};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile};
 use bytes::Bytes;
 
 use super::advance_until_idle;

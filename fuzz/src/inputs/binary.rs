@@ -5,7 +5,7 @@ use blindrelay_proto::key_update::{KeySlice, UpdateBody, WRAP_LENGTH};
 use blindrelay_proto::{Bundle, Incarnation, KeyUpdate, Signature, codec};
 use blindrelay_roster::message::{Reply, Request};
 use blindrelay_sframe::{BaseKey, CipherSuite, Header, KeyMaterial, OpeningKey, SealingKey};
-use blindrelay_transport::message::Message;
+use blindrelay_session::message::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, RelayEntry, Signer, StreamId, Trust};
-use blindrelay_transport::message::{Admission, Message, Refusal, RelayStatus};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Message, Refusal, RelayStatus};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
 use crate::sdk::driver::{Driven, QueuedEvent};

@@ -9,7 +9,7 @@ use blindrelay_client::{
 };
 use blindrelay_proto::{Bundle, Entropy, Incarnation, Instant, Role, StreamHeader, TrustError, codec};
 use blindrelay_relay::server::Server;
-use blindrelay_transport::message::Message;
+use blindrelay_session::message::Message;
 use blindrelay_transport::{Flow, LinkId, Tap};
 use bytes::Bytes;
 

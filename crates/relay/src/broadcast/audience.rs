@@ -1,7 +1,8 @@
 //! A broadcast's viewers at one worker, and the slices of key updates that each is owed.
 
 use blindrelay_proto::key_update::KeyCursor;
-use blindrelay_transport::message::{Message, Refusal};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Message, Refusal};
 use blindrelay_transport::{Endpoint, Flow, LinkId, MediaProfile};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;

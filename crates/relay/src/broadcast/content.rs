@@ -2,8 +2,9 @@
 
 use blindrelay_proto::key_update::KeyUpdate;
 use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader, UpdateCache};
-use blindrelay_transport::message::{Message, Start};
-use blindrelay_transport::{Fanout, LinkId};
+use blindrelay_session::Fanout;
+use blindrelay_session::message::{Message, Start};
+use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
 /// Why a neighbor's bundle or key update is discarded.

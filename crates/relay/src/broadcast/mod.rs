@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Contact, Delegated, Incarnation, Instant, StreamHeader, StreamId};
-use blindrelay_transport::message::{Admission, Message, RelayStatus, Start, get_home_steering};
-use blindrelay_transport::{Candidate, Event, LinkId, Selector, SelectorEvent, SelectorPolicy};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Message, RelayStatus, Start, get_home_steering};
+use blindrelay_session::{Candidate, Selector, SelectorEvent, SelectorPolicy};
+use blindrelay_transport::{Event, LinkId};
 use bytes::Bytes;
 
 use self::audience::Audience;

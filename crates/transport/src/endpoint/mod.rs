@@ -245,7 +245,7 @@ impl Endpoint {
     }
 
     /// Sends the bundles that `batch` was made of. A rewriting tap gets them from `get_bundles`.
-    pub(crate) fn send_media(
+    pub fn send_media(
         &mut self,
         link: LinkId,
         batch: &Batch,
@@ -269,7 +269,7 @@ impl Endpoint {
     }
 
     /// Sends a train of about `length` bytes of padding, which measures the rate of `link`.
-    pub(crate) fn send_rate_probe(&mut self, link: LinkId, length: usize) {
+    pub fn send_rate_probe(&mut self, link: LinkId, length: usize) {
         let packet_count = length.div_ceil(PADDING.len()).max(MIN_PROBE_PACKET_COUNT);
         for _ in 0..packet_count {
             self.queue_packet(link, BodyType::Padding, Bytes::from_static(&PADDING[..length / packet_count]));
@@ -277,16 +277,17 @@ impl Endpoint {
     }
 
     /// Returns whether the uplink drops datagrams of all links.
-    pub(crate) fn has_shared_loss(&self, now: Instant) -> bool {
+    pub fn has_shared_loss(&self, now: Instant) -> bool {
         self.shared_loss.is_overflowing(now)
     }
 
     /// Returns how many links wait for the next `advance`.
-    pub(crate) fn get_ready_count(&self) -> usize {
+    pub fn get_ready_count(&self) -> usize {
         self.ready.len()
     }
 
-    pub(crate) fn get_media_profile(&self, link: LinkId) -> Option<MediaProfile> {
+    /// Returns how the established `link` sends media.
+    pub fn get_media_profile(&self, link: LinkId) -> Option<MediaProfile> {
         self.get_link(link).map(|link| link.profile)
     }
 

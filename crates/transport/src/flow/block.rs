@@ -77,6 +77,7 @@ impl Block {
 pub struct Batch(pub(super) Vec<Arc<Block>>);
 
 impl Batch {
+    /// Cuts `messages` into blocks.
     pub fn new<'a>(messages: impl Iterator<Item = &'a Bytes> + Clone) -> Self {
         let capacity: usize = messages.clone().map(|message| message.len() + 5).sum();
         let mut contents = Vec::with_capacity(capacity + capacity / MAX_SYMBOL_LENGTH + 1);

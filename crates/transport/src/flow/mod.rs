@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Backoff;
-pub(crate) use block::Batch;
+pub use block::Batch;
 pub(crate) use receiver::{FlowReceiver, ReceiveLimits};
 pub(crate) use sender::{FlowSender, Urgency};
 
@@ -76,7 +76,7 @@ impl MediaProfile {
     /// Returns the least time between two batches.
     ///
     /// A relay's cost is mostly per send, so a viewer gets the longest interval that leaves time for two repairs.
-    pub(crate) fn get_send_interval(self, rtt: Duration, loss: f64, backoff: Backoff) -> Duration {
+    pub fn get_send_interval(self, rtt: Duration, loss: f64, backoff: Backoff) -> Duration {
         if self != Self::Viewer {
             return Duration::ZERO;
         }

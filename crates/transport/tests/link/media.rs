@@ -3,8 +3,9 @@
 use blindrelay_net::impairment::{Direction, LinkProfile};
 use blindrelay_proto::bundle::{Entry, FrameHeader};
 use blindrelay_proto::{Bundle, StreamId, Track};
-use blindrelay_transport::message::Start;
-use blindrelay_transport::{Event, Fanout, MediaProfile};
+use blindrelay_session::Fanout;
+use blindrelay_session::message::Start;
+use blindrelay_transport::{Event, MediaProfile};
 
 use crate::harness::{Pair, create_profile};
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 use blindrelay_net::impairment::LinkProfile;
 use blindrelay_proto::bundle::{Entry, FrameHeader};
 use blindrelay_proto::{Bundle, StreamId, Track};
-use blindrelay_transport::message::Start;
-use blindrelay_transport::{Fanout, MediaProfile};
+use blindrelay_session::Fanout;
+use blindrelay_session::message::Start;
+use blindrelay_transport::MediaProfile;
 
 use crate::harness::{Pair, create_profile};
 

@@ -7,7 +7,8 @@ use blindrelay_e2ee::BroadcastReceiver;
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{Contact, Entropy, Now, Outbox, Route, StreamHeader, Trust, ViewerAccess};
-use blindrelay_transport::message::{Admission, Message};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Message};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
 /// The most units that are sent between two turns of the event loop.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use super::cache::{Cache, CachedBundle};
 use crate::message::Start;
-use crate::{Endpoint, LinkId, LinkStatus};
+use crate::stream_cache::{Cache, CachedBundle};
+use blindrelay_transport::{Endpoint, LinkId, LinkStatus};
 
 /// A peer that has been silent for this long has probably vanished, and gets no more until it speaks.
 const SILENCE_LIMIT: Duration = Duration::from_secs(2);

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use blindrelay_proto::{Bundle, Instant, StreamId};
-use blindrelay_transport::{Fanout, LinkId};
+use blindrelay_session::Fanout;
+use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
-use super::uplink::Uplink;
+use crate::uplink::Uplink;
 
 /// After its last frame, a sender stays this long to answer repair requests.
 pub const FLUSH_DURATION: Duration = Duration::from_millis(500);

@@ -11,14 +11,16 @@ use blindrelay_proto::{
     Bundle, Contact, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Track,
     Trust, TrustError, ViewerAccess,
 };
-use blindrelay_transport::message::{Admission, Message, Start};
-use blindrelay_transport::{Candidate, LinkId, MediaProfile, SelectorPolicy, Tap};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Message, Start};
+use blindrelay_session::{Candidate, SelectorPolicy};
+use blindrelay_transport::{LinkId, MediaProfile, Tap};
 use bytes::Bytes;
 
-use super::GapDetector;
-use super::deficit::FrameDeficit;
-use super::held_bundles::{HeldBundles, MAX_HELD_BUNDLE_COUNT, decode_position};
-use super::uplink::{Membership, Uplink, UplinkEvent};
+use crate::GapDetector;
+use crate::deficit::FrameDeficit;
+use crate::held_bundles::{HeldBundles, MAX_HELD_BUNDLE_COUNT, decode_position};
+use crate::uplink::{Membership, Uplink, UplinkEvent};
 
 /// A relay that reports the loss of its source gets this time once more, so that a fault upstream moves no viewers.
 const STALL_TIMEOUT: Duration = Duration::from_millis(700);

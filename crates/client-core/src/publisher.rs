@@ -14,11 +14,12 @@ use blindrelay_proto::{
     Trust, TrustError, UpdateCache,
 };
 use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, WatcherEvent};
-use blindrelay_transport::message::{Admission, Message};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Message};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
 
-use super::sending::{FLUSH_DURATION, Outgoing};
-use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
+use crate::sending::{FLUSH_DURATION, Outgoing};
+use crate::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
 /// One signature covers the frames of this period.
 const BUNDLE_INTERVAL: Duration = Duration::from_millis(40);

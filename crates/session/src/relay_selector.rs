@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindrelay_proto::{Contact, Instant};
 
 use crate::message::Refusal;
-use crate::{Backoff, Endpoint, Event, LinkId};
+use blindrelay_transport::{Backoff, Endpoint, Event, LinkId};
 
 /// A relay is suspect after this much silence plus one and a half round trips. Pings start well before.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(350);

@@ -13,16 +13,17 @@ use blindrelay_proto::{
     Counters, Delegated, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Pass, Route, Signer, StreamId, Trust,
     TrustError, UnixTime,
 };
-use blindrelay_transport::message::{Admission, Message, Start};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Message, Start};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
 use zeroize::Zeroizing;
 
-use super::GapDetector;
-use super::bundle_interval::{MIN_BUNDLE_INTERVAL, adjust_bundle_interval};
-use super::congestion_limit::CongestionLimit;
-use super::deficit::FrameDeficit;
-use super::sending::{FLUSH_DURATION, Outgoing};
-use super::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
+use crate::GapDetector;
+use crate::bundle_interval::{MIN_BUNDLE_INTERVAL, adjust_bundle_interval};
+use crate::congestion_limit::CongestionLimit;
+use crate::deficit::FrameDeficit;
+use crate::sending::{FLUSH_DURATION, Outgoing};
+use crate::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
 /// The source takes the other path after this much silence from the reporter, plus three round trips to the relay.
 const PATH_TIMEOUT: Duration = Duration::from_millis(650);

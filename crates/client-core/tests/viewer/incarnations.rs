@@ -1,9 +1,10 @@
 //! Restarts and revocations of the publisher.
 
-use blindrelay_client::{Frame, Track};
 use blindrelay_e2ee::BundleError;
+use blindrelay_e2ee::Frame;
+use blindrelay_proto::Track;
 use blindrelay_proto::{Entropy, Identity, Role, Signer, VerifyingKey};
-use blindrelay_transport::message::Message;
+use blindrelay_session::message::Message;
 
 use crate::network::{CHANNEL, EXPIRY, Network, STEP_MS};
 

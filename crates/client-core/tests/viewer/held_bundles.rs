@@ -1,7 +1,7 @@
 //! Bundles that arrive behind an invalid one.
 
 use blindrelay_proto::{Bundle, Instant};
-use blindrelay_transport::message::Start;
+use blindrelay_session::message::Start;
 use blindrelay_transport::{Flow, LinkId, Tap};
 use bytes::Bytes;
 

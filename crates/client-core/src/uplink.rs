@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, StreamId, Trust, TrustError};
-use blindrelay_transport::message::{Admission, Message, Refusal, get_home_steering};
-use blindrelay_transport::{
-    Candidate, Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile, Selector, SelectorEvent, SelectorPolicy,
-};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Message, Refusal, get_home_steering};
+use blindrelay_session::{Candidate, Selector, SelectorEvent, SelectorPolicy};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile};
 use bytes::Bytes;
 
 /// One relay may lie, so a client gives up only when this many in a row, or all that it knows, distrust it.

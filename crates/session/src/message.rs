@@ -8,7 +8,7 @@ use blindrelay_proto::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Endpoint, Flow, LinkId};
+use blindrelay_transport::{Endpoint, Flow, LinkId};
 
 /// The signature context of [`Hello::proof`].
 pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
@@ -158,23 +158,29 @@ impl Message {
     }
 }
 
-impl Endpoint {
+/// Sends and decodes [`Message`]s on the links of an [`Endpoint`].
+pub trait MessageEndpoint {
     /// Sends `message` on the flow that its kind belongs to.
-    pub fn send(&mut self, link: LinkId, message: &Message) {
+    fn send(&mut self, link: LinkId, message: &Message);
+
+    /// Sends the hello of the connected `link`, signed with `identity`.
+    fn send_hello(&mut self, link: LinkId, stream: StreamId, trust: &Trust, admission: Admission, identity: &Identity);
+
+    /// Sends the manifest of `trust` if the peer's `manifest_version` is lower.
+    fn send_newer_manifest(&mut self, link: LinkId, trust: &Trust, manifest_version: u64);
+
+    /// Decodes a received message, and counts one that is malformed.
+    fn decode_message(&mut self, payload: &[u8]) -> Option<Message>;
+}
+
+impl MessageEndpoint for Endpoint {
+    fn send(&mut self, link: LinkId, message: &Message) {
         let flow =
             if matches!(message, Message::KeyUpdate(_) | Message::Manifest(_)) { Flow::Bulk } else { Flow::Control };
         self.send_message(link, flow, message.encode());
     }
 
-    /// Sends the hello of the connected `link`, signed with `identity`.
-    pub fn send_hello(
-        &mut self,
-        link: LinkId,
-        stream: StreamId,
-        trust: &Trust,
-        admission: Admission,
-        identity: &Identity,
-    ) {
+    fn send_hello(&mut self, link: LinkId, stream: StreamId, trust: &Trust, admission: Admission, identity: &Identity) {
         if let Some(binding) = self.get_channel_binding(link) {
             let proof = identity.sign(PROOF_CONTEXT, &[&binding]);
             self.send(
@@ -189,15 +195,13 @@ impl Endpoint {
         }
     }
 
-    /// Sends the manifest of `trust` if the peer's `manifest_version` is lower.
-    pub fn send_newer_manifest(&mut self, link: LinkId, trust: &Trust, manifest_version: u64) {
+    fn send_newer_manifest(&mut self, link: LinkId, trust: &Trust, manifest_version: u64) {
         if let Some(manifest) = trust.signed_manifest().filter(|_| trust.manifest_version() > manifest_version) {
             self.send(link, &Message::Manifest(manifest.clone()));
         }
     }
 
-    /// Decodes a received message, and counts one that is malformed.
-    pub fn decode_message(&mut self, payload: &[u8]) -> Option<Message> {
+    fn decode_message(&mut self, payload: &[u8]) -> Option<Message> {
         codec::decode(payload).inspect_err(|_| self.counters_mut().increment("malformed_message")).ok()
     }
 }

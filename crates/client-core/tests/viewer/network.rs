@@ -4,15 +4,19 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_client::node::ViewerNode;
-use blindrelay_client::{Frame, Track, ViewerConfig, ViewerEvent};
+use blindrelay_client_core::ViewerNode;
+use blindrelay_client_core::{ViewerConfig, ViewerEvent};
 use blindrelay_e2ee::BroadcastSender;
+use blindrelay_e2ee::Frame;
+use blindrelay_proto::Track;
 use blindrelay_proto::{
     Bundle, Contact, Delegated, Entropy, Identity, Manifest, Node, Now, Outbox, Role, Route, Serial, Signed, Signer,
     StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, VerifyingKey, ViewerAccess,
 };
-use blindrelay_transport::message::{Message, Start};
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, Fanout, LinkId, MediaProfile};
+use blindrelay_session::Fanout;
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Message, Start};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId, MediaProfile};
 use bytes::Bytes;
 
 pub const CHANNEL: StreamId = StreamId([7; 16]);

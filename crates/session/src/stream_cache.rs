@@ -9,9 +9,8 @@ use blindrelay_proto::bundle::MAX_BUNDLE_LENGTH;
 use blindrelay_proto::{Bundle, Instant, StreamId, Track};
 use bytes::Bytes;
 
-use crate::LinkId;
-use crate::flow::Batch;
 use crate::message::Start;
+use blindrelay_transport::{Batch, LinkId};
 
 /// A subscription starts at most this far back, and older bundles are dropped.
 const RETENTION: Duration = Duration::from_secs(3);

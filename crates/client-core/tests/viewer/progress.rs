@@ -1,6 +1,7 @@
 //! What a viewer counts as progress.
 
-use blindrelay_transport::message::Message;
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::Message;
 use blindrelay_transport::{Backoff, MediaProfile};
 
 use crate::network::{Network, STEP_MS};

@@ -3,7 +3,7 @@
 use blindrelay_proto::Instant;
 use blindrelay_transport::LinkId;
 
-use super::uplink::Uplink;
+use crate::uplink::Uplink;
 
 /// Each missing frame adds 1 to the deficit and each accepted frame subtracts this, so the deficit grows only while
 /// less than a quarter of the frames arrive.

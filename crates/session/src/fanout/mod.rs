@@ -1,6 +1,5 @@
 //! A stream's recent bundles, and the subscriptions that are fed from them.
 
-mod cache;
 mod feed;
 
 use std::time::Duration;
@@ -11,10 +10,10 @@ use bytes::Bytes;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
-use self::cache::{Cache, MAX_CACHED_LENGTH};
 use self::feed::{Feed, exceeds_silence_limit};
 use crate::message::Start;
-use crate::{Endpoint, LinkId};
+use crate::stream_cache::{Cache, MAX_CACHED_LENGTH};
+use blindrelay_transport::{Endpoint, LinkId};
 
 /// A new bundle triggers the feeds that are due within this time, so that they need not wait for the next.
 const EARLY_MARGIN: Duration = Duration::from_millis(20);

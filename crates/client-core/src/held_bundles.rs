@@ -6,7 +6,7 @@ use blindrelay_e2ee::ReceivedFrame;
 use blindrelay_proto::{Bundle, Instant};
 use bytes::Bytes;
 
-use super::arrival_estimator::ArrivalEstimator;
+use crate::arrival_estimator::ArrivalEstimator;
 
 const HOLD_DURATION: Duration = Duration::from_millis(1500);
 pub const MAX_HELD_BUNDLE_COUNT: usize = 256;

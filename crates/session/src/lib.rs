@@ -1,0 +1,16 @@
+//! What clients and relays do over links.
+//!
+//! - [`message`] defines what they say to each other.
+//! - [`Fanout`] caches a stream and feeds it to subscribed links.
+//! - [`Selector`] keeps links to healthy relays out of a list of candidates.
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
+mod fanout;
+pub mod message;
+mod relay_selector;
+mod stream_cache;
+
+pub use fanout::Fanout;
+pub use message::MessageEndpoint;
+pub use relay_selector::{Candidate, Selector, SelectorEvent, SelectorPolicy};
