@@ -1,6 +1,6 @@
 //! The authenticated signals of one end-to-end session.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use blindrelay_crypto::AesGcmKey;
 use blindrelay_proto::codec;
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{SessionSecrets, encode_nonce};
@@ -49,11 +49,11 @@ impl SignalChannel {
         self.sent_count += 1;
         let nonce = encode_nonce(self.sent_count);
         if let Some(key_log) = &auditor.key_log {
-            key_log.log_signal_seal(compute_fingerprint(&*self.sending_key), *nonce.as_ref());
+            key_log.log_signal_seal(compute_fingerprint(&*self.sending_key), nonce);
         }
         let mut body = codec::encode(message);
-        let tag = expand_key(&self.sending_key).seal_in_place_separate_tag(nonce, Aad::empty(), &mut body);
-        [&codec::encode(&self.sent_count), &body, tag.expect("signals are below the AES-GCM limit").as_ref()].concat()
+        let tag = AesGcmKey::new(&*self.sending_key).seal_in_place(nonce, &[], &mut body);
+        [&codec::encode(&self.sent_count)[..], &body, &tag].concat()
     }
 
     pub fn open<Message: DeserializeOwned>(&mut self, sealed: &[u8]) -> Result<Message, SignalError> {
@@ -62,14 +62,10 @@ impl SignalChannel {
             return Err(SignalError::Unauthentic);
         }
         let mut buffer = Zeroizing::new(ciphertext.to_vec());
-        let plaintext = expand_key(&self.receiving_key)
-            .open_in_place(encode_nonce(counter), Aad::empty(), &mut buffer)
+        let plaintext = AesGcmKey::new(&*self.receiving_key)
+            .open_in_place(encode_nonce(counter), &[], &mut buffer)
             .map_err(|_| SignalError::Unauthentic)?;
         self.received_count = counter;
         codec::decode(plaintext).map_err(|_| SignalError::Malformed)
     }
-}
-
-fn expand_key(key: &SecretKey) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &**key).expect("an AES-128 key has 16 bytes"))
 }

@@ -28,7 +28,7 @@ impl Entropy {
     pub fn fill(&mut self, destination: &mut [u8]) {
         match &mut self.0 {
             Some(generator) => generator.fill_bytes(destination),
-            None => aws_lc_rs::rand::fill(destination).expect("the operating system supplies randomness"),
+            None => blindrelay_crypto::fill_random(destination),
         }
     }
 

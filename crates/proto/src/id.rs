@@ -2,19 +2,19 @@
 
 use std::fmt;
 
-use aws_lc_rs::{digest, hmac};
+use blindrelay_crypto::{HmacKey, Sha256};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::VerifyingKey;
 
 /// Returns the SHA-256 hash of `context` and `parts`, each preceded by its length as 4 big-endian bytes.
 pub fn hash_parts(context: &str, parts: &[&[u8]]) -> [u8; 32] {
-    let mut hasher = digest::Context::new(&digest::SHA256);
+    let mut hasher = Sha256::default();
     for part in [context.as_bytes()].iter().chain(parts) {
         hasher.update(&(part.len() as u32).to_be_bytes());
         hasher.update(part);
     }
-    truncate(hasher.finish().as_ref())
+    hasher.finish()
 }
 
 /// Returns the first `N` bytes of a hash or tag that has at least `N` bytes.
@@ -72,8 +72,7 @@ impl StreamId {
 impl SubscriberId {
     /// Returns the pseudonym of `name` under the organization's `name_key`, after [`normalize_name`].
     pub fn for_name(name_key: &[u8; 32], name: &str) -> Self {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, name_key);
-        Self(truncate(hmac::sign(&key, normalize_name(name).as_bytes()).as_ref()))
+        Self(truncate(&HmacKey::new(name_key).compute_tag(normalize_name(name).as_bytes())))
     }
 }
 

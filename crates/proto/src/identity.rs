@@ -3,8 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use aws_lc_rs::hkdf;
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use blindrelay_crypto::{HashAlgorithm, SigningKey, derive_hkdf, verify_signature};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
@@ -29,9 +28,7 @@ impl VerifyingKey {
     /// Returns whether `signature` is the result of [`Identity::sign`] for this key, `context` and `parts`.
     #[must_use]
     pub fn verify(&self, context: &str, parts: &[&[u8]], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0)
-            .verify(&hash_parts(context, parts), signature.0.as_flattened())
-            .is_ok()
+        verify_signature(&self.0, &hash_parts(context, parts), signature.0.as_flattened())
     }
 }
 
@@ -52,7 +49,7 @@ pub struct Identity(Arc<Secrets>);
 
 struct Secrets {
     seed: Zeroizing<[u8; 32]>,
-    signing: Ed25519KeyPair,
+    signing: SigningKey,
     exchange: ExchangeSecret,
     public: PublicIdentity,
 }
@@ -65,13 +62,9 @@ impl Identity {
 
     /// Returns the identity that `seed` determines.
     pub fn from_seed(seed: Zeroizing<[u8; 32]>) -> Self {
-        let signing = Ed25519KeyPair::from_seed_unchecked(&*derive_secret::<32>(&*seed, "blindrelay signing key"))
-            .expect("any 32 bytes are an Ed25519 seed");
+        let signing = SigningKey::from_seed(&derive_secret(&*seed, "blindrelay signing key"));
         let exchange = ExchangeSecret::from_bytes(&derive_secret(&*seed, "blindrelay exchange key"));
-        let public = PublicIdentity {
-            signing: VerifyingKey(truncate(signing.public_key().as_ref())),
-            exchange: exchange.public_key(),
-        };
+        let public = PublicIdentity { signing: VerifyingKey(signing.public_key()), exchange: exchange.public_key() };
         Self(Arc::new(Secrets { seed, signing, exchange, public }))
     }
 
@@ -83,7 +76,7 @@ impl Identity {
     /// Signs the hash of `context` and `parts` (see [`hash_parts`]).
     pub fn sign(&self, context: &str, parts: &[&[u8]]) -> Signature {
         let signature = self.0.signing.sign(&hash_parts(context, parts));
-        Signature([truncate(signature.as_ref()), truncate(&signature.as_ref()[32..])])
+        Signature([truncate(&signature), truncate(&signature[32..])])
     }
 
     pub(crate) fn exchange_secret(&self) -> &ExchangeSecret {
@@ -111,17 +104,7 @@ impl<'de> Deserialize<'de> for Identity {
 
 /// Derives `N` bytes from `secret` with HKDF-SHA-256, an empty salt and `label` as the info.
 pub fn derive_secret<const N: usize>(secret: &[u8], label: &str) -> Zeroizing<[u8; N]> {
-    struct Length(usize);
-    impl hkdf::KeyType for Length {
-        fn len(&self) -> usize {
-            self.0
-        }
-    }
     let mut output = Zeroizing::new([0; N]);
-    hkdf::Salt::new(hkdf::HKDF_SHA256, &[])
-        .extract(secret)
-        .expand(&[label.as_bytes()], Length(N))
-        .and_then(|material| material.fill(&mut *output))
-        .expect("N is below the HKDF output limit");
+    derive_hkdf(HashAlgorithm::Sha256, secret, &[label.as_bytes()], &mut *output);
     output
 }

@@ -1,8 +1,8 @@
-//! Noise handshakes: `snow` with the primitives of `aws-lc-rs` and the caller's [`Entropy`].
+//! Noise handshakes: `snow` with the primitives of `blindrelay-crypto` and the caller's [`Entropy`].
 
 use std::sync::Mutex;
 
-use aws_lc_rs::{aead, agreement, digest};
+use blindrelay_crypto::{AesGcmKey, AgreementKey, NONCE_LENGTH, Nonce, TAG_LENGTH};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::CryptoResolver;
 use snow::types::{Cipher, Dh, Hash, Random};
@@ -12,7 +12,6 @@ use crate::entropy::Entropy;
 use crate::id::truncate;
 use crate::identity::{ExchangeKey, Identity};
 
-const TAG_LENGTH: usize = 16;
 /// The longest fixed part of a handshake message: an ephemeral key, an encrypted static key and the payload's tag.
 const MAX_MESSAGE_OVERHEAD: usize = 32 + 32 + 2 * TAG_LENGTH;
 
@@ -23,7 +22,7 @@ pub struct HandshakeError;
 
 /// An X25519 private key.
 pub struct ExchangeSecret {
-    key: agreement::PrivateKey,
+    key: AgreementKey,
     public: ExchangeKey,
 }
 
@@ -34,8 +33,8 @@ impl ExchangeSecret {
     }
 
     pub(crate) fn from_bytes(bytes: &[u8; 32]) -> Self {
-        let key = agreement::PrivateKey::from_private_key(&agreement::X25519, bytes).expect("any 32 bytes are a key");
-        let public = ExchangeKey(truncate(key.compute_public_key().expect("X25519 keys have a public key").as_ref()));
+        let key = AgreementKey::from_bytes(bytes);
+        let public = ExchangeKey(key.compute_public_key());
         Self { key, public }
     }
 
@@ -46,8 +45,7 @@ impl ExchangeSecret {
 
     /// Returns the shared secret with `peer`. Fails if `peer` has low order.
     pub fn agree(&self, peer: &ExchangeKey) -> Result<Zeroizing<[u8; 32]>, HandshakeError> {
-        let peer = agreement::UnparsedPublicKey::new(&agreement::X25519, &peer.0);
-        agreement::agree(&self.key, peer, HandshakeError, |secret| Ok(Zeroizing::new(truncate(secret))))
+        self.key.agree(&peer.0).map_err(|_| HandshakeError)
     }
 }
 
@@ -144,10 +142,10 @@ impl Handshake {
 }
 
 /// Returns the 96-bit AES-GCM nonce that Noise assigns to `counter`.
-pub fn encode_nonce(counter: u64) -> aead::Nonce {
-    let mut nonce = [0; aead::NONCE_LEN];
+pub fn encode_nonce(counter: u64) -> Nonce {
+    let mut nonce = [0; NONCE_LENGTH];
     nonce[4..].copy_from_slice(&counter.to_be_bytes());
-    aead::Nonce::assume_unique_for_key(nonce)
+    nonce
 }
 
 struct Resolver {
@@ -165,7 +163,7 @@ impl CryptoResolver for Resolver {
     }
 
     fn resolve_hash(&self, _: &HashChoice) -> Option<Box<dyn Hash>> {
-        Some(Box::new(Sha256::new()))
+        Some(Box::new(Sha256::default()))
     }
 
     fn resolve_cipher(&self, _: &CipherChoice) -> Option<Box<dyn Cipher>> {
@@ -228,13 +226,8 @@ impl Dh for X25519 {
     }
 }
 
-struct Sha256(digest::Context);
-
-impl Sha256 {
-    fn new() -> Self {
-        Self(digest::Context::new(&digest::SHA256))
-    }
-}
+#[derive(Default)]
+struct Sha256(blindrelay_crypto::Sha256);
 
 impl Hash for Sha256 {
     fn name(&self) -> &'static str {
@@ -250,7 +243,7 @@ impl Hash for Sha256 {
     }
 
     fn reset(&mut self) {
-        *self = Self::new();
+        *self = Self::default();
     }
 
     fn input(&mut self, data: &[u8]) {
@@ -258,17 +251,11 @@ impl Hash for Sha256 {
     }
 
     fn result(&mut self, output: &mut [u8]) {
-        output[..32].copy_from_slice(std::mem::replace(self, Self::new()).0.finish().as_ref());
+        output[..32].copy_from_slice(&std::mem::take(self).0.finish());
     }
 }
 
 struct AesGcm(Zeroizing<[u8; 32]>);
-
-impl AesGcm {
-    fn expand_key(&self) -> aead::LessSafeKey {
-        aead::LessSafeKey::new(aead::UnboundKey::new(&aead::AES_256_GCM, &*self.0).expect("the key has 32 bytes"))
-    }
-}
 
 impl Cipher for AesGcm {
     fn name(&self) -> &'static str {
@@ -280,18 +267,9 @@ impl Cipher for AesGcm {
     }
 
     fn encrypt(&self, counter: u64, associated_data: &[u8], plaintext: &[u8], output: &mut [u8]) -> usize {
-        let (ciphertext, tag) = output[..plaintext.len() + TAG_LENGTH].split_at_mut(plaintext.len());
-        self.expand_key()
-            .seal_out_of_place_scatter(
-                encode_nonce(counter),
-                aead::Aad::from(associated_data),
-                plaintext,
-                ciphertext,
-                &[],
-                tag,
-            )
-            .expect("the output buffers have the required lengths");
-        plaintext.len() + TAG_LENGTH
+        let sealed_length = plaintext.len() + TAG_LENGTH;
+        AesGcmKey::new(&*self.0).seal(encode_nonce(counter), associated_data, plaintext, &mut output[..sealed_length]);
+        sealed_length
     }
 
     fn decrypt(
@@ -301,12 +279,9 @@ impl Cipher for AesGcm {
         input: &[u8],
         output: &mut [u8],
     ) -> Result<usize, snow::Error> {
-        let (ciphertext, tag) = input.split_last_chunk::<TAG_LENGTH>().ok_or(snow::Error::Decrypt)?;
-        let plaintext = output.get_mut(..ciphertext.len()).ok_or(snow::Error::Decrypt)?;
-        self.expand_key()
-            .open_separate_gather(encode_nonce(counter), aead::Aad::from(associated_data), ciphertext, tag, plaintext)
-            .map_err(|_| snow::Error::Decrypt)?;
-        Ok(ciphertext.len())
+        AesGcmKey::new(&*self.0)
+            .open(encode_nonce(counter), associated_data, input, output)
+            .map_err(|_| snow::Error::Decrypt)
     }
 }
 

@@ -1,44 +1,43 @@
 //! Sealing and opening (RFC 9605, sections 4.4.3 and 4.4.4).
 
-use aws_lc_rs::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use blindrelay_crypto::{AesGcmKey, NONCE_LENGTH, TAG_LENGTH};
 use zeroize::Zeroizing;
 
 use crate::{Error, Header, KeyMaterial};
 
-const TAG_LENGTH: usize = 16;
+/// The longest plaintext that AES-GCM encrypts under one nonce.
+const MAX_PLAINTEXT_LENGTH: u64 = (1 << 36) - 32;
 /// Associated data up to this length is assembled without an allocation.
 const INLINE_AAD_LENGTH: usize = 96;
 
 /// An expanded AEAD key with its salt.
 struct Cipher {
     key_id: u64,
-    key: LessSafeKey,
-    salt: Zeroizing<[u8; NONCE_LEN]>,
+    key: AesGcmKey,
+    salt: Zeroizing<[u8; NONCE_LENGTH]>,
 }
 
 impl Cipher {
     fn new(material: &KeyMaterial) -> Self {
-        let key = UnboundKey::new(material.suite.get_algorithms().0, material.key());
-        let key = LessSafeKey::new(key.expect("KeyMaterial has the key length of its suite"));
-        Self { key_id: material.key_id, key, salt: material.salt.clone() }
+        Self { key_id: material.key_id, key: AesGcmKey::new(material.key()), salt: material.salt.clone() }
     }
 
-    fn compute_nonce(&self, counter: u64) -> [u8; NONCE_LEN] {
+    fn compute_nonce(&self, counter: u64) -> [u8; NONCE_LENGTH] {
         let mut nonce = *self.salt;
-        nonce[NONCE_LEN - 8..].iter_mut().zip(counter.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        nonce[NONCE_LENGTH - 8..].iter_mut().zip(counter.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
         nonce
     }
 }
 
 /// Calls `operation` with the concatenation of `header` and `metadata`.
-fn call_with_aad<T>(header: &[u8], metadata: &[u8], operation: impl FnOnce(Aad<&[u8]>) -> T) -> T {
+fn call_with_aad<T>(header: &[u8], metadata: &[u8], operation: impl FnOnce(&[u8]) -> T) -> T {
     match [0; INLINE_AAD_LENGTH].get_mut(..header.len() + metadata.len()) {
         Some(aad) => {
             aad[..header.len()].copy_from_slice(header);
             aad[header.len()..].copy_from_slice(metadata);
-            operation(Aad::from(aad))
+            operation(aad)
         }
-        None => operation(Aad::from(&[header, metadata].concat())),
+        None => operation(&[header, metadata].concat()),
     }
 }
 
@@ -48,7 +47,7 @@ pub struct SealInfo {
     /// The frame's header.
     pub header: Header,
     /// The nonce that the AEAD received.
-    pub nonce: [u8; NONCE_LEN],
+    pub nonce: [u8; NONCE_LENGTH],
 }
 
 /// Seals frames. It owns its counter and is not `Clone`, so it cannot repeat a nonce.
@@ -70,6 +69,9 @@ impl SealingKey {
 
     /// Appends the header, the ciphertext of `plaintext` and the tag to `output`. The tag also covers `metadata`.
     pub fn seal(&mut self, metadata: &[u8], plaintext: &[u8], output: &mut Vec<u8>) -> Result<SealInfo, Error> {
+        if plaintext.len() as u64 > MAX_PLAINTEXT_LENGTH {
+            return Err(Error::TooLong);
+        }
         let counter = self.next_counter.ok_or(Error::CounterExhausted)?;
         self.next_counter = counter.checked_add(1);
         let header = Header { key_id: self.cipher.key_id, counter };
@@ -79,15 +81,7 @@ impl SealingKey {
         let header_length = output.len() - start;
         output.resize(output.len() + plaintext.len() + TAG_LENGTH, 0);
         let (header_bytes, body) = output[start..].split_at_mut(header_length);
-        let (ciphertext, tag) = body.split_at_mut(plaintext.len());
-        let result = call_with_aad(header_bytes, metadata, |aad| {
-            let nonce = Nonce::assume_unique_for_key(nonce);
-            self.cipher.key.seal_out_of_place_scatter(nonce, aad, plaintext, ciphertext, &[], tag)
-        });
-        if result.is_err() {
-            output.truncate(start);
-            return Err(Error::TooLong);
-        }
+        call_with_aad(header_bytes, metadata, |aad| self.cipher.key.seal(nonce, aad, plaintext, body));
         Ok(SealInfo { header, nonce })
     }
 }
@@ -104,14 +98,14 @@ impl OpeningKey {
     /// Returns the plaintext of `frame` if it was sealed with this key and `metadata`.
     pub fn open(&self, metadata: &[u8], frame: &[u8]) -> Result<Vec<u8>, Error> {
         let (header, body) = Header::decode(frame)?;
-        let (ciphertext, tag) = body.split_last_chunk::<TAG_LENGTH>().ok_or(Error::Truncated)?;
+        let plaintext_length = body.len().checked_sub(TAG_LENGTH).ok_or(Error::Truncated)?;
         if header.key_id != self.0.key_id {
             return Err(Error::Unauthentic);
         }
-        let nonce = Nonce::assume_unique_for_key(self.0.compute_nonce(header.counter));
-        let mut plaintext = vec![0; ciphertext.len()];
+        let nonce = self.0.compute_nonce(header.counter);
+        let mut plaintext = vec![0; plaintext_length];
         call_with_aad(&frame[..frame.len() - body.len()], metadata, |aad| {
-            self.0.key.open_separate_gather(nonce, aad, ciphertext, tag, &mut plaintext)
+            self.0.key.open(nonce, aad, body, &mut plaintext)
         })
         .map_err(|_| Error::Unauthentic)?;
         Ok(plaintext)

@@ -1,6 +1,6 @@
 //! Key derivation (RFC 9605, section 4.4.2) and the ratchet (section 5.1).
 
-use aws_lc_rs::{aead, hkdf};
+use blindrelay_crypto::{HashAlgorithm, NONCE_LENGTH, derive_hkdf};
 use zeroize::Zeroizing;
 
 /// A cipher suite of RFC 9605. Both have 16-byte tags.
@@ -13,10 +13,17 @@ pub enum CipherSuite {
 }
 
 impl CipherSuite {
-    pub(crate) fn get_algorithms(self) -> (&'static aead::Algorithm, hkdf::Algorithm) {
+    fn key_length(self) -> usize {
         match self {
-            Self::Aes128GcmSha256 => (&aead::AES_128_GCM, hkdf::HKDF_SHA256),
-            Self::Aes256GcmSha512 => (&aead::AES_256_GCM, hkdf::HKDF_SHA512),
+            Self::Aes128GcmSha256 => 16,
+            Self::Aes256GcmSha512 => 32,
+        }
+    }
+
+    fn hash_algorithm(self) -> HashAlgorithm {
+        match self {
+            Self::Aes128GcmSha256 => HashAlgorithm::Sha256,
+            Self::Aes256GcmSha512 => HashAlgorithm::Sha512,
         }
     }
 }
@@ -38,49 +45,37 @@ impl BaseKey {
 
     /// Returns the base key of the next ratchet step, from which this one cannot be computed.
     pub fn ratchet(&self, suite: CipherSuite) -> Self {
-        let mut next = Zeroizing::new(vec![0; hkdf::KeyType::len(&suite.get_algorithms().1)]);
-        expand(&self.extract(suite), &[b"SFrame 1.0 Ratchet"], &mut next);
+        let mut next = Zeroizing::new(vec![0; suite.hash_algorithm().output_length()]);
+        self.derive(suite, &[b"SFrame 1.0 Ratchet"], &mut next);
         Self(next)
     }
 
-    fn extract(&self, suite: CipherSuite) -> hkdf::Prk {
-        hkdf::Salt::new(suite.get_algorithms().1, &[]).extract(&self.0)
+    fn derive(&self, suite: CipherSuite, info: &[&[u8]], output: &mut [u8]) {
+        derive_hkdf(suite.hash_algorithm(), &self.0, info, output);
     }
 }
 
 /// The AEAD key and the salt of one key ID. They are erased on drop.
 pub struct KeyMaterial {
-    pub(crate) suite: CipherSuite,
+    suite: CipherSuite,
     pub(crate) key_id: u64,
     key: Zeroizing<[u8; 32]>,
-    pub(crate) salt: Zeroizing<[u8; aead::NONCE_LEN]>,
+    pub(crate) salt: Zeroizing<[u8; NONCE_LENGTH]>,
 }
 
 impl KeyMaterial {
     /// Derives `sframe_key` and `sframe_salt` for `key_id` from `base_key`.
     pub fn derive(suite: CipherSuite, key_id: u64, base_key: &BaseKey) -> Self {
-        let secret = base_key.extract(suite);
         let (key_id_bytes, suite_bytes) = (key_id.to_be_bytes(), (suite as u16).to_be_bytes());
         let mut material = Self { suite, key_id, key: Zeroizing::default(), salt: Zeroizing::default() };
-        let key = &mut material.key[..suite.get_algorithms().0.key_len()];
-        expand(&secret, &[b"SFrame 1.0 Secret key ", &key_id_bytes, &suite_bytes], key);
-        expand(&secret, &[b"SFrame 1.0 Secret salt ", &key_id_bytes, &suite_bytes], &mut *material.salt);
+        let key = &mut material.key[..suite.key_length()];
+        base_key.derive(suite, &[b"SFrame 1.0 Secret key ", &key_id_bytes, &suite_bytes], key);
+        base_key.derive(suite, &[b"SFrame 1.0 Secret salt ", &key_id_bytes, &suite_bytes], &mut *material.salt);
         material
     }
 
     /// Returns the secret AEAD key.
     pub fn key(&self) -> &[u8] {
-        &self.key[..self.suite.get_algorithms().0.key_len()]
+        &self.key[..self.suite.key_length()]
     }
-}
-
-fn expand(secret: &hkdf::Prk, info: &[&[u8]], output: &mut [u8]) {
-    struct OutputLength(usize);
-    impl hkdf::KeyType for OutputLength {
-        fn len(&self) -> usize {
-            self.0
-        }
-    }
-    let result = secret.expand(info, OutputLength(output.len())).and_then(|material| material.fill(output));
-    result.expect("no output is longer than one hash");
 }

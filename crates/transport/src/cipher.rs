@@ -1,6 +1,6 @@
 //! Encryption of data packets: AES-128-GCM with explicit counters and a replay window.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use blindrelay_crypto::AesGcmKey;
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::encode_nonce;
 
@@ -11,14 +11,13 @@ const WINDOW_WORD_COUNT: usize = 16;
 /// One word of the ring is being reused, so it does not count.
 const WINDOW_LENGTH: u32 = (WINDOW_WORD_COUNT as u32 - 1) * 64;
 
-fn derive_key(secret: &[u8; 32]) -> LessSafeKey {
-    let key = derive_secret::<16>(secret, "blindrelay link key");
-    LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &*key).expect("the key has 16 bytes"))
+fn derive_key(secret: &[u8; 32]) -> AesGcmKey {
+    AesGcmKey::new(&*derive_secret::<16>(secret, "blindrelay link key"))
 }
 
 /// The sending key. It owns its counter and cannot be copied (I2).
 pub struct PacketSealer {
-    key: LessSafeKey,
+    key: AesGcmKey,
     prefix: [u8; PREFIX_LENGTH],
     next_counter: u32,
 }
@@ -46,17 +45,13 @@ impl PacketSealer {
             length += part.len();
         }
         let (plaintext, tag) = remainder.split_at_mut(length);
-        let computed_tag = self
-            .key
-            .seal_in_place_separate_tag(encode_nonce(counter.into()), Aad::from(&*header), plaintext)
-            .expect("a datagram is below the AES-GCM length limit");
-        tag.copy_from_slice(computed_tag.as_ref());
+        tag.copy_from_slice(&self.key.seal_in_place(encode_nonce(counter.into()), header, plaintext));
     }
 }
 
 /// The receiving key and the counters that it has accepted.
 pub struct PacketOpener {
-    key: LessSafeKey,
+    key: AesGcmKey,
     highest_counter: u32,
     /// A ring of bits, indexed by counter.
     window: [u64; WINDOW_WORD_COUNT],
@@ -84,7 +79,7 @@ impl PacketOpener {
         }
         let plaintext = self
             .key
-            .open_in_place(encode_nonce(counter.into()), Aad::from(&*header), ciphertext)
+            .open_in_place(encode_nonce(counter.into()), header, ciphertext)
             .map_err(|_| DropReason::UnauthenticatedDatagram)?;
         for reused_index in ((self.highest_counter / 64) as usize + 1..=word_index).take(WINDOW_WORD_COUNT) {
             self.window[reused_index % WINDOW_WORD_COUNT] = 0;

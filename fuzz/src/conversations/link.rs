@@ -1,12 +1,12 @@
 //! Two endpoints exchange messages on all flows over a lossy link.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use blindrelay_crypto::AesGcmKey;
 use blindrelay_proto::bundle::{Entry, FrameHeader};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{Handshake, Pattern, encode_nonce};
 use blindrelay_proto::{Bundle, Entropy, Node, Now, Track};
+use blindrelay_session::Fanout;
 use blindrelay_session::message::Start;
-use blindrelay_session::{Fanout};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile};
 use bytes::Bytes;
 
@@ -122,7 +122,7 @@ pub fn run_with_edited_datagrams(mutator: &Mutator) -> bool {
 }
 
 /// Returns the key of each direction, by repeating the client's handshake with the client's entropy.
-fn recover_keys(initiation: &[u8], response: &[u8]) -> [LessSafeKey; 2] {
+fn recover_keys(initiation: &[u8], response: &[u8]) -> [AesGcmKey; 2] {
     let mut entropy = Entropy::from_seed(CLIENT_SEED);
     // An endpoint's first random value is its first link serial.
     entropy.generate_u64();
@@ -133,9 +133,8 @@ fn recover_keys(initiation: &[u8], response: &[u8]) -> [LessSafeKey; 2] {
     handshake.write_message(&[]).unwrap();
     handshake.read_message(&response[PREFIX_LENGTH..]).expect("recover_keys repeats the client's handshake");
     let secrets = handshake.split();
-    [secrets.sending, secrets.receiving].map(|secret| {
-        LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &*derive_secret::<16>(&*secret, "blindrelay link key")).unwrap())
-    })
+    [secrets.sending, secrets.receiving]
+        .map(|secret| AesGcmKey::new(&*derive_secret::<16>(&*secret, "blindrelay link key")))
 }
 
 /// Edits the counter and plaintext of data packets and encrypts them again, as a hostile peer can.
@@ -152,11 +151,12 @@ pub fn run_with_edited_plaintext(mutator: &Mutator) -> bool {
         let (header, ciphertext) = datagram.split_at_mut(DATA_HEADER_LENGTH);
         let (prefix, counter) = header.split_last_chunk::<4>().unwrap();
         let to_nonce = |counter: &[u8; 4]| encode_nonce(u32::from_be_bytes(*counter).into());
-        let plaintext = key.open_in_place(to_nonce(counter), Aad::from(&*header), ciphertext).unwrap();
+        let plaintext = key.open_in_place(to_nonce(counter), header, ciphertext).unwrap();
         let seal_packet = |edited: Vec<u8>| {
             let (counter, plaintext) = edited.split_first_chunk()?;
             let (header, mut body) = ([prefix, counter].concat(), plaintext.to_vec());
-            key.seal_in_place_append_tag(to_nonce(counter), Aad::from(&header), &mut body).unwrap();
+            let tag = key.seal_in_place(to_nonce(counter), &header, &mut body);
+            body.extend(tag);
             Some([header, body].concat())
         };
         mutator.edit_message(&[&counter[..], plaintext].concat()).into_iter().filter_map(seal_packet).collect()

@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use blindrelay_crypto::AesGcmKey;
 use blindrelay_e2ee::audit::{Scope, SecretName};
 use blindrelay_e2ee::{
     BroadcastReceiver, BroadcastSender, CallEvent, CallSession, KeyLog, ReceivedFrame, ReceiverEvent,
@@ -18,12 +18,12 @@ use crate::fixture::{CHANNEL, FIXTURE, create_frame, get_time};
 
 /// The keys of all signal channels.
 #[derive(Default)]
-struct SignalKeys(Mutex<Vec<LessSafeKey>>);
+struct SignalKeys(Mutex<Vec<AesGcmKey>>);
 
 impl KeyLog for SignalKeys {
     fn log_secret(&self, _scope: Scope, name: SecretName, secret: &[u8]) {
-        if let (SecretName::Session, Ok(key)) = (name, UnboundKey::new(&AES_128_GCM, secret)) {
-            self.0.lock().unwrap().push(LessSafeKey::new(key));
+        if name == SecretName::Session && matches!(secret.len(), 16 | 32) {
+            self.0.lock().unwrap().push(AesGcmKey::new(secret));
         }
     }
 }
@@ -35,13 +35,11 @@ impl SignalKeys {
         let reseal_field = |offset: usize| {
             let (counter, ciphertext): (u64, _) = codec::decode_prefix(codec::decode(&signal[offset..]).ok()?).ok()?;
             let (key, plaintext) = keys.iter().find_map(|key| {
-                Some((
-                    key,
-                    key.open_in_place(encode_nonce(counter), Aad::empty(), &mut ciphertext.to_vec()).ok()?.to_vec(),
-                ))
+                Some((key, key.open_in_place(encode_nonce(counter), &[], &mut ciphertext.to_vec()).ok()?.to_vec()))
             })?;
             let seal_plaintext = |mut body: Vec<u8>| {
-                key.seal_in_place_append_tag(encode_nonce(counter), Aad::empty(), &mut body).unwrap();
+                let tag = key.seal_in_place(encode_nonce(counter), &[], &mut body);
+                body.extend(tag);
                 [&signal[..offset], &codec::encode(&[codec::encode(&counter), body].concat())].concat()
             };
             Some(mutator.edit_message(&plaintext).into_iter().map(seal_plaintext).collect())

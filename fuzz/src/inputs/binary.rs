@@ -4,8 +4,8 @@ use blindrelay_erasure::{encode_repair, reconstruct};
 use blindrelay_proto::key_update::{KeySlice, UpdateBody, WRAP_LENGTH};
 use blindrelay_proto::{Bundle, Incarnation, KeyUpdate, Signature, codec};
 use blindrelay_roster::message::{Reply, Request};
-use blindrelay_sframe::{BaseKey, CipherSuite, Header, KeyMaterial, OpeningKey, SealingKey};
 use blindrelay_session::message::Message;
+use blindrelay_sframe::{BaseKey, CipherSuite, Header, KeyMaterial, OpeningKey, SealingKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

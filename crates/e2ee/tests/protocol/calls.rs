@@ -3,7 +3,7 @@
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use blindrelay_crypto::AesGcmKey;
 use blindrelay_e2ee::audit::{SecretName, split_key_id};
 use blindrelay_e2ee::{BundleError, CallEnd, CallEvent, CallSession, SafetyCode};
 use blindrelay_proto::{Bundle, Entropy, Identity, Invite, InviteId, Pass, Role, Route, Signer, Track, UnixTime};
@@ -351,8 +351,8 @@ fn stolen_signal_keys_stop_working_after_a_renewal() {
         for (_, key) in secrets.iter().filter(|(name, key)| *name == SecretName::Session && key.len() == 16) {
             // Timestamp 0, generation 1 and `End(HungUp)`, under a counter above the peer's.
             let (counter, mut message) = (100_000, vec![0, 1, 5, 0]);
-            let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).unwrap());
-            key.seal_in_place_append_tag(encode_nonce(counter), Aad::empty(), &mut message).unwrap();
+            let tag = AesGcmKey::new(key).seal_in_place(encode_nonce(counter), &[], &mut message);
+            message.extend(tag);
             let signal = codec::encode(&(3u8, [codec::encode(&counter), message].concat()));
             for party in &mut line.parties {
                 party.session.handle_signal(get_now(line.time_ms), Route(vec![1]), &signal);

@@ -5,7 +5,7 @@ use std::collections::hash_map::{Entry, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use aws_lc_rs::{constant_time, hmac};
+use blindrelay_crypto::{HmacKey, is_equal_in_constant_time};
 use blindrelay_proto::id::truncate;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{Entropy, Identity, Instant, codec};
@@ -41,7 +41,7 @@ type InitiationKey = (SocketAddr, [u8; 32]);
 
 pub(crate) struct Responder {
     identity: Identity,
-    cookie_key: hmac::Key,
+    cookie_key: HmacKey,
     rate_limit: RateLimit,
     source_limits: Vec<RateLimit>,
     /// Recent responses by source and ephemeral key. The rate limit bounds their number.
@@ -55,7 +55,7 @@ impl Responder {
     pub fn new(identity: Identity, entropy: &mut Entropy) -> Self {
         Self {
             identity,
-            cookie_key: hmac::Key::new(hmac::HMAC_SHA256, &*Zeroizing::new(entropy.generate_array::<32>())),
+            cookie_key: HmacKey::new(&*Zeroizing::new(entropy.generate_array::<32>())),
             rate_limit: RateLimit::default(),
             source_limits: vec![RateLimit::default(); SOURCE_BUCKET_COUNT],
             responses: HashMap::new(),
@@ -88,8 +88,8 @@ impl Responder {
         let responder_id = local_id.ok_or(DropReason::LinkLimitReached)?;
         if self.rate_limit.get_usage(now) > 0.5 {
             let period = now.as_micros() / 1_000_000 / COOKIE_LIFETIME_S;
-            let cookie: Cookie = truncate(hmac::sign(&self.cookie_key, &codec::encode(&(source, period))).as_ref());
-            if constant_time::verify_slices_are_equal(&cookie, &initiation.cookie).is_err() {
+            let cookie: Cookie = truncate(&self.cookie_key.compute_tag(&codec::encode(&(source, period))));
+            if !is_equal_in_constant_time(&cookie, &initiation.cookie) {
                 return Ok(Verdict::Reply(
                     [&encode_prefix(PacketType::Cookie, initiation.initiator_id)[..], &cookie].concat(),
                 ));
@@ -120,10 +120,10 @@ impl Responder {
     /// An IPv6 source is its /64 prefix, since one host commonly has all of it.
     fn get_bucket_index(&self, address: IpAddr) -> usize {
         let tag = match address {
-            IpAddr::V4(address) => hmac::sign(&self.cookie_key, &address.octets()),
-            IpAddr::V6(address) => hmac::sign(&self.cookie_key, &address.octets()[..8]),
+            IpAddr::V4(address) => self.cookie_key.compute_tag(&address.octets()),
+            IpAddr::V6(address) => self.cookie_key.compute_tag(&address.octets()[..8]),
         };
-        usize::from(tag.as_ref()[0]) % SOURCE_BUCKET_COUNT
+        usize::from(tag[0]) % SOURCE_BUCKET_COUNT
     }
 }
 
