@@ -13,8 +13,8 @@ use blindrelay_proto::{
     Counters, Delegated, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Pass, Route, Signer, StreamId, Trust,
     TrustError, UnixTime,
 };
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Start};
+use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
 use zeroize::Zeroizing;
 
@@ -22,8 +22,8 @@ use crate::GapDetector;
 use crate::bundle_interval::{MIN_BUNDLE_INTERVAL, adjust_bundle_interval};
 use crate::congestion_limit::CongestionLimit;
 use crate::deficit::FrameDeficit;
+use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayConnection};
 use crate::sending::{FLUSH_DURATION, Outgoing};
-use crate::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
 /// The source takes the other path after this much silence from the reporter, plus three round trips to the relay.
 const PATH_TIMEOUT: Duration = Duration::from_millis(650);
@@ -96,7 +96,7 @@ pub enum CallEvent {
 
 /// The state machine of a call party.
 pub struct CallNode {
-    uplink: Uplink,
+    connection: RelayConnection,
     session: CallSession,
     /// The relay pass of a source, which carries the reporter's credential. A reporter has none.
     pass: Option<Delegated<Pass>>,
@@ -137,9 +137,9 @@ impl CallNode {
         let validity = trust.verify(&pass, now.wall).map(drop);
         let membership =
             Membership { stream, admission: Admission::Pass(pass.clone()), identity, profile: MediaProfile::Call };
-        let mut uplink = Uplink::new(membership, trust, RANKED_POLICY, entropy);
-        uplink.select_ranked_relays(&bootstrap);
-        let mut node = Self::new(uplink, session, Some(pass), now.instant);
+        let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
+        connection.select_ranked_relays(&bootstrap);
+        let mut node = Self::new(connection, session, Some(pass), now.instant);
         if let Err(error) = validity {
             node.end(now.instant, CallEnd::Refused(error));
         }
@@ -152,15 +152,15 @@ impl CallNode {
         let stream = StreamId::for_line(&signer.identity.public().signing);
         let admission = Admission::Credential(signer.credential);
         let membership = Membership { stream, admission, identity: signer.identity, profile: MediaProfile::Call };
-        let mut uplink = Uplink::new(membership, trust, RANKED_POLICY, entropy);
-        uplink.select_ranked_relays(&[]);
-        Self::new(uplink, session, None, now.instant)
+        let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
+        connection.select_ranked_relays(&[]);
+        Self::new(connection, session, None, now.instant)
     }
 
-    fn new(uplink: Uplink, session: CallSession, pass: Option<Delegated<Pass>>, now: Instant) -> Self {
+    fn new(connection: RelayConnection, session: CallSession, pass: Option<Delegated<Pass>>, now: Instant) -> Self {
         Self {
-            outgoing: Outgoing::new(uplink.stream(), MIN_BUNDLE_INTERVAL),
-            uplink,
+            outgoing: Outgoing::new(connection.stream(), MIN_BUNDLE_INTERVAL),
+            connection,
             session,
             pass,
             path: None,
@@ -202,7 +202,7 @@ impl CallNode {
     /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.
     pub fn get_backlog(&self, now: Instant) -> Duration {
         // A frame must not wait beyond the end of its call, or it would reach the next caller.
-        self.outgoing.get_backlog(now, self.path.filter(|_| self.connected_state.is_some()), &self.uplink)
+        self.outgoing.get_backlog(now, self.path.filter(|_| self.connected_state.is_some()), &self.connection)
     }
 
     /// Asks the other party for a keyframe.
@@ -216,7 +216,7 @@ impl CallNode {
         if self.outgoing.get_bundle_time().is_some() {
             self.finish_bundle(now);
         }
-        self.outgoing.fanout.advance(now.instant, &mut self.uplink.endpoint);
+        self.outgoing.fanout.advance(now.instant, &mut self.connection.endpoint);
         self.session.hang_up(now);
         self.process_session_output(now.instant);
     }
@@ -229,7 +229,7 @@ impl CallNode {
 
     /// Returns whether the node has ended and has nothing more to send.
     pub fn is_finished(&self) -> bool {
-        self.close_time.is_some() && !self.uplink.endpoint.has_links()
+        self.close_time.is_some() && !self.connection.endpoint.has_links()
     }
 
     /// Returns the relay that bridged the call last.
@@ -244,12 +244,12 @@ impl CallNode {
 
     /// Installs `tap` beneath link encryption.
     pub fn set_tap(&mut self, tap: Box<dyn Tap>) {
-        self.uplink.endpoint.set_tap(tap);
+        self.connection.endpoint.set_tap(tap);
     }
 
     /// Returns the counts of dropped input by reason.
     pub fn counters(&self) -> Counters {
-        let mut counters = self.uplink.endpoint.counters().clone();
+        let mut counters = self.connection.endpoint.counters().clone();
         counters.merge(self.session.counters());
         counters
     }
@@ -266,7 +266,7 @@ impl CallNode {
 
     fn close_links(&mut self) {
         self.close_time = Some(Instant::ZERO);
-        self.uplink.close();
+        self.connection.close();
     }
 
     fn is_source(&self) -> bool {
@@ -285,20 +285,20 @@ impl CallNode {
     }
 
     fn process_events(&mut self, now: Now) {
-        while let Some(event) = self.uplink.poll_event(now) {
+        while let Some(event) = self.connection.poll_event(now) {
             match event {
                 _ if self.close_time.is_some() => {}
-                UplinkEvent::Activated(link) if self.is_source() && self.path.is_none() => {
+                ConnectionEvent::Activated(link) if self.is_source() && self.path.is_none() => {
                     self.switch_path(now.instant, link);
                     self.session.handle_path_change(now);
                 }
-                UplinkEvent::Released(link) => self.outgoing.fanout.unsubscribe(link),
-                UplinkEvent::Message(link, message) => self.handle_message(now, link, message),
+                ConnectionEvent::Released(link) => self.outgoing.fanout.unsubscribe(link),
+                ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
                 // The session counts a bad bundle, and a relay that sends only those is left for its silence.
-                UplinkEvent::Bundle(_, bytes) => drop(self.session.handle_bundle(now, bytes)),
-                UplinkEvent::ManifestChanged => self.handle_manifest_change(now),
-                UplinkEvent::Refused(error) => self.end(now.instant, CallEnd::Refused(error)),
-                UplinkEvent::Activated(_) | UplinkEvent::Foreign(_) => {}
+                ConnectionEvent::Bundle(_, bytes) => drop(self.session.handle_bundle(now, bytes)),
+                ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
+                ConnectionEvent::Refused(error) => self.end(now.instant, CallEnd::Refused(error)),
+                ConnectionEvent::Activated(_) | ConnectionEvent::Foreign(_) => {}
             }
             self.process_session_output(now.instant);
         }
@@ -306,8 +306,8 @@ impl CallNode {
 
     /// A source ends its call when the manifest revokes the reporter.
     fn handle_manifest_change(&mut self, now: Now) {
-        let Some(error) = self.pass.as_ref().and_then(|pass| self.uplink.trust.verify(pass, now.wall).err()) else {
-            return self.uplink.select_ranked_relays(&[]);
+        let Some(error) = self.pass.as_ref().and_then(|pass| self.connection.trust.verify(pass, now.wall).err()) else {
+            return self.connection.select_ranked_relays(&[]);
         };
         self.end(now.instant, CallEnd::Refused(error));
         self.session.hang_up(now);
@@ -318,7 +318,7 @@ impl CallNode {
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         let is_on_path = self.path == Some(link);
         match message {
-            Message::Welcome { .. } => self.uplink.selector.report_progress(now.instant, link),
+            Message::Welcome { .. } => self.connection.report_progress(now.instant, link),
             Message::Request { mut route, payload } if !self.is_source() && route.0.len() < Route::MAX_LENGTH => {
                 route.0.push(link.0);
                 self.session.handle_signal(now, route, &payload);
@@ -333,7 +333,8 @@ impl CallNode {
                     let age = (now.instant - self.last_frame + REPLAY_MARGIN).min(MAX_REPLAY_DURATION);
                     self.outgoing.fanout.subscribe(now.instant, link, Start::Recent(age.as_millis() as u16));
                 }
-                if let Some(address) = self.uplink.get_address(self.path).filter(|address| self.relay != Some(*address))
+                if let Some(address) =
+                    self.connection.get_address(self.path).filter(|address| self.relay != Some(*address))
                 {
                     self.relay = Some(address);
                     self.events.push_back(CallEvent::RelayChanged { address });
@@ -350,7 +351,7 @@ impl CallNode {
                 }
             }
             Message::Bridged | Message::CallStatus { .. } => {}
-            _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
+            _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
     }
 
@@ -358,7 +359,7 @@ impl CallNode {
         if let Some(previous) = self.path.replace(link).filter(|previous| *previous != link) {
             self.outgoing.fanout.unsubscribe(previous);
         }
-        self.uplink.selector.pin(Some(link));
+        self.connection.selector.pin(Some(link));
         (self.path_since, self.is_peer_absent) = (now, false);
         self.next_check = Some(now + CHECK_INTERVAL);
     }
@@ -369,7 +370,7 @@ impl CallNode {
             let message =
                 if self.is_source() { Message::Request { route, payload } } else { Message::Reply { route, payload } };
             if let Some(link) = link {
-                self.uplink.endpoint.send(link, &message);
+                self.connection.endpoint.send(link, &message);
             }
         }
         while let Some(event) = self.session.poll_event() {
@@ -382,13 +383,13 @@ impl CallNode {
             e2ee::CallEvent::Frame(frame) => {
                 self.last_frame = now;
                 let missing_count = self.gaps.record_position(frame.position);
-                self.frame_deficit.record_frame(now, missing_count, self.path, &mut self.uplink);
+                self.frame_deficit.record_frame(now, missing_count, self.path, &mut self.connection);
                 self.events.extend(missing_count.map(|frame_count| CallEvent::Gap { frame_count }));
                 self.events.push_back(CallEvent::Frame(frame));
             }
             e2ee::CallEvent::Connected { invite, safety_code } => {
                 // The bundles of an earlier session would not open.
-                self.outgoing = Outgoing::new(self.uplink.stream(), MIN_BUNDLE_INTERVAL);
+                self.outgoing = Outgoing::new(self.connection.stream(), MIN_BUNDLE_INTERVAL);
                 (self.is_peer_congested, self.congestion_limit) = (false, CongestionLimit::default());
                 let state = CallState::Connected { invite, safety_code };
                 (self.connected_state, self.last_heard) = (Some(state.clone()), now);
@@ -397,14 +398,14 @@ impl CallNode {
             e2ee::CallEvent::PathConfirmed(mut route) => {
                 if let Some(link) = route.0.pop().map(LinkId) {
                     self.switch_path(now, link);
-                    self.uplink.endpoint.send(link, &Message::Bridge(route));
+                    self.connection.endpoint.send(link, &Message::Bridge(route));
                 }
             }
             e2ee::CallEvent::KeyframeRequested => self.events.push_back(CallEvent::KeyframeRequested),
             e2ee::CallEvent::Ended(reason) if self.is_source() => self.end(now, CallEnd::Session(reason)),
             e2ee::CallEvent::Ended(reason) => {
                 (self.connected_state, self.next_check) = (None, None);
-                self.uplink.selector.pin(None);
+                self.connection.selector.pin(None);
                 self.set_state(CallState::Ended(CallEnd::Session(reason)));
                 self.set_state(CallState::Waiting);
             }
@@ -423,7 +424,7 @@ impl CallNode {
                 CallState::Reconnecting
             });
         }
-        let status = self.path.and_then(|link| self.uplink.endpoint.get_status(link));
+        let status = self.path.and_then(|link| self.connection.endpoint.get_status(link));
         if let Some(status) = &status {
             self.outgoing.bundle_interval =
                 adjust_bundle_interval(self.outgoing.bundle_interval, status.backoff, self.relay_utilization_percent);
@@ -440,12 +441,12 @@ impl CallNode {
         if !self.is_source() {
             return false;
         }
-        let healthy_links = self.uplink.get_healthy_links(now);
+        let healthy_links = self.connection.get_healthy_links(now);
         let path_timeout =
             PATH_TIMEOUT + status.map_or(Duration::ZERO, |status| (status.rtt + status.backoff.get_delay()) * 3);
         let is_peer_silent = now >= self.last_heard.max(self.path_since) + path_timeout;
         let has_relay_failed = self.path.is_none_or(|link| {
-            !healthy_links.contains(&link) && (status.is_none() || self.uplink.selector.is_proven(link))
+            !healthy_links.contains(&link) && (status.is_none() || self.connection.selector.is_proven(link))
         });
         let is_refused = self.is_peer_absent && now >= self.path_since + 2 * CHECK_INTERVAL;
         let is_unbridged = self.connected_state.is_some()
@@ -458,7 +459,7 @@ impl CallNode {
         let Some(&link) = other_link.or(healthy_links.first()) else { return false };
         let has_failed_long = now >= self.last_heard + EXPLORATION_DELAY && healthy_links.first() == Some(&link);
         if let Some(previous) = self.path.filter(|previous| has_failed_long && *previous != link) {
-            self.uplink.selector.reject(now, previous, &mut self.uplink.endpoint);
+            self.connection.reject(now, previous, FailoverReason::WithheldSignals);
         }
         self.switch_path(now, link);
         true
@@ -467,7 +468,7 @@ impl CallNode {
 
 impl Node for CallNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.uplink.endpoint.handle_datagram(now, source, datagram);
+        self.connection.endpoint.handle_datagram(now, source, datagram);
         self.process_events(now);
     }
 
@@ -476,7 +477,7 @@ impl Node for CallNode {
             Some(close_time) if close_time <= now.instant => self.close_links(),
             Some(_) => {}
             None => {
-                self.uplink.advance_selector(now.instant);
+                self.connection.advance_selector(now.instant);
                 self.process_events(now);
                 if self.next_check.is_some_and(|next_check| next_check <= now.instant) && self.check_path(now.instant) {
                     self.session.handle_path_change(now);
@@ -486,21 +487,21 @@ impl Node for CallNode {
                 if self.outgoing.get_bundle_time().is_some_and(|bundle_time| bundle_time <= now.instant) {
                     self.finish_bundle(now);
                 }
-                self.outgoing.fanout.advance(now.instant, &mut self.uplink.endpoint);
+                self.outgoing.fanout.advance(now.instant, &mut self.connection.endpoint);
             }
         }
-        self.uplink.endpoint.advance(now, outbox);
+        self.connection.endpoint.advance(now, outbox);
         self.process_events(now);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         if let Some(close_time) = self.close_time {
             return find_earliest([
-                self.uplink.endpoint.poll_timeout(),
+                self.connection.endpoint.poll_timeout(),
                 Some(close_time).filter(|time| *time > Instant::ZERO),
             ]);
         }
         let own_times = [self.next_check, self.outgoing.get_bundle_time(), self.outgoing.fanout.poll_timeout()];
-        find_earliest([self.uplink.poll_timeout(), self.session.poll_timeout()].into_iter().chain(own_times))
+        find_earliest([self.connection.poll_timeout(), self.session.poll_timeout()].into_iter().chain(own_times))
     }
 }

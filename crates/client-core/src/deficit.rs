@@ -1,9 +1,10 @@
 //! Detects a relay that delivers just enough frames to avoid the timeouts.
 
 use blindrelay_proto::Instant;
+use blindrelay_session::FailoverReason;
 use blindrelay_transport::LinkId;
 
-use crate::uplink::Uplink;
+use crate::relay_connection::RelayConnection;
 
 /// Each missing frame adds 1 to the deficit and each accepted frame subtracts this, so the deficit grows only while
 /// less than a quarter of the frames arrive.
@@ -20,23 +21,23 @@ pub struct FrameDeficit {
 
 impl FrameDeficit {
     /// Records a frame that followed a gap of `missing_count`, and rejects `link` if its deficit is too large and
-    /// `uplink` knows another relay.
+    /// `connection` knows another relay.
     pub fn record_frame(
         &mut self,
         now: Instant,
         missing_count: Option<u64>,
         link: Option<LinkId>,
-        uplink: &mut Uplink,
+        connection: &mut RelayConnection,
     ) {
         let previous_count = if self.link == link { self.frame_count } else { 0 };
         let added_count = missing_count.unwrap_or(0).min(MAX_DEFICIT / 2);
         *self = Self { link, frame_count: (previous_count + added_count).saturating_sub(FRAME_CREDIT) };
         if self.frame_count > MAX_DEFICIT
-            && uplink.selector.get_candidate_count() > 1
+            && connection.selector.get_candidate_count() > 1
             && let Some(link) = self.link.take()
         {
-            uplink.endpoint.counters_mut().increment("relay_withheld_frames");
-            uplink.selector.reject(now, link, &mut uplink.endpoint);
+            connection.endpoint.counters_mut().increment("relay_withheld_frames");
+            connection.reject(now, link, FailoverReason::WithheldFrames);
         }
     }
 }

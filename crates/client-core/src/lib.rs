@@ -2,15 +2,13 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod arrival_estimator;
 mod bundle_interval;
 mod call;
 mod congestion_limit;
 mod deficit;
-mod held_bundles;
 mod publisher;
+mod relay_connection;
 mod sending;
-mod uplink;
 mod viewer;
 
 pub use call::{CallEnd, CallEvent, CallNode, CallState};

@@ -14,12 +14,12 @@ use blindrelay_proto::{
     Trust, TrustError, UpdateCache,
 };
 use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, WatcherEvent};
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message};
+use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
 
+use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayConnection};
 use crate::sending::{FLUSH_DURATION, Outgoing};
-use crate::uplink::{Membership, RANKED_POLICY, Uplink, UplinkEvent};
 
 /// One signature covers the frames of this period.
 const BUNDLE_INTERVAL: Duration = Duration::from_millis(40);
@@ -99,7 +99,7 @@ pub struct PublisherNode {
     identity: Identity,
     audit: Option<Arc<dyn KeyLog>>,
     entropy: Entropy,
-    uplink: Uplink,
+    connection: RelayConnection,
     watcher: RosterWatcher,
     broadcast: Option<Broadcast>,
     outgoing: Outgoing,
@@ -134,7 +134,7 @@ impl PublisherNode {
                 identity.public().signing,
                 entropy.fork(),
             ),
-            uplink: Uplink::new(membership, trust, RANKED_POLICY, entropy.fork()),
+            connection: RelayConnection::new(membership, trust, RANKED_POLICY, entropy.fork()),
             signer,
             identity,
             audit,
@@ -148,7 +148,7 @@ impl PublisherNode {
             events: VecDeque::from([PublisherEvent::State(PublisherState::Starting)]),
         };
         match channel {
-            Ok(_) => publisher.uplink.select_ranked_relays(&[]),
+            Ok(_) => publisher.connection.select_ranked_relays(&[]),
             Err(error) => publisher.end(now.instant, PublisherEnd::Refused(error)),
         }
         publisher
@@ -168,7 +168,7 @@ impl PublisherNode {
 
     /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.
     pub fn get_backlog(&self, now: Instant) -> Duration {
-        self.outgoing.get_backlog(now, self.primary_link, &self.uplink)
+        self.outgoing.get_backlog(now, self.primary_link, &self.connection)
     }
 
     /// Returns a viewer's handshake, for the driver to run on another thread.
@@ -191,7 +191,7 @@ impl PublisherNode {
 
     /// Returns whether the publisher has ended and has nothing more to send.
     pub fn is_finished(&self) -> bool {
-        self.has_ended() && self.close_time.is_none() && !self.uplink.endpoint.has_links()
+        self.has_ended() && self.close_time.is_none() && !self.connection.endpoint.has_links()
     }
 
     /// Returns the end-to-end sender's gauges and totals.
@@ -201,17 +201,17 @@ impl PublisherNode {
 
     /// Returns the ingest relay.
     pub fn get_relay(&self) -> Option<SocketAddr> {
-        self.uplink.get_address(self.primary_link)
+        self.connection.get_address(self.primary_link)
     }
 
     /// Installs `tap` beneath link encryption.
     pub fn set_tap(&mut self, tap: Box<dyn Tap>) {
-        self.uplink.endpoint.set_tap(tap);
+        self.connection.endpoint.set_tap(tap);
     }
 
     /// Returns the counts of dropped input by reason.
     pub fn counters(&self) -> Counters {
-        let mut counters = self.uplink.endpoint.counters().clone();
+        let mut counters = self.connection.endpoint.counters().clone();
         if let Some(broadcast) = &self.broadcast {
             counters.merge(broadcast.sender.counters());
         }
@@ -242,18 +242,20 @@ impl PublisherNode {
     }
 
     fn process_events(&mut self, now: Now) {
-        while let Some(event) = self.uplink.poll_event(now) {
+        while let Some(event) = self.connection.poll_event(now) {
             match event {
-                UplinkEvent::Activated(link) => {
-                    self.uplink.endpoint.send(link, &Message::SetPrimary(false));
+                ConnectionEvent::Activated(link) => {
+                    self.connection.endpoint.send(link, &Message::SetPrimary(false));
                     self.send_announcement(link);
                 }
-                UplinkEvent::Released(link) => self.outgoing.fanout.unsubscribe(link),
-                UplinkEvent::Message(link, message) => self.handle_message(now, link, message),
-                UplinkEvent::ManifestChanged => self.handle_manifest_change(now),
-                UplinkEvent::Refused(error) => self.end(now.instant, PublisherEnd::Refused(error)),
-                UplinkEvent::Foreign(event) => drop(self.watcher.handle_event(now, &mut self.uplink.endpoint, &event)),
-                UplinkEvent::Bundle(..) => self.uplink.endpoint.counters_mut().increment("unexpected_bundle"),
+                ConnectionEvent::Released(link) => self.outgoing.fanout.unsubscribe(link),
+                ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
+                ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
+                ConnectionEvent::Refused(error) => self.end(now.instant, PublisherEnd::Refused(error)),
+                ConnectionEvent::Foreign(event) => {
+                    self.watcher.handle_event(now, &mut self.connection.endpoint, &event);
+                }
+                ConnectionEvent::Bundle(..) => self.connection.endpoint.counters_mut().increment("unexpected_bundle"),
             }
         }
         self.process_watcher_events(now);
@@ -261,29 +263,29 @@ impl PublisherNode {
     }
 
     fn handle_manifest_change(&mut self, now: Now) {
-        if let Err(error) = self.uplink.trust.verify_credential(&self.signer.credential, now.wall) {
+        if let Err(error) = self.connection.trust.verify_credential(&self.signer.credential, now.wall) {
             return self.end(now.instant, PublisherEnd::Refused(error));
         }
-        self.uplink.select_ranked_relays(&[]);
-        if let Some(manifest) = self.uplink.trust.signed_manifest()
-            && self.watcher.update_manifest(now, &mut self.uplink.endpoint, manifest.clone()).is_err()
+        self.connection.select_ranked_relays(&[]);
+        if let Some(manifest) = self.connection.trust.signed_manifest()
+            && self.watcher.update_manifest(now, &mut self.connection.endpoint, manifest.clone()).is_err()
         {
-            self.uplink.endpoint.counters_mut().increment("invalid_manifest");
+            self.connection.endpoint.counters_mut().increment("invalid_manifest");
         }
         if let Some(broadcast) = &mut self.broadcast {
-            broadcast.sender.set_trust(self.uplink.trust.clone());
+            broadcast.sender.set_trust(self.connection.trust.clone());
         }
     }
 
     fn send_announcement(&mut self, link: LinkId) {
         if let Some(broadcast) = &self.broadcast {
-            self.uplink.endpoint.send(link, &Message::Announce(broadcast.header.clone()));
+            self.connection.endpoint.send(link, &Message::Announce(broadcast.header.clone()));
         }
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         if let Message::Welcome { .. } = message {
-            return self.uplink.selector.report_progress(now.instant, link);
+            return self.connection.report_progress(now.instant, link);
         }
         let Some(broadcast) = &mut self.broadcast else { return };
         let own_header = broadcast.header.get_unverified();
@@ -291,7 +293,7 @@ impl PublisherNode {
             Message::Subscribe { incarnation, start, next_generation } if incarnation == own_header.incarnation => {
                 self.outgoing.fanout.subscribe(now.instant, link, start);
                 for update in broadcast.updates.iterate_updates(next_generation.unwrap_or(0)) {
-                    self.uplink.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
+                    self.connection.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
                 }
             }
             Message::Unsubscribe => self.outgoing.fanout.unsubscribe(link),
@@ -304,11 +306,11 @@ impl PublisherNode {
                 let is_newer = |header: &StreamHeader| {
                     header.channel == own_header.channel && header.incarnation > own_header.incarnation
                 };
-                if self.uplink.trust.verify(&signed, now.wall).is_ok_and(is_newer) {
+                if self.connection.trust.verify(&signed, now.wall).is_ok_and(is_newer) {
                     self.end(now.instant, PublisherEnd::Superseded);
                 }
             }
-            _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
+            _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
     }
 
@@ -331,14 +333,14 @@ impl PublisherNode {
             }
         }
         let trust = self.watcher.trust();
-        if trust.manifest_version() > self.uplink.trust.manifest_version() {
-            self.uplink.trust = trust.clone();
+        if trust.manifest_version() > self.connection.trust.manifest_version() {
+            self.connection.trust = trust.clone();
             self.handle_manifest_change(now);
         }
     }
 
     fn start_broadcast(&mut self, now: Now, incarnation_number: u64) {
-        let (channel, trust) = (self.uplink.stream(), self.uplink.trust.clone());
+        let (channel, trust) = (self.connection.stream(), self.connection.trust.clone());
         let mut sender =
             BroadcastSender::new(now, channel, incarnation_number, self.identity.clone(), trust, self.entropy.fork());
         if let Some(key_log) = self.audit.take() {
@@ -346,16 +348,17 @@ impl PublisherNode {
         }
         let header = Box::new(self.signer.sign(sender.header()));
         self.broadcast = Some(Broadcast { sender, header, updates: UpdateCache::default() });
-        for link in self.uplink.selector.active_links().collect::<Vec<_>>() {
+        for link in self.connection.selector.active_links().collect::<Vec<_>>() {
             self.send_announcement(link);
         }
     }
 
     fn process_sender_output(&mut self, now: Instant) {
         let Some(broadcast) = &mut self.broadcast else { return };
-        let endpoint = &mut self.uplink.endpoint;
+        let endpoint = &mut self.connection.endpoint;
         while let Some(update) = broadcast.sender.poll_key_update() {
-            for link in self.uplink.selector.active_links().filter(|link| self.outgoing.fanout.is_subscribed(*link)) {
+            for link in self.connection.selector.active_links().filter(|link| self.outgoing.fanout.is_subscribed(*link))
+            {
                 endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
             }
             broadcast.updates.insert_update(now, update);
@@ -373,21 +376,21 @@ impl PublisherNode {
 
     /// Makes the best healthy relay the ingest relay.
     fn update_primary_link(&mut self, now: Instant) {
-        let Some(best_link) = self.uplink.get_healthy_links(now).first().copied() else { return };
+        let Some(best_link) = self.connection.get_healthy_links(now).first().copied() else { return };
         if self.primary_link != Some(best_link) || self.outgoing.fanout.is_subscribed(best_link) {
             self.unsubscribed_since = None;
         } else if self.broadcast.is_some() && now >= *self.unsubscribed_since.get_or_insert(now) + SUBSCRIPTION_TIMEOUT
         {
-            return self.uplink.selector.reject(now, best_link, &mut self.uplink.endpoint);
+            return self.connection.reject(now, best_link, FailoverReason::Stall);
         }
         if self.primary_link != Some(best_link) {
             if let Some(link) = self.primary_link.replace(best_link) {
-                self.uplink.endpoint.send(link, &Message::SetPrimary(false));
+                self.connection.endpoint.send(link, &Message::SetPrimary(false));
             }
-            self.uplink.endpoint.send(best_link, &Message::SetPrimary(true));
+            self.connection.endpoint.send(best_link, &Message::SetPrimary(true));
         }
         let estimate = self
-            .uplink
+            .connection
             .endpoint
             .get_status(best_link)
             .and_then(|status| self.outgoing.update_bitrate(now, status.get_media_rate()));
@@ -413,7 +416,7 @@ impl PublisherNode {
             _ => {}
         }
         self.process_sender_output(now.instant);
-        self.outgoing.fanout.advance(now.instant, &mut self.uplink.endpoint);
+        self.outgoing.fanout.advance(now.instant, &mut self.connection.endpoint);
     }
 
     fn is_running(&self) -> bool {
@@ -423,35 +426,35 @@ impl PublisherNode {
 
 impl Node for PublisherNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.uplink.endpoint.handle_datagram(now, source, datagram);
+        self.connection.endpoint.handle_datagram(now, source, datagram);
         self.process_events(now);
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if self.close_time.take_if(|close_time| *close_time <= now.instant).is_some() {
             self.broadcast = None;
-            self.watcher.close(&mut self.uplink.endpoint);
-            self.uplink.close();
+            self.watcher.close(&mut self.connection.endpoint);
+            self.connection.close();
         }
         if self.is_running() {
-            self.watcher.advance(now, &mut self.uplink.endpoint);
-            self.uplink.advance_selector(now.instant);
+            self.watcher.advance(now, &mut self.connection.endpoint);
+            self.connection.advance_selector(now.instant);
             self.process_events(now);
             self.update_primary_link(now.instant);
             self.advance_broadcast(now);
         }
-        self.uplink.endpoint.advance(now, outbox);
+        self.connection.endpoint.advance(now, outbox);
         self.process_events(now);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         if !self.is_running() {
-            return self.uplink.poll_timeout();
+            return self.connection.poll_timeout();
         }
         let sender_time = self.broadcast.as_ref().and_then(|broadcast| broadcast.sender.poll_timeout());
         let own_times = [self.get_bundle_time(), self.outgoing.fanout.poll_timeout(), self.close_time];
         find_earliest(
-            [self.uplink.poll_timeout(), self.watcher.poll_timeout(), sender_time].into_iter().chain(own_times),
+            [self.connection.poll_timeout(), self.watcher.poll_timeout(), sender_time].into_iter().chain(own_times),
         )
     }
 }

@@ -7,7 +7,7 @@ use blindrelay_session::Fanout;
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
-use crate::uplink::Uplink;
+use crate::relay_connection::RelayConnection;
 
 /// After its last frame, a sender stays this long to answer repair requests.
 pub const FLUSH_DURATION: Duration = Duration::from_millis(500);
@@ -64,9 +64,9 @@ impl Outgoing {
 
     /// Returns how long `link` needs for the unsent bundles. It is zero once the relay has been silent for 2 s, and
     /// not before, because an unpaced source would overflow the cache in any moment without backpressure.
-    pub fn get_backlog(&self, now: Instant, link: Option<LinkId>, uplink: &Uplink) -> Duration {
+    pub fn get_backlog(&self, now: Instant, link: Option<LinkId>, connection: &RelayConnection) -> Duration {
         let extra_length = self.open_length.unwrap_or(0) * OPEN_BUNDLE_WEIGHT;
-        link.and_then(|link| self.fanout.get_backlog(now, link, extra_length, &uplink.endpoint)).unwrap_or_default()
+        link.and_then(|link| self.fanout.get_backlog(now, link, extra_length, &connection.endpoint)).unwrap_or_default()
     }
 
     /// Returns the bits per second to report for an estimate of `rate` bytes per second, if it has changed enough.

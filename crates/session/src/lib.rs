@@ -2,15 +2,17 @@
 //!
 //! - [`message`] defines what they say to each other.
 //! - [`Fanout`] caches a stream and feeds it to subscribed links.
-//! - [`Selector`] keeps links to healthy relays out of a list of candidates.
+//! - [`RelaySelector`] keeps links to healthy relays out of a list of candidates.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod fanout;
+mod link_monitor;
 pub mod message;
 mod relay_selector;
 mod stream_cache;
 
 pub use fanout::Fanout;
+pub use link_monitor::FailoverReason;
 pub use message::MessageEndpoint;
-pub use relay_selector::{Candidate, Selector, SelectorEvent, SelectorPolicy};
+pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy};

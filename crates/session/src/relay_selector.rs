@@ -47,7 +47,7 @@ pub struct Candidate {
     pub steering: u8,
 }
 
-/// What a [`Selector`] maintains.
+/// What a [`RelaySelector`] maintains.
 #[derive(Clone, Copy, Debug)]
 pub struct SelectorPolicy {
     /// The number of healthy links to keep.
@@ -94,7 +94,7 @@ struct Attempt {
 }
 
 /// Chooses and replaces the links of a viewer, publisher, call party or child relay.
-pub struct Selector {
+pub struct RelaySelector {
     policy: SelectorPolicy,
     /// Each candidate with the time before which it is not tried.
     candidates: Vec<(Candidate, Instant)>,
@@ -113,7 +113,7 @@ pub struct Selector {
     events: VecDeque<SelectorEvent>,
 }
 
-impl Selector {
+impl RelaySelector {
     /// Returns a selector that starts connecting at its first `advance`.
     pub fn new(policy: SelectorPolicy, candidates: impl IntoIterator<Item = Candidate>) -> Self {
         let mut selector = Self {
@@ -148,6 +148,12 @@ impl Selector {
     /// crowd that moves to remote relays can saturate the network in between.
     pub fn set_local_count(&mut self, local_count: usize) {
         self.local_count = local_count;
+    }
+
+    /// Changes the number of healthy links to keep.
+    pub fn set_link_count(&mut self, link_count: usize) {
+        self.policy.link_count = link_count.max(1);
+        self.next_check = Instant::ZERO;
     }
 
     /// Returns the number of candidates.

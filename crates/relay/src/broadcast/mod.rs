@@ -13,7 +13,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Contact, Delegated, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, RelayStatus, Start, get_home_steering};
-use blindrelay_session::{Candidate, Selector, SelectorEvent, SelectorPolicy};
+use blindrelay_session::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Event, LinkId};
 use bytes::Bytes;
 
@@ -78,7 +78,7 @@ impl Neighbor {
 
 pub struct Broadcast {
     stream: StreamId,
-    parents: Selector,
+    parents: RelaySelector,
     indexed_parents: Vec<LinkId>,
     neighbors: BTreeMap<LinkId, Neighbor>,
     audience: Audience,
@@ -99,7 +99,7 @@ impl Broadcast {
     pub fn new(now: Instant, config: &RelayConfig, stream: StreamId) -> Self {
         Self {
             stream,
-            parents: Selector::new(PARENT_POLICY, list_candidates(config, &stream)),
+            parents: RelaySelector::new(PARENT_POLICY, list_candidates(config, &stream)),
             indexed_parents: Vec::new(),
             neighbors: BTreeMap::new(),
             audience: Audience::default(),

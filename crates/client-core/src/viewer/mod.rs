@@ -1,6 +1,10 @@
 //! A viewer: follows a broadcast through whichever relay is healthy.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod arrival_estimator;
+mod relay_monitor;
+mod reorder_buffer;
+
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -13,25 +17,17 @@ use blindrelay_proto::{
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Start};
-use blindrelay_session::{Candidate, SelectorPolicy};
+use blindrelay_session::{Candidate, FailoverReason, SelectorPolicy};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
 use bytes::Bytes;
 
+use self::relay_monitor::RelayMonitor;
+use self::reorder_buffer::{MAX_HELD_BUNDLE_COUNT, ReorderBuffer, decode_position};
 use crate::GapDetector;
-use crate::deficit::FrameDeficit;
-use crate::held_bundles::{HeldBundles, MAX_HELD_BUNDLE_COUNT, decode_position};
-use crate::uplink::{Membership, Uplink, UplinkEvent};
+use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection};
 
 /// A relay that reports the loss of its source gets this time once more, so that a fault upstream moves no viewers.
 const STALL_TIMEOUT: Duration = Duration::from_millis(700);
-/// Bundles stop counting as progress when none of their frames has opened for this long, because a relay that
-/// withholds signals or keys is as useless as one that withholds media.
-const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same after a publisher's restart, when it has to admit all its viewers again.
-const REJOIN_TIMEOUT: Duration = Duration::from_secs(6);
-/// A link's heartbeats stop counting as progress when the viewer stays unadmitted for this long plus four round
-/// trips, because their age is unknown until then. The time starts again with each heartbeat of a paused publisher.
-const ADMISSION_TIMEOUT: Duration = REJOIN_TIMEOUT;
 /// The viewer is no longer playing after this long without a frame.
 const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CANDIDATE_COUNT: usize = 24;
@@ -113,7 +109,7 @@ pub enum ViewerEvent {
 
 /// The state machine of a viewer.
 pub struct ViewerNode {
-    uplink: Uplink,
+    connection: RelayConnection,
     receiver: BroadcastReceiver,
     entropy: Entropy,
     zone: Option<String>,
@@ -121,28 +117,18 @@ pub struct ViewerNode {
     header: Option<Box<Delegated<StreamHeader>>>,
     /// The header of the incarnation that admitted this viewer last. It plays on until a higher one has done so.
     admitted_header: Option<Box<Delegated<StreamHeader>>>,
-    /// The newest authentic bundle of the header's incarnation.
-    last_sequence: Option<u64>,
+    relay_monitor: RelayMonitor,
     /// The link that carries signals.
     signal_link: Option<LinkId>,
     /// The link that delivers the stream, and its relay.
     media_link: Option<LinkId>,
     relay: Option<SocketAddr>,
-    /// The arrival of the oldest frame that no accepted frame has followed.
-    unreadable_since: Option<Instant>,
-    /// The links that reached their timeout for unreadable frames. A new link restarts the time only for itself.
-    unreadable_links: BTreeSet<LinkId>,
-    /// The start of `ADMISSION_TIMEOUT` for each link.
-    unadmitted_since: BTreeMap<LinkId, Instant>,
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
-    held_bundles: HeldBundles,
+    reorder_buffer: ReorderBuffer,
     is_video_omitted: bool,
-    /// When a relay first reported the loss of its source, if no bundle has arrived since.
-    source_lost_since: Option<Instant>,
     state: ViewerState,
     gaps: GapDetector,
-    frame_deficit: FrameDeficit,
     events: VecDeque<ViewerEvent>,
 }
 
@@ -166,27 +152,22 @@ impl ViewerNode {
             profile: MediaProfile::Viewer,
         };
         let mut viewer = Self {
-            uplink: Uplink::new(membership, trust, policy, entropy.fork()),
+            connection: RelayConnection::new(membership, trust, policy, entropy.fork()),
             receiver: BroadcastReceiver::new(ticket, identity, config.last_position, entropy.fork()),
             entropy,
             zone: config.zone,
             header: None,
             admitted_header: None,
-            last_sequence: None,
+            relay_monitor: RelayMonitor::default(),
             signal_link: None,
             media_link: None,
             relay: None,
-            unreadable_since: None,
-            unreadable_links: BTreeSet::new(),
-            unadmitted_since: BTreeMap::new(),
             first_admission: None,
             last_frame: None,
-            held_bundles: HeldBundles::default(),
+            reorder_buffer: ReorderBuffer::default(),
             is_video_omitted: false,
-            source_lost_since: None,
             state: ViewerState::Connecting,
             gaps: GapDetector(config.last_position),
-            frame_deficit: FrameDeficit::default(),
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
         viewer.select_relays(bootstrap);
@@ -198,7 +179,7 @@ impl ViewerNode {
 
     /// Reports the frames that wait behind a gap, says goodbye to the publisher and closes the links.
     pub fn leave(&mut self, now: Now) {
-        for bytes in self.held_bundles.take_all_bundles() {
+        for bytes in self.reorder_buffer.take_all_bundles() {
             self.use_held_bundle(now, bytes);
         }
         self.receiver.leave(now);
@@ -208,7 +189,7 @@ impl ViewerNode {
 
     /// Returns whether the viewer has ended and has nothing more to send.
     pub fn is_finished(&self) -> bool {
-        self.has_ended() && !self.uplink.endpoint.has_links()
+        self.has_ended() && !self.connection.endpoint.has_links()
     }
 
     /// Returns the relay that delivered the newest bundle.
@@ -223,12 +204,12 @@ impl ViewerNode {
 
     /// Installs `tap` beneath link encryption.
     pub fn set_tap(&mut self, tap: Box<dyn Tap>) {
-        self.uplink.endpoint.set_tap(tap);
+        self.connection.endpoint.set_tap(tap);
     }
 
     /// Returns the counts of dropped input by reason.
     pub fn counters(&self) -> Counters {
-        let mut counters = self.uplink.endpoint.counters().clone();
+        let mut counters = self.connection.endpoint.counters().clone();
         counters.merge(self.receiver.counters());
         counters
     }
@@ -244,7 +225,7 @@ impl ViewerNode {
 
     fn end(&mut self, reason: ViewerEnd) {
         self.set_state(ViewerState::Ended(reason));
-        self.uplink.close();
+        self.connection.close();
     }
 
     fn set_state(&mut self, state: ViewerState) {
@@ -256,7 +237,7 @@ impl ViewerNode {
 
     /// Orders the manifest's relays, or `bootstrap` without one, at random with the viewer's zone first.
     fn select_relays(&mut self, bootstrap: Vec<Contact>) {
-        let mut contacts: Vec<_> = match self.uplink.trust.manifest() {
+        let mut contacts: Vec<_> = match self.connection.trust.manifest() {
             Some(manifest) => manifest
                 .relays
                 .iter()
@@ -267,8 +248,12 @@ impl ViewerNode {
         self.entropy.shuffle(&mut contacts);
         contacts.sort_by_key(|(_, is_remote)| *is_remote);
         // A relay that is in use stays a candidate, unless it is remote and the zone has relays.
-        let used_addresses: Vec<_> =
-            self.uplink.selector.active_links().filter_map(|link| self.uplink.get_address(Some(link))).collect();
+        let used_addresses: Vec<_> = self
+            .connection
+            .selector
+            .active_links()
+            .filter_map(|link| self.connection.get_address(Some(link)))
+            .collect();
         let has_local_relays = contacts.first().is_some_and(|(_, is_remote)| !is_remote);
         let is_kept = |(index, (contact, is_remote)): &(usize, (Contact, bool))| {
             if used_addresses.contains(&contact.address) {
@@ -278,34 +263,32 @@ impl ViewerNode {
             }
         };
         let local_count = contacts.iter().filter(|(_, is_remote)| !is_remote).count();
-        self.uplink.selector.set_local_count(if local_count < contacts.len() { local_count } else { 0 });
+        self.connection.selector.set_local_count(if local_count < contacts.len() { local_count } else { 0 });
         let [steering] = self.entropy.generate_array();
         let candidates =
             contacts.into_iter().enumerate().filter(is_kept).map(|(_, (contact, _))| Candidate { contact, steering });
-        self.uplink.selector.set_candidates(candidates);
+        self.connection.selector.set_candidates(candidates);
     }
 
     fn process_events(&mut self, now: Now) {
-        while let Some(event) = self.uplink.poll_event(now) {
+        while let Some(event) = self.connection.poll_event(now) {
             match event {
                 _ if self.has_ended() => {}
-                UplinkEvent::Activated(link) => {
-                    if let Some(status) = self.media_link.and_then(|previous| self.uplink.endpoint.get_status(previous))
+                ConnectionEvent::Activated(link) => {
+                    if let Some(status) =
+                        self.media_link.and_then(|previous| self.connection.endpoint.get_status(previous))
                     {
-                        self.uplink.endpoint.send(link, &Message::ReceiveRate(status.receive_rate as u32));
+                        self.connection.endpoint.send(link, &Message::ReceiveRate(status.receive_rate as u32));
                     }
-                    self.unreadable_since = None;
+                    self.relay_monitor.handle_activation();
                     self.send_subscription(link);
                 }
-                UplinkEvent::Bundle(link, bytes) => self.handle_bundle(now, link, bytes),
-                UplinkEvent::Message(link, message) => self.handle_message(now, link, message),
-                UplinkEvent::ManifestChanged => self.handle_manifest_change(now),
-                UplinkEvent::Refused(error) => self.end(error.into()),
-                UplinkEvent::Released(link) => {
-                    self.unreadable_links.remove(&link);
-                    self.unadmitted_since.remove(&link);
-                }
-                UplinkEvent::Foreign(_) => {}
+                ConnectionEvent::Bundle(link, bytes) => self.handle_bundle(now, link, bytes),
+                ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
+                ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
+                ConnectionEvent::Refused(error) => self.end(error.into()),
+                ConnectionEvent::Released(link) => self.relay_monitor.handle_release(link),
+                ConnectionEvent::Foreign(_) => {}
             }
             self.process_receiver_output(now.instant);
         }
@@ -316,7 +299,7 @@ impl ViewerNode {
         self.select_relays(Vec::new());
         self.receiver.erase_superseded_incarnation();
         for slot in [&mut self.header, &mut self.admitted_header] {
-            if let Some(header) = slot.take_if(|header| self.uplink.trust.verify(header, now.wall).is_err()) {
+            if let Some(header) = slot.take_if(|header| self.connection.trust.verify(header, now.wall).is_err()) {
                 self.receiver.revoke_incarnation(header.get_unverified().incarnation);
             }
         }
@@ -327,9 +310,8 @@ impl ViewerNode {
     }
 
     fn set_header(&mut self, header: Option<Box<Delegated<StreamHeader>>>) {
-        (self.header, self.last_sequence, self.unreadable_since) = (header, None, None);
-        self.unreadable_links.clear();
-        self.unadmitted_since.clear();
+        self.header = header;
+        self.relay_monitor.reset();
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
@@ -338,14 +320,9 @@ impl ViewerNode {
             Message::Reply { payload, .. } => self.handle_signal(now, &payload),
             // The receiver counts a bad slice and recovers by itself.
             Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
-            Message::SourceLost if self.source_lost_since.is_none() => {
-                self.source_lost_since = Some(now.instant);
-                if self.media_link == Some(link) {
-                    self.uplink.selector.extend_stall_timeout(now.instant, link);
-                }
-            }
-            Message::Welcome { .. } | Message::SourceLost => {}
-            _ => self.uplink.endpoint.counters_mut().increment("unexpected_message"),
+            Message::SourceLost => self.relay_monitor.handle_source_lost(now.instant, link, &mut self.connection),
+            Message::Welcome { .. } => {}
+            _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
     }
 
@@ -364,14 +341,14 @@ impl ViewerNode {
     fn handle_announcement(&mut self, now: Now, link: LinkId, signed: Box<Delegated<StreamHeader>>) {
         if self.header.as_ref() != Some(&signed) {
             let Some(header) = self
-                .uplink
+                .connection
                 .trust
                 .verify(&signed, now.wall)
                 .ok()
-                .filter(|header| header.channel == self.uplink.stream())
+                .filter(|header| header.channel == self.connection.stream())
             else {
-                self.uplink.endpoint.counters_mut().increment("invalid_stream_header");
-                return self.uplink.selector.reject(now.instant, link, &mut self.uplink.endpoint);
+                self.connection.endpoint.counters_mut().increment("invalid_stream_header");
+                return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
             };
             if self.header.as_ref().is_some_and(|current| current.get_unverified().incarnation >= header.incarnation) {
                 return;
@@ -379,11 +356,13 @@ impl ViewerNode {
             self.receiver.handle_header(now, header);
             if self.media_link == Some(link) {
                 // The silence was the publisher's, so the search for another relay ends.
-                self.uplink.selector.report_progress(now.instant, link);
+                self.connection.report_progress(now.instant, link);
             }
             self.set_header(Some(signed));
             self.signal_link = Some(link);
-        } else if self.signal_link.is_none_or(|current| !self.uplink.get_healthy_links(now.instant).contains(&current))
+        } else if self
+            .signal_link
+            .is_none_or(|current| !self.connection.get_healthy_links(now.instant).contains(&current))
         {
             self.set_signal_link(now, link);
         }
@@ -398,20 +377,20 @@ impl ViewerNode {
     }
 
     fn send_subscriptions(&mut self) {
-        for link in self.uplink.selector.active_links().collect::<Vec<_>>() {
+        for link in self.connection.selector.active_links().collect::<Vec<_>>() {
             self.send_subscription(link);
         }
     }
 
     fn send_subscription(&mut self, link: LinkId) {
         let Some(header) = &self.header else { return };
-        let start = self.last_sequence.map_or(Start::Keyframe, Start::After);
-        self.uplink.endpoint.send(
+        let start = self.relay_monitor.last_sequence().map_or(Start::Keyframe, Start::After);
+        self.connection.endpoint.send(
             link,
             &Message::Subscribe { incarnation: header.get_unverified().incarnation, start, next_generation: None },
         );
         if let Some(cursor) = self.receiver.key_cursor() {
-            self.uplink.endpoint.send(link, &Message::FollowKeys(cursor));
+            self.connection.endpoint.send(link, &Message::FollowKeys(cursor));
         }
     }
 
@@ -419,90 +398,64 @@ impl ViewerNode {
     /// `incarnation` are used immediately, because no gap precedes them.
     fn hold_later_bundles(&mut self, now: Now, link: LinkId, incarnation: u64) {
         let later_bundles: Vec<_> =
-            self.uplink.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT).cloned().collect();
+            self.connection.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT).cloned().collect();
         for bytes in later_bundles {
             if self
-                .last_sequence
+                .relay_monitor
+                .last_sequence()
                 .is_some_and(|last| decode_position(&bytes) == Some((incarnation, last.saturating_add(1))))
             {
                 self.use_held_bundle(now, bytes);
-            } else if !self.held_bundles.insert(now.instant, &bytes) {
-                self.uplink.endpoint.counters_mut().increment("bundle_not_held");
+            } else if !self.reorder_buffer.insert(now.instant, &bytes) {
+                self.connection.endpoint.counters_mut().increment("bundle_not_held");
             }
         }
     }
 
-    /// Passes the bundle `bytes` to the receiver, which counts it if it is invalid. If it is authentic, the next subscription starts
-    /// after it, unless `last_sequence` is `None`, because a joiner still needs its keyframe.
+    /// Passes the bundle `bytes` to the receiver, which counts it if it is invalid.
     fn use_held_bundle(&mut self, now: Now, bytes: Bytes) {
         if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes)
             && self.get_incarnation() == Some(incarnation)
         {
-            self.last_sequence = self.last_sequence.map(|last| last.max(sequence));
+            self.relay_monitor.record_held_bundle(sequence);
         }
     }
 
     fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
-        for earlier_bytes in self.held_bundles.take_earlier_bundles(&bytes) {
+        for earlier_bytes in self.reorder_buffer.take_earlier_bundles(&bytes) {
             self.use_held_bundle(now, earlier_bytes);
         }
         let Some(header) = &self.header else { return };
-        let sequence = match self.receiver.handle_bundle(now, bytes.clone()) {
-            Ok((incarnation, sequence)) if incarnation == header.get_unverified().incarnation => sequence,
+        match self.receiver.handle_bundle(now, bytes.clone()) {
+            Ok((incarnation, _)) if incarnation == header.get_unverified().incarnation => {}
             Err(BundleError::Malformed | BundleError::BadSignature) => {
                 self.hold_later_bundles(now, link, header.get_unverified().incarnation.number);
-                return self.uplink.selector.reject(now.instant, link, &mut self.uplink.endpoint);
+                return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
             }
             _ => return,
-        };
-        let Some(bundle) = Bundle::decode(&bytes).ok().filter(|_| Some(sequence) >= self.last_sequence) else {
-            return;
-        };
-        // A copy of the newest bundle proves a second link once, and a relay that repeats it proves nothing.
-        if self.last_sequence.replace(sequence) == Some(sequence) && self.uplink.selector.is_proven(link) {
+        }
+        let Ok(bundle) = Bundle::decode(&bytes) else { return };
+        if !self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
             return;
         }
         if !bundle.entries.is_empty() {
-            self.unreadable_since.get_or_insert(now.instant);
             let has_video = bundle.frames().any(|(header, _)| header.track == Track::Video);
             self.is_video_omitted = bundle.entries.iter().any(|entry| matches!(entry, Entry::Omitted(_)))
                 || (self.is_video_omitted && !has_video);
         }
-        let is_rejoining = self.receiver.key_cursor().is_some_and(|cursor| cursor.incarnation != bundle.incarnation);
-        let unreadable_timeout = if is_rejoining { REJOIN_TIMEOUT } else { UNREADABLE_TIMEOUT };
-        if self.unreadable_since.is_some_and(|since| now.instant >= since + unreadable_timeout) {
-            self.unreadable_links.insert(link);
-        }
-        if !self.unreadable_links.contains(&link) && !self.check_admission_timeout(now.instant, link, &bundle) {
-            // Only progress renews the allowance for `SourceLost`.
-            self.source_lost_since = None;
-            self.uplink.selector.report_progress(now.instant, link);
-            self.follow_best_link(now, link);
-        }
-    }
-
-    /// Returns whether `bundle` is a heartbeat that arrived after the `ADMISSION_TIMEOUT` of `link`.
-    fn check_admission_timeout(&mut self, now: Instant, link: LinkId, bundle: &Bundle<'_>) -> bool {
-        let Some(heartbeat) = bundle.heartbeat else { return false };
-        let is_admitted = self.receiver.key_cursor().is_some_and(|cursor| cursor.incarnation == bundle.incarnation);
-        if is_admitted || heartbeat.is_paused {
-            self.unadmitted_since.remove(&link);
-            return false;
-        }
-        let rtt = self.uplink.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
-        now >= *self.unadmitted_since.entry(link).or_insert(now) + ADMISSION_TIMEOUT + rtt * 4
+        self.follow_best_link(now, link);
     }
 
     /// Moves to `link`, which has just delivered, if the selector will keep it.
     fn follow_best_link(&mut self, now: Now, link: LinkId) {
         if (self.media_link, self.signal_link) == (Some(link), Some(link))
-            || self.uplink.get_healthy_links(now.instant).first() != Some(&link)
+            || self.connection.get_healthy_links(now.instant).first() != Some(&link)
         {
             return;
         }
         self.media_link = Some(link);
         self.set_signal_link(now, link);
-        if let Some(address) = self.uplink.get_address(Some(link)).filter(|address| self.relay != Some(*address)) {
+        if let Some(address) = self.connection.get_address(Some(link)).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
             self.events.push_back(ViewerEvent::RelayChanged { address });
         }
@@ -511,7 +464,7 @@ impl ViewerNode {
     fn send_signals(&mut self) {
         while let Some(payload) = self.receiver.poll_signal() {
             if let Some(link) = self.signal_link {
-                self.uplink.endpoint.send(link, &Message::Request { route: Route::default(), payload });
+                self.connection.endpoint.send(link, &Message::Request { route: Route::default(), payload });
             }
         }
     }
@@ -522,12 +475,11 @@ impl ViewerNode {
             match event {
                 _ if self.has_ended() => {}
                 ReceiverEvent::Frame(frame) => {
-                    (self.last_frame, self.unreadable_since) = (Some(now), None);
-                    self.unreadable_links.clear();
+                    self.last_frame = Some(now);
                     self.set_state(if self.is_video_omitted { ViewerState::AudioOnly } else { ViewerState::Playing });
-                    self.held_bundles.record_frame(now, &frame);
+                    self.reorder_buffer.record_frame(now, &frame);
                     let missing_count = self.gaps.record_position(frame.position);
-                    self.frame_deficit.record_frame(now, missing_count, self.media_link, &mut self.uplink);
+                    self.relay_monitor.record_frame(now, missing_count, self.media_link, &mut self.connection);
                     self.events.extend(missing_count.map(|frame_count| ViewerEvent::Gap { frame_count }));
                     self.events.push_back(ViewerEvent::Frame(frame));
                 }
@@ -557,14 +509,14 @@ impl ViewerNode {
             return;
         }
         let is_responsive = |link| {
-            self.uplink.endpoint.get_status(link).is_some_and(|status| now - status.last_received < PLAYING_TIMEOUT)
+            self.connection.endpoint.get_status(link).is_some_and(|status| now - status.last_received < PLAYING_TIMEOUT)
         };
-        let has_relay = self.uplink.selector.active_links().any(is_responsive);
+        let has_relay = self.connection.selector.active_links().any(is_responsive);
         self.set_state(match (self.last_frame, has_relay) {
             (Some(_), true) => ViewerState::Paused,
             (Some(_), false) => ViewerState::Reconnecting,
             (None, true)
-                if find_earliest([self.source_lost_since, self.first_admission])
+                if find_earliest([self.relay_monitor.source_lost_since(), self.first_admission])
                     .is_some_and(|time| now >= time + PLAYING_TIMEOUT) =>
             {
                 ViewerState::Paused
@@ -576,28 +528,28 @@ impl ViewerNode {
 
 impl Node for ViewerNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.uplink.endpoint.handle_datagram(now, source, datagram);
+        self.connection.endpoint.handle_datagram(now, source, datagram);
         self.process_events(now);
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if !self.has_ended() {
-            for bytes in self.held_bundles.take_due_bundles(now.instant) {
+            for bytes in self.reorder_buffer.take_due_bundles(now.instant) {
                 self.use_held_bundle(now, bytes);
             }
             self.receiver.advance(now);
             self.process_receiver_output(now.instant);
-            self.uplink.advance_selector(now.instant);
+            self.connection.advance_selector(now.instant);
             self.process_events(now);
             self.update_idle_state(now.instant);
         }
-        self.uplink.endpoint.advance(now, outbox);
+        self.connection.endpoint.advance(now, outbox);
         self.process_events(now);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         let receiver_time = self.receiver.poll_timeout().filter(|_| !self.has_ended());
-        let release_time = self.held_bundles.poll_timeout().filter(|_| !self.has_ended());
-        find_earliest([self.uplink.poll_timeout(), receiver_time, release_time, self.get_playing_deadline()])
+        let release_time = self.reorder_buffer.poll_timeout().filter(|_| !self.has_ended());
+        find_earliest([self.connection.poll_timeout(), receiver_time, release_time, self.get_playing_deadline()])
     }
 }

@@ -7,7 +7,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, StreamId, Trust, TrustError};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal, get_home_steering};
-use blindrelay_session::{Candidate, Selector, SelectorEvent, SelectorPolicy};
+use blindrelay_session::{Candidate, FailoverReason, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile};
 use bytes::Bytes;
 
@@ -28,7 +28,7 @@ pub struct Membership {
     pub profile: MediaProfile,
 }
 
-pub enum UplinkEvent {
+pub enum ConnectionEvent {
     /// The hello is on its way, and more messages may follow it.
     Activated(LinkId),
     Released(LinkId),
@@ -41,19 +41,19 @@ pub enum UplinkEvent {
     Foreign(Event),
 }
 
-pub struct Uplink {
+pub struct RelayConnection {
     pub endpoint: Endpoint,
-    pub selector: Selector,
+    pub selector: RelaySelector,
     pub trust: Trust,
     membership: Membership,
     refusing_relays: BTreeSet<SocketAddr>,
 }
 
-impl Uplink {
-    /// Returns an uplink without candidates.
+impl RelayConnection {
+    /// Returns a connection without candidates.
     pub fn new(membership: Membership, trust: Trust, policy: SelectorPolicy, entropy: Entropy) -> Self {
         let endpoint = Endpoint::new(EndpointConfig::default(), entropy);
-        Self { endpoint, selector: Selector::new(policy, []), trust, membership, refusing_relays: BTreeSet::new() }
+        Self { endpoint, selector: RelaySelector::new(policy, []), trust, membership, refusing_relays: BTreeSet::new() }
     }
 
     pub fn stream(&self) -> StreamId {
@@ -82,6 +82,17 @@ impl Uplink {
         self.selector.get_healthy_links(now, &self.endpoint)
     }
 
+    /// Records that `link` has delivered what the client needs from it.
+    pub fn report_progress(&mut self, now: Instant, link: LinkId) {
+        self.selector.report_progress(now, link);
+    }
+
+    /// Closes `link` at once and avoids its relay for a while.
+    pub fn reject(&mut self, now: Instant, link: LinkId, reason: FailoverReason) {
+        self.endpoint.counters_mut().increment(reason);
+        self.selector.reject(now, link, &mut self.endpoint);
+    }
+
     pub fn advance_selector(&mut self, now: Instant) {
         self.selector.advance(now, &mut self.endpoint);
     }
@@ -95,21 +106,23 @@ impl Uplink {
         find_earliest([self.endpoint.poll_timeout(), self.selector.poll_timeout()])
     }
 
-    pub fn poll_event(&mut self, now: Now) -> Option<UplinkEvent> {
+    pub fn poll_event(&mut self, now: Now) -> Option<ConnectionEvent> {
         loop {
             match self.selector.poll_event() {
                 Some(SelectorEvent::Activated(link)) => {
                     let Membership { stream, admission, identity, profile } = &self.membership;
                     self.endpoint.set_media_profile(link, *profile);
                     self.endpoint.send_hello(link, *stream, &self.trust, admission.clone(), identity);
-                    return Some(UplinkEvent::Activated(link));
+                    return Some(ConnectionEvent::Activated(link));
                 }
-                Some(SelectorEvent::Released(link)) => return Some(UplinkEvent::Released(link)),
+                Some(SelectorEvent::Released(link)) => return Some(ConnectionEvent::Released(link)),
                 None => {}
             }
-            let uplink_event = match self.endpoint.poll_event()? {
-                event if !self.selector.links().any(|link| link == event.link()) => Some(UplinkEvent::Foreign(event)),
-                Event::Message { link, flow: Flow::Media, payload } => Some(UplinkEvent::Bundle(link, payload)),
+            let connection_event = match self.endpoint.poll_event()? {
+                event if !self.selector.links().any(|link| link == event.link()) => {
+                    Some(ConnectionEvent::Foreign(event))
+                }
+                Event::Message { link, flow: Flow::Media, payload } => Some(ConnectionEvent::Bundle(link, payload)),
                 Event::Message { link, payload, .. } => {
                     self.endpoint.decode_message(&payload).and_then(|message| self.handle_message(now, link, message))
                 }
@@ -118,20 +131,20 @@ impl Uplink {
                     None
                 }
             };
-            if uplink_event.is_some() {
-                return uplink_event;
+            if connection_event.is_some() {
+                return connection_event;
             }
         }
     }
 
-    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) -> Option<UplinkEvent> {
+    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) -> Option<ConnectionEvent> {
         match message {
             Message::Manifest(manifest) => {
                 let is_newer = self.trust.update_manifest(manifest, now.wall);
                 is_newer
                     .inspect_err(|_| self.endpoint.counters_mut().increment("invalid_manifest"))
                     .ok()?
-                    .then_some(UplinkEvent::ManifestChanged)
+                    .then_some(ConnectionEvent::ManifestChanged)
             }
             Message::Refusal(refusal) => {
                 let address = self.get_address(Some(link));
@@ -139,7 +152,7 @@ impl Uplink {
                 let Refusal::Untrusted(error) = refusal else { return None };
                 self.refusing_relays.extend(address);
                 let is_final = self.refusing_relays.len() >= REFUSAL_QUORUM.min(self.selector.get_candidate_count());
-                (is_final && self.get_healthy_links(now.instant).is_empty()).then_some(UplinkEvent::Refused(error))
+                (is_final && self.get_healthy_links(now.instant).is_empty()).then_some(ConnectionEvent::Refused(error))
             }
             Message::Welcome { manifest_version } => {
                 self.refusing_relays.clear();
@@ -147,9 +160,9 @@ impl Uplink {
                 if self.membership.profile != MediaProfile::Viewer {
                     self.endpoint.send_newer_manifest(link, &self.trust, manifest_version);
                 }
-                Some(UplinkEvent::Message(link, message))
+                Some(ConnectionEvent::Message(link, message))
             }
-            _ => Some(UplinkEvent::Message(link, message)),
+            _ => Some(ConnectionEvent::Message(link, message)),
         }
     }
 }

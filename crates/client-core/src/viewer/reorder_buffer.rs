@@ -6,7 +6,7 @@ use blindrelay_e2ee::ReceivedFrame;
 use blindrelay_proto::{Bundle, Instant};
 use bytes::Bytes;
 
-use crate::arrival_estimator::ArrivalEstimator;
+use super::arrival_estimator::ArrivalEstimator;
 
 const HOLD_DURATION: Duration = Duration::from_millis(1500);
 pub const MAX_HELD_BUNDLE_COUNT: usize = 256;
@@ -26,12 +26,12 @@ struct HeldBundle {
 
 /// Every method that takes bundles returns them in the order of their positions (I6).
 #[derive(Default)]
-pub struct HeldBundles {
+pub struct ReorderBuffer {
     bundles: Vec<HeldBundle>,
     arrival_estimator: ArrivalEstimator,
 }
 
-impl HeldBundles {
+impl ReorderBuffer {
     /// Records that `frame` was accepted at `now`.
     pub fn record_frame(&mut self, now: Instant, frame: &ReceivedFrame) {
         self.arrival_estimator.record_frame(now, frame.position.incarnation.number, frame.timestamp_ms);
@@ -89,10 +89,10 @@ impl HeldBundles {
 fn malformed_bundles_and_those_beyond_the_length_limit_are_not_held() {
     use blindrelay_proto::bundle::{Entry, FrameHeader, Track};
 
-    let mut held_bundles = HeldBundles::default();
-    assert!(!held_bundles.insert(Instant::ZERO, &[0xff; 100]));
+    let mut reorder_buffer = ReorderBuffer::default();
+    assert!(!reorder_buffer.insert(Instant::ZERO, &[0xff; 100]));
     let (header, payload) = (FrameHeader { track: Track::Data, is_keyframe: false, timestamp_ms: 0 }, vec![0; 1 << 20]);
     let entries = vec![Entry::Frame(header, &payload)];
     let bytes = Bundle { incarnation: 1, sequence: 1, heartbeat: None, signature: None, entries }.encode();
-    assert_eq!((0..20).filter(|_| held_bundles.insert(Instant::ZERO, &bytes)).count(), 15);
+    assert_eq!((0..20).filter(|_| reorder_buffer.insert(Instant::ZERO, &bytes)).count(), 15);
 }
