@@ -44,8 +44,15 @@ mod linux {
     /// Alternates between the variants. Between rounds, another thread empties the receivers.
     pub fn measure_sends() -> io::Result<()> {
         let mut receivers = (0..RECEIVER_COUNT).map(|_| bind_loopback()).collect::<io::Result<Vec<_>>>()?;
-        let mut senders =
-            [("as shipped", bind_loopback()?), ("default MTU mode", bind_loopback()?), ("no GSO", bind_loopback()?)];
+        let free_ports = [bind_loopback()?, bind_loopback()?].map(|socket| socket.local_address().port());
+        let mut senders = [
+            ("as shipped", bind_loopback()?),
+            ("default MTU mode", bind_loopback()?),
+            ("no GSO", bind_loopback()?),
+            ("wildcard", Socket::bind(([0; 4], 0).into())?),
+            ("primary address", Socket::bind(([0; 4], free_ports[0]).into())?),
+            ("second address", Socket::bind(([0; 4], free_ports[1]).into())?),
+        ];
         let mode = libc::IP_PMTUDISC_WANT;
         // SAFETY: the pointer and length describe `mode`.
         let result = unsafe {
@@ -60,8 +67,16 @@ mod linux {
         assert_eq!(result, 0);
         senders[2].1.disable_segmentation_offload();
         let (mut outbox, mut buffer) = (Outbox::default(), ReceiveBuffer::default());
+        for receiver in &mut receivers {
+            for (index, port) in free_ports.into_iter().enumerate() {
+                outbox.push(([127, 0, 0, 1 + index as u8], port).into(), &[0]);
+                receiver.send(&mut outbox);
+                senders[4 + index].1.receive(&mut buffer, |_, _| {});
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
         for segment_count in [1, 8, 20] {
-            let mut samples = [(); 3].map(|()| Vec::new());
+            let mut samples = [(); 6].map(|()| Vec::new());
             for index in (0..senders.len()).cycle().take(ROUND_COUNT * senders.len()) {
                 let start = get_thread_cpu_us();
                 for receiver in &receivers {

@@ -6,6 +6,7 @@
 
 #![warn(clippy::undocumented_unsafe_blocks)]
 
+mod blocking;
 pub mod clock;
 pub mod event_loop;
 pub mod impairment;
@@ -14,6 +15,7 @@ pub mod process;
 pub mod socket;
 mod system;
 
+pub use blocking::Blocking;
 pub use clock::get_now;
 pub use event_loop::{EventLoop, Waker};
 pub use impairment::{Direction, Impaired, Impairment, LinkModel, LinkProfile};

@@ -133,3 +133,28 @@ mod linux {
         assert!((1..100).contains(&receiver.get_counters().get("socket_receive_buffer_full")));
     }
 }
+
+#[test]
+fn socket_on_all_interfaces_replies_from_the_address_that_each_peer_asked() {
+    for (wildcard, socket_count) in [("0.0.0.0", 1), ("[::]", 1), ("0.0.0.0", 2), ("[::]", 2)] {
+        // The tracking needs a fixed port. Another process can take a free one before it is bound again.
+        let bind_free_port = |_| {
+            let port = bind_loopback().local_address().port();
+            Socket::bind_group(parse_address(&format!("{wildcard}:{port}")), socket_count).ok()
+        };
+        let mut servers = (0..100).find_map(bind_free_port).unwrap();
+        let server = &mut servers[0];
+        let port = server.local_address().port();
+        let mut peers =
+            ["127.0.0.1", "127.0.0.2", "127.0.0.3"].map(|ip| (bind_loopback(), parse_address(&format!("{ip}:{port}"))));
+        for (peer, asked_address) in &mut peers {
+            send_datagrams(peer, *asked_address, &vec![build_datagram(0, 100); 2]);
+        }
+        receive_datagrams(server, 2 * peers.len());
+        for (peer, asked_address) in &mut peers {
+            let datagrams = [100, 100, 50, 200].map(|length| build_datagram(0, length));
+            send_datagrams(server, peer.local_address(), &datagrams);
+            assert_eq!(receive_datagrams(peer, 4), (vec![*asked_address; 4], datagrams.to_vec()), "{wildcard}");
+        }
+    }
+}

@@ -12,7 +12,12 @@ use libc::c_int;
 use smallvec::SmallVec;
 use socket2::{SockAddr, SockRef};
 
-use super::{MAX_DATAGRAM_LENGTH, MAX_MESSAGE_LENGTH, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket};
+use super::control::ControlBuffer;
+use super::reply_addresses::ReplyAddresses;
+use super::{
+    MAX_DATAGRAM_LENGTH, MAX_MESSAGE_LENGTH, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket, normalize_address,
+};
+use crate::clock::get_instant;
 use crate::system::check_result;
 
 /// The most messages in one `sendmmsg` call.
@@ -27,26 +32,19 @@ pub(super) struct Offload {
     has_receive: bool,
 }
 
-/// A control message with one value. `cmsghdr` has the alignment of `CMSG_ALIGN`, so this matches the C macros.
-#[repr(C)]
-struct ControlMessage<T> {
-    header: libc::cmsghdr,
-    value: T,
-}
-
 /// What the header of an outgoing message points to.
 struct OutgoingMessage<'a> {
     transmit: Transmit<'a>,
     address: SockAddr,
     vector: libc::iovec,
-    control: ControlMessage<u16>,
+    control: ControlBuffer,
 }
 
 /// What the header of an incoming message points to.
 struct IncomingMessage {
     address: RawAddress,
     vector: libc::iovec,
-    control: ControlMessage<c_int>,
+    control: ControlBuffer,
 }
 
 #[repr(C)]
@@ -77,6 +75,46 @@ pub(super) fn configure_socket(socket: &UdpSocket) -> Offload {
     Offload { has_segmentation, has_receive: false }
 }
 
+/// Returns a table if `socket` listens on all interfaces, and makes the kernel report each datagram's local address.
+pub(super) fn track_reply_addresses(socket: &UdpSocket, address: SocketAddr) -> io::Result<Option<ReplyAddresses>> {
+    // A client's socket has no fixed port, and must follow the routing table when the client changes networks.
+    if !address.ip().is_unspecified() || address.port() == 0 {
+        return Ok(None);
+    }
+    if address.is_ipv4() {
+        set_option::<c_int>(socket, libc::IPPROTO_IP, libc::IP_PKTINFO, &1)?;
+    } else {
+        set_option::<c_int>(socket, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, &1)?;
+    }
+    Ok(Some(ReplyAddresses::default()))
+}
+
+/// Selects the socket of a group by the result of the instruction `load_key`, modulo `socket_count`.
+pub(super) fn attach_steering_program(socket: &UdpSocket, load_key: (u32, u32), socket_count: u32) -> io::Result<()> {
+    let mut instructions =
+        [load_key, (libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, socket_count), (libc::BPF_RET | libc::BPF_A, 0)]
+            .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+    let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+    set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+}
+
+/// Returns how many datagrams the kernel has dropped from the full receive buffer of `socket`.
+pub(super) fn read_drop_count(socket: &UdpSocket) -> Option<u32> {
+    let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut length = size_of_val(&values) as libc::socklen_t;
+    // SAFETY: the pointer and `length` describe `values`.
+    let result = unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            values.as_mut_ptr().cast(),
+            &mut length,
+        )
+    };
+    check_result(result).ok().map(|_| values[libc::SK_MEMINFO_DROPS as usize])
+}
+
 impl Socket {
     pub(super) fn bind_steered_group(address: SocketAddr, socket_count: u8) -> io::Result<Vec<Self>> {
         // The first socket sets SO_REUSEPORT only after binding. Otherwise it would join another process's group.
@@ -88,14 +126,8 @@ impl Socket {
         for _ in 1..socket_count {
             sockets.push(Self::bind_with(address, |socket| socket.set_reuse_port(true))?);
         }
-        let mut instructions = [
-            (libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, STEERING_INDEX as u32),
-            (libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, u32::from(socket_count)),
-            (libc::BPF_RET | libc::BPF_A, 0),
-        ]
-        .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
-        let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
-        set_option(&sockets[0].socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)?;
+        let load_byte = (libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, STEERING_INDEX as u32);
+        attach_steering_program(&sockets[0].socket, load_byte, socket_count.into())?;
         Ok(sockets)
     }
 
@@ -113,19 +145,7 @@ impl Socket {
     }
 
     pub(super) fn get_kernel_drop_count(&self) -> Option<u32> {
-        let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
-        let mut length = size_of_val(&values) as libc::socklen_t;
-        // SAFETY: the pointer and `length` describe `values`.
-        let result = unsafe {
-            libc::getsockopt(
-                self.as_raw_fd(),
-                libc::SOL_SOCKET,
-                libc::SO_MEMINFO,
-                values.as_mut_ptr().cast(),
-                &mut length,
-            )
-        };
-        check_result(result).ok().map(|_| values[libc::SK_MEMINFO_DROPS as usize])
+        read_drop_count(&self.socket)
     }
 
     pub(super) fn send_batches(&mut self, outbox: &Outbox, wait: &mut SendWait) {
@@ -144,21 +164,24 @@ impl Socket {
     }
 
     fn prepare_message<'a>(&self, transmit: Transmit<'a>) -> OutgoingMessage<'a> {
-        // SAFETY: the structure consists of integers.
-        let mut control: ControlMessage<u16> = unsafe { zeroed() };
-        control.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
-        control.header.cmsg_level = libc::SOL_UDP;
-        control.header.cmsg_type = libc::UDP_SEGMENT;
-        control.value = transmit.segment_length as u16;
+        let mut control = ControlBuffer::new();
+        if transmit.contents.len() > transmit.segment_length {
+            control.push(libc::SOL_UDP, libc::UDP_SEGMENT, transmit.segment_length as u16);
+        }
+        if let Some(address) = self.reply_addresses.as_ref().and_then(|table| table.get(transmit.destination)) {
+            control.push_source_address(address);
+        }
         let contents = transmit.contents;
         let vector = libc::iovec { iov_base: contents.as_ptr().cast_mut().cast(), iov_len: contents.len() };
         OutgoingMessage { transmit, address: self.map_destination(transmit.destination).into(), vector, control }
     }
 
-    fn send_messages(&mut self, messages: &[OutgoingMessage<'_>], wait: &mut SendWait) {
+    /// Returns whether the kernel accepted any message as it is.
+    fn send_messages(&mut self, messages: &[OutgoingMessage<'_>], wait: &mut SendWait) -> bool {
         let mut headers = SmallVec::<[libc::mmsghdr; SEND_BATCH_SIZE]>::new();
         headers.extend(messages.iter().map(build_send_header));
         let mut index = 0;
+        let mut is_any_sent = false;
         while index < headers.len() {
             let pending = &mut headers[index..];
             // SAFETY: the headers point into `messages` and the outbox, which outlive the call. The kernel writes only
@@ -166,7 +189,10 @@ impl Socket {
             let result = unsafe { libc::sendmmsg(self.as_raw_fd(), pending.as_mut_ptr(), pending.len() as _, 0) };
             // The call stops at the first message that fails, and reports the error only if that is the first of all.
             match check_result(result) {
-                Ok(sent_count) => index += sent_count.max(1),
+                Ok(sent_count) => {
+                    index += sent_count.max(1);
+                    is_any_sent = true;
+                }
                 Err(error) if wait.prepare_retry(&self.socket, &error) => {}
                 Err(error) => {
                     self.handle_send_error(messages[index].transmit, &error, wait);
@@ -174,15 +200,22 @@ impl Socket {
                 }
             }
         }
+        is_any_sent
     }
 
     fn handle_send_error(&mut self, transmit: Transmit<'_>, error: &io::Error, wait: &mut SendWait) {
         let datagram_count = transmit.datagrams().len();
         if datagram_count == 1 || !matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL)) {
+            // The host may have lost the address. If not, the peer's next datagram restores the entry.
+            if let Some(table) = self.reply_addresses.as_mut().filter(|_| error.kind() != io::ErrorKind::WouldBlock) {
+                table.remove(transmit.destination);
+            }
             return self.count_send_error(error, datagram_count);
         }
         // A bad destination, such as port 0, also gives EINVAL. Offload is the cause only if a plain send succeeds.
-        if self.send_individually(transmit, wait) && self.offload.has_segmentation {
+        let messages: Vec<_> =
+            transmit.datagrams().map(|contents| self.prepare_message(Transmit { contents, ..transmit })).collect();
+        if self.send_messages(&messages, wait) && self.offload.has_segmentation {
             self.disable_segmentation_offload();
             self.counters.increment("socket_segmentation_disabled");
         }
@@ -204,13 +237,13 @@ impl Socket {
             header.msg_hdr.msg_namelen = size_of::<RawAddress>() as _;
             header.msg_hdr.msg_iov = &raw mut message.vector;
             header.msg_hdr.msg_iovlen = 1;
-            header.msg_hdr.msg_control = (&raw mut message.control).cast();
-            header.msg_hdr.msg_controllen = size_of_val(&message.control) as _;
+            message.control.attach_for_receive(&mut header.msg_hdr);
         }
         // SAFETY: each header points to its own element of `messages` and its own slot of `buffer`, with their lengths.
         let message_count = check_result(unsafe {
             libc::recvmmsg(self.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0, std::ptr::null_mut())
         })?;
+        let now = get_instant();
         for ((message, header), slot) in
             messages.iter().zip(&headers[..message_count]).zip(buffer.0.chunks_mut(slot_length))
         {
@@ -219,15 +252,15 @@ impl Socket {
                 continue;
             }
             let length = header.msg_len as usize;
-            let control = &message.control;
-            let is_merged = (control.header.cmsg_level, control.header.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
-            let segment_length = if is_merged { control.value as usize } else { length };
-            self.deliver_message(
-                message.address.to_socket_address(),
-                &mut slot[..length],
-                segment_length,
-                handle_datagram,
-            );
+            let merged_length = message.control.find_value::<c_int>(&header.msg_hdr, libc::SOL_UDP, libc::UDP_GRO);
+            let segment_length = merged_length.map_or(length, |length| length as usize);
+            let source = message.address.to_socket_address();
+            if let Some(table) = &mut self.reply_addresses
+                && let Some(local_address) = message.control.find_local_address(&header.msg_hdr)
+            {
+                table.insert(now, normalize_address(source), local_address);
+            }
+            self.deliver_message(source, &mut slot[..length], segment_length, handle_datagram);
         }
         Ok(message_count)
     }
@@ -254,14 +287,11 @@ fn build_send_header(message: &OutgoingMessage<'_>) -> libc::mmsghdr {
     header.msg_hdr.msg_namelen = message.address.len();
     header.msg_hdr.msg_iov = (&raw const message.vector).cast_mut();
     header.msg_hdr.msg_iovlen = 1;
-    if message.transmit.contents.len() > message.transmit.segment_length {
-        header.msg_hdr.msg_control = (&raw const message.control).cast_mut().cast();
-        header.msg_hdr.msg_controllen = size_of_val(&message.control) as _;
-    }
+    message.control.attach_for_send(&mut header.msg_hdr);
     header
 }
 
-fn set_option<T>(socket: &UdpSocket, level: c_int, name: c_int, value: &T) -> io::Result<()> {
+pub(super) fn set_option<T>(socket: &impl AsRawFd, level: c_int, name: c_int, value: &T) -> io::Result<()> {
     let pointer = std::ptr::from_ref(value).cast();
     // SAFETY: the pointer and length describe `value`, which the kernel only reads.
     check_result(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, size_of::<T>() as _) }).map(drop)

@@ -1,8 +1,15 @@
 //! A non-blocking UDP socket that sends and receives in batches.
 
 #[cfg(target_os = "linux")]
+mod burst_receiver;
+#[cfg(target_os = "linux")]
+mod control;
+#[cfg(target_os = "linux")]
 mod linux;
+#[cfg_attr(target_os = "linux", allow(dead_code))]
 mod portable;
+#[cfg(target_os = "linux")]
+mod reply_addresses;
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -13,6 +20,8 @@ use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{Counters, Outbox};
 use socket2::{Domain, Type};
 
+#[cfg(target_os = "linux")]
+pub use self::burst_receiver::{BurstReceiver, TimedDatagram};
 use crate::system::poll_descriptors;
 
 /// The size requested for each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
@@ -35,13 +44,16 @@ impl Default for ReceiveBuffer {
 
 /// A non-blocking, unconnected UDP socket. Errors that concern single datagrams are counted, not returned.
 ///
-/// IPv4 peers always appear as IPv4 addresses, also on a dual-stack socket.
+/// IPv4 peers always appear as IPv4 addresses, also on a dual-stack socket. On Linux, a socket with a fixed port on all
+/// interfaces answers each peer from the address to which that peer last sent.
 #[derive(Debug)]
 pub struct Socket {
     socket: UdpSocket,
     local_address: SocketAddr,
     #[cfg(target_os = "linux")]
     offload: linux::Offload,
+    #[cfg(target_os = "linux")]
+    reply_addresses: Option<reply_addresses::ReplyAddresses>,
     counters: Counters,
 }
 
@@ -74,22 +86,19 @@ impl Socket {
     }
 
     fn bind_with(address: SocketAddr, configure: impl FnOnce(&socket2::Socket) -> io::Result<()>) -> io::Result<Self> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        socket.set_nonblocking(true)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        // Linux caps an excessive size, while other systems refuse it.
-        let lengths = [KERNEL_BUFFER_LENGTH, KERNEL_BUFFER_LENGTH / 4, KERNEL_BUFFER_LENGTH / 16];
-        lengths.iter().any(|&length| socket.set_recv_buffer_size(length).is_ok());
-        lengths.iter().any(|&length| socket.set_send_buffer_size(length).is_ok());
-        configure(&socket)?;
-        socket.bind(&address.into())?;
-        let socket = UdpSocket::from(socket);
+        let socket = create_socket(address, |socket| {
+            // Linux caps an excessive size, while other systems refuse it.
+            let lengths = [KERNEL_BUFFER_LENGTH, KERNEL_BUFFER_LENGTH / 4, KERNEL_BUFFER_LENGTH / 16];
+            lengths.iter().any(|&length| socket.set_recv_buffer_size(length).is_ok());
+            lengths.iter().any(|&length| socket.set_send_buffer_size(length).is_ok());
+            configure(socket)
+        })?;
         Ok(Self {
             local_address: socket.local_addr()?,
             #[cfg(target_os = "linux")]
             offload: linux::configure_socket(&socket),
+            #[cfg(target_os = "linux")]
+            reply_addresses: linux::track_reply_addresses(&socket, address)?,
             socket,
             counters: Counters::default(),
         })
@@ -176,6 +185,21 @@ impl AsRawFd for Socket {
     fn as_raw_fd(&self) -> RawFd {
         self.socket.as_raw_fd()
     }
+}
+
+/// Returns a non-blocking socket that is bound to `address` after `configure` has run. `[::]` is dual-stack.
+fn create_socket(
+    address: SocketAddr,
+    configure: impl FnOnce(&socket2::Socket) -> io::Result<()>,
+) -> io::Result<UdpSocket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_nonblocking(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    configure(&socket)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
 }
 
 /// Limits one call of [`Socket::send`] to a single wait for buffer space.

@@ -1,4 +1,4 @@
-//! One system call for each datagram: the only path outside Linux, and the fallback from segmentation offload.
+//! One system call for each datagram, for systems other than Linux. Linux compiles it too, so that it is checked.
 
 use std::io;
 use std::net::SocketAddr;
@@ -8,24 +8,21 @@ use blindrelay_proto::Transmit;
 use super::{MAX_DATAGRAM_LENGTH, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket};
 
 impl Socket {
-    /// Sends the datagrams of `transmit` one by one. Returns whether the kernel accepted any.
-    pub(super) fn send_individually(&mut self, transmit: Transmit<'_>, wait: &mut SendWait) -> bool {
+    /// Sends the datagrams of `transmit` one by one.
+    fn send_individually(&mut self, transmit: Transmit<'_>, wait: &mut SendWait) {
         let destination = self.map_destination(transmit.destination);
-        let mut is_any_sent = false;
         for datagram in transmit.datagrams() {
             loop {
                 match self.socket.send_to(datagram, destination) {
-                    Ok(_) => is_any_sent = true,
+                    Ok(_) => {}
                     Err(error) if wait.prepare_retry(&self.socket, &error) => continue,
                     Err(error) => self.count_send_error(&error, 1),
                 }
                 break;
             }
         }
-        is_any_sent
     }
 
-    #[cfg_attr(target_os = "linux", allow(dead_code))]
     fn receive_individually(
         &mut self,
         buffer: &mut ReceiveBuffer,
