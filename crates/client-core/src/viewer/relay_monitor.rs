@@ -75,7 +75,7 @@ impl RelayMonitor {
     }
 
     /// Records that `link` delivered the authentic `bundle` of the current incarnation.
-    /// Returns whether it is the newest one.
+    /// Returns whether that is progress.
     pub fn record_bundle(
         &mut self,
         now: Instant,
@@ -104,8 +104,9 @@ impl RelayMonitor {
             // Only progress renews the allowance for `SourceLost`.
             self.source_lost_since = None;
             connection.report_progress(now, link);
+            return true;
         }
-        true
+        false
     }
 
     /// Records an accepted frame that followed a gap of `missing_count` frames on `link`.
