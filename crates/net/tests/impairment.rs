@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_net::impairment::Outcome;
+use blindrelay_net::impairment::{Outcome, QueueKind};
 use blindrelay_net::{Direction, Impaired, Impairment, LinkModel, LinkProfile};
 use blindrelay_proto::{Instant, Node, Now, Outbox};
 
@@ -85,6 +85,50 @@ fn bottleneck_precedes_the_loss_and_queues_200_ms() {
 }
 
 #[test]
+fn policer_passes_one_bucket_at_once_and_then_its_rate_without_delay() {
+    let profile =
+        LinkProfile { bandwidth_kbps: 2000.0, queue: QueueKind::Policer, bucket_bytes: 16_000.0, ..Default::default() };
+    assert_eq!(collect_arrivals(&run_model(profile, 1, 0)).len(), 16);
+    let arrivals = collect_arrivals(&run_model(profile, 1, 1000));
+    assert_near(arrivals.len() as f64, SAMPLE_COUNT as f64 / 4.0);
+    assert!(arrivals.iter().all(|(time, arrival)| time == arrival));
+}
+
+#[test]
+fn codel_drops_at_shrinking_intervals_until_the_queue_is_short() {
+    let profile =
+        LinkProfile { bandwidth_kbps: 7000.0, queue: QueueKind::Codel, queue_ms: 2000.0, ..Default::default() };
+    let outcomes = run_model(profile, 1, 1000);
+    let drops = outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::Overflowed);
+    let drop_times_ms: Vec<_> = drops.take(4).map(|(time, _)| time.as_micros() / 1000).collect();
+    // The delay exceeds 5 ms at 41 ms. Intervals of 100, 100, 71 and 58 ms follow, at the head of the queue.
+    assert_eq!(drop_times_ms, [124, 213, 276, 327]);
+    let arrivals = collect_arrivals(&outcomes);
+    assert_near(arrivals.len() as f64, SAMPLE_COUNT as f64 * 7.0 / 8.0);
+    let total_delay: Duration = arrivals.iter().map(|&(time, arrival)| arrival - time).sum();
+    assert!(total_delay / arrivals.len() as u32 <= Duration::from_millis(50), "total_delay is {total_delay:?}");
+    assert_eq!(collect_arrivals(&run_model(profile, 1, 1200)).len() as u64, SAMPLE_COUNT);
+}
+
+#[test]
+fn competing_flows_take_the_spare_bandwidth_and_fill_the_queue() {
+    let profile = LinkProfile {
+        bandwidth_kbps: 10_000.0,
+        rtt_ms: 40.0,
+        queue_ms: 100.0,
+        competing_flow_count: 2.0,
+        ..Default::default()
+    };
+    let mut model = LinkModel::new(profile, 1);
+    let times = (0..15_000).map(|index| Instant::from_micros(index * 4000));
+    let outcomes: Vec<_> = times.map(|time| (time, model.decide_outcome(time, 1000))).collect();
+    let stats = model.get_competing_stats();
+    assert_near(stats.byte_count as f64 * 8e3 / stats.duration_us as f64, 8000.0);
+    let max_delay = collect_arrivals(&outcomes).iter().map(|&(time, arrival)| arrival - time).max().unwrap();
+    assert_near(max_delay.as_secs_f64(), 0.12);
+}
+
+#[test]
 fn invalid_profiles_are_refused() {
     let clean = LinkProfile::default();
     assert_eq!(
@@ -92,6 +136,8 @@ fn invalid_profiles_are_refused() {
         Ok(())
     );
     assert!(LinkProfile { loss_percent: 101.0, ..clean }.validate().is_err());
+    assert!(LinkProfile { queue: QueueKind::Policer, bandwidth_kbps: 100.0, ..clean }.validate().is_err());
+    assert!(LinkProfile { competing_flow_count: 1.0, ..clean }.validate().is_err());
     assert!(LinkProfile { rtt_ms: f64::NAN, ..clean }.validate().is_err());
     assert!(LinkProfile { mean_burst_length: 2.0, mean_burst_ms: 5.0, ..clean }.validate().is_err());
 }
@@ -174,4 +220,27 @@ fn inbound_impairment_changes_at_run_time() {
     assert_eq!(node.node().received, [(1, 1), (1, 2), (1, 4)]);
     let stats = node.get_stats(Direction::Inbound);
     assert_eq!((stats.byte_count, stats.lost_count), (4, 1));
+}
+
+#[test]
+fn mtu_counts_the_ip_and_udp_headers() {
+    let mut node = Impaired::new(RecordingNode::default(), 1);
+    node.set_default(Direction::Inbound, LinkProfile { mtu: 1100.0, ..Default::default() });
+    node.handle_datagram(build_now(0), build_address(1), &mut [1; 1072]);
+    node.handle_datagram(build_now(0), build_address(1), &mut [2; 1073]);
+    advance_node(&mut node, 0, Outbox::default());
+    assert_eq!(node.node().received, [(1, 1)]);
+    assert_eq!(node.get_stats(Direction::Inbound).oversized_count, 1);
+}
+
+#[test]
+fn peers_with_their_own_link_share_the_default_bottleneck() {
+    let mut node = Impaired::new(RecordingNode::default(), 1);
+    // Each datagram takes 10 ms.
+    node.set_default(Direction::Outbound, LinkProfile { bandwidth_kbps: 8.0, ..Default::default() });
+    node.set_peer(build_address(2), Direction::Outbound, Impairment::Clean);
+    node.node_mut().pending = vec![(1, 1), (2, 2)];
+    assert_eq!(advance_node(&mut node, 0, Outbox::default()), []);
+    assert_eq!(advance_node(&mut node, 19, Outbox::default()), [(1, 1)]);
+    assert_eq!(advance_node(&mut node, 20, Outbox::default()), [(2, 2)]);
 }

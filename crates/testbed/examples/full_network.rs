@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, Hazards, simulate};
+use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
 
 const SEED_COUNT: u32 = 4;
 const THIN_WORKLOAD: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 4, viewer_count = 200, joins_per_s = 2, leaves_per_s = 2 }]\n\
@@ -40,7 +40,7 @@ fn measure_overload(unit: Unit, demand_percent: f64, max_queue_delay: Duration, 
         let period = Duration::from_secs(LIMITED_SECONDS.start)..Duration::from_secs(LIMITED_SECONDS.end);
         let scope = BottleneckScope::Clients;
         let bottleneck = Some(Bottleneck { scope, period, datagrams_per_s, bytes_per_s, max_queue_delay });
-        simulate(&create_scenario(workload, seed), &Hazards { bottleneck, ..Hazards::default() })
+        simulate(&create_scenario(workload, seed), &FaultConfig { bottleneck, ..FaultConfig::default() })
     };
     let unlimited = simulate_limits(f64::INFINITY, f64::INFINITY);
     let loads = LIMITED_SECONDS.map(|second| &unlimited.offered_loads[second as usize]);

@@ -12,17 +12,20 @@ use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use rand::{Rng, RngExt};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
+use smallvec::SmallVec;
 
 use crate::check::leak::{PATTERN_LENGTH, Pattern};
 use crate::plan::create_generator;
 use crate::record::{CaptureGrid, Payload, RunTime, Stamp, compute_marker};
-use crate::scenario::MediaProfile;
+use crate::scenario::{MediaProfile, Rendition};
 
 const AUDIO_FRAMES_PER_S: f64 = 50.0;
 const VIDEO_FRAMES_PER_S: f64 = 30.0;
 const VIDEO_SIZE_SIGMA: f64 = 0.3;
 /// Six little-endian `u32`: source, instance, index, sequence, microseconds from capture to send, checksum.
 const HEADER_LENGTH: usize = 24;
+/// The header's microseconds have this many bits. The bits above them hold the index of the rendition.
+const SEND_DELAY_BIT_COUNT: u32 = 29;
 /// The header and the whole marker. The P1 search could not find the plaintext of a shorter payload.
 const MIN_PAYLOAD_LENGTH: usize = HEADER_LENGTH + PATTERN_LENGTH;
 /// Small enough to stay in the CPU cache of a generator.
@@ -59,7 +62,7 @@ impl MediaPool {
             return Payload::Foreign;
         };
         let [fields @ .., checksum]: [u32; 6] = std::array::from_fn(|i| u32::from_le_bytes(header.as_chunks().0[i]));
-        let [id, instance, index, sequence, send_delay_us] = fields;
+        let [id, instance, index, sequence, rendition_and_delay] = fields;
         if id != source_id {
             return Payload::Foreign;
         }
@@ -76,8 +79,10 @@ impl MediaPool {
                 break;
             }
         }
+        let rendition = (rendition_and_delay >> SEND_DELAY_BIT_COUNT) as u8;
+        let send_delay_us = rendition_and_delay % (1 << SEND_DELAY_BIT_COUNT);
         let send_time = grid.get_capture_time(frame.track, index) + Duration::from_micros(send_delay_us.into());
-        Payload::Genuine(Stamp { index, instance, sequence, send_time })
+        Payload::Genuine(Stamp { index, instance, sequence, send_time, rendition })
     }
 
     fn create_frame(&self, fields: [u32; 5], track: Track, is_keyframe: bool, length: usize) -> Frame {
@@ -103,12 +108,13 @@ fn compute_checksum(fields: [u32; 5], track: Track, is_keyframe: bool, length: u
 
 /// Returns the capture times of the source `source_id`. Sources have different phases, so they do not send at once.
 pub fn create_grid(source_id: u32, profile: &MediaProfile) -> CaptureGrid {
+    let video_kbps = profile.list_renditions().last().map_or(0.0, |rendition| rendition.kbps);
     CaptureGrid {
         phase_us: u64::from(source_id) * 61_803 % 100_000,
         has_audio: profile.audio_kbps > 0.0,
-        has_video: profile.video_kbps > 0.0,
+        has_video: video_kbps > 0.0,
         mean_audio_length: (profile.audio_kbps * 125.0 / AUDIO_FRAMES_PER_S).round() as u32,
-        mean_video_length: (profile.video_kbps * 125.0 / VIDEO_FRAMES_PER_S).round() as u32,
+        mean_video_length: (video_kbps * 125.0 / VIDEO_FRAMES_PER_S).round() as u32,
     }
 }
 
@@ -154,7 +160,9 @@ pub struct MediaSource {
     instance: u32,
     grid: CaptureGrid,
     mean_audio_length: f64,
-    encoder: VideoEncoder,
+    /// One for each rendition, lowest first.
+    encoders: Vec<VideoEncoder>,
+    obeys_keyframe_requests: bool,
     sequence: u32,
     /// The next index of audio and of video.
     next_indices: [u32; 2],
@@ -171,18 +179,30 @@ impl MediaSource {
         start: RunTime,
     ) -> Self {
         let grid = create_grid(id, profile);
-        let encoder = VideoEncoder {
-            mean_length: profile.video_kbps * 125.0 / VIDEO_FRAMES_PER_S,
-            interval_frame_count: ((profile.keyframe_interval_s * VIDEO_FRAMES_PER_S).round() as u32).max(1),
+        let create_encoder = |(index, rendition): (u64, Rendition)| VideoEncoder {
+            mean_length: rendition.kbps * 125.0 / VIDEO_FRAMES_PER_S,
+            interval_frame_count: ((rendition.keyframe_interval_s * VIDEO_FRAMES_PER_S).round() as u32).max(1),
             keyframe_size_ratio: profile.keyframe_size_ratio,
             remaining_count: 0,
             mean_delta_length: 0.0,
             surplus_length: 0.0,
-            generator: create_generator(seed, "video sizes", u64::from(instance) << 32 | u64::from(id)),
+            generator: create_generator(seed, "video sizes", index << 56 | u64::from(instance) << 32 | u64::from(id)),
         };
         let next_indices = [Track::Audio, Track::Video].map(|track| grid.find_index(track, start));
         let mean_audio_length = profile.audio_kbps * 125.0 / AUDIO_FRAMES_PER_S;
-        Self { pool, id, instance, grid, mean_audio_length, encoder, sequence: 0, next_indices }
+        let encoders = (0..).zip(profile.list_renditions()).map(create_encoder).collect();
+        let obeys_keyframe_requests = profile.obeys_keyframe_requests;
+        Self {
+            pool,
+            id,
+            instance,
+            grid,
+            mean_audio_length,
+            encoders,
+            obeys_keyframe_requests,
+            sequence: 0,
+            next_indices,
+        }
     }
 
     fn find_next_capture(&self) -> Option<(RunTime, Track)> {
@@ -196,38 +216,52 @@ impl MediaSource {
         self.find_next_capture().map(|(time, _)| time)
     }
 
-    /// Makes the next video frame a keyframe.
+    /// Makes the next picture a keyframe, if the profile obeys such requests.
     pub fn request_keyframe(&mut self) {
-        self.encoder.remaining_count = 0;
+        if self.obeys_keyframe_requests {
+            self.encoders.iter_mut().for_each(|encoder| encoder.remaining_count = 0);
+        }
     }
 
     /// Tells the encoder that the sender refused `frame`, so that no later frame depends on it.
     pub fn handle_refusal(&mut self, frame: &Frame) {
-        if frame.track == Track::Video {
-            self.encoder.surplus_length = 0.0;
+        if frame.track == Track::Video && self.obeys_keyframe_requests {
+            self.encoders.iter_mut().for_each(|encoder| encoder.surplus_length = 0.0);
             self.request_keyframe();
         }
     }
 
-    /// Returns the next frame if it has been captured by `now`, which the payload states as its send time.
+    /// Like [`poll_renditions`](Self::poll_renditions), but returns only the highest rendition of a picture.
     pub fn poll_frame(&mut self, now: RunTime) -> Option<Frame> {
+        self.poll_renditions(now)?.pop()
+    }
+
+    /// Returns the next audio frame, or the renditions of the next picture from the lowest, if it has been captured by
+    /// `now`. The payloads state `now` as their send time.
+    pub fn poll_renditions(&mut self, now: RunTime) -> Option<SmallVec<[Frame; 1]>> {
         let (capture_time, track) = self.find_next_capture().filter(|(time, _)| *time <= now)?;
         if now - capture_time > MAX_CAPTURE_BACKLOG {
             self.next_indices = [Track::Audio, Track::Video].map(|track| self.grid.find_index(track, now));
-            self.request_keyframe();
+            self.encoders.iter_mut().for_each(|encoder| encoder.remaining_count = 0);
             return None;
         }
         let index = self.next_indices[track as usize];
-        let (length, is_keyframe) = if track == Track::Video {
-            self.encoder.encode_frame()
+        let send_delay_us = (now - capture_time).as_micros() as u32;
+        let create_frame = |(rendition, (length, is_keyframe)): (u32, (usize, bool))| {
+            let fields =
+                [self.id, self.instance, index, self.sequence, rendition << SEND_DELAY_BIT_COUNT | send_delay_us];
+            self.pool.create_frame(fields, track, is_keyframe, length)
+        };
+        let frames = if track == Track::Video {
+            (0..).zip(self.encoders.iter_mut().map(VideoEncoder::encode_frame)).map(create_frame).collect()
         } else {
             let get_total_length = |frame_count: u32| (f64::from(frame_count) * self.mean_audio_length) as usize;
-            ((get_total_length(index + 1) - get_total_length(index)).max(MIN_PAYLOAD_LENGTH), false)
+            let length = (get_total_length(index + 1) - get_total_length(index)).max(MIN_PAYLOAD_LENGTH);
+            SmallVec::from_buf([create_frame((0, (length, false)))])
         };
-        let fields = [self.id, self.instance, index, self.sequence, (now - capture_time).as_micros() as u32];
         self.next_indices[track as usize] += 1;
         self.sequence += 1;
-        Some(self.pool.create_frame(fields, track, is_keyframe, length))
+        Some(frames)
     }
 }
 
@@ -235,8 +269,14 @@ impl MediaSource {
 mod tests {
     use super::*;
 
-    const PROFILE: MediaProfile =
-        MediaProfile { audio_kbps: 33.0, video_kbps: 1200.0, keyframe_interval_s: 2.0, keyframe_size_ratio: 8.0 };
+    const PROFILE: MediaProfile = MediaProfile {
+        audio_kbps: 33.0,
+        video_kbps: 1200.0,
+        keyframe_interval_s: 2.0,
+        keyframe_size_ratio: 8.0,
+        obeys_keyframe_requests: true,
+        renditions: Vec::new(),
+    };
 
     fn create_source() -> MediaSource {
         MediaSource::new(Arc::new(MediaPool::new(1)), 1, 7, 0, &PROFILE, RunTime::ZERO)
@@ -261,6 +301,30 @@ mod tests {
         assert_eq!(measure_kbps(Track::Audio), 33.0);
         assert!((measure_kbps(Track::Video) - 1200.0).abs() < 2.0, "{} kbit/s", measure_kbps(Track::Video));
         assert_eq!(frames.iter().filter(|frame| frame.is_keyframe).count(), 200);
+    }
+
+    #[test]
+    fn renditions_have_their_own_rates_and_keyframes_and_can_ignore_requests() {
+        let renditions =
+            [(100.0, 1.0), (450.0, 2.0)].map(|(kbps, keyframe_interval_s)| Rendition { kbps, keyframe_interval_s });
+        let profile =
+            MediaProfile { renditions: renditions.into(), obeys_keyframe_requests: false, ..MediaProfile::default() };
+        let pool = Arc::new(MediaPool::new(1));
+        let mut source = MediaSource::new(pool.clone(), 1, 7, 0, &profile, RunTime::ZERO);
+        let mut byte_counts = [0; 2];
+        let mut keyframe_counts = [0; 2];
+        for _ in 0..3000 {
+            source.request_keyframe();
+            for frame in source.poll_renditions(source.poll_timeout().unwrap()).unwrap() {
+                let Payload::Genuine(stamp) = pool.verify_frame(7, &create_grid(7, &profile), &frame) else {
+                    panic!("the payload is not genuine")
+                };
+                byte_counts[usize::from(stamp.rendition)] += frame.payload.len();
+                keyframe_counts[usize::from(stamp.rendition)] += u32::from(frame.is_keyframe);
+            }
+        }
+        assert_eq!(byte_counts.map(|count| (count as f64 / 125_000.0).round()), [10.0, 45.0]);
+        assert_eq!(keyframe_counts, [100, 50]);
     }
 
     #[test]

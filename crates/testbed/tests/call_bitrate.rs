@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_testbed::record::RunTime;
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, Hazards, simulate};
+use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
 
 const SCENARIO: &str = "name = 'bitrate'\nseed = 1\nduration_s = 60\ncluster = { relay_count = 1, roster_count = 1 }\n\
     media.video = { audio_kbps = 32, video_kbps = 400 }\nlink.l = { loss_percent = 10, rtt_ms = 40 }\n\
@@ -23,7 +23,8 @@ fn count_limited_parties(scope: BottleneckScope, capacity_ratio: f64) -> Vec<usi
         bytes_per_s: capacity_ratio * PARTY_COUNT as f64 * MEDIA_BITS_PER_SECOND as f64 / 8.0,
         max_queue_delay: Duration::from_secs(1),
     });
-    let simulation = simulate(&Scenario::parse(SCENARIO).unwrap(), &Hazards { bottleneck, ..Hazards::default() });
+    let simulation =
+        simulate(&Scenario::parse(SCENARIO).unwrap(), &FaultConfig { bottleneck, ..FaultConfig::default() });
     assert_eq!(simulation.call_bitrates.len(), PARTY_COUNT);
     let count_at_second = |second| {
         let is_due = |(time, _): &&(RunTime, u64)| *time <= RunTime::ZERO + Duration::from_secs(second);

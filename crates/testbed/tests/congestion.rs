@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_testbed::report::Report;
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, Hazards, Simulation, simulate};
+use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, Simulation, simulate};
 
 const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";
 const THIN_VIEWERS: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 80, joins_per_s = 1, removals_per_s = 1 }]\n\
@@ -32,7 +32,7 @@ fn simulate_queue(
     );
     let period = Duration::from_secs(6)..Duration::MAX;
     let bottleneck = Some(Bottleneck { scope, period, datagrams_per_s, bytes_per_s, max_queue_delay });
-    simulate(&Scenario::parse(&text).unwrap(), &Hazards { bottleneck, ..Hazards::default() })
+    simulate(&Scenario::parse(&text).unwrap(), &FaultConfig { bottleneck, ..FaultConfig::default() })
 }
 
 /// Returns the mean datagrams and bytes per second that `workload` offers without a limit.
@@ -99,7 +99,7 @@ fn simulate_unlimited_links(seed: u64, video_kbps: u32, link_fields: &str, event
          network = {{ backbone = 'server', publisher = 'server', clients = {{ l = 1 }} }}\nevent = [{events}]\n\
          broadcast = [{{ name = 'b', media = 'm', viewer_count = 20, ramp_s = 2, joins_per_s = 3, leaves_per_s = 3 }}]"
     );
-    simulate(&Scenario::parse(&text).unwrap(), &Hazards::default()).report
+    simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn simulate_link_change(seed: u64, link_fields: &str) -> Report {
          event = [{{ at_s = 10, action = 'set_link', target = 'viewer:random', count = 120, link = 'worse' }},\n\
          {{ at_s = 13, action = 'kill', target = 'relay:busiest' }}]"
     );
-    simulate(&Scenario::parse(&text).unwrap(), &Hazards::default()).report
+    simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
          network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }\n\
          calls = { count = 3, media = 'm', video_share = 1, ramp_s = 2 }\n\
          event = [{ at_s = 8, action = 'set_link', target = 'caller:random', count = 6, link = 'thin', duration_s = 5 }]";
-    let report = simulate(&Scenario::parse(text).unwrap(), &Hazards::default()).report;
+    let report = simulate(&Scenario::parse(text).unwrap(), &FaultConfig::default()).report;
     for second in 19..24 {
         let delivered_percent = report.calls.audio.timeline[second].delivery.delivered_percent.unwrap();
         assert!(delivered_percent > 99.0, "delivered_percent is {delivered_percent} in second {second}");

@@ -2,7 +2,7 @@
 
 use blindrelay_testbed::report::Report;
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{Hazards, simulate};
+use blindrelay_testbed::sim::{FaultConfig, simulate};
 
 const ALTER_ALL_FRAMES: &str = "action = 'tamper', mode = 'alter', percent = 100, replace = true";
 
@@ -13,7 +13,7 @@ fn simulate_events(relay_count: u32, events: &str) -> Report {
          network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}\n\
          broadcast = [{{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 8 }}]\nevent = [{events}]"
     );
-    simulate(&Scenario::parse(&text).unwrap(), &Hazards::default()).report
+    simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report
 }
 
 #[track_caller]
@@ -45,7 +45,7 @@ fn relays_fetch_the_backlog_from_a_new_parent_without_probing_the_rate() {
          network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }\n\
          broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 12 }]\n\
          event = [{ at_s = 6, action = 'kill', target = 'relay:ingest' }]";
-    let report = simulate(&Scenario::parse(text).unwrap(), &Hazards::default()).report;
+    let report = simulate(&Scenario::parse(text).unwrap(), &FaultConfig::default()).report;
     assert!(report.viewers.total.resume_ms.p50.unwrap() < 780, "{report}");
 }
 
@@ -60,6 +60,6 @@ fn a_rolling_restart_leaves_the_load_balanced() {
          broadcast = [{{ name = 'b', media = 'm', ramp_s = 2, viewer_count = 480 }}]\nevent = [{}]",
         (0..8).map(create_event).collect::<String>()
     );
-    let report = simulate(&Scenario::parse(&text).unwrap(), &Hazards::default()).report;
+    let report = simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report;
     assert!(report.is_passed && report.relay.max_to_mean_load.unwrap() < 1.3, "{report}");
 }

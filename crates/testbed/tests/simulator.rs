@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_testbed::report::Report;
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{Hazards, run_random_batch, simulate, simulate_random};
+use blindrelay_testbed::sim::{FaultConfig, run_random_batch, simulate, simulate_random};
 use indicatif::ProgressBar;
 
 /// A small broadcast with 15% loss on every link.
@@ -15,13 +15,13 @@ struct Case {
     audience: &'static str,
     /// Inline tables.
     events: Vec<String>,
-    hazards: Hazards,
+    fault_config: FaultConfig,
 }
 
 impl Case {
     fn new(duration_s: u32, events: &[&str]) -> Self {
         let events = events.iter().map(ToString::to_string).collect();
-        Self { duration_s, relay_count: 3, audience: "viewer_count = 8", events, hazards: Hazards::default() }
+        Self { duration_s, relay_count: 3, audience: "viewer_count = 8", events, fault_config: FaultConfig::default() }
     }
 
     fn run_unchecked(&self) -> Report {
@@ -36,7 +36,7 @@ impl Case {
              event = [{}]",
             self.events.iter().map(|event| format!("{{ {event} }}")).collect::<Vec<_>>().join(",\n"),
         );
-        simulate(&Scenario::parse(&text).unwrap(), &self.hazards).report
+        simulate(&Scenario::parse(&text).unwrap(), &self.fault_config).report
     }
 
     /// Runs the case, which must keep every promise and end with every viewer playing.
@@ -167,7 +167,8 @@ fn publisher_killed_at_any_point_repeats_no_nonce_although_wall_clocks_step() {
         case.events.push(format!("at_s = {at_s}, action = 'kill', target = 'publisher:b', duration_s = 0.15"));
         at_s += 0.15 + 0.07 * f64::from(index);
     }
-    case.hazards = Hazards { max_drift_ppm: 200, max_wall_step: Duration::from_secs(86_400), ..Hazards::default() };
+    case.fault_config =
+        FaultConfig { max_drift_ppm: 200, max_wall_step: Duration::from_secs(86_400), ..FaultConfig::default() };
     let report = case.run();
     assert!(report.checks["nonce_reuse"] > 1500, "{report}");
 }
@@ -176,7 +177,7 @@ fn publisher_killed_at_any_point_repeats_no_nonce_although_wall_clocks_step() {
 fn one_of_two_publishers_that_start_together_exits() {
     // The first copy restarts at 5 s, and the second starts at the same instant.
     let mut case = Case::new(16, &["at_s = 4, action = 'kill', target = 'publisher:b', duration_s = 1"]);
-    case.hazards.second_publisher_start = Some(Duration::from_millis(5001));
+    case.fault_config.second_publisher_start = Some(Duration::from_millis(5001));
     let report = case.run_unchecked();
     assert!(matches!(&report.errors[..], [error] if error.contains("the publisher of stream 0 ended")), "{report}");
     assert!(report.violations.values().all(|count| *count == 0), "{report}");

@@ -8,12 +8,18 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
+use super::competing_flows::CompetingStats;
 use super::delay_queue::DelayQueue;
-use super::model::{LinkModel, LinkProfile, Outcome};
+use super::model::{LinkModel, Outcome};
+use super::profile::LinkProfile;
 
 /// Release times are rounded up to multiples of this, so that a batch needs few wakeups. It adds half of this to the
 /// mean delay of each direction.
 const GRANULARITY_US: u64 = 2000;
+/// The IPv4 and UDP headers.
+const IPV4_HEADER_LENGTH: usize = 28;
+/// The IPv6 and UDP headers.
+const IPV6_HEADER_LENGTH: usize = 48;
 
 /// A direction of traffic, as seen from the wrapped node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +66,8 @@ pub struct TrafficStats {
     pub overflow_count: u64,
     /// Datagrams that a blocked link dropped.
     pub blocked_count: u64,
+    /// Datagrams that exceeded the MTU.
+    pub oversized_count: u64,
 }
 
 struct Link {
@@ -72,11 +80,21 @@ impl Link {
         Self { impairment: Impairment::Clean, model: LinkModel::new(LinkProfile::default(), generator.random()) }
     }
 
-    fn set_impairment(&mut self, impairment: Impairment) {
+    fn set_impairment(&mut self, direction: Direction, impairment: Impairment) {
         self.impairment = impairment;
-        if let Impairment::Profile(profile) = impairment {
-            self.model.set_profile(profile);
+        let mut profile = match impairment {
+            Impairment::Profile(profile) => profile,
+            Impairment::Clean => LinkProfile::default(),
+            Impairment::Blocked => return,
+        };
+        if direction == Direction::Outbound {
+            profile.competing_flow_count = 0.0;
         }
+        self.model.set_profile(profile);
+    }
+
+    fn exceeds_mtu(&self, packet_length: usize) -> bool {
+        matches!(&self.impairment, Impairment::Profile(profile) if profile.mtu > 0.0 && packet_length as f64 > profile.mtu)
     }
 }
 
@@ -104,21 +122,41 @@ impl LinkSet {
         let datagram_count = datagrams.len() as u64;
         self.stats.byte_count += length as u64;
         self.stats.datagram_count += datagram_count;
-        let link = self.peer_links.get_mut(&peer).unwrap_or(&mut self.default_link);
+        let is_limited = matches!(&self.default_link.impairment, Impairment::Profile(profile) if profile.bandwidth_kbps > 0.0 || profile.mtu > 0.0);
+        let (link, mut shared_link) = match self.peer_links.get_mut(&peer) {
+            Some(link) => (link, is_limited.then_some(&mut self.default_link)),
+            None => (&mut self.default_link, None),
+        };
         match link.impairment {
-            Impairment::Clean => return true,
-            Impairment::Blocked => self.stats.blocked_count += datagram_count,
-            Impairment::Profile(_) => {
-                datagrams.for_each(|datagram| match link.model.decide_outcome(now, datagram.len()) {
-                    Outcome::Overflowed => self.stats.overflow_count += 1,
-                    Outcome::Lost => self.stats.lost_count += 1,
-                    Outcome::Delivered { arrival, copy_count } => {
-                        let release_time = round_arrival(now, arrival);
-                        for _ in 0..copy_count {
-                            self.stats.overflow_count += u64::from(!self.queue.push(release_time, peer, datagram));
-                        }
+            Impairment::Clean if shared_link.is_none() => return true,
+            Impairment::Blocked => {
+                self.stats.blocked_count += datagram_count;
+                return false;
+            }
+            Impairment::Clean | Impairment::Profile(_) => {}
+        }
+        let header_length = if peer.ip().to_canonical().is_ipv4() { IPV4_HEADER_LENGTH } else { IPV6_HEADER_LENGTH };
+        for datagram in datagrams {
+            let packet_length = header_length + datagram.len();
+            if link.exceeds_mtu(packet_length)
+                || shared_link.as_ref().is_some_and(|link| link.exceeds_mtu(packet_length))
+            {
+                self.stats.oversized_count += 1;
+                continue;
+            }
+            let departure = match &mut shared_link {
+                Some(shared_link) => shared_link.model.pass_bottleneck(now, datagram.len()),
+                None => Some(now),
+            };
+            match departure.map_or(Outcome::Overflowed, |time| link.model.decide_outcome(time, datagram.len())) {
+                Outcome::Overflowed => self.stats.overflow_count += 1,
+                Outcome::Lost => self.stats.lost_count += 1,
+                Outcome::Delivered { arrival, copy_count } => {
+                    let release_time = round_arrival(now, arrival);
+                    for _ in 0..copy_count {
+                        self.stats.overflow_count += u64::from(!self.queue.push(release_time, peer, datagram));
                     }
-                })
+                }
             }
         }
         false
@@ -136,8 +174,8 @@ fn round_arrival(now: Instant, arrival: Instant) -> Instant {
 /// Wraps a node and impairs what it sends and receives. All links start clean.
 ///
 /// In each direction, a peer with its own setting has its own link, like a pair of servers. All other peers share the
-/// default link, with one bottleneck queue and one loss process, like a client's access network. A change of settings
-/// does not affect datagrams that are in flight.
+/// default link, with one bottleneck queue and one loss process, like a client's access network. The default link's
+/// bottleneck and MTU apply to every peer. A change of settings does not affect datagrams that are in flight.
 pub struct Impaired<N> {
     node: N,
     /// Indexed by [`Direction`].
@@ -164,13 +202,13 @@ impl<N> Impaired<N> {
 
     /// Sets the impairment of the link that peers without their own setting share.
     pub fn set_default(&mut self, direction: Direction, impairment: impl Into<Impairment>) {
-        self.links[direction as usize].default_link.set_impairment(impairment.into());
+        self.links[direction as usize].default_link.set_impairment(direction, impairment.into());
     }
 
     /// Gives `peer` its own link, or changes that link's impairment.
     pub fn set_peer(&mut self, peer: SocketAddr, direction: Direction, impairment: impl Into<Impairment>) {
         let link = self.links[direction as usize].peer_links.entry(peer);
-        link.or_insert_with(|| Link::new(&mut self.generator)).set_impairment(impairment.into());
+        link.or_insert_with(|| Link::new(&mut self.generator)).set_impairment(direction, impairment.into());
     }
 
     /// Returns `peer` to the default link.
@@ -186,6 +224,11 @@ impl<N> Impaired<N> {
     /// Returns the totals of `direction`.
     pub fn get_stats(&self, direction: Direction) -> TrafficStats {
         self.links[direction as usize].stats
+    }
+
+    /// Returns what the competing flows of the default link have delivered.
+    pub fn get_competing_stats(&self) -> CompetingStats {
+        self.links[Direction::Inbound as usize].default_link.model.get_competing_stats()
     }
 
     /// Returns whether datagrams that the node sent are still in flight. Dropping the wrapper loses them.

@@ -5,86 +5,18 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use serde::{Deserialize, Serialize};
 
-/// A datagram that would wait longer than this for the bottleneck is dropped.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+use super::bottleneck::Bottleneck;
+use super::competing_flows::{CompetingFlows, CompetingStats};
+use super::profile::LinkProfile;
+
 /// The extra delay of a reordered datagram.
 const REORDER_DELAY: Duration = Duration::from_millis(10);
-
-/// A `[link.NAME]` table of a scenario. The default is a clean link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LinkProfile {
-    /// The long-run share of datagrams that are lost.
-    pub loss_percent: f64,
-    /// Above 1, losses come in bursts of this mean number of datagrams (Gilbert model). Otherwise they are independent.
-    pub mean_burst_length: f64,
-    /// Above 0, losses come in outages of this mean duration. Excludes `mean_burst_length`.
-    pub mean_burst_ms: f64,
-    /// The round-trip time. Each direction adds half.
-    pub rtt_ms: f64,
-    /// The upper bound of a uniform extra delay, which keeps the order of datagrams.
-    pub jitter_ms: f64,
-    /// The share of datagrams that are held 10 ms longer, so that others pass them.
-    pub reorder_percent: f64,
-    /// The share of datagrams that arrive twice.
-    pub duplicate_percent: f64,
-    /// The rate of UDP payload through a 200 ms drop-tail queue that precedes the loss. 0 is unlimited.
-    pub bandwidth_kbps: f64,
-}
-
-/// Why a [`LinkProfile`] is invalid.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum ProfileError {
-    /// A value is negative, too large or not a number.
-    #[error("{key} is {value}, but must be between 0 and {maximum}")]
-    OutOfRange {
-        /// The name of the field.
-        key: &'static str,
-        /// Its value.
-        value: f64,
-        /// Its upper bound.
-        maximum: f64,
-    },
-    /// Both burst models are selected.
-    #[error("mean_burst_length and mean_burst_ms exclude each other")]
-    ConflictingBurstModels,
-}
-
-impl LinkProfile {
-    /// Checks the range of every field.
-    pub fn validate(&self) -> Result<(), ProfileError> {
-        for (key, value, maximum) in [
-            ("loss_percent", self.loss_percent, 100.0),
-            ("mean_burst_length", self.mean_burst_length, 1e6),
-            ("mean_burst_ms", self.mean_burst_ms, 1e6),
-            ("rtt_ms", self.rtt_ms, 1e6),
-            ("jitter_ms", self.jitter_ms, 1e6),
-            ("reorder_percent", self.reorder_percent, 100.0),
-            ("duplicate_percent", self.duplicate_percent, 100.0),
-            ("bandwidth_kbps", self.bandwidth_kbps, 1e9),
-        ] {
-            if !(0.0..=maximum).contains(&value) {
-                return Err(ProfileError::OutOfRange { key, value, maximum });
-            }
-        }
-        if self.mean_burst_length > 1.0 && self.mean_burst_ms > 0.0 {
-            return Err(ProfileError::ConflictingBurstModels);
-        }
-        Ok(())
-    }
-
-    /// Returns whether every datagram passes once and without delay.
-    pub fn is_clean(&self) -> bool {
-        Self { mean_burst_length: 0.0, mean_burst_ms: 0.0, ..*self } == Self::default()
-    }
-}
 
 /// What happens to one datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// The bottleneck's queue was full.
+    /// The bottleneck dropped it.
     Overflowed,
     /// The loss model dropped it.
     Lost,
@@ -104,8 +36,8 @@ pub struct LinkModel {
     generator: Xoshiro256PlusPlus,
     /// When the loss model decided last, and whether that datagram was lost.
     last_decision: Option<(Instant, bool)>,
-    /// When the bottleneck becomes idle, in fractional microseconds so that rounding does not change the rate.
-    idle_time_us: f64,
+    bottleneck: Bottleneck,
+    competing_flows: CompetingFlows,
     /// The arrival time of the latest datagram, without its reordering delay.
     last_arrival: Instant,
 }
@@ -114,7 +46,14 @@ impl LinkModel {
     /// Creates an idle link.
     pub fn new(profile: LinkProfile, seed: u64) -> Self {
         let generator = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { profile, generator, last_decision: None, idle_time_us: 0.0, last_arrival: Instant::ZERO }
+        Self {
+            profile,
+            generator,
+            last_decision: None,
+            bottleneck: Bottleneck::default(),
+            competing_flows: CompetingFlows::default(),
+            last_arrival: Instant::ZERO,
+        }
     }
 
     /// Applies `profile` to later datagrams.
@@ -122,7 +61,13 @@ impl LinkModel {
         if profile != self.profile {
             self.profile = profile;
             self.last_decision = None;
+            self.competing_flows.stop();
         }
+    }
+
+    /// Returns what the competing flows have delivered up to the latest datagram.
+    pub fn get_competing_stats(&self) -> CompetingStats {
+        self.competing_flows.stats
     }
 
     /// Returns the outcome of a datagram of `length` bytes that is sent at `now`.
@@ -141,17 +86,17 @@ impl LinkModel {
         }
     }
 
-    /// Returns when the datagram has left the bottleneck, or `None` if the queue is full.
-    fn pass_bottleneck(&mut self, now: Instant, length: usize) -> Option<Instant> {
+    /// Returns when the datagram has left the bottleneck, or `None` if it is dropped there.
+    pub(super) fn pass_bottleneck(&mut self, now: Instant, length: usize) -> Option<Instant> {
         if self.profile.bandwidth_kbps <= 0.0 {
             return Some(now);
         }
-        if self.idle_time_us > (now + MAX_QUEUE_DELAY).as_micros() as f64 {
-            return None;
+        let time_us = now.as_micros() as f64;
+        if self.profile.competing_flow_count > 0.0 {
+            self.competing_flows.advance(&self.profile, time_us, &mut self.bottleneck, &mut self.generator);
         }
-        let duration_us = length as f64 * 8e3 / self.profile.bandwidth_kbps;
-        self.idle_time_us = self.idle_time_us.max(now.as_micros() as f64) + duration_us;
-        Some(Instant::from_micros(self.idle_time_us.ceil() as u64))
+        let departure_us = self.bottleneck.enqueue(&self.profile, time_us, length)?;
+        Some(Instant::from_micros(departure_us.ceil() as u64))
     }
 
     fn decide_loss(&mut self, now: Instant) -> bool {

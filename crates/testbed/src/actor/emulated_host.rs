@@ -6,16 +6,14 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use blindrelay_net::{Direction, Impaired};
+use blindrelay_net::impairment::CompetingStats;
+use blindrelay_net::{Direction, Impaired, LinkProfile};
 use blindrelay_proto::{Instant, Node, Now, Outbox};
 use rand::RngExt;
 
-use super::faults::FaultTable;
+use super::faults::{FaultTable, OTHER_SERVER};
 use super::{Clocks, Context};
 use crate::plan::{Member, create_generator};
-
-/// Stands for every server that no fault names.
-const OTHER_SERVER: Member = Member::Relay(u32::MAX);
 
 struct Clocked<N> {
     node: N,
@@ -93,6 +91,11 @@ impl<N: Node> EmulatedHost<N> {
         self.0.is_sending()
     }
 
+    /// Returns what the competing flows on the node's link have delivered.
+    pub fn get_competing_stats(&self) -> CompetingStats {
+        self.0.get_competing_stats()
+    }
+
     /// Returns the UDP payload bytes that the node has sent.
     pub fn get_sent_length(&self) -> u64 {
         self.0.get_stats(Direction::Outbound).byte_count
@@ -101,28 +104,33 @@ impl<N: Node> EmulatedHost<N> {
 
 impl<N: Node> Links for EmulatedHost<N> {
     fn apply_faults(&mut self, context: &Context, faults: &FaultTable, now: Now) {
-        let (member, time, topology) = (self.0.node().member, context.get_elapsed(now), &context.deployment.topology);
-        let get_impairment = |peer, direction| {
-            let ends = if direction == Direction::Outbound { [member, peer] } else { [peer, member] };
-            faults.get_impairment(context, time, member, ends)
-        };
+        let member = self.0.node().member;
+        let topology = &context.deployment.topology;
+        let conditions = faults.get_conditions(&context.plan, context.get_elapsed(now));
         if member.is_server() {
             for (peer, address) in topology.list_servers().filter(|(peer, _)| *peer != member) {
-                self.0.set_peer(address, Direction::Outbound, get_impairment(peer, Direction::Outbound));
+                let impairment = conditions.get_impairment(member, peer, Direction::Outbound);
+                self.0.set_peer(address, Direction::Outbound, impairment);
+            }
+            if let Member::Relay(_) = member {
+                let scenario = &context.plan.scenario;
+                let bandwidth_kbps =
+                    scenario.network.relay_egress_kbps / f64::from(scenario.cluster.relay_thread_count);
+                self.0.set_default(Direction::Outbound, LinkProfile { bandwidth_kbps, ..LinkProfile::default() });
             }
             return;
         }
         for direction in Direction::BOTH {
-            let default = get_impairment(OTHER_SERVER, direction);
+            let default = conditions.get_impairment(member, OTHER_SERVER, direction);
             self.0.set_default(direction, default);
             self.0.clear_peers(direction);
-            let sides = faults.list_active(time).flat_map(|fault| [&fault.targets].into_iter().chain(&fault.peers));
+            let sides = conditions.faults.iter().flat_map(|fault| [&fault.targets].into_iter().chain(&fault.peers));
             // Servers sort before clients.
-            let servers =
-                sides.flat_map(|side| side.iter().map_while(|peer| Some((*peer, topology.get_address(*peer)?))));
-            for (peer, address) in servers {
-                let impairment = get_impairment(peer, direction);
-                if impairment != default {
+            let named_servers = sides.flat_map(|side| side.iter().copied().take_while(|peer| peer.is_server()));
+            let blocked_relays = conditions.get_blocked_relays(member).iter().copied().map(Member::Relay);
+            for peer in named_servers.chain(blocked_relays) {
+                let impairment = conditions.get_impairment(member, peer, direction);
+                if let Some(address) = topology.get_address(peer).filter(|_| impairment != default) {
                     self.0.set_peer(address, direction, impairment);
                 }
             }

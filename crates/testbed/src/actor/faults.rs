@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindrelay_net::Impairment;
+use blindrelay_net::{Direction, Impairment};
 use blindrelay_proto::{Instant, Now};
 
 use super::Context;
-use crate::plan::{Fault, Member};
+use crate::plan::{Fault, Member, Plan};
 use crate::scenario::Effect;
+
+/// Stands for every server that no fault names.
+pub const OTHER_SERVER: Member = Member::Relay(u32::MAX);
 
 /// The start or the end of a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,23 +49,42 @@ impl FaultTable {
         self.faults.iter().filter(move |fault| fault.is_active(time))
     }
 
-    /// Returns the condition at `time` of the link from `sender` to `receiver`, one of which is `owner`.
-    pub fn get_impairment(
-        &self,
-        context: &Context,
-        time: Duration,
-        owner: Member,
-        [sender, receiver]: [Member; 2],
-    ) -> Impairment {
-        if self.list_active(time).any(|fault| fault.is_blocking(sender, receiver)) {
-            return Impairment::Blocked;
-        }
-        let replacement = self.list_active(time).rev().find_map(|fault| match &fault.effect {
-            Effect::SetLink(name) if fault.has_target(sender) || fault.has_target(receiver) => {
-                Some(context.plan.scenario.links[name])
-            }
+    /// Returns the state of the network at `time`.
+    pub fn get_conditions<'a>(&'a self, plan: &'a Plan, time: Duration) -> Conditions<'a> {
+        Conditions { plan, faults: self.list_active(time).collect() }
+    }
+}
+
+/// The state of the network at one instant.
+pub struct Conditions<'a> {
+    pub plan: &'a Plan,
+    /// The active faults, oldest first.
+    pub faults: Vec<&'a Fault>,
+}
+
+impl Conditions<'_> {
+    /// Returns the index of the profile of the link between `owner` and the server `peer`.
+    pub fn get_link(&self, owner: Member, peer: Member) -> u16 {
+        let replacement = self.faults.iter().rev().find_map(|fault| match &fault.effect {
+            Effect::SetLink(name) if fault.has_target(owner) || fault.has_target(peer) => Some(name),
             _ => None,
         });
-        replacement.unwrap_or_else(|| context.plan.get_base_profile(owner)).into()
+        replacement.map_or_else(|| self.plan.get_base_link(owner), |name| self.plan.find_link(Some(name)))
+    }
+
+    /// Returns the relays that the link of the client `owner` cannot reach.
+    pub fn get_blocked_relays(&self, owner: Member) -> &[u32] {
+        if owner.is_server() { &[] } else { self.plan.get_blocked_relays(self.get_link(owner, OTHER_SERVER)) }
+    }
+
+    /// Returns the condition of one `direction` of the link between `owner` and the server `peer`.
+    pub fn get_impairment(&self, owner: Member, peer: Member, direction: Direction) -> Impairment {
+        let [sender, receiver] = if direction == Direction::Outbound { [owner, peer] } else { [peer, owner] };
+        let is_blocked =
+            matches!(peer, Member::Relay(index) if self.get_blocked_relays(owner).binary_search(&index).is_ok());
+        if is_blocked || self.faults.iter().any(|fault| fault.is_blocking(sender, receiver)) {
+            return Impairment::Blocked;
+        }
+        self.plan.get_link_profile(self.get_link(owner, peer)).into()
     }
 }

@@ -18,10 +18,8 @@ const REJOIN_TIMEOUT: Duration = Duration::from_secs(3);
 fn create_host(shared: &mut Shared, now: Now, index: u32, instance: u32) -> EmulatedHost<ViewerNode> {
     let (context, entropy) = (&shared.context, shared.entropy.fork());
     let zone = context.deployment.topology.get_zone(index);
-    // Without zones a viewer has only its ticket, and fetches the manifest from its first relay.
-    let trust = zone.is_some().then(|| context.deployment.trust.clone());
-    let config =
-        ViewerConfig { access: shared.credentials.take_ticket(context, index), trust, zone, last_position: None };
+    let access = shared.credentials.take_ticket(context, index);
+    let config = ViewerConfig { access, trust: None, zone, last_position: None };
     EmulatedHost::new(context, Member::Viewer(index), instance.into(), now, |now| ViewerNode::new(config, now, entropy))
 }
 
@@ -86,7 +84,7 @@ impl Client for Viewer {
         if let Some((_, departure)) = self.get_departure().filter(|(due_time, _)| *due_time <= now.instant) {
             self.sink.recorder.close(&mut shared.recorder, time);
             self.phase = match departure {
-                Departure::Vanish => return false,
+                Departure::Crash => return false,
                 Departure::Leave => {
                     let local_now = self.host.get_local_now(now);
                     self.host.node_mut().leave(local_now);
@@ -105,7 +103,7 @@ impl Client for Viewer {
                 ViewerEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
                 ViewerEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
                 ViewerEvent::State(state) => self.state = state,
-                ViewerEvent::Gap { .. } => {}
+                ViewerEvent::Gap { .. } => self.sink.recorder.record_gap(),
             }
         }
         let is_finished = self.host.node().is_finished() && !self.host.is_sending();
@@ -135,6 +133,7 @@ impl Client for Viewer {
             _ => {}
         }
         shared.add_counters("viewer", &counters);
+        self.sink.recorder.record_competing_flows(&mut shared.recorder, self.host.get_competing_stats());
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
         self.keys.record_secrets(&mut shared.recorder);
         if self.phase == Phase::Removed {

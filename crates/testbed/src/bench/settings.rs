@@ -77,6 +77,9 @@ impl Layout {
 
     /// Checks that the layout can run `scenario`.
     pub fn validate(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        for (name, link) in &scenario.links {
+            ensure!(link.clock_rate_percent == 0.0, "link.{name}: only `sim` can apply clock_rate_percent");
+        }
         let host_count = self.get_shared_host_count();
         ensure!(host_count > 0, "--publisher-host needs at least 2 hosts");
         if let Some(count) = self.server_host_count {

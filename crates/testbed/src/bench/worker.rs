@@ -18,6 +18,7 @@ use blindrelay_proto::{Counters, Entropy, Instant, Node, Now, Outbox};
 use blindrelay_relay::RelayNode;
 use blindrelay_relay::server::{Server, ServerConfig};
 use blindrelay_roster::server::{self as roster_server, ServerHandle};
+use blindrelay_roster::storage::DiskStorage;
 use blindrelay_roster::{RosterConfig, RosterNode};
 use rand::RngExt;
 
@@ -31,6 +32,7 @@ use crate::tamper::{SAMPLED_BYTES_PER_SECOND, TapHandle};
 
 /// How often a relay's main thread reports the load and looks for SIGTERM.
 const RELAY_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const ROSTER_DATABASE_NAME: &str = "roster.redb";
 const LOAD_INTERVAL: Duration = Duration::from_millis(250);
 /// Lets the last datagrams of a drained relay pass its emulated links.
 const DRAIN_FLUSH_DURATION: Duration = Duration::from_millis(50);
@@ -60,6 +62,12 @@ fn run_job() -> anyhow::Result<()> {
         Job::Generator(share) => Some(Credentials::prepare(&plan, &deployment, share, Entropy::from_system())),
         _ => None,
     };
+    if matches!(config.job, Job::Roster(_)) && config.instance == 0 {
+        let history = deployment.create_roster_history(&plan);
+        if !history.is_empty() {
+            DiskStorage::open(&config.directory.join(ROSTER_DATABASE_NAME))?.0.append(&history)?;
+        }
+    }
     write_message(&mut io::stdout(), &Status::Ready)?;
 
     let mut earlier_faults = Vec::new();
@@ -237,7 +245,8 @@ impl Worker {
         let address = self.get_bind_address(member);
         let socket = Socket::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         let node = RosterConfig::new(deployment.derive_identity(member), deployment.trust.clone());
-        let config = roster_server::ServerConfig { node, database_path: self.config.directory.join("roster.redb") };
+        let config =
+            roster_server::ServerConfig { node, database_path: self.config.directory.join(ROSTER_DATABASE_NAME) };
         let handle = ServerHandle::default();
         let wrap_node =
             |node| RosterDriver { actor: self.wrap_server(member, 0, node, None), faults, handle: handle.clone() };

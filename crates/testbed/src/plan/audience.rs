@@ -20,10 +20,10 @@ const UNCACHED_SHARE: f64 = 0.01;
 /// How a viewer departs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Departure {
-    /// With a goodbye.
+    /// With a `Leave` message.
     Leave,
     /// Without sending anything.
-    Vanish,
+    Crash,
     /// An administrator removes it.
     Removal,
 }
@@ -124,7 +124,7 @@ fn plan_broadcast(scenario: &Scenario, streams: &[StreamPlan], index: usize) -> 
         .collect();
     viewers.sort_by_key(|viewer| viewer.join_time);
 
-    let leaves = leave_times.into_iter().zip([Departure::Leave, Departure::Vanish].into_iter().cycle());
+    let leaves = leave_times.into_iter().zip([Departure::Leave, Departure::Crash].into_iter().cycle());
     let removals = removal_times.into_iter().map(|time| (time, Departure::Removal));
     assign_departures(generator, &mut viewers, leaves.chain(removals).filter(|(time, _)| *time <= limit).collect());
     viewers

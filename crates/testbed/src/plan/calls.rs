@@ -49,9 +49,10 @@ pub(super) fn plan_calls(scenario: &Scenario) -> Vec<CallPlan> {
     }
     spans.sort();
     let create_call = |(start, end)| {
-        let mut media = scenario.media[&calls.media];
+        let mut media = scenario.media[&calls.media].clone();
         if videos.draw_fraction() >= calls.video_share {
             media.video_kbps = 0.0;
+            media.renditions.clear();
         }
         let (caller_link, listener_link) = (caller_links.draw_link(scenario), listener_links.draw_link(scenario));
         CallPlan { start, end, media, caller_link, listener_link }

@@ -5,19 +5,19 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use blindrelay_client::store::{InviteEntry, create_invite};
-use blindrelay_proto::access::BOOTSTRAP_RELAY_COUNT;
+use blindrelay_client::store::{InviteEntry, create_invite, select_bootstrap};
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{
     Contact, Entropy, Identity, Invite, Manifest, RelayEntry, Role, RosterEntry, Serial, Signed, Signer, StreamId,
     SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
 };
 use blindrelay_relay::tree::list_parents;
-use rand::seq::{IteratorRandom, SliceRandom};
+use blindrelay_roster::Records;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Member, create_generator};
+use super::{Member, Plan, create_generator};
 
 /// The year 2200. A constant expiry gives every machine the same signed manifest.
 const EXPIRY: UnixTime = UnixTime(7_258_118_400);
@@ -120,6 +120,20 @@ impl Deployment {
         SubscriberId(truncate(&hash_parts("blindrelay testbed subscriber", &[&viewer.to_le_bytes()])))
     }
 
+    /// Returns what each roster node holds before the run: the `earlier_removal_count` of each broadcast.
+    pub fn create_roster_history(&self, plan: &Plan) -> Records {
+        let mut records = Records::default();
+        let mut generator = create_generator(self.secret, "earlier removals", 0);
+        for (index, stream) in (0..).zip(&plan.streams) {
+            let total_count = plan.scenario.broadcasts[usize::from(stream.broadcast)].earlier_removal_count;
+            let channel = self.get_channel(index);
+            for _ in 0..(f64::from(total_count) * stream.share).round() as u32 {
+                records.revocations.push((channel, (SubscriberId(generator.random()), Serial(1))));
+            }
+        }
+        records
+    }
+
     /// Returns the indices of the relays in the rendezvous order of `stream`.
     pub fn rank_relays(&self, stream: u32) -> Vec<u32> {
         let ranking = self.get_manifest().rank_relays(&self.get_channel(stream));
@@ -142,7 +156,7 @@ impl Deployment {
         Signer::issue(&self.organization, identity, Role::Publisher(self.get_channel(stream)), EXPIRY)
     }
 
-    /// Returns the first ticket of `viewer` for `stream`. Its bootstrap relays are drawn from the viewer's zone.
+    /// Returns the first ticket of `viewer` for `stream`.
     pub fn issue_ticket(&self, viewer: u32, stream: u32) -> ViewerAccess {
         let identity = self.derive_identity(Member::Viewer(viewer));
         let ticket = self.administrator.sign(Ticket {
@@ -152,24 +166,14 @@ impl Deployment {
             expiry: EXPIRY,
             identity: *identity.public(),
         });
-        let zone = self.topology.get_zone(viewer).unwrap_or_default();
-        let mut generator = create_generator(self.secret, "bootstrap", viewer.into());
-        let local_relays = self.get_manifest().relays.iter().filter(|relay| relay.zone == zone);
-        let mut bootstrap = local_relays.map(|relay| relay.contact).sample(&mut generator, BOOTSTRAP_RELAY_COUNT);
-        bootstrap.shuffle(&mut generator);
+        let mut entropy = Entropy::from_seed(create_generator(self.secret, "bootstrap", viewer.into()).random());
+        let bootstrap = select_bootstrap(self.get_manifest(), &mut entropy);
         ViewerAccess { organization: *self.trust.organization(), bootstrap, ticket, identity }
     }
 
-    /// Returns the reporter and the invite of `call`. The reporter's best-ranked relay is in the call's zone.
+    /// Returns the reporter and the invite of `call`.
     pub fn issue_invite(&self, call: u32, entropy: &mut Entropy) -> (Signer, Invite, InviteEntry) {
-        let zone = self.topology.get_zone(call).unwrap_or_default();
-        let is_local = |identity: &Identity| {
-            self.get_manifest().rank_relays(&StreamId::for_line(&identity.public().signing))[0].zone == zone
-        };
-        let identity = (0_u64..)
-            .map(|attempt| derive_identity(self.secret, &format!("reporter-{call}-{attempt}")))
-            .find(is_local)
-            .expect("every zone has a relay");
+        let identity = self.derive_identity(Member::Listener(call));
         let reporter = Signer::issue(&self.organization, identity, Role::Reporter, EXPIRY);
         let (invite, entry) = create_invite(&reporter, &self.trust, EXPIRY, entropy);
         (reporter, invite, entry)

@@ -17,6 +17,7 @@ use blindrelay_proto::id::hash_parts;
 pub use calls::CallPlan;
 pub use deployment::{Deployment, Topology};
 pub use fault_scheduler::{Fault, FaultScheduler, Step};
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -99,6 +100,8 @@ pub struct Plan {
     pub viewers: Vec<ViewerPlan>,
     /// Every call of the run, in the order of starting.
     pub calls: Vec<CallPlan>,
+    /// For each link profile in the order of names, the sorted indices of the relays that it cannot reach.
+    pub blocked_relays: Vec<Vec<u32>>,
 }
 
 impl Plan {
@@ -119,11 +122,20 @@ impl Plan {
             streams.extend((0..broadcast.stream_count).map(|rank| StreamPlan {
                 broadcast: index as u16,
                 rank,
-                media: scenario.media[&broadcast.media],
+                media: scenario.media[&broadcast.media].clone(),
                 share: get_weight(rank) / weight_sum,
             }));
         }
-        Self { scenario, streams, viewers: Vec::new(), calls: Vec::new() }
+        let relay_count = scenario.cluster.relay_count;
+        let draw_blocked_relays = |(index, link): (u64, &LinkProfile)| {
+            let blocked_count = (f64::from(relay_count) * link.blocked_relay_percent / 100.0).round() as usize;
+            let mut generator = create_generator(scenario.seed, "blocked relays", index);
+            let mut relays = (0..relay_count).sample(&mut generator, blocked_count);
+            relays.sort_unstable();
+            relays
+        };
+        let blocked_relays = (0..).zip(scenario.links.values()).map(draw_blocked_relays).collect();
+        Self { scenario, streams, viewers: Vec::new(), calls: Vec::new(), blocked_relays }
     }
 
     /// Returns the link profile with `index` in the order of names. Any other index is a clean link.
@@ -131,17 +143,29 @@ impl Plan {
         self.scenario.links.values().nth(index.into()).copied().unwrap_or_default()
     }
 
-    /// Returns the profile of the links of `member` while no fault applies.
-    pub fn get_base_profile(&self, member: Member) -> LinkProfile {
+    /// Returns the index of the link profile `name`. Without a name it is the index of a clean link.
+    pub fn find_link(&self, name: Option<&String>) -> u16 {
+        let links = &self.scenario.links;
+        links.keys().position(|other| Some(other) == name).unwrap_or(links.len()) as u16
+    }
+
+    /// Returns the index of the profile of the links of `member` while no fault applies.
+    pub fn get_base_link(&self, member: Member) -> u16 {
         let network = &self.scenario.network;
-        let name = match member {
-            Member::Relay(_) | Member::Roster(_) | Member::Administrator(_) => &network.backbone,
-            Member::Publisher(_) => &network.publisher,
-            Member::Viewer(index) => return self.get_link_profile(self.viewers[index as usize].link),
-            Member::Caller(index) => return self.get_link_profile(self.calls[index as usize].caller_link),
-            Member::Listener(index) => return self.get_link_profile(self.calls[index as usize].listener_link),
-        };
-        name.as_ref().map_or_else(LinkProfile::default, |name| self.scenario.links[name])
+        match member {
+            Member::Relay(_) | Member::Roster(_) | Member::Administrator(_) => {
+                self.find_link(network.backbone.as_ref())
+            }
+            Member::Publisher(_) => self.find_link(network.publisher.as_ref()),
+            Member::Viewer(index) => self.viewers[index as usize].link,
+            Member::Caller(index) => self.calls[index as usize].caller_link,
+            Member::Listener(index) => self.calls[index as usize].listener_link,
+        }
+    }
+
+    /// Returns the sorted indices of the relays that a client on the profile with `index` cannot reach.
+    pub fn get_blocked_relays(&self, index: u16) -> &[u32] {
+        self.blocked_relays.get(usize::from(index)).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the index of the largest stream of the broadcast `name`.

@@ -48,7 +48,7 @@ fn the_plan_has_the_rates_and_shares_of_the_scenario() {
     assert_eq!(count_viewers(|viewer| viewer.join_time < Duration::from_secs(20)), 20_000);
     assert_close(plan.viewers.len() - 44_000, 200.0 * churn_s);
     assert_close(count_viewers(ViewerPlan::is_removed) - 4000, 100.0 * churn_s);
-    assert_close(count_viewers(|viewer| matches!(viewer.departure, Some((_, Departure::Vanish)))), 50.0 * churn_s);
+    assert_close(count_viewers(|viewer| matches!(viewer.departure, Some((_, Departure::Crash)))), 50.0 * churn_s);
     assert_close(count_viewers(|viewer| !viewer.has_signature_cache), 0.01 * viewer_count);
     assert_close(count_viewers(|viewer| viewer.link == 0), 0.2 * viewer_count);
     assert_eq!(count_viewers(|viewer| viewer.departure.is_some_and(|(time, _)| time <= viewer.join_time)), 0);
@@ -76,12 +76,23 @@ fn targets_follow_the_load_and_the_ranking() {
 }
 
 #[test]
-fn tickets_and_invites_lead_to_the_zone() {
-    let deployment = create_deployment(&create_plan(BUSY_NIGHT_FAULTS), 20);
-    let bootstrap = deployment.issue_ticket(47, 0).bootstrap;
-    let (_, invite, _) = deployment.issue_invite(27, &mut blindrelay_proto::Entropy::from_seed(1));
-    assert_eq!(bootstrap.len(), 3);
-    assert!(bootstrap.iter().chain(&invite.bootstrap[..1]).all(|contact| contact.address.port() % 20 == 7));
+fn tickets_name_relays_of_every_zone() {
+    let relays = (1..=6).map(|port| ([127, 0, 0, 1], port).into()).collect();
+    let topology = Topology { relays, rosters: vec![([127, 0, 0, 1], 7).into()], zone_count: 2 };
+    let deployment = Deployment::new(topology, 1);
+    assert_eq!(deployment.issue_ticket(0, 0).bootstrap.len(), 6);
+}
+
+#[test]
+fn blocked_relays_and_earlier_removals_follow_the_scenario() {
+    let text = "name = 'plan'\nduration_s = 10\ncluster = { relay_count = 6, roster_count = 1 }\n\
+        media.m = { audio_kbps = 32 }\nlink = { censored = { blocked_relay_percent = 67 }, open = {} }\n\
+        broadcast = [{ name = 'b', media = 'm', stream_count = 2, earlier_removal_count = 300 }]";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    assert_eq!([0, 1].map(|link| plan.get_blocked_relays(link).len()), [4, 0]);
+    let [relays, rosters] = [1, 2].map(|port| vec![([127, 0, 0, 1], port).into()]);
+    let deployment = Deployment::new(Topology { relays, rosters, zone_count: 0 }, 1);
+    assert_eq!(deployment.create_roster_history(&plan).revocations.len(), 300);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::histogram::Histogram;
+use crate::scenario::MAX_RENDITION_COUNT;
 
 /// The denominator of [`Delivery::client_loss_ppm`].
 pub const PARTS_PER_MILLION: u64 = 1_000_000;
@@ -72,6 +73,8 @@ impl<const DIGITS: u8> Delivery<DIGITS> {
 pub enum Series {
     /// Both tracks of broadcasts.
     Viewers,
+    /// The audio of broadcasts. It has no timeline.
+    ViewerAudio,
     /// The audio of calls.
     CallAudio,
     /// The video of calls.
@@ -104,6 +107,16 @@ pub struct Group {
     pub wire_bytes: u64,
     /// Media bytes that were due, after the ramps. A missing frame counts with its track's mean length.
     pub media_bytes: u64,
+    /// The bytes that the competing flows on the receivers' links delivered.
+    pub competing_bytes: u64,
+    /// The time in which they did, summed over the links.
+    pub competing_us: u64,
+    /// The accepted pictures in steady time, by the index of their rendition.
+    pub rendition_counts: [u64; MAX_RENDITION_COUNT],
+    /// The changes of rendition in steady time.
+    pub switch_count: u64,
+    /// The gaps that receivers reported although the frames before and after them were consecutive.
+    pub false_gap_count: u64,
 }
 
 impl Group {
@@ -115,6 +128,13 @@ impl Group {
         self.arrival_count += other.arrival_count;
         self.wire_bytes += other.wire_bytes;
         self.media_bytes += other.media_bytes;
+        self.competing_bytes += other.competing_bytes;
+        self.competing_us += other.competing_us;
+        for (count, other_count) in self.rendition_counts.iter_mut().zip(other.rendition_counts) {
+            *count += other_count;
+        }
+        self.switch_count += other.switch_count;
+        self.false_gap_count += other.false_gap_count;
     }
 }
 

@@ -29,6 +29,10 @@ pub(super) struct AcceptedFrame {
     pub delay_ms: u16,
     pub track: Track,
     pub is_frozen: bool,
+    /// The index of a picture's rendition.
+    pub rendition: u8,
+    /// Whether the previous picture had another rendition.
+    pub is_switch: bool,
 }
 
 /// A frame that arrived and was not accepted so far.
@@ -185,14 +189,16 @@ impl Ledger {
         let grid = self.info.grid;
         let tracks: &[Track] = match id.series {
             Series::Viewers => &[Track::Audio, Track::Video],
-            Series::CallAudio => &[Track::Audio],
+            Series::ViewerAudio | Series::CallAudio => &[Track::Audio],
             Series::CallVideo => &[Track::Video],
         };
         let steady_interval = interval.start.max(self.steady_start)..interval.end;
         let steady_parts: SmallVec<[_; 2]> = recorder.schedule.split_steady(steady_interval).collect();
         let is_steady = |time: RunTime| steady_parts.iter().any(|part| part.contains(&time));
         let group = recorder.record.groups.entry(id).or_default();
-        let second = recorder.record.timeline.get_mut(id.series, get_second(interval.start));
+        // The audio of viewers is counted twice. Only its other series has a timeline and missing bytes.
+        let is_subset = id.series == Series::ViewerAudio;
+        let mut second = (!is_subset).then(|| recorder.record.timeline.get_mut(id.series, get_second(interval.start)));
 
         // Every due video frame starts as frozen.
         let count_due = |part: &Range<RunTime>| {
@@ -218,9 +224,13 @@ impl Ledger {
             missing_video_count -= u64::from(is_video);
             count_accepted(&mut all);
             group.all.delay_ms.record_value(frame.delay_ms.into());
-            second.delivery.delay_ms.record_value(frame.delay_ms.into());
+            if let Some(second) = &mut second {
+                second.delivery.delay_ms.record_value(frame.delay_ms.into());
+            }
             if is_steady(capture_time) {
                 count_accepted(&mut steady);
+                group.rendition_counts[usize::from(frame.rendition)] += u64::from(is_video);
+                group.switch_count += u64::from(frame.is_switch);
                 group.steady.delay_ms.record_value(frame.delay_ms.into());
             }
         }
@@ -245,12 +255,14 @@ impl Ledger {
             }
         }
 
-        if interval.start >= recorder.schedule.ramp_end {
+        if !is_subset && interval.start >= recorder.schedule.ramp_end {
             let missing_audio_count = all.due_count - all.accepted_count - missing_video_count;
             self.missing_bytes += missing_audio_count * u64::from(grid.mean_audio_length)
                 + missing_video_count * u64::from(grid.mean_video_length);
         }
-        second.delivery.add_client(&all);
+        if let Some(second) = second {
+            second.delivery.add_client(&all);
+        }
         self.totals[series_index][0].merge(&all);
         self.totals[series_index][1].merge(&steady);
     }

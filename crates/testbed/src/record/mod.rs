@@ -35,7 +35,7 @@ use crate::plan::Member;
 pub type RunTime = blindrelay_proto::Instant;
 
 /// Starts each serialized delta.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// Returns the bytes that every payload of the run with `seed` contains. A relay process must never call this.
 pub fn compute_marker(seed: u64) -> [u8; 16] {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_e2ee::ReceivedFrame;
+use blindrelay_net::impairment::CompetingStats;
 use blindrelay_proto::Track;
 use blindrelay_transport::Tap;
 
@@ -27,6 +28,8 @@ pub struct Stamp {
     pub sequence: u32,
     /// When the frame was handed to the sender.
     pub send_time: RunTime,
+    /// The index of a picture's rendition, from the lowest. All renditions of a picture share the other fields.
+    pub rendition: u8,
 }
 
 /// The result of comparing an accepted frame with what its sender sent.
@@ -57,7 +60,7 @@ pub enum ReceiverRole {
 impl ReceiverRole {
     pub(super) fn get_series(self) -> &'static [Series] {
         match self {
-            Self::Viewer { .. } => &[Series::Viewers],
+            Self::Viewer { .. } => &[Series::Viewers, Series::ViewerAudio],
             Self::Caller | Self::Listener => &[Series::CallAudio, Series::CallVideo],
         }
     }
@@ -137,6 +140,10 @@ pub struct ReceiverRecorder {
     windows: [IndexWindow; 2],
     /// Whether every video frame since the last keyframe was accepted.
     is_video_decodable: bool,
+    /// The rendition of the newest accepted picture.
+    rendition: Option<u8>,
+    /// If the receiver has reported a gap: the `sequence` that the next frame has if none is missing.
+    sequence_after_gap: Option<(u32, u32)>,
     ledger: Ledger,
     arrivals: ArrivalQueue,
     relay: Option<u16>,
@@ -162,6 +169,8 @@ impl ReceiverRecorder {
             newest: None,
             windows: Default::default(),
             is_video_decodable: false,
+            rendition: None,
+            sequence_after_gap: None,
             ledger: Ledger::new(info, start),
             arrivals: ArrivalQueue::default(),
             relay: None,
@@ -202,11 +211,19 @@ impl ReceiverRecorder {
         let capture_time = self.info.grid.get_capture_time(track, stamp.index);
         let delay = now - capture_time;
         let is_video = track == Track::Video;
-        self.is_video_decodable |= is_video && is_keyframe;
+        let is_switch = is_video && self.rendition.is_some_and(|rendition| rendition != stamp.rendition);
+        if is_video {
+            self.is_video_decodable = is_keyframe || (self.is_video_decodable && !is_switch);
+            self.rendition = Some(stamp.rendition);
+        }
+        if self.sequence_after_gap.take() == self.newest {
+            recorder.record.groups.entry(self.info.get_main_group()).or_default().false_gap_count += 1;
+        }
         let is_frozen = is_video && (!self.is_video_decodable || delay > self.info.role.get_playout_deadline());
         let id = FrameId { counter: received.position.counter as u32, timestamp_ms: received.timestamp_ms as u32 };
         let delay_ms = round_up_to_ms(delay).min(u16::MAX.into()) as u16;
-        let frame = AcceptedFrame { id, index: stamp.index, delay_ms, track, is_frozen };
+        let frame =
+            AcceptedFrame { id, index: stamp.index, delay_ms, track, is_frozen, rendition: stamp.rendition, is_switch };
         self.ledger.add_accepted(recorder, now, capture_time, frame);
 
         if self.close_time.is_some() {
@@ -269,6 +286,18 @@ impl ReceiverRecorder {
         if now >= recorder.schedule.ramp_end && self.close_time.is_none() {
             self.wire_bytes += length as u64;
         }
+    }
+
+    /// Records that the receiver told its user of missing frames.
+    pub fn record_gap(&mut self) {
+        self.sequence_after_gap = self.newest.map(|(instance, sequence)| (instance, sequence + 1));
+    }
+
+    /// Records what the competing flows on the receiver's link have delivered.
+    pub fn record_competing_flows(&self, recorder: &mut Recorder, stats: CompetingStats) {
+        let group = recorder.record.groups.entry(self.info.get_main_group()).or_default();
+        group.competing_bytes += stats.byte_count;
+        group.competing_us += stats.duration_us;
     }
 
     /// Records that the receiver now gets its media from the relay `relay_index`.
@@ -346,7 +375,11 @@ impl ReceiverRecorder {
 
     fn get_present_series(&self) -> impl Iterator<Item = Series> + use<> {
         let has_video = self.info.grid.has_video;
-        self.info.role.get_series().iter().copied().filter(move |series| has_video || *series != Series::CallVideo)
+        self.info.role.get_series().iter().copied().filter(move |series| match series {
+            Series::ViewerAudio => false,
+            Series::CallVideo => has_video,
+            Series::Viewers | Series::CallAudio => true,
+        })
     }
 
     fn record_join(&self, recorder: &mut Recorder, end: RunTime) {

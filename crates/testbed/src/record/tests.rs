@@ -70,7 +70,7 @@ impl Fixture {
             let incarnation = Incarnation { number: 1, signing_key: VerifyingKey([0; 32]) };
             let position = Position { incarnation, counter: sequence.into() };
             let received = ReceivedFrame { frame, position, timestamp_ms: send_time.as_micros() / 1000 };
-            (received, Stamp { index, instance: 0, sequence, send_time })
+            (received, Stamp { index, instance: 0, sequence, send_time, rendition: 0 })
         };
         (0..).zip(frames).map(create_frame).filter(|(frame, _)| range_ms.contains(&frame.timestamp_ms)).collect()
     }

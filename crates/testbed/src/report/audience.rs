@@ -11,6 +11,7 @@ use crate::scenario::Scenario;
 const INDIRECT_CUT_OFF_MS: u32 = 1000;
 /// A move away from a relay is justified until this long after the relay's fault ends.
 const FAILOVER_GRACE: Duration = Duration::from_secs(3);
+const PICTURES_PER_MINUTE: f64 = 1800.0;
 /// The resolution of the times in [`Record::failovers`].
 const FAILOVER_RESOLUTION: Duration = Duration::from_millis(100);
 
@@ -39,14 +40,34 @@ fn is_cut_off(record: &Record, resumption: &Resumption) -> bool {
         })
 }
 
-fn summarize_audience(record: &Record, series: Series, is_selected: impl Fn(&GroupId) -> bool) -> AudienceReport {
+/// Returns the most renditions of any media profile.
+fn count_renditions(scenario: &Scenario) -> usize {
+    scenario.media.values().map(|profile| profile.list_renditions().len()).max().unwrap_or(0)
+}
+
+fn summarize_audience(
+    scenario: &Scenario,
+    record: &Record,
+    series: Series,
+    is_selected: impl Fn(&GroupId) -> bool,
+) -> AudienceReport {
+    let audio = merge_groups(record, |id| id.series == Series::ViewerAudio && is_selected(id));
     let is_selected = |id: &GroupId| id.series == series && is_selected(id);
     let group = merge_groups(record, is_selected);
     let resumptions = record.resumptions.iter().filter(|resumption| is_selected(&resumption.group));
     let cut_offs = resumptions.clone().filter(|resumption| is_cut_off(record, resumption));
     let restarts = resumptions.filter(|other| matches!(other.interruption, Interruption::PublisherRestart { .. }));
+    let picture_count = group.steady.counts.video_count;
+    let rendition_counts = (1..=count_renditions(scenario)).zip(group.rendition_counts);
     AudienceReport {
         deliveries: summarize_deliveries(&group),
+        audio: summarize_deliveries(&audio),
+        competing_kbps: divide(group.competing_bytes as f64 * 8e3, group.competing_us as f64),
+        rendition_percent: rendition_counts
+            .filter_map(|(number, count)| Some((number, compute_percent(count, picture_count)?)))
+            .collect(),
+        rendition_switches_per_minute: divide(group.switch_count as f64, picture_count as f64 / PICTURES_PER_MINUTE),
+        false_gap_count: group.false_gap_count,
         join_ms: Distribution::from(&group.join_ms),
         resume_ms: cut_offs.clone().map(|resumption| resumption.resume_ms.into()).collect(),
         video_resume_ms: cut_offs.filter_map(|resumption| resumption.video_resume_ms).map(u64::from).collect(),
@@ -103,14 +124,19 @@ pub(super) fn summarize_viewers(scenario: &Scenario, record: &Record) -> Viewers
         first_stream = streams.end;
         for (rank, stream) in (1..).zip(streams.clone()).filter(|_| broadcast.stream_count > 1) {
             let name = format!("{}-{rank}", broadcast.name);
-            by_stream.entry(name).or_insert_with(|| summarize_audience(record, series, |id| id.stream == stream));
+            by_stream
+                .entry(name)
+                .or_insert_with(|| summarize_audience(scenario, record, series, |id| id.stream == stream));
         }
-        by_stream.insert(broadcast.name.clone(), summarize_audience(record, series, |id| streams.contains(&id.stream)));
+        by_stream.insert(
+            broadcast.name.clone(),
+            summarize_audience(scenario, record, series, |id| streams.contains(&id.stream)),
+        );
     }
     ViewersReport {
-        total: summarize_audience(record, series, |_| true),
+        total: summarize_audience(scenario, record, series, |_| true),
         by_link: split_by_link(scenario, record, series, |link| {
-            summarize_audience(record, series, |id| id.link == link)
+            summarize_audience(scenario, record, series, |id| id.link == link)
         }),
         by_stream,
         timeline: summarize_timeline(scenario, record, series),
@@ -118,9 +144,9 @@ pub(super) fn summarize_viewers(scenario: &Scenario, record: &Record) -> Viewers
     }
 }
 
-fn summarize_parties(record: &Record, is_selected: impl Fn(&GroupId) -> bool) -> CallsReport {
+fn summarize_parties(scenario: &Scenario, record: &Record, is_selected: impl Fn(&GroupId) -> bool) -> CallsReport {
     let video = merge_groups(record, |id| id.series == Series::CallVideo && is_selected(id));
-    let parties = summarize_audience(record, Series::CallAudio, is_selected);
+    let parties = summarize_audience(scenario, record, Series::CallAudio, is_selected);
     CallsReport {
         audio: CallTrackReport { deliveries: parties.deliveries, timeline: Vec::new() },
         video: CallTrackReport { deliveries: summarize_deliveries(&video), timeline: Vec::new() },
@@ -132,12 +158,13 @@ fn summarize_parties(record: &Record, is_selected: impl Fn(&GroupId) -> bool) ->
 }
 
 pub(super) fn summarize_calls(scenario: &Scenario, record: &Record) -> CallsReport {
-    let mut calls = summarize_parties(record, |_| true);
+    let mut calls = summarize_parties(scenario, record, |_| true);
     if scenario.calls.is_some() {
         calls.audio.timeline = summarize_timeline(scenario, record, Series::CallAudio);
         calls.video.timeline = summarize_timeline(scenario, record, Series::CallVideo);
     }
-    calls.by_link =
-        split_by_link(scenario, record, Series::CallAudio, |link| summarize_parties(record, |id| id.link == link));
+    calls.by_link = split_by_link(scenario, record, Series::CallAudio, |link| {
+        summarize_parties(scenario, record, |id| id.link == link)
+    });
     calls
 }

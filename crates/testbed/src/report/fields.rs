@@ -104,6 +104,8 @@ pub struct AudienceReport {
     /// `all` and `steady`.
     #[serde(flatten)]
     pub deliveries: Deliveries,
+    /// The audio track alone.
+    pub audio: Deliveries,
     /// From a viewer's first datagram to its first accepted keyframe.
     pub join_ms: Distribution,
     /// From a relay fault or rebinding that cut a viewer off to its next accepted frame that was sent after it.
@@ -114,6 +116,14 @@ pub struct AudienceReport {
     pub restart_resume_ms: Distribution,
     /// UDP payload bytes sent to the viewers / media bytes due to them, after the ramps.
     pub wire_ratio: Option<f64>,
+    /// What the competing flows of one link delivered together, as a mean over the links.
+    pub competing_kbps: Option<f64>,
+    /// The share of the pictures due in steady time that each rendition supplied, by its number from 1.
+    pub rendition_percent: BTreeMap<usize, f64>,
+    /// The changes of rendition in a minute of one viewer's steady time.
+    pub rendition_switches_per_minute: Option<f64>,
+    /// The gaps that viewers reported although no frame was missing.
+    pub false_gap_count: u64,
 }
 
 /// The `viewers` object.

@@ -9,13 +9,16 @@ mod promises;
 mod text;
 mod usage;
 
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use serde::Serialize;
 use strum::IntoEnumIterator;
 
 pub use self::fields::*;
+pub(crate) use self::text::escape_controls;
 use crate::check::{self, Findings};
 use crate::record::{Check, FAULT_TOLERANCE, Interruption, ProcessRole, Record, RunTime, Schedule, round_up_to_ms};
 use crate::scenario::Scenario;
@@ -128,17 +131,23 @@ impl OutputArgs {
 
     /// Writes the requested files and prints the verdict. Returns exit code 0 if the run passed, and 1 if not.
     pub fn write(&self, report: &Report) -> io::Result<ExitCode> {
-        let write_file = |path: &Path, contents: String| {
-            std::fs::write(path, contents).map_err(|error| io::Error::other(format!("cannot write {path:?}: {error}")))
-        };
-        if let Some(path) = &self.report {
-            write_file(path, serde_json::to_string_pretty(report)? + "\n")?;
-        }
         if let Some(path) = &self.html {
             write_file(path, report.render_html())?;
         }
-        let text = if self.json { serde_json::to_string(report)? + "\n" } else { report.to_string() };
-        io::stdout().lock().write_all(text.as_bytes())?;
-        Ok(if report.is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        self.write_verdict(report, report.is_passed)
     }
+
+    /// Writes `verdict` to the JSON file and prints it. Returns exit code 0 if `is_passed`, and 1 if not.
+    pub fn write_verdict(&self, verdict: &(impl Serialize + Display), is_passed: bool) -> io::Result<ExitCode> {
+        if let Some(path) = &self.report {
+            write_file(path, serde_json::to_string_pretty(verdict)? + "\n")?;
+        }
+        let text = if self.json { serde_json::to_string(verdict)? + "\n" } else { verdict.to_string() };
+        io::stdout().lock().write_all(text.as_bytes())?;
+        Ok(if is_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn write_file(path: &Path, contents: String) -> io::Result<()> {
+    std::fs::write(path, contents).map_err(|error| io::Error::other(format!("cannot write {path:?}: {error}")))
 }

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use super::fields::{DeliveryReport, Distribution, ExpectationReport, Report};
 
 /// Returns `text` with its control characters escaped, since it may quote a scenario file.
-fn escape_controls(text: &str) -> String {
+pub(crate) fn escape_controls(text: &str) -> String {
     let escape = |character: char| match character.is_control() {
         true => character.escape_default().to_string(),
         false => character.to_string(),
@@ -84,12 +84,17 @@ impl Report {
         deliveries.chain(distributions).chain(numbers).chain(shards).collect()
     }
 
-    /// Returns one line for each reason that the run failed.
-    pub fn list_failures(&self) -> Vec<String> {
+    /// Returns one line for each error and each violated promise.
+    pub fn list_violations(&self) -> Vec<String> {
         let promises = self.promises.iter().filter(|promise| promise.status == super::Status::Violated);
         let promises = promises.map(|promise| format!("{}: {}", promise.name, promise.details.join("; ")));
+        self.errors.iter().cloned().chain(promises).map(|line| escape_controls(&line)).collect()
+    }
+
+    /// Returns one line for each reason that the run failed.
+    pub fn list_failures(&self) -> Vec<String> {
         let expectations = self.expectations.iter().filter(|line| !line.is_met).map(ToString::to_string);
-        self.errors.iter().cloned().chain(promises).chain(expectations).map(|line| escape_controls(&line)).collect()
+        self.list_violations().into_iter().chain(expectations).collect()
     }
 }
 

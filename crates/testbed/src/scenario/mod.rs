@@ -16,6 +16,8 @@ pub use event::{Action, Disk, Effect, Event, Selector, Tamper, TamperMode, Targe
 use number::deserialize_integer;
 use serde::Deserialize;
 
+/// The most renditions of one video.
+pub const MAX_RENDITION_COUNT: usize = 7;
 /// The largest scenario file.
 const MAX_FILE_LENGTH: u64 = 1 << 20;
 const DEFAULT_MAX_VIEWERS_PER_THREAD: usize = 50_000;
@@ -103,7 +105,7 @@ impl Cluster {
 }
 
 /// A `[media.NAME]` table.
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MediaProfile {
     /// The audio bitrate, at 50 frames a second. 0 disables audio.
@@ -114,11 +116,47 @@ pub struct MediaProfile {
     pub keyframe_interval_s: f64,
     /// The mean keyframe size divided by the mean delta frame size.
     pub keyframe_size_ratio: f64,
+    /// Whether the encoder makes a keyframe when the sender asks for one.
+    pub obeys_keyframe_requests: bool,
+    /// The renditions of the video, lowest first. They replace `video_kbps` and `keyframe_interval_s`.
+    pub renditions: Vec<Rendition>,
+}
+
+/// One encoding of a video.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rendition {
+    /// The bitrate.
+    pub kbps: f64,
+    /// The time between keyframes that nobody requested.
+    #[serde(default = "get_default_keyframe_interval_s")]
+    pub keyframe_interval_s: f64,
+}
+
+fn get_default_keyframe_interval_s() -> f64 {
+    2.0
+}
+
+impl MediaProfile {
+    /// Returns the renditions of the video, lowest first. `video_kbps` gives one.
+    pub fn list_renditions(&self) -> Vec<Rendition> {
+        if self.video_kbps > 0.0 {
+            return vec![Rendition { kbps: self.video_kbps, keyframe_interval_s: self.keyframe_interval_s }];
+        }
+        self.renditions.clone()
+    }
 }
 
 impl Default for MediaProfile {
     fn default() -> Self {
-        Self { audio_kbps: 0.0, video_kbps: 0.0, keyframe_interval_s: 2.0, keyframe_size_ratio: 8.0 }
+        Self {
+            audio_kbps: 0.0,
+            video_kbps: 0.0,
+            keyframe_interval_s: get_default_keyframe_interval_s(),
+            keyframe_size_ratio: 8.0,
+            obeys_keyframe_requests: true,
+            renditions: Vec::new(),
+        }
     }
 }
 
@@ -134,11 +172,13 @@ pub struct Network {
     pub clients: BTreeMap<String, f64>,
     /// Whether the sockets of viewers and call parties use UDP receive offload.
     pub client_gro: bool,
+    /// The rate of one queue for all that a relay sends. 0 is unlimited.
+    pub relay_egress_kbps: f64,
 }
 
 impl Default for Network {
     fn default() -> Self {
-        Self { backbone: None, publisher: None, clients: BTreeMap::new(), client_gro: true }
+        Self { backbone: None, publisher: None, clients: BTreeMap::new(), client_gro: true, relay_egress_kbps: 0.0 }
     }
 }
 
@@ -165,12 +205,15 @@ pub struct Broadcast {
     /// The Poisson rate of joins after the ramp.
     #[serde(default)]
     pub joins_per_s: f64,
-    /// The Poisson rate of voluntary departures after the ramp. Half of them send no goodbye.
+    /// The Poisson rate of voluntary departures after the ramp. Half of them are crashes.
     #[serde(default)]
     pub leaves_per_s: f64,
     /// The Poisson rate of removals after the ramp.
     #[serde(default)]
     pub removals_per_s: f64,
+    /// The removals that the roster holds before the run, split over the streams like the viewers.
+    #[serde(default, deserialize_with = "deserialize_integer")]
+    pub earlier_removal_count: u32,
 }
 
 /// The `[calls]` table.
@@ -257,6 +300,7 @@ impl Scenario {
     /// Makes the links of `[network]` clean. Clients keep their groups in the report, and `set_link` events still apply
     /// their profiles unless `[network]` uses the same ones.
     pub fn clear_base_links(&mut self) {
+        self.network.relay_egress_kbps = 0.0;
         let network = &self.network;
         for name in network.backbone.iter().chain(&network.publisher).chain(network.clients.keys()) {
             self.links.insert(name.clone(), LinkProfile::default());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Action, Broadcast, Calls, Effect, Event, MediaProfile, Scenario, Selector, Target};
+use super::{Action, Broadcast, Calls, Effect, Event, MAX_RENDITION_COUNT, MediaProfile, Scenario, Selector, Target};
 
 /// The longest run: a day.
 pub const MAX_DURATION_S: f64 = 86_400.0;
@@ -11,6 +11,7 @@ const MAX_CLIENT_COUNT: f64 = 10e6;
 const MAX_STREAM_COUNT: f64 = 5000.0;
 const MAX_RELAY_COUNT: f64 = 2000.0;
 const MAX_ROSTER_COUNT: f64 = 9.0;
+const MAX_EARLIER_REMOVAL_COUNT: f64 = 5e6;
 
 pub fn check_range(key: &str, value: impl Into<f64>, minimum: f64, maximum: f64) -> Result<(), String> {
     let value = value.into();
@@ -67,6 +68,9 @@ pub fn validate_scenario(scenario: &Scenario) -> Result<(), String> {
         }
     }
     let stream_count: f64 = scenario.broadcasts.iter().map(|broadcast| f64::from(broadcast.stream_count)).sum();
+    let removal_count: f64 =
+        scenario.broadcasts.iter().map(|broadcast| f64::from(broadcast.earlier_removal_count)).sum();
+    check_range("the total earlier_removal_count", removal_count, 0.0, MAX_EARLIER_REMOVAL_COUNT)?;
     check_range("the total stream_count", stream_count, 0.0, MAX_STREAM_COUNT)?;
     check_range("the number of joins and calls in the run", estimate_client_count(scenario), 0.0, MAX_CLIENT_COUNT)
 }
@@ -92,11 +96,20 @@ fn validate_media(profile: &MediaProfile) -> Result<(), String> {
             check_range(key, kbps, minimum, maximum).map_err(|message| format!("{message}, or 0"))?;
         }
     }
-    if profile.audio_kbps == 0.0 && profile.video_kbps == 0.0 {
+    if profile.video_kbps > 0.0 && !profile.renditions.is_empty() {
+        return Err("video_kbps and renditions exclude each other".to_owned());
+    }
+    let renditions = profile.list_renditions();
+    if profile.audio_kbps == 0.0 && renditions.is_empty() {
         return Err("audio_kbps and video_kbps are both 0".to_owned());
     }
-    if profile.video_kbps > 0.0 {
-        check_range("keyframe_interval_s", profile.keyframe_interval_s, 0.03, 600.0)?;
+    check_range("the number of renditions", renditions.len() as f64, 0.0, MAX_RENDITION_COUNT as f64)?;
+    if !renditions.is_sorted_by(|lower, higher| lower.kbps < higher.kbps) {
+        return Err("renditions must be in ascending order of kbps".to_owned());
+    }
+    for rendition in renditions {
+        check_range("kbps", rendition.kbps, 20.0, 50e3)?;
+        check_range("keyframe_interval_s", rendition.keyframe_interval_s, 0.03, 600.0)?;
         check_range("keyframe_size_ratio", profile.keyframe_size_ratio, 1.0, 1000.0)?;
     }
     Ok(())
@@ -104,6 +117,7 @@ fn validate_media(profile: &MediaProfile) -> Result<(), String> {
 
 fn validate_network(scenario: &Scenario) -> Result<(), String> {
     let network = &scenario.network;
+    check_range("network.relay_egress_kbps", network.relay_egress_kbps, 0.0, 1e9)?;
     for (key, name) in [("network.backbone", &network.backbone), ("network.publisher", &network.publisher)] {
         name.iter().try_for_each(|name| check_reference(key, name, "link", &scenario.links))?;
     }

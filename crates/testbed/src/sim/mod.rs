@@ -4,10 +4,11 @@
 //! measures protocols and not CPU cost.
 
 mod bottleneck;
-mod hazards;
+mod fault_config;
 mod network;
 mod process;
 mod random;
+mod sweep;
 mod world;
 
 use std::io::{self, Write};
@@ -19,8 +20,9 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 
 pub use self::bottleneck::{Bottleneck, BottleneckScope, OfferedLoad};
-pub use self::hazards::{ControlFaultPeriod, Hazards};
+pub use self::fault_config::{ControlFaultPeriod, FaultConfig};
 pub use self::random::RandomSchedule;
+pub use self::sweep::{BoundSummary, Sweep, sweep_seeds};
 use crate::bench::convert_result;
 use crate::record::RunTime;
 use crate::report::{OutputArgs, Report};
@@ -29,6 +31,7 @@ use crate::scenario::Scenario;
 const EXAMPLES: &str = "\
 Examples:
   blindrelay sim scenarios/key-faults.toml --report report.json --html report.html
+  blindrelay sim scenarios/far-links.toml --seeds 20    # promises on every seed, bounds on nine of ten
   blindrelay sim --random 2000             # seeds 0 to 1999, on all cores
   blindrelay sim --random 1 --seed 1234    # one schedule again, with its scenario and report
 
@@ -43,9 +46,15 @@ pub struct SimArgs {
     scenario: Option<PathBuf>,
     #[command(flatten)]
     output: OutputArgs,
-    /// Use this seed instead of the scenario's. With --random, the first of consecutive seeds [default: 0]
+    /// Use this seed instead of the scenario's. With --seeds or --random, the first of consecutive seeds
     #[arg(long, value_parser = clap::value_parser!(u64).range(..1 << 53))]
     seed: Option<u64>,
+    /// Run this many consecutive seeds. Every promise must hold on all of them, and each expected bound on nine of ten
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["random", "html"], value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    seeds: Option<u32>,
+    /// Run this many simulations at a time [default: one for each core]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    jobs: Option<u16>,
     /// Scale the initial audience to this many viewers
     #[arg(long, value_name = "COUNT", conflicts_with = "random")]
     viewers: Option<u32>,
@@ -61,15 +70,15 @@ pub struct Simulation {
     pub report: Report,
     /// A hash of the time, addresses and bytes of every datagram.
     pub history_digest: u64,
-    /// The load on [`Hazards::bottleneck`] in each second.
+    /// The load on [`FaultConfig::bottleneck`] in each second.
     pub offered_loads: Vec<OfferedLoad>,
     /// For each call party, the time and the bits per second of its `Bitrate` events.
     pub call_bitrates: Vec<Vec<(RunTime, u64)>>,
 }
 
-/// Runs the validated `scenario` with `hazards`.
-pub fn simulate(scenario: &Scenario, hazards: &Hazards) -> Simulation {
-    let wire = world::World::new(scenario, hazards).run();
+/// Runs the validated `scenario` with `fault_config`.
+pub fn simulate(scenario: &Scenario, fault_config: &FaultConfig) -> Simulation {
+    let wire = world::World::new(scenario, fault_config).run();
     Simulation {
         report: Report::new(scenario, &wire.record),
         history_digest: wire.get_digest(),
@@ -82,7 +91,7 @@ pub fn simulate(scenario: &Scenario, hazards: &Hazards) -> Simulation {
 pub fn simulate_random(seed: u64) -> Simulation {
     let schedule = RandomSchedule::generate(seed);
     let scenario = Scenario::parse(&schedule.scenario_text).expect("a random scenario is valid");
-    let mut simulation = simulate(&scenario, &schedule.hazards);
+    let mut simulation = simulate(&scenario, &schedule.fault_config);
     let report = &mut simulation.report;
     report.errors.extend(random::list_stalls(report));
     report.is_passed &= report.errors.is_empty();
@@ -121,24 +130,29 @@ fn run_batch(first_seed: u64, count: u64) -> io::Result<ExitCode> {
 fn run_command(arguments: &SimArgs) -> anyhow::Result<ExitCode> {
     let (output, first_seed) = (&arguments.output, arguments.seed.unwrap_or(0));
     output.check_paths()?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.jobs.map_or(0, usize::from)).build()?;
     let mut details: Box<dyn Write> = if output.json { Box::new(io::stderr()) } else { Box::new(io::stdout()) };
     let simulation = match (&arguments.scenario, arguments.random) {
         (Some(path), _) => {
             let mut scenario = Scenario::load(path)?;
             scenario.seed = arguments.seed.unwrap_or(scenario.seed);
             arguments.viewers.map(|count| scenario.set_viewer_count(count)).transpose()?;
-            simulate(&scenario, &Hazards::default())
+            if let Some(seed_count) = arguments.seeds {
+                let sweep = pool.install(|| sweep_seeds(&scenario, seed_count as usize));
+                return Ok(output.write_verdict(&sweep, sweep.is_passed)?);
+            }
+            simulate(&scenario, &FaultConfig::default())
         }
         (None, Some(count @ 2..)) => {
             anyhow::ensure!(
                 output.report.is_none() && output.html.is_none() && !output.json,
                 "--report, --html and --json need --random 1"
             );
-            return Ok(run_batch(first_seed, count.into())?);
+            return Ok(pool.install(|| run_batch(first_seed, count.into()))?);
         }
         (None, _) => {
             let schedule = RandomSchedule::generate(first_seed);
-            writeln!(details, "{}\n# {:?}\n", schedule.scenario_text, schedule.hazards)?;
+            writeln!(details, "{}\n# {:?}\n", schedule.scenario_text, schedule.fault_config)?;
             simulate_random(first_seed)
         }
     };

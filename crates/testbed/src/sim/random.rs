@@ -1,4 +1,4 @@
-//! Small random scenarios with dense faults. One seed gives one scenario file and one set of hazards.
+//! Small random scenarios with dense faults. One seed gives one scenario file and one `FaultConfig`.
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::hazards::{ControlFaultPeriod, Hazards};
+use super::fault_config::{ControlFaultPeriod, FaultConfig};
 use crate::plan::create_generator;
 use crate::report::{Report, TimelineEntry};
 use crate::tamper::ControlFault;
@@ -25,7 +25,7 @@ pub struct RandomSchedule {
     /// The text of the scenario.
     pub scenario_text: String,
     /// The other faults.
-    pub hazards: Hazards,
+    pub fault_config: FaultConfig,
 }
 
 struct Builder {
@@ -148,7 +148,7 @@ impl Builder {
         )
     }
 
-    fn draw_hazards(&mut self) -> Hazards {
+    fn draw_fault_config(&mut self) -> FaultConfig {
         let mut control_faults = Vec::new();
         for _ in 0..self.choose(&[0, 0, 1, 2]) {
             let start_s = self.draw_seconds(FAULT_START_RANGE);
@@ -162,7 +162,7 @@ impl Builder {
                 fault: ControlFault { drop_percent, alter_percent, replay_percent },
             });
         }
-        Hazards {
+        FaultConfig {
             bottleneck: None,
             second_publisher_start: None,
             max_drift_ppm: self.choose(&[0, 100, 500]),
@@ -184,7 +184,7 @@ impl RandomSchedule {
         let mut damaged_disk_count = 0;
         (0..builder.generator.random_range(1..=6)).for_each(|_| builder.add_fault(&mut damaged_disk_count));
         (0..builder.generator.random_range(1..=4)).for_each(|_| builder.add_churn());
-        let hazards = builder.draw_hazards();
+        let fault_config = builder.draw_fault_config();
         let duration_s = (builder.last_end_s + RECOVERY_S + FINAL_S).ceil();
         let links = [builder.draw_link("server"), builder.draw_link("client")].join("\n");
         let (relay_thread_count, video_kbps) = (builder.choose(&[1, 1, 2]), builder.choose(&[0, 60, 60, 200]));
@@ -226,7 +226,7 @@ ramp_s = 1
 {calls}"#,
             events = builder.events,
         );
-        Self { scenario_text, hazards }
+        Self { scenario_text, fault_config }
     }
 }
 

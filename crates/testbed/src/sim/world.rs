@@ -12,7 +12,7 @@ use blindrelay_proto::{Entropy, Instant, Now, Outbox, UnixTime};
 use blindrelay_roster::MemoryStorage;
 
 use super::bottleneck::SharedQueue;
-use super::hazards::{Hazards, SkewedClocks};
+use super::fault_config::{FaultConfig, SkewedClocks};
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
 use super::process::{Process, Relay, Roster, Traffic};
 use crate::actor::{Clocks, Colluder, Context, Credentials, Generator, ServerActor, Share};
@@ -30,7 +30,7 @@ const FIRST_UNIX_TIME: u64 = 1_893_456_000;
 const MIN_STEP_INTERVAL: Duration = Duration::from_micros(20);
 /// A paused process queues this many batches, as a socket's receive buffer would.
 const MAX_PAUSED_BATCH_COUNT: usize = 2000;
-/// Relay load and hazards are updated at this interval.
+/// Relay load and control faults are updated at this interval.
 const TICK: Duration = Duration::from_millis(250);
 
 struct Slot {
@@ -43,7 +43,7 @@ struct Slot {
 
 pub(super) struct World<'a> {
     context: Arc<Context>,
-    hazards: &'a Hazards,
+    fault_config: &'a FaultConfig,
     now: Now,
     entropy: Entropy,
     fault_scheduler: FaultScheduler,
@@ -67,24 +67,29 @@ fn get_now(instant: Instant) -> Now {
 }
 
 impl<'a> World<'a> {
-    pub fn new(scenario: &Scenario, hazards: &'a Hazards) -> Self {
+    pub fn new(scenario: &Scenario, fault_config: &'a FaultConfig) -> Self {
         let (seed, cluster) = (scenario.seed, &scenario.cluster);
         let topology = Topology {
             relays: (0..cluster.relay_count).map(get_server_address).collect(),
             rosters: (0..cluster.roster_count).map(|index| get_server_address(cluster.relay_count + index)).collect(),
             zone_count: cluster.zone_count,
         };
-        let Hazards { max_drift_ppm, max_wall_step, .. } = *hazards;
-        let is_skewed = max_drift_ppm > 0 || !max_wall_step.is_zero();
-        let clocks =
-            is_skewed.then(|| Arc::new(SkewedClocks { seed, max_drift_ppm, max_wall_step }) as Arc<dyn Clocks>);
+        let FaultConfig { max_drift_ppm, max_wall_step, .. } = *fault_config;
+        let plan = Plan::new(scenario.clone());
+        let has_clock_rates = scenario.links.values().any(|link| link.clock_rate_percent > 0.0);
+        let is_skewed = has_clock_rates || max_drift_ppm > 0 || !max_wall_step.is_zero();
+        let clocks = is_skewed.then(|| {
+            Arc::new(SkewedClocks { seed, max_drift_ppm, max_wall_step, plan: plan.clone() }) as Arc<dyn Clocks>
+        });
         let mut wire = Wire::default();
-        wire.shared_queue = hazards.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
-        let (plan, deployment) = (Plan::new(scenario.clone()), Deployment::new(topology, seed));
+        wire.shared_queue =
+            fault_config.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
+        let deployment = Deployment::new(topology, seed);
+        let disk = MemoryStorage::from(deployment.create_roster_history(&plan));
         Self {
             fault_scheduler: FaultScheduler::new(&plan),
             context: Arc::new(Context { plan, deployment, origin: START + WARM_UP, clocks }),
-            hazards,
+            fault_config,
             now: get_now(START),
             entropy: Entropy::from_seed(seed),
             wire,
@@ -93,7 +98,7 @@ impl<'a> World<'a> {
             timers: BinaryHeap::new(),
             members: BTreeMap::new(),
             colluders: BTreeMap::new(),
-            disks: (0..cluster.roster_count).map(|_| Rc::default()).collect(),
+            disks: (0..cluster.roster_count).map(|_| Rc::new(RefCell::new(disk.clone()))).collect(),
             disk_copies: BTreeMap::new(),
             traffic: Traffic::default(),
             viewer_counts: vec![0; cluster.relay_count as usize],
@@ -111,7 +116,7 @@ impl<'a> World<'a> {
         self.insert_process(clients);
 
         let end = context.origin + context.plan.scenario.get_duration();
-        let mut second_publisher_start = self.hazards.second_publisher_start.map(|time| context.origin + time);
+        let mut second_publisher_start = self.fault_config.second_publisher_start.map(|time| context.origin + time);
         let mut next_tick = context.origin;
         while self.now.instant < end {
             let step_time = self.fault_scheduler.poll_timeout().map(|time| context.origin + time);
@@ -266,7 +271,7 @@ impl<'a> World<'a> {
             slot.process.finish(self.now, &mut self.wire.record);
         }
         self.colluders.remove(&id).into_iter().flatten().for_each(|id| self.slots[id] = None);
-        if let (Member::Roster(index), true) = (member, self.hazards.is_kill_power_loss) {
+        if let (Member::Roster(index), true) = (member, self.fault_config.is_kill_power_loss) {
             self.disks[index as usize].borrow_mut().drop_unsynced();
         }
     }
@@ -325,9 +330,9 @@ impl<'a> World<'a> {
         }
     }
 
-    /// Samples the load of each running relay, applies its hazards, and notices the end of its draining.
+    /// Samples the load of each running relay, applies its control faults, and notices the end of its draining.
     fn observe_relays(&mut self) {
-        let (context, hazards, now) = (self.context.clone(), self.hazards, self.now);
+        let (context, fault_config, now) = (self.context.clone(), self.fault_config, self.now);
         let time = context.get_elapsed(now);
         for index in 0..self.viewer_counts.len() {
             let member = Member::Relay(index as u32);
@@ -335,8 +340,10 @@ impl<'a> World<'a> {
                 self.viewer_counts[index] = 0;
                 continue;
             };
-            let period = hazards.control_faults.iter().find(|it| it.relay == index as u32 && it.period.contains(&time));
-            let taps = relay.workers.iter().filter_map(ServerActor::tap).filter(|_| !hazards.control_faults.is_empty());
+            let period =
+                fault_config.control_faults.iter().find(|it| it.relay == index as u32 && it.period.contains(&time));
+            let taps =
+                relay.workers.iter().filter_map(ServerActor::tap).filter(|_| !fault_config.control_faults.is_empty());
             taps.for_each(|tap| tap.set_control_fault(period.map(|period| period.fault)));
             let (sample, has_exited) = (relay.take_sample(&context, now), relay.has_exited(now));
             self.viewer_counts[index] = sample.viewer_count;
@@ -351,7 +358,7 @@ impl<'a> World<'a> {
     fn finish(mut self) -> Wire {
         let record = &mut self.wire.record;
         self.slots.drain(..).flatten().for_each(|slot| slot.process.finish(self.now, record));
-        if !self.hazards.control_faults.is_empty() {
+        if !self.fault_config.control_faults.is_empty() {
             record.availability_exemption = Some("a relay manipulated control messages".to_owned());
         }
         search_traffic(&self.context.plan.scenario, &self.traffic, record);

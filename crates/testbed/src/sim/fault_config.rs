@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::Bottleneck;
 use crate::actor::Clocks;
-use crate::plan::Member;
+use crate::plan::{Member, Plan};
 use crate::tamper::ControlFault;
 
 const MILLION: i128 = 1_000_000;
@@ -33,7 +33,7 @@ pub struct ControlFaultPeriod {
 
 /// The simulator's own faults. The default has none.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Hazards {
+pub struct FaultConfig {
     /// Each node's monotonic clock has its own origin, and runs fast or slow by up to this rate.
     pub max_drift_ppm: u32,
     /// Each node's wall clock repeatedly steps to a value that is wrong by up to this much, in either direction.
@@ -53,6 +53,8 @@ pub(super) struct SkewedClocks {
     pub seed: u64,
     pub max_drift_ppm: u32,
     pub max_wall_step: Duration,
+    /// Gives each client's `clock_rate_percent`.
+    pub plan: Plan,
 }
 
 impl SkewedClocks {
@@ -63,7 +65,10 @@ impl SkewedClocks {
     /// Returns the monotonic clock's reading at the true time 0, its microseconds per true second, and the period of
     /// the wall clock's steps.
     fn get_parameters(&self, member: Member) -> (u64, i128, u64) {
-        let (mut generator, max_drift) = (self.create_generator(member, 0), i64::from(self.max_drift_ppm));
+        let mut generator = self.create_generator(member, 0);
+        let link = self.plan.get_link_profile(self.plan.get_base_link(member));
+        let link_drift_ppm = if member.is_server() { 0 } else { (link.clock_rate_percent * 1e4) as i64 };
+        let max_drift = link_drift_ppm.max(self.max_drift_ppm.into());
         let rate = MILLION + i128::from(generator.random_range(-max_drift..=max_drift));
         (generator.random_range(0..MAX_OFFSET_US), rate, generator.random_range(1_000_000..MAX_STEP_PERIOD_US))
     }
