@@ -19,6 +19,7 @@ pub mod noise;
 pub mod signed;
 pub mod stream;
 pub mod time;
+pub mod timeouts;
 pub mod update_cache;
 
 pub use access::{Invite, ViewerAccess};

@@ -65,7 +65,9 @@ impl RelayMonitor {
     pub fn handle_source_lost(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
         if self.source_lost_since.is_none() {
             self.source_lost_since = Some(now);
-            connection.selector.extend_stall_timeout(now, link);
+            if connection.get_healthy_links(now).contains(&link) {
+                connection.selector.extend_stall_timeout(now, link);
+            }
         }
     }
 
