@@ -78,7 +78,7 @@ impl Fixture {
             };
             ViewerAccess {
                 organization: organization.public().signing,
-                bootstrap: vec![relays[usize::from(index)].1],
+                bootstrap: vec![relays[usize::from(index)].1].into(),
                 ticket: administrator.sign(ticket),
                 identity,
             }
@@ -104,15 +104,16 @@ impl Fixture {
 fn create_manifest(relays: &[(Identity, Contact)], roster: &[(Identity, Contact)]) -> Manifest {
     let to_entry = |(identity, contact): &(Identity, Contact)| RosterEntry {
         contact: *contact,
+        alternatives: Vec::new(),
         signing_key: identity.public().signing,
     };
     let to_relay_entry =
-        |RosterEntry { contact, signing_key }| RelayEntry { contact, signing_key, zone: "west".into() };
+        |RosterEntry { contact, signing_key, .. }| RelayEntry::new(contact, signing_key, "west".into());
     Manifest {
         version: 1,
         expiry: EXPIRY,
         relays: relays.iter().map(to_entry).map(to_relay_entry).collect(),
         roster: roster.iter().map(to_entry).collect(),
-        revoked: Vec::new(),
+        ..Manifest::default()
     }
 }

@@ -49,6 +49,7 @@ pub fn get_role_name(role: Role) -> &'static str {
         Role::Administrator => "administrator",
         Role::Publisher(_) => "publisher",
         Role::Reporter => "reporter",
+        Role::Monitor => "monitor",
     }
 }
 

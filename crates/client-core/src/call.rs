@@ -138,7 +138,7 @@ impl CallNode {
         let membership =
             Membership { stream, admission: Admission::Pass(pass.clone()), identity, profile: MediaProfile::Call };
         let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
-        connection.select_ranked_relays(&bootstrap);
+        connection.select_ranked_relays(&bootstrap.list_contacts());
         let mut node = Self::new(connection, session, Some(pass), now.instant);
         if let Err(error) = validity {
             node.end(now.instant, CallEnd::Refused(error));

@@ -10,10 +10,18 @@ pub mod store;
 pub use admin::Admin;
 pub use blindrelay_client_core as node;
 pub use blindrelay_e2ee::{Frame, Position, ReceivedFrame, SafetyCode, SealError, SenderStats};
+pub use blindrelay_net::impairment::ProfileError;
 pub use blindrelay_net::{LinkProfile, get_now};
-pub use blindrelay_proto::{Counters, Invite, Signer, Track, Trust, ViewerAccess};
+pub use blindrelay_proto::{
+    Bootstrap, BootstrapRelay, Contact, Counters, Credential, Delegated, Entropy, ExchangeKey, Gateway, HostName,
+    Identity, Incarnation, Instant, Invite, InviteId, Manifest, ManifestHash, ManifestId, Node, NodeEndpoint, Now,
+    Outbox, Pass, PublicIdentity, Reachable, RelayEntry, Role, RosterEntry, Serial, Signed, Signer, StreamId,
+    SubscriberId, Ticket, Track, Trust, TrustError, UnixTime, VerifyingKey, ViewerAccess,
+};
+pub use bytes::Bytes;
 pub use node::{
     CallEnd, CallEvent, CallState, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, ViewerConfig,
     ViewerEnd, ViewerEvent, ViewerState,
 };
 pub use sdk::{Call, Error, NetworkOptions, Publisher, Viewer};
+pub use zeroize::Zeroizing;

@@ -1,26 +1,30 @@
-//! Opens a committed sample of each stored format, so that a change of format cannot go unnoticed.
+//! Opens a committed sample of each version of each stored format, so that a change of format cannot go unnoticed.
 //!
-//! The samples belong to one organization whose keys are public and protect nothing.
+//! The samples belong to organizations whose keys are public and protect nothing. The release 0.1.0 wrote those of
+//! version 1.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use blindrelay_client::store::{
-    CredentialFile, CredentialList, Envelope, InviteList, KeylessTicket, Kind, ManifestFile, OrganizationKey,
-    PrivateKey, Record, SubscriberList, read_text,
+    CredentialFile, CredentialList, Envelope, FormatError, InviteList, Kind, ManifestFile, OrganizationKey, PrivateKey,
+    Record, SubscriberList, TicketFile, read_text,
 };
-use blindrelay_proto::{Invite, PublicIdentity, Role, SubscriberId, Trust, UnixTime, ViewerAccess};
+use blindrelay_client::{Invite, PublicIdentity, Role, SubscriberId, Trust, UnixTime, ViewerAccess};
 use strum::IntoEnumIterator;
 
-const SAMPLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples");
 /// A time before any sample's expiry.
 const WALL: UnixTime = UnixTime(0);
 
-/// Opens the sample of `T`, and checks that it encodes to the same text.
+fn get_sample_path(version: u32, name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/version-{version}/{name}"))
+}
+
+/// Opens the version 1 sample of `T`, and returns it after a migration to the current version.
 fn load_sample<T: Record>() -> T {
-    let path = Path::new(SAMPLE_DIRECTORY).join(T::KIND.to_string());
-    let record = T::load(&path).unwrap();
-    assert_eq!(*record.to_text(), read_text(&path).unwrap().trim());
-    record
+    let path = get_sample_path(1, &T::KIND.to_string());
+    let text = T::load(&path).unwrap().to_text();
+    assert_eq!(*text == read_text(&path).unwrap().trim(), T::KIND.get_version() == 1);
+    T::from_text(&text).unwrap()
 }
 
 fn load_trust() -> Trust {
@@ -30,7 +34,7 @@ fn load_trust() -> Trust {
 #[test]
 fn every_kind_has_a_sample() {
     for kind in Kind::iter() {
-        assert_eq!(Envelope::load(&Path::new(SAMPLE_DIRECTORY).join(kind.to_string())).unwrap().kind(), kind);
+        assert_eq!(Envelope::load(&get_sample_path(1, &kind.to_string())).unwrap().kind(), kind);
     }
 }
 
@@ -38,7 +42,7 @@ fn every_kind_has_a_sample() {
 fn operator_samples_open() {
     let (key, trust) = (load_sample::<OrganizationKey>(), load_trust());
     assert_eq!(*trust.organization(), key.public_key());
-    let encrypted = Envelope::load(&Path::new(SAMPLE_DIRECTORY).join("organization-key-encrypted")).unwrap();
+    let encrypted = Envelope::load(&get_sample_path(1, "organization-key-encrypted")).unwrap();
     assert_eq!(encrypted.open::<OrganizationKey>(Some("sample")).unwrap().to_text(), key.to_text());
 
     let relay = &trust.manifest().unwrap().relays[0];
@@ -58,7 +62,13 @@ fn subscriber_samples_open() {
     assert_eq!(ticket.subscriber, SubscriberId::for_name(&name_key, "ada@example.org"));
     assert_eq!((ticket.channel, ticket.expiry), (list.get_channel(), list.entries["ada@example.org"].expiry));
     assert_eq!(ticket.identity, *access.identity.public());
-    assert!(load_sample::<KeylessTicket>().into_access(load_sample::<PrivateKey>().0).is_some());
+    assert!(!access.bootstrap.relays.is_empty());
+
+    let keyless = TicketFile::load(get_sample_path(1, "keyless-ticket")).unwrap();
+    assert_eq!(ViewerAccess::from_text(&keyless.to_text()).unwrap_err(), FormatError::KeyRequired);
+    assert_eq!(keyless.clone().into_access(Some(access.identity)).unwrap_err(), FormatError::KeyIncorrect);
+    let access = keyless.into_access(Some(load_sample::<PrivateKey>().0)).unwrap();
+    assert!(load_trust().verify(&access.ticket, WALL).is_ok());
 }
 
 #[test]

@@ -1,26 +1,167 @@
-//! Everything that a viewer or a source needs to connect. Both records contain secrets.
+//! Everything that a viewer or a source needs to connect. These records contain secrets.
 
+use std::collections::BTreeMap;
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::codec::decode;
 use crate::credential::{Delegated, Pass, Ticket};
+use crate::endpoint::{Contact, HostName, NodeEndpoint, Reachable, implement_reachable};
+use crate::entropy::Entropy;
+use crate::id::StreamId;
 use crate::identity::{Identity, VerifyingKey};
-use crate::manifest::Contact;
+use crate::manifest::{Manifest, RelayEntry};
+use crate::text::{FormatError, Kind};
 
-/// The number of relays that a ticket or invite lists.
-pub const BOOTSTRAP_RELAY_COUNT: usize = 6;
+/// The number of relays that a ticket or invite lists, if the manifest has that many.
+pub const BOOTSTRAP_RELAY_COUNT: usize = 12;
 
-/// A ticket with its secret and the relays to start from.
+/// A relay in a ticket or invite.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BootstrapRelay {
+    /// The link key and the first address.
+    pub contact: Contact,
+    /// Further addresses, DNS names and gateways.
+    pub alternatives: Vec<NodeEndpoint>,
+    /// The relay's zone; empty if zones are not used or not known.
+    pub zone: String,
+}
+
+implement_reachable!(BootstrapRelay);
+
+impl From<&RelayEntry> for BootstrapRelay {
+    fn from(relay: &RelayEntry) -> Self {
+        Self { contact: relay.contact, alternatives: relay.alternatives.clone(), zone: relay.zone.clone() }
+    }
+}
+
+/// Where a client without a manifest starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bootstrap {
+    /// Relays to try until one of them supplies the manifest.
+    pub relays: Vec<BootstrapRelay>,
+    /// [`Manifest::bootstrap_names`], for when none of the relays answers.
+    pub names: Vec<HostName>,
+}
+
+impl Bootstrap {
+    /// Draws the relays of a ticket at random, so that first joins spread over all, and evenly from all zones.
+    pub fn for_ticket(manifest: &Manifest, entropy: &mut Entropy) -> Self {
+        let mut relays: Vec<_> = manifest.relays.iter().collect();
+        relays.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(entropy.generate_u64()));
+        let mut zone_counts = BTreeMap::new();
+        let mut get_index_in_zone = |zone| *zone_counts.entry(zone).and_modify(|count| *count += 1).or_insert(0_usize);
+        relays.sort_by_cached_key(|relay| get_index_in_zone(&relay.zone));
+        Self::select(manifest, &relays)
+    }
+
+    /// Takes the relays of an invite: those that rank best for `line`, best first.
+    pub fn for_invite(manifest: &Manifest, line: &StreamId) -> Self {
+        Self::select(manifest, &manifest.rank_relays(line))
+    }
+
+    /// Takes the first of `candidates`, and for each address family or gateway that they lack, the next that has it.
+    fn select(manifest: &Manifest, candidates: &[&RelayEntry]) -> Self {
+        let (first, others) = candidates.split_at(candidates.len().min(BOOTSTRAP_RELAY_COUNT));
+        let mut selected = first.to_vec();
+        let capabilities: [fn(&RelayEntry) -> bool; 3] = [
+            |relay| relay.list_contacts().any(|contact| contact.address.is_ipv4()),
+            |relay| relay.list_contacts().any(|contact| contact.address.is_ipv6()),
+            |relay| relay.list_gateways().next().is_some(),
+        ];
+        for has_capability in capabilities {
+            if !selected.iter().any(|relay| has_capability(relay)) {
+                selected.extend(others.iter().find(|relay| has_capability(relay)));
+            }
+        }
+        Self { relays: selected.into_iter().map(Into::into).collect(), names: manifest.bootstrap_names.clone() }
+    }
+
+    /// Returns a contact for each UDP address of each relay, in order.
+    pub fn list_contacts(&self) -> Vec<Contact> {
+        self.relays.iter().flat_map(Reachable::list_contacts).collect()
+    }
+}
+
+/// Lists relays that have one address and no zone, as format version 1 does.
+impl From<Vec<Contact>> for Bootstrap {
+    fn from(contacts: Vec<Contact>) -> Self {
+        let create_relay = |contact| BootstrapRelay { contact, alternatives: Vec::new(), zone: String::new() };
+        Self { relays: contacts.into_iter().map(create_relay).collect(), names: Vec::new() }
+    }
+}
+
+/// A ticket as it is stored and mailed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TicketFile {
+    /// The organization's key.
+    pub organization: VerifyingKey,
+    /// The relays to start from.
+    pub bootstrap: Bootstrap,
+    /// The signed ticket.
+    pub ticket: Delegated<Ticket>,
+    /// The secret of the ticket's identity, unless the subscriber brought their own key.
+    pub identity: Option<Identity>,
+}
+
+impl TicketFile {
+    /// Decodes the `body` of a text record of `kind` and format `version`.
+    pub fn decode_body(kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
+        let (organization, contacts, ticket, identity): (_, Vec<Contact>, _, _) = match (kind, version) {
+            (Kind::Ticket, 1) => {
+                let (organization, contacts, ticket, identity) = decode(body)?;
+                (organization, contacts, ticket, Some(identity))
+            }
+            (Kind::KeylessTicket, _) => {
+                let (organization, contacts, ticket) = decode(body)?;
+                (organization, contacts, ticket, None)
+            }
+            (Kind::Ticket, _) => return Ok(decode(body)?),
+            (found, _) => return Err(FormatError::Kind { expected: Kind::Ticket, found }),
+        };
+        Ok(Self { organization, bootstrap: contacts.into(), ticket, identity })
+    }
+
+    /// Combines the ticket with its own secret, or else with `own_key`.
+    pub fn into_access(self, own_key: Option<Identity>) -> Result<ViewerAccess, FormatError> {
+        let Self { organization, bootstrap, ticket, identity } = self;
+        let identity = identity.or(own_key).ok_or(FormatError::KeyRequired)?;
+        if ticket.get_unverified().identity != *identity.public() {
+            return Err(FormatError::KeyIncorrect);
+        }
+        Ok(ViewerAccess { organization, bootstrap, ticket, identity })
+    }
+}
+
+/// A ticket with its secret and the relays to start from. It is stored as a [`TicketFile`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "TicketFile", try_from = "TicketFile")]
 pub struct ViewerAccess {
     /// The organization's key.
     pub organization: VerifyingKey,
-    /// Relays to try until one of them supplies the manifest.
-    pub bootstrap: Vec<Contact>,
+    /// The relays to start from.
+    pub bootstrap: Bootstrap,
     /// The signed ticket.
     pub ticket: Delegated<Ticket>,
     /// The secret of the ticket's identity.
     pub identity: Identity,
+}
+
+impl From<ViewerAccess> for TicketFile {
+    fn from(ViewerAccess { organization, bootstrap, ticket, identity }: ViewerAccess) -> Self {
+        Self { organization, bootstrap, ticket, identity: Some(identity) }
+    }
+}
+
+impl TryFrom<TicketFile> for ViewerAccess {
+    type Error = FormatError;
+
+    fn try_from(file: TicketFile) -> Result<Self, FormatError> {
+        file.into_access(None)
+    }
 }
 
 /// A reporter's invite to one source. The reporter's keys are in the credential of `pass`.
@@ -29,7 +170,7 @@ pub struct Invite {
     /// The organization's key.
     pub organization: VerifyingKey,
     /// The best-ranked relays for the reporter's line, best first.
-    pub bootstrap: Vec<Contact>,
+    pub bootstrap: Bootstrap,
     /// Admits the source to relays.
     pub pass: Delegated<Pass>,
     /// The secret of the pass's identity.
@@ -38,8 +179,60 @@ pub struct Invite {
     pub psk: Zeroizing<[u8; 32]>,
 }
 
+impl Invite {
+    /// Decodes the `body` of a text record of format `version`.
+    pub fn decode_body(version: u32, body: &[u8]) -> Result<Self, FormatError> {
+        if version > 1 {
+            return Ok(decode(body)?);
+        }
+        let (organization, contacts, pass, identity, psk): (_, Vec<Contact>, _, _, _) = decode(body)?;
+        Ok(Self { organization, bootstrap: contacts.into(), pass, identity, psk })
+    }
+}
+
 impl std::fmt::Debug for Invite {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_struct("Invite").field("pass", &self.pass).finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv6Addr, SocketAddr};
+
+    use super::*;
+    use crate::ExchangeKey;
+
+    /// Returns 100 IPv4 relays, of which the first two are in a zone of their own and the last also has IPv6.
+    fn create_manifest() -> Manifest {
+        let create_relay = |index: u8| {
+            let contact = Contact { address: SocketAddr::from(([192, 0, 2, index], 1)), key: ExchangeKey([index; 32]) };
+            RelayEntry::new(contact, VerifyingKey([index; 32]), if index < 2 { "small" } else { "large" }.to_owned())
+        };
+        let mut relays: Vec<_> = (0..100).map(create_relay).collect();
+        relays[99].alternatives.push(NodeEndpoint::Address((Ipv6Addr::LOCALHOST, 1).into()));
+        Manifest { relays, ..Manifest::default() }
+    }
+
+    #[test]
+    fn every_ticket_covers_all_zones_and_address_families() {
+        let manifest = create_manifest();
+        for seed in 0..50 {
+            let bootstrap = Bootstrap::for_ticket(&manifest, &mut Entropy::from_seed(seed));
+            assert!((BOOTSTRAP_RELAY_COUNT..=BOOTSTRAP_RELAY_COUNT + 1).contains(&bootstrap.relays.len()));
+            assert_eq!(bootstrap.relays.iter().filter(|relay| relay.zone == "small").count(), 2);
+            assert!(bootstrap.list_contacts().iter().any(|contact| contact.address.is_ipv6()));
+        }
+    }
+
+    #[test]
+    fn invite_keeps_the_rank_order_and_covers_both_address_families() {
+        let manifest = create_manifest();
+        for byte in 0..50 {
+            let line = StreamId([byte; 16]);
+            let contacts = Bootstrap::for_invite(&manifest, &line).list_contacts();
+            assert_eq!(contacts[0], manifest.rank_relays(&line)[0].contact);
+            assert!(contacts.iter().any(|contact| contact.address.is_ipv6()));
+        }
     }
 }

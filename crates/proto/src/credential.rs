@@ -16,6 +16,8 @@ pub enum Role {
     Publisher(StreamId),
     /// Issues invites and receives calls.
     Reporter,
+    /// Reads the status of nodes and channels, and changes nothing.
+    Monitor,
 }
 
 /// The organization's statement that `identity` has `role` until `expiry`.
@@ -46,6 +48,7 @@ pub trait Delegable: Signable {
 
 /// A record with its author's signature and credential. [`Trust::verify`](crate::Trust::verify) checks it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(bound = "T: Signable")]
 pub struct Delegated<T> {
     /// The author's credential.
     pub credential: Signed<Credential>,

@@ -1,50 +1,80 @@
-//! The signed list of an organization's nodes, and the checks that start from the organization's key.
+//! The signed list of an organization's nodes and revoked credentials.
 
-use std::net::SocketAddr;
-use std::sync::{Arc, RwLock};
+use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::credential::{Credential, Delegable, Delegated, TrustError};
-use crate::id::{StreamId, hash_parts};
-use crate::identity::{ExchangeKey, VerifyingKey};
+use crate::endpoint::{Contact, HostName, NodeEndpoint, implement_reachable};
+use crate::id::{StreamId, define_byte_array, hash_parts, truncate};
+use crate::identity::VerifyingKey;
 use crate::signed::{Signable, Signed};
 use crate::time::UnixTime;
-
-/// The number of verified credentials that a [`Trust`] remembers.
-const CREDENTIAL_CACHE_CAPACITY: usize = 16;
-
-/// What a peer needs to open a link to a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Contact {
-    /// The advertised address.
-    pub address: SocketAddr,
-    /// The node's static Noise key.
-    pub key: ExchangeKey,
-}
 
 /// A relay in the manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayEntry {
-    /// The address and link key.
+    /// The link key and the first address.
     pub contact: Contact,
+    /// Further addresses, DNS names and gateways.
+    pub alternatives: Vec<NodeEndpoint>,
     /// Authenticates the relay to the relays that it connects to.
     pub signing_key: VerifyingKey,
     /// The operator's name for a group of nearby relays; empty if zones are not used.
     pub zone: String,
 }
 
+implement_reachable!(RelayEntry);
+
+impl RelayEntry {
+    /// Returns a relay with one address.
+    pub fn new(contact: Contact, signing_key: VerifyingKey, zone: String) -> Self {
+        Self { contact, alternatives: Vec::new(), signing_key, zone }
+    }
+}
+
 /// A roster node in the manifest. Its index in [`Manifest::roster`] is its slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RosterEntry {
-    /// The address and link key.
+    /// The link key and the first address.
     pub contact: Contact,
+    /// Further addresses, DNS names and gateways.
+    pub alternatives: Vec<NodeEndpoint>,
     /// Authenticates the node to the roster nodes that it connects to.
     pub signing_key: VerifyingKey,
 }
 
+implement_reachable!(RosterEntry);
+
+impl RosterEntry {
+    /// Returns a roster node with one address.
+    pub fn new(contact: Contact, signing_key: VerifyingKey) -> Self {
+        Self { contact, alternatives: Vec::new(), signing_key }
+    }
+}
+
+define_byte_array!(
+    /// Identifies one signed manifest. Only the organization chooses the input, so 16 bytes suffice.
+    ManifestHash, 16
+);
+
+impl ManifestHash {
+    /// Returns the hash of `manifest`.
+    pub fn compute(manifest: &Signed<Manifest>) -> Self {
+        Self(truncate(&manifest.compute_hash()))
+    }
+}
+
+/// Identifies the state of a [`Trust`](crate::Trust). The default stands for no manifest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ManifestId {
+    /// The version of the newest manifest.
+    pub version: u64,
+    /// Covers the hash of the newest manifest and the revocations of all manifests.
+    pub digest: [u8; 16],
+}
+
 /// An organization's nodes and revoked credentials.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// Increases with every change. No node goes back to a lower version.
     pub version: u64,
@@ -54,8 +84,14 @@ pub struct Manifest {
     pub relays: Vec<RelayEntry>,
     /// The roster nodes, by slot.
     pub roster: Vec<RosterEntry>,
+    /// The number of times that the roster nodes' keys have changed. Only generation 0 starts without data.
+    pub roster_generation: u32,
     /// The signing keys of revoked credentials.
     pub revoked: Vec<VerifyingKey>,
+    /// Names that resolve to some of the current relays, whatever their keys. Tickets and invites include them.
+    pub bootstrap_names: Vec<HostName>,
+    /// The most recent manifests that the signer knew, newest first. They tell a successor from a fork.
+    pub predecessors: Vec<ManifestHash>,
 }
 
 impl Manifest {
@@ -67,106 +103,34 @@ impl Manifest {
     }
 }
 
+/// The fields of a manifest in format version 1, where a node has one address.
+#[derive(Serialize, Deserialize)]
+struct ManifestVersion1 {
+    version: u64,
+    expiry: UnixTime,
+    relays: Vec<(Contact, VerifyingKey, String)>,
+    roster: Vec<(Contact, VerifyingKey)>,
+    revoked: Vec<VerifyingKey>,
+}
+
 impl Signable for Manifest {
     const CONTEXT: &'static str = "blindrelay manifest";
-}
 
-/// The organization's key and the newest verified manifest. Clones are cheap and may move to other threads.
-#[derive(Clone, Debug)]
-pub struct Trust {
-    organization: VerifyingKey,
-    manifest: Option<Arc<Signed<Manifest>>>,
-    /// Credentials whose signature has been verified, oldest first.
-    verified_credentials: Arc<RwLock<Vec<Signed<Credential>>>>,
-}
-
-impl Trust {
-    /// Trusts `organization`, with no manifest yet.
-    pub fn new(organization: VerifyingKey) -> Self {
-        Self { organization, manifest: None, verified_credentials: Arc::default() }
+    fn serialize_version_1<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let fields = ManifestVersion1 {
+            version: self.version,
+            expiry: self.expiry,
+            relays: self.relays.iter().map(|relay| (relay.contact, relay.signing_key, relay.zone.clone())).collect(),
+            roster: self.roster.iter().map(|node| (node.contact, node.signing_key)).collect(),
+            revoked: self.revoked.clone(),
+        };
+        fields.serialize(serializer)
     }
 
-    /// Trusts `organization`, starting from `manifest`.
-    pub fn with_manifest(
-        organization: VerifyingKey,
-        manifest: Signed<Manifest>,
-        wall: UnixTime,
-    ) -> Result<Self, TrustError> {
-        let mut trust = Self::new(organization);
-        trust.update_manifest(manifest, wall)?;
-        Ok(trust)
+    fn deserialize_version_1<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let ManifestVersion1 { version, expiry, relays, roster, revoked } = Deserialize::deserialize(deserializer)?;
+        let relays = relays.into_iter().map(|(contact, key, zone)| RelayEntry::new(contact, key, zone)).collect();
+        let roster = roster.into_iter().map(|(contact, key)| RosterEntry::new(contact, key)).collect();
+        Ok(Self { version, expiry, relays, roster, revoked, ..Self::default() })
     }
-
-    /// Returns the organization's key.
-    pub fn organization(&self) -> &VerifyingKey {
-        &self.organization
-    }
-
-    /// Returns the manifest.
-    pub fn manifest(&self) -> Option<&Manifest> {
-        self.manifest.as_deref().map(Signed::get_unverified)
-    }
-
-    /// Returns the manifest with its signature, to pass it on.
-    pub fn signed_manifest(&self) -> Option<&Signed<Manifest>> {
-        self.manifest.as_deref()
-    }
-
-    /// Returns the manifest's version, or 0 without a manifest.
-    pub fn manifest_version(&self) -> u64 {
-        self.manifest().map_or(0, |manifest| manifest.version)
-    }
-
-    /// Adopts `manifest` if its version is higher, and returns whether it did.
-    pub fn update_manifest(&mut self, manifest: Signed<Manifest>, wall: UnixTime) -> Result<bool, TrustError> {
-        if manifest.get_unverified().version <= self.manifest_version() {
-            return Ok(false);
-        }
-        check_expiry(manifest.verify(&self.organization).ok_or(TrustError::InvalidSignature)?.expiry, wall)?;
-        self.manifest = Some(Arc::new(manifest));
-        Ok(true)
-    }
-
-    /// Returns whether the manifest revokes the credential of `key`.
-    pub fn is_revoked(&self, key: &VerifyingKey) -> bool {
-        self.manifest().is_some_and(|manifest| manifest.revoked.contains(key))
-    }
-
-    /// Checks the signature, expiry and revocation of `signed`.
-    pub fn verify_credential<'a>(
-        &self,
-        signed: &'a Signed<Credential>,
-        wall: UnixTime,
-    ) -> Result<&'a Credential, TrustError> {
-        if !self.verified_credentials.read().is_ok_and(|cache| cache.contains(signed)) {
-            signed.verify(&self.organization).ok_or(TrustError::InvalidSignature)?;
-            if let Ok(mut cache) = self.verified_credentials.write() {
-                if cache.len() == CREDENTIAL_CACHE_CAPACITY {
-                    cache.remove(0);
-                }
-                cache.push(signed.clone());
-            }
-        }
-        let credential = signed.get_unverified();
-        check_expiry(credential.expiry, wall)?;
-        if self.is_revoked(&credential.identity.signing) {
-            return Err(TrustError::Revoked);
-        }
-        Ok(credential)
-    }
-
-    /// Checks the author's credential and role, and the record's signature and expiry.
-    pub fn verify<'a, T: Delegable>(&self, delegated: &'a Delegated<T>, wall: UnixTime) -> Result<&'a T, TrustError> {
-        let credential = self.verify_credential(&delegated.credential, wall)?;
-        let record = delegated.record.verify(&credential.identity.signing).ok_or(TrustError::InvalidSignature)?;
-        if !record.is_authorized(credential) {
-            return Err(TrustError::Unauthorized);
-        }
-        record.get_expiry().map_or(Ok(()), |expiry| check_expiry(expiry, wall))?;
-        Ok(record)
-    }
-}
-
-fn check_expiry(expiry: UnixTime, wall: UnixTime) -> Result<(), TrustError> {
-    if wall < expiry { Ok(()) } else { Err(TrustError::Expired) }
 }

@@ -1,57 +1,218 @@
-//! Signed, versioned records.
+//! Signed records. Each type has its own format version, and every version from 2 on has room for extensions.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::{self, DeserializeOwned, SeqAccess};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::encode;
+use crate::id::hash_parts;
 use crate::identity::{Identity, Signature, VerifyingKey};
 
+/// The most elements of an encoded [`Signed`]: version, body, extensions and signature.
+const MAX_ELEMENT_COUNT: usize = 4;
+
 /// A record type that can be signed.
-pub trait Signable: Serialize {
+pub trait Signable: Serialize + DeserializeOwned {
     /// Separates this type's signatures from those of every other type.
     const CONTEXT: &'static str;
-}
+    /// The format version of new records. Every version from 1 to this one decodes and verifies.
+    const VERSION: u8 = 2;
 
-/// The format version of a stored or signed record. Decoding any version but 1 fails.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "u8", into = "u8")]
-pub struct FormatVersion;
+    /// Serializes a record that was signed in version 1. A type overrides this if its fields have changed since.
+    fn serialize_version_1<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.serialize(serializer)
+    }
 
-impl From<FormatVersion> for u8 {
-    fn from(_: FormatVersion) -> Self {
-        1
+    /// The inverse of [`serialize_version_1`](Self::serialize_version_1).
+    fn deserialize_version_1<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::deserialize(deserializer)
     }
 }
 
-impl TryFrom<u8> for FormatVersion {
-    type Error = String;
-
-    fn try_from(version: u8) -> Result<Self, String> {
-        (version == u8::from(Self)).then_some(Self).ok_or_else(|| format!("unsupported format version {version}"))
-    }
-}
-
-/// A record with its format version and a signature over both.
+/// A field that a later release adds to a signed record. The signature covers it, and readers pass it on unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extension {
+    /// Names the field. Readers ignore an unknown even tag, and do not accept a record with an unknown odd tag.
+    pub tag: u32,
+    /// The encoded field.
+    #[serde(with = "serde_bytes")]
+    pub value: Vec<u8>,
+}
+
+impl Extension {
+    fn is_critical(&self) -> bool {
+        self.tag % 2 == 1
+    }
+}
+
+/// A record with its format version, its extensions and a signature over all three.
+///
+/// It encodes in the version in which it was signed, so that the signature stays valid.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Signed<T> {
-    version: FormatVersion,
-    body: T,
+    content: Content<T>,
     signature: Signature,
+}
+
+/// A [`Signed`] without its body, for a message whose receiver can reconstruct the body.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DetachedSignature {
+    version: u8,
+    extensions: Vec<Extension>,
+    signature: Signature,
+}
+
+/// What a signature covers.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Content<T> {
+    version: u8,
+    body: T,
+    extensions: Vec<Extension>,
 }
 
 impl<T: Signable> Signed<T> {
     /// Signs `body` with `identity`.
     pub fn new(body: T, identity: &Identity) -> Self {
-        let signature = identity.sign(T::CONTEXT, &[&encode(&(FormatVersion, &body))]);
-        Self { version: FormatVersion, body, signature }
+        Self::with_extensions(body, Vec::new(), identity)
     }
 
-    /// Returns the body if `key` signed it.
+    /// Signs `body` and `extensions` with `identity`.
+    pub fn with_extensions(body: T, extensions: Vec<Extension>, identity: &Identity) -> Self {
+        let content = Content { version: T::VERSION, body, extensions };
+        let signature = identity.sign(T::CONTEXT, &[&encode(&content)]);
+        Self { content, signature }
+    }
+
+    /// Joins `body` and the result of [`detach_signature`](Self::detach_signature), without any check.
+    pub fn from_parts(body: T, detached: DetachedSignature) -> Self {
+        let DetachedSignature { version, extensions, signature } = detached;
+        Self { content: Content { version, body, extensions }, signature }
+    }
+
+    /// Returns everything but the body.
+    pub fn detach_signature(&self) -> DetachedSignature {
+        let Content { version, extensions, .. } = &self.content;
+        DetachedSignature { version: *version, extensions: extensions.clone(), signature: self.signature }
+    }
+
+    /// Returns the body if `key` signed it and it has no critical extension. This release knows no extension.
     pub fn verify(&self, key: &VerifyingKey) -> Option<&T> {
-        key.verify(T::CONTEXT, &[&encode(&(self.version, &self.body))], &self.signature).then_some(&self.body)
+        let is_supported = !self.content.extensions.iter().any(Extension::is_critical);
+        let is_valid = is_supported && key.verify(T::CONTEXT, &[&encode(&self.content)], &self.signature);
+        is_valid.then_some(&self.content.body)
     }
 
     /// Returns the body without checking the signature.
     pub fn get_unverified(&self) -> &T {
-        &self.body
+        &self.content.body
+    }
+
+    /// Returns the hash of everything that the signature covers.
+    pub fn compute_hash(&self) -> [u8; 32] {
+        hash_parts(T::CONTEXT, &[&encode(&self.content)])
+    }
+}
+
+struct Version1<T>(T);
+
+impl<T: Signable> Serialize for Version1<&T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize_version_1(serializer)
+    }
+}
+
+impl<'de, T: Signable> Deserialize<'de> for Version1<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize_version_1(deserializer).map(Self)
+    }
+}
+
+impl<T: Signable> Serialize for Content<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.version {
+            1 => (self.version, Version1(&self.body)).serialize(serializer),
+            _ => (self.version, &self.body, &self.extensions).serialize(serializer),
+        }
+    }
+}
+
+// Postcard encodes a tuple as the concatenation of its elements, so the nesting here does not show in the bytes.
+impl<T: Signable> Serialize for Signed<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut tuple = serializer.serialize_tuple(2)?;
+        tuple.serialize_element(&self.content)?;
+        tuple.serialize_element(&self.signature)?;
+        tuple.end()
+    }
+}
+
+impl<'de, T: Signable> Deserialize<'de> for Signed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(MAX_ELEMENT_COUNT, SignedVisitor(PhantomData))
+    }
+}
+
+struct SignedVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Signable> de::Visitor<'de> for SignedVisitor<T> {
+    type Value = Signed<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "a signed record of version 1 to {}", T::VERSION)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Signed<T>, A::Error> {
+        let version: u8 = read_element(&mut elements)?;
+        let content = if version == 1 {
+            let Version1(body) = read_element(&mut elements)?;
+            Content { version, body, extensions: Vec::new() }
+        } else if (2..=T::VERSION).contains(&version) {
+            Content { version, body: read_element(&mut elements)?, extensions: read_element(&mut elements)? }
+        } else {
+            return Err(de::Error::invalid_value(de::Unexpected::Unsigned(version.into()), &self));
+        };
+        Ok(Signed { content, signature: read_element(&mut elements)? })
+    }
+}
+
+fn read_element<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(elements: &mut A) -> Result<T, A::Error> {
+    elements.next_element()?.ok_or_else(|| de::Error::custom("the signed record is truncated"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::decode;
+    use crate::{Entropy, Manifest};
+
+    fn sign_with_extension(tag: u32) -> (Vec<u8>, VerifyingKey) {
+        let identity = Identity::generate(&mut Entropy::from_seed(1));
+        let extensions = vec![Extension { tag, value: b"successor".to_vec() }];
+        (encode(&Signed::with_extensions(Manifest::default(), extensions, &identity)), identity.public().signing)
+    }
+
+    #[test]
+    fn unknown_optional_extension_is_signed_and_preserved() {
+        let (mut bytes, key) = sign_with_extension(2);
+        let signed: Signed<Manifest> = decode(&bytes).unwrap();
+        assert!(signed.verify(&key).is_some());
+        assert_eq!(encode(&signed), bytes);
+
+        let last_value_index = bytes.len() - size_of::<Signature>() - 1;
+        bytes[last_value_index] ^= 1;
+        assert!(decode::<Signed<Manifest>>(&bytes).unwrap().verify(&key).is_none());
+    }
+
+    #[test]
+    fn unknown_critical_extension_or_version_is_not_accepted() {
+        let (mut bytes, key) = sign_with_extension(3);
+        assert!(decode::<Signed<Manifest>>(&bytes).unwrap().verify(&key).is_none());
+        for version in [0, Manifest::VERSION + 1] {
+            bytes[0] = version;
+            assert!(decode::<Signed<Manifest>>(&bytes).is_err());
+        }
     }
 }

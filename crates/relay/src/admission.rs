@@ -65,7 +65,7 @@ impl Grant {
                 let (role, stream) = match credential.role {
                     Role::Publisher(channel) => (PeerRole::Publisher, channel),
                     Role::Reporter => (PeerRole::Reporter, StreamId::for_line(&credential.identity.signing)),
-                    Role::Administrator => (PeerRole::Administrator, hello.stream),
+                    Role::Administrator | Role::Monitor => (PeerRole::Administrator, hello.stream),
                 };
                 create(role, credential.identity.signing, credential, credential.expiry, stream)?
             }

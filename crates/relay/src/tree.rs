@@ -57,11 +57,12 @@ mod tests {
                 address: ([127, 0, 0, 1], index).into(),
                 key: ExchangeKey(hash_parts("key", &[&index.to_be_bytes()])),
             },
+            alternatives: Vec::new(),
             signing_key: VerifyingKey([0; 32]),
             zone: (index % zone_count).to_string(),
         };
         let relays = (0..relay_count).map(create_relay).collect();
-        let manifest = Manifest { version: 1, expiry: UnixTime(0), relays, roster: Vec::new(), revoked: Vec::new() };
+        let manifest = Manifest { version: 1, expiry: UnixTime(0), relays, ..Manifest::default() };
         let find_edge = |relay: &RelayEntry| {
             Some((relay.contact, *list_parents(&manifest, &StreamId([1; 16]), &relay.contact.key).first()?))
         };

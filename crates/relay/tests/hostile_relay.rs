@@ -37,12 +37,13 @@ impl Network {
         let [organization, identity, hostile_identity] = [(); 3].map(|()| Identity::generate(&mut entropy));
         let create_entry = |identity: &Identity, port| RelayEntry {
             contact: Contact { address: SocketAddr::from(([127, 0, 0, 1], port)), key: identity.public().exchange },
+            alternatives: Vec::new(),
             signing_key: identity.public().signing,
             zone: String::new(),
         };
         let relays = vec![create_entry(&identity, 1), create_entry(&hostile_identity, 2)];
         let contact = relays[0].contact;
-        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, roster: vec![], revoked: vec![] };
+        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, ..Manifest::default() };
         let trust = Trust::with_manifest(organization.public().signing, Signed::new(manifest, &organization), now.wall)
             .unwrap();
         let config = RelayConfig {

@@ -13,7 +13,7 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 
 fn sign_manifest(organization: &Identity, version: u64) -> Signed<Manifest> {
     let expiry = UnixTime(u64::MAX / 2);
-    Signed::new(Manifest { version, expiry, relays: vec![], roster: vec![], revoked: vec![] }, organization)
+    Signed::new(Manifest { version, expiry, ..Manifest::default() }, organization)
 }
 
 /// Starts three workers. Returns the organization's key and the versions that reach the manifest callback.

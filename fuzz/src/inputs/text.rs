@@ -4,8 +4,8 @@ use std::path::Path;
 
 use blindrelay::input::{hosts, names, spreadsheet};
 use blindrelay_client::store::{
-    CredentialFile, CredentialList, InviteList, KeylessTicket, Kind, ManifestFile, OrganizationKey, PrivateKey, Record,
-    SubscriberEntry, SubscriberList,
+    CredentialFile, CredentialList, InviteList, Kind, ManifestFile, OrganizationKey, PrivateKey, Record,
+    SubscriberEntry, SubscriberList, TicketFile,
 };
 use blindrelay_proto::{Entropy, Invite, PublicIdentity, Role, ViewerAccess, codec};
 use blindrelay_testbed::scenario::Scenario;
@@ -44,7 +44,7 @@ fn parse_record_as<T: Record>(input: &[u8]) -> bool {
 pub fn parse_record(input: &[u8]) -> bool {
     let parsers = [
         parse_record_as::<ViewerAccess>,
-        parse_record_as::<KeylessTicket>,
+        parse_record_as::<TicketFile>,
         parse_record_as::<Invite>,
         parse_record_as::<OrganizationKey>,
         parse_record_as::<PrivateKey>,
@@ -70,7 +70,7 @@ pub fn create_records() -> Vec<Vec<u8>> {
     let entries = [("ada@example.org".into(), subscriber)].into();
     [
         encode_text_and_body(&FIXTURE.viewers[0]),
-        encode_text_and_body(&KeylessTicket { organization, bootstrap, ticket }),
+        encode_text_and_body(&TicketFile { organization, bootstrap, ticket, identity: None }),
         encode_text_and_body(&FIXTURE.invite),
         encode_text_and_body(&key),
         encode_text_and_body(&PrivateKey(identity)),

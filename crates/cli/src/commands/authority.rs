@@ -58,6 +58,12 @@ impl Authority {
         if let Some(previous) = &self.manifest {
             manifest.version = manifest.version.max(previous.version.saturating_add(1));
             manifest.revoked.extend(&previous.revoked);
+            let is_same_roster = manifest
+                .roster
+                .iter()
+                .map(|node| node.signing_key)
+                .eq(previous.roster.iter().map(|node| node.signing_key));
+            manifest.roster_generation = previous.roster_generation + u32::from(!is_same_roster);
         }
         let revoked_entries = self.credentials.entries.values().filter(|entry| entry.is_revoked);
         manifest.revoked.extend(revoked_entries.map(|entry| entry.credential.identity.signing));

@@ -60,12 +60,12 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
             ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count, on_manifest: None };
         let relay = Server::start(config)?;
         let contact = Contact { address: relay.local_address(), key: keys.exchange };
-        hosts.relays.push(RelayEntry { contact, signing_key: keys.signing, zone: String::new() });
+        hosts.relays.push(RelayEntry::new(contact, keys.signing, String::new()));
         relays.push(relay);
     }
     let (identity, socket) = (Identity::generate(&mut entropy), Socket::bind(bind_address)?);
     let contact = Contact { address: socket.local_address(), key: identity.public().exchange };
-    hosts.roster.push(RosterEntry { contact, signing_key: identity.public().signing });
+    hosts.roster.push(RosterEntry::new(contact, identity.public().signing));
 
     let trust = create_credentials(context, hosts)?;
     for (relay, manifest) in relays.iter().zip(trust.signed_manifest().into_iter().cycle()) {

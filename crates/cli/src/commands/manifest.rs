@@ -75,7 +75,7 @@ pub fn create_manifest(hosts: Hosts, validity: Duration) -> Manifest {
         expiry: get_now().wall + validity,
         relays: hosts.relays,
         roster: hosts.roster,
-        revoked: Vec::new(),
+        ..Manifest::default()
     }
 }
 

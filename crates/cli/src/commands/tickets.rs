@@ -1,8 +1,8 @@
 //! `subscriber import`, `add` and `readmit`: the commands that issue tickets.
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::admin::{Admin, IssuedTicket, Subscriber};
-use blindrelay_client::store::{DirectoryLock, Record, StagedFile, SubscriberEntry, SubscriberList};
+use blindrelay_client::admin::{Admin, Subscriber};
+use blindrelay_client::store::{DirectoryLock, Record, StagedFile, SubscriberEntry, SubscriberList, TicketFile};
 use blindrelay_proto::UnixTime;
 use rayon::prelude::*;
 use serde_json::json;
@@ -37,7 +37,7 @@ impl Issuer {
         Ok(Self { admin, list, expiry: context.limit_expiry(options.valid_for, &credential), _lock: lock })
     }
 
-    async fn issue_tickets(&mut self, subscribers: Vec<Subscriber>) -> Result<Vec<IssuedTicket>> {
+    async fn issue_tickets(&mut self, subscribers: Vec<Subscriber>) -> Result<Vec<TicketFile>> {
         let subscribers: Vec<_> = subscribers.into_iter().map(|entry| apply_stored_key(&self.list, entry)).collect();
         let result = self.admin.issue_tickets(self.list.get_channel(), &subscribers, self.expiry).await;
         let tickets = result.context("no ticket was issued")?;
@@ -116,7 +116,7 @@ pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Re
     let progress = context.output.create_progress_bar("Issuing tickets", subscribers.len());
     for batch in subscribers.chunks(BATCH_SIZE) {
         let tickets = issuer.issue_tickets(batch.to_vec()).await?;
-        let texts: Vec<_> = tickets.par_iter().map(IssuedTicket::to_text).collect();
+        let texts: Vec<_> = tickets.par_iter().map(TicketFile::to_text).collect();
         file.append(&format_rows(batch, &texts)?)?;
         progress.inc(batch.len() as u64);
     }

@@ -58,10 +58,8 @@ impl Hosts {
         let contact = Contact { address: parse_advertised_address(address)?, key: identity.exchange };
         let zone = zone.map(parse_label).transpose().map_err(|cause| format!("invalid zone: {cause}"))?;
         match role.to_ascii_lowercase().as_str() {
-            "relay" => {
-                self.relays.push(RelayEntry { contact, signing_key: identity.signing, zone: zone.unwrap_or_default() })
-            }
-            "roster" => self.roster.push(RosterEntry { contact, signing_key: identity.signing }),
+            "relay" => self.relays.push(RelayEntry::new(contact, identity.signing, zone.unwrap_or_default())),
+            "roster" => self.roster.push(RosterEntry::new(contact, identity.signing)),
             _ => return Err(format!("the role {} is neither relay nor roster", quote_excerpt(role))),
         }
         Ok(contact)

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use blindrelay_client::Viewer;
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerState};
-use blindrelay_client::store::{KeylessTicket, Kind, PrivateKey, Record};
+use blindrelay_client::store::{PrivateKey, Record, TicketFile};
 use blindrelay_proto::ViewerAccess;
 use clap::Args;
 
@@ -41,15 +41,12 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
 }
 
 fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Result<ViewerAccess> {
-    let envelope = load_access_envelope(path)?;
-    if envelope.kind() != Kind::KeylessTicket {
-        return context.open_envelope(&envelope, path);
-    }
-    let ticket: KeylessTicket = context.open_envelope(&envelope, path)?;
-    let key_path =
-        key_path.ok_or_else(|| failure!(InvalidInput, "{path:?} was issued for your own key; name it with --key"))?;
-    let access = ticket.into_access(PrivateKey::load(key_path)?.0);
-    access.ok_or_else(|| failure!(InvalidInput, "{path:?} was issued for another key than {key_path:?}"))
+    let ticket: TicketFile = context.open_envelope(&load_access_envelope(path)?, path)?;
+    let own_key = key_path.map(PrivateKey::load).transpose()?;
+    ticket.into_access(own_key.map(|key| key.0)).map_err(|_| match key_path {
+        Some(key_path) => failure!(InvalidInput, "{path:?} was issued for another key than {key_path:?}"),
+        None => failure!(InvalidInput, "{path:?} was issued for your own key; name it with --key"),
+    })
 }
 
 impl Client for Viewer {

@@ -9,7 +9,7 @@ fn bad_input_gets_one_line_and_changes_nothing() {
     let invite = cluster.read_file("source.invite");
     cluster.write_file("truncated", &invite[..200]);
     cluster.write_file("damaged", format!("{}{}", &invite[..100], &invite[108..]));
-    cluster.write_file("binary", [0xff, 0xfe, b'a', 0]);
+    cluster.write_file("binary", [0xff, 0xff, b'a', 0]);
     cluster.write_file("members.csv", "name,email\nAda,ada@example.org\nBen,ben\x1b[2J\n");
     cluster.write_file("bad-hosts.txt", "# nodes\nrelay 127.0.0.1:7400\n");
     cluster.run_command("key create");
@@ -26,7 +26,8 @@ fn bad_input_gets_one_line_and_changes_nothing() {
         ("watch hosts.txt", "more than one"),
         ("call dial truncated", "truncated"),
         ("call dial damaged", "checksum"),
-        ("call dial binary", "UTF-8"),
+        ("call dial binary", "no blindrelay record"),
+        ("subscriber import binary --channel news --output tickets.csv", "save it as UTF-8"),
         ("organization create", "already exists"),
         ("key create", "already exists"),
         ("channel create news", "already exists"),

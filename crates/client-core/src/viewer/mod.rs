@@ -170,7 +170,7 @@ impl ViewerNode {
             gaps: GapDetector(config.last_position),
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
-        viewer.select_relays(bootstrap);
+        viewer.select_relays(bootstrap.list_contacts());
         if now.wall >= expiry {
             viewer.end(ViewerEnd::Expired);
         }

@@ -90,11 +90,12 @@ impl Network {
             };
             (contact, relay)
         };
-        let (bootstrap, relays) = (1..=2).map(create_relay).unzip();
+        let (contacts, relays): (Vec<_>, _) = (1..=2).map(create_relay).unzip();
         let (subscriber, serial) = (SubscriberId([1; 16]), Serial(1));
         let ticket = Ticket { channel: CHANNEL, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
         let ticket = Signer::issue(&organization, administrator, Role::Administrator, EXPIRY).sign(ticket);
-        let access = ViewerAccess { organization: organization.public().signing, bootstrap, ticket, identity };
+        let access =
+            ViewerAccess { organization: organization.public().signing, bootstrap: contacts.into(), ticket, identity };
         let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
         let mut network = Self {
             now,
@@ -139,7 +140,7 @@ impl Network {
     }
 
     pub fn send_manifest(&mut self, version: u64, revoked: Vec<VerifyingKey>) {
-        let manifest = Manifest { version, expiry: EXPIRY, relays: Vec::new(), roster: Vec::new(), revoked };
+        let manifest = Manifest { version, expiry: EXPIRY, revoked, ..Manifest::default() };
         self.send_to_viewer(&Message::Manifest(Signed::new(manifest, &self.organization)));
     }
 

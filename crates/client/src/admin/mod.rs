@@ -8,16 +8,19 @@ use std::time::Duration;
 
 use blindrelay_net::get_now;
 use blindrelay_proto::{Role, Signer, StreamId, SubscriberId, Trust, TrustError, UnixTime};
-pub use blindrelay_roster::NodeReport as RosterReport;
-use blindrelay_roster::{AdminEvent, AdminNode, DEFAULT_REQUEST_TIMEOUT, Refusal, RequestError};
+use blindrelay_roster::{AdminEvent, AdminNode, DEFAULT_REQUEST_TIMEOUT};
+pub use blindrelay_roster::{
+    NodeReport as RosterReport, NodeStatus as RosterStatus, Refusal as RosterRefusal, RequestError,
+};
+pub use blindrelay_session::message::{Refusal as RelayRefusal, RelayStatus};
 use zeroize::Zeroizing;
 
 use self::relay_probe::RelayProbe;
 pub use self::relay_probe::RelayReport;
 use self::roster::RosterClient;
-pub use self::tickets::{IssuedTicket, Subscriber};
+pub use self::tickets::Subscriber;
 use crate::sdk::driver::Driver;
-use crate::store::CredentialFile;
+use crate::store::{CredentialFile, TicketFile};
 use crate::{Error, NetworkOptions};
 
 /// The longest that a status request or a manifest push waits for a relay.
@@ -40,7 +43,7 @@ pub enum AdminError {
 impl From<RequestError> for AdminError {
     fn from(error: RequestError) -> Self {
         match error {
-            RequestError::Refused(Refusal::Untrusted(error)) => Self::Untrusted(error),
+            RequestError::Refused(RosterRefusal::Untrusted(error)) => Self::Untrusted(error),
             error => Self::Unconfirmed(error),
         }
     }
@@ -66,7 +69,7 @@ pub struct ClusterStatus {
 /// use std::time::Duration;
 ///
 /// # async fn run() -> Result<(), Box<dyn std::error::Error>> {
-/// let now = blindrelay_net::get_now().wall;
+/// let now = blindrelay_client::get_now().wall;
 /// let admin = Admin::start(CredentialFile::load("administrator.key")?, ManifestFile::load("manifest")?.to_trust(now)?)?;
 /// let channel = admin.get_channel("briefing");
 /// let subscriber = Subscriber { name: "ada@example.org".into(), public_key: None };
@@ -119,7 +122,7 @@ impl Admin {
         channel: StreamId,
         subscribers: &[Subscriber],
         expiry: UnixTime,
-    ) -> Result<Vec<IssuedTicket>, AdminError> {
+    ) -> Result<Vec<TicketFile>, AdminError> {
         let ids = self.list_ids(subscribers.iter().map(|subscriber| subscriber.name.as_str()));
         let request_ids = ids.clone();
         let event =

@@ -1,14 +1,13 @@
 //! Generates subscribers' keys and signs their tickets.
 
 use blindrelay_proto::{
-    Entropy, Identity, PublicIdentity, Serial, Signer, StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
+    Bootstrap, Entropy, Identity, PublicIdentity, Serial, Signer, StreamId, SubscriberId, Ticket, TicketFile, Trust,
+    UnixTime,
 };
 use rayon::prelude::*;
 use tokio::sync::oneshot;
-use zeroize::Zeroizing;
 
 use crate::Error;
-use crate::store::{KeylessTicket, Record, select_bootstrap};
 
 /// Someone who is to get a ticket.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,25 +16,6 @@ pub struct Subscriber {
     pub name: String,
     /// The subscriber's own public key. Without one, the administrator generates a key and the ticket contains it.
     pub public_key: Option<PublicIdentity>,
-}
-
-/// A new ticket.
-#[derive(Clone, Debug)]
-pub enum IssuedTicket {
-    /// A ticket with its secret.
-    Complete(ViewerAccess),
-    /// A ticket for the subscriber's own key.
-    Keyless(KeylessTicket),
-}
-
-impl IssuedTicket {
-    /// Returns the line of text to give to the subscriber.
-    pub fn to_text(&self) -> Zeroizing<String> {
-        match self {
-            Self::Complete(access) => access.to_text(),
-            Self::Keyless(ticket) => ticket.to_text(),
-        }
-    }
 }
 
 /// Tickets whose serials the roster has confirmed.
@@ -49,7 +29,7 @@ pub(super) struct Batch {
 
 impl Batch {
     /// Signs on the global thread pool, without blocking the caller's executor.
-    pub async fn sign_tickets(self) -> Result<Vec<IssuedTicket>, Error> {
+    pub async fn sign_tickets(self) -> Result<Vec<TicketFile>, Error> {
         let (sender, receiver) = oneshot::channel();
         rayon::spawn(move || {
             let tickets = self.entries.par_iter().map(|&((id, serial), key)| self.sign_ticket(id, serial, key));
@@ -58,32 +38,18 @@ impl Batch {
         receiver.await.map_err(|_| Error::Closed)
     }
 
-    fn sign_ticket(
-        &self,
-        subscriber: SubscriberId,
-        serial: Serial,
-        public_key: Option<PublicIdentity>,
-    ) -> IssuedTicket {
+    fn sign_ticket(&self, subscriber: SubscriberId, serial: Serial, public_key: Option<PublicIdentity>) -> TicketFile {
         let mut entropy = Entropy::from_system();
-        let organization = *self.trust.organization();
         let bootstrap =
-            self.trust.manifest().map(|manifest| select_bootstrap(manifest, &mut entropy)).unwrap_or_default();
-        let sign_for = |identity| {
-            self.signer.sign(Ticket { channel: self.channel, subscriber, serial, expiry: self.expiry, identity })
-        };
-        match public_key {
-            Some(public_key) => {
-                IssuedTicket::Keyless(KeylessTicket { organization, bootstrap, ticket: sign_for(public_key) })
-            }
+            self.trust.manifest().map(|manifest| Bootstrap::for_ticket(manifest, &mut entropy)).unwrap_or_default();
+        let (public_key, identity) = match public_key {
+            Some(public_key) => (public_key, None),
             None => {
                 let identity = Identity::generate(&mut entropy);
-                IssuedTicket::Complete(ViewerAccess {
-                    organization,
-                    bootstrap,
-                    ticket: sign_for(*identity.public()),
-                    identity,
-                })
+                (*identity.public(), Some(identity))
             }
-        }
+        };
+        let ticket = Ticket { channel: self.channel, subscriber, serial, expiry: self.expiry, identity: public_key };
+        TicketFile { organization: *self.trust.organization(), bootstrap, ticket: self.signer.sign(ticket), identity }
     }
 }

@@ -59,25 +59,46 @@ impl FileError {
     }
 }
 
-/// Reads the UTF-8 file at `path`, or standard input if `path` is `-`. Files over 256 MiB are refused.
+/// Reads the file at `path`, or standard input if `path` is `-`. Files over 256 MiB are refused.
+///
+/// The text is UTF-8, or UTF-16 with a byte-order mark.
 pub fn read_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
-    let read_bounded = || {
-        let create_size_error = || io::Error::new(io::ErrorKind::FileTooLarge, "it exceeds the limit of 256 MiB");
-        let (reader, length): (Box<dyn Read>, u64) = if path == Path::new("-") {
-            (Box::new(io::stdin()), 0)
-        } else {
-            let file = File::open(path)?;
-            let length = file.metadata()?.len();
-            (Box::new(file), length)
-        };
-        if length > MAX_FILE_LENGTH {
-            return Err(create_size_error());
+    match decode_file(path)? {
+        (text, false) => Ok(text),
+        (_, true) => {
+            let message = "it is not UTF-8 text; save it as UTF-8 (in Excel, as \"CSV UTF-8\")";
+            Err(FileError::read(path, io::Error::new(io::ErrorKind::InvalidData, message)))
         }
-        let mut text = Zeroizing::new(String::with_capacity(length.max(8192) as usize));
-        let read_length = reader.take(MAX_FILE_LENGTH + 1).read_to_string(&mut text)?;
-        if read_length as u64 > MAX_FILE_LENGTH { Err(create_size_error()) } else { Ok(text) }
+    }
+}
+
+/// Like [`read_text`], but replaces invalid bytes. A record is ASCII, so the encoding of the prose around it is moot.
+pub(super) fn read_record_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
+    decode_file(path).map(|(text, _)| text)
+}
+
+/// Returns the text of the file at `path`, and whether invalid bytes were replaced.
+fn decode_file(path: &Path) -> Result<(Zeroizing<String>, bool), FileError> {
+    let bytes = read_bytes(path).map_err(|cause| FileError::read(path, cause))?;
+    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    Ok((Zeroizing::new(text.into_owned()), has_errors))
+}
+
+fn read_bytes(path: &Path) -> io::Result<Zeroizing<Vec<u8>>> {
+    let create_size_error = || io::Error::new(io::ErrorKind::FileTooLarge, "it exceeds the limit of 256 MiB");
+    let (reader, length): (Box<dyn Read>, u64) = if path == Path::new("-") {
+        (Box::new(io::stdin()), 0)
+    } else {
+        let file = File::open(path)?;
+        let length = file.metadata()?.len();
+        (Box::new(file), length)
     };
-    read_bounded().map_err(|cause| FileError::read(path, cause))
+    if length > MAX_FILE_LENGTH {
+        return Err(create_size_error());
+    }
+    let mut bytes = Zeroizing::new(Vec::with_capacity(length.max(8192) as usize));
+    let read_length = reader.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes)?;
+    if read_length as u64 > MAX_FILE_LENGTH { Err(create_size_error()) } else { Ok(bytes) }
 }
 
 /// A temporary file with mode 0600 beside its destination. Dropping it leaves the directory unchanged.

@@ -2,12 +2,12 @@
 
 use blindrelay_proto::{
     Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signed, Signer, StreamId, Trust, TrustError,
-    UnixTime, VerifyingKey,
+    UnixTime, VerifyingKey, codec,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Kind, Record};
+use super::{FormatError, Kind, ListKey, Record};
 
 /// The secrets of an organization.
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,7 +49,13 @@ impl OrganizationKey {
 
     /// Signs `manifest`.
     pub fn sign_manifest(&self, manifest: Manifest) -> ManifestFile {
-        ManifestFile { organization: self.public_key(), manifest: Signed::new(manifest, &self.identity) }
+        let manifest = Signed::new(manifest, &self.identity);
+        ManifestFile { organization: self.public_key(), manifest, forks: Vec::new() }
+    }
+
+    /// Returns the key of the organization's subscriber lists.
+    pub fn derive_list_key(&self) -> ListKey {
+        ListKey::derive(&*self.name_key)
     }
 }
 
@@ -85,6 +91,14 @@ impl CredentialFile {
     pub fn credential(&self) -> &Credential {
         self.signer.credential.get_unverified()
     }
+
+    /// Returns the key of the holder's lists. All administrators share one; every other holder has their own.
+    pub fn derive_list_key(&self) -> ListKey {
+        match &self.name_key {
+            Some(name_key) => ListKey::derive(&**name_key),
+            None => ListKey::derive(&Zeroizing::new(codec::encode(&self.signer.identity))),
+        }
+    }
 }
 
 /// A signed manifest with the key of its organization. It holds no secret, but it is the trust anchor of whoever
@@ -95,20 +109,35 @@ pub struct ManifestFile {
     pub organization: VerifyingKey,
     /// The manifest.
     pub manifest: Signed<Manifest>,
+    /// Manifests that were signed from another copy of the operator's files. Their revocations apply too.
+    pub forks: Vec<Signed<Manifest>>,
 }
 
 impl Record for ManifestFile {
     const KIND: Kind = Kind::Manifest;
+
+    fn decode_body(_kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
+        if version > 1 {
+            return Ok(codec::decode(body)?);
+        }
+        let (organization, manifest) = codec::decode(body)?;
+        Ok(Self { organization, manifest, forks: Vec::new() })
+    }
 }
 
 impl ManifestFile {
-    /// Returns the manifest of `trust`, if it has one.
+    /// Returns the manifests of `trust`, if it has any.
     pub fn from_trust(trust: &Trust) -> Option<Self> {
-        Some(Self { organization: *trust.organization(), manifest: trust.signed_manifest()?.clone() })
+        let (manifest, forks) = trust.signed_manifests().split_first()?;
+        Some(Self { organization: *trust.organization(), manifest: manifest.clone(), forks: forks.to_vec() })
     }
 
-    /// Verifies the manifest's signature and its expiry at `wall`.
+    /// Verifies the signatures, and the manifest's expiry at `wall`.
     pub fn to_trust(&self, wall: UnixTime) -> Result<Trust, TrustError> {
-        Trust::with_manifest(self.organization, self.manifest.clone(), wall)
+        let mut trust = Trust::with_manifest(self.organization, self.manifest.clone(), wall)?;
+        for fork in &self.forks {
+            trust.update_manifest(fork.clone(), wall)?;
+        }
+        Ok(trust)
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! ```
 //! use blindrelay_client::store::{PrivateKey, Record};
-//! use blindrelay_proto::{Entropy, Identity};
+//! use blindrelay_client::{Entropy, Identity};
 //!
 //! let key = PrivateKey(Identity::generate(&mut Entropy::from_system()));
 //! let text = key.to_text();
@@ -14,11 +14,10 @@
 //! ```
 
 mod access;
+mod envelope;
 mod file;
 mod keys;
 mod lists;
-mod passphrase;
-mod text;
 
 use std::path::Path;
 
@@ -27,63 +26,39 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-pub use access::{KeylessTicket, create_invite, select_bootstrap};
+pub use access::create_invite;
+pub use blindrelay_proto::TicketFile;
+pub use blindrelay_proto::text::{FormatError, Kind};
+pub use envelope::{Envelope, ListKey};
 pub use file::{DirectoryLock, FileError, StagedFile, read_text};
 pub use keys::{CredentialFile, ManifestFile, OrganizationKey, PrivateKey};
 pub use lists::{CredentialEntry, CredentialList, InviteEntry, InviteList, SubscriberEntry, SubscriberList};
-pub use text::{Envelope, Kind};
 
-/// Why text is not a valid record. No variant contains any of the text, which may be secret.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum FormatError {
-    /// The text has no record prefix.
-    #[error("no blindrelay record found; expected text that starts with \"blindrelay-\"")]
-    Missing,
-    /// The text has several records.
-    #[error("the text contains more than one blindrelay record")]
-    Multiple,
-    /// The record has no terminator.
-    #[error("the text is truncated; it must end with \"-end\"")]
-    Truncated,
-    /// The record's body is not what was written.
-    #[error("the checksum does not match; characters are missing or changed")]
-    Checksum,
-    /// The record's version is not supported.
-    #[error("format version {0} is not supported; upgrade blindrelay")]
-    Version(u32),
-    /// The record is of another kind.
-    #[error("expected a record of kind \"{expected}\", found \"{found}\"")]
-    Kind {
-        /// The kind that the caller asked for.
-        expected: Kind,
-        /// The kind in the text.
-        found: Kind,
-    },
-    /// The checksum matches, but the body does not decode.
-    #[error("the record is malformed")]
-    Malformed,
-    /// The record is encrypted, and the caller gave no passphrase.
-    #[error("the record is encrypted and needs a passphrase")]
-    PassphraseRequired,
-    /// Decryption failed.
-    #[error("the passphrase is incorrect")]
-    PassphraseIncorrect,
-}
+use self::envelope::{Secret, encode_record};
 
 /// A type with a stored format.
 pub trait Record: Serialize + DeserializeOwned {
     /// The kind in the text's prefix.
     const KIND: Kind;
 
+    /// Decodes the unencrypted `body` of a record with the prefix `kind` and `version`, migrating an earlier version.
+    fn decode_body(_kind: Kind, _version: u32, body: &[u8]) -> Result<Self, FormatError> {
+        Ok(codec::decode(body)?)
+    }
+
     /// Encodes the record as one line, without a line terminator.
     fn to_text(&self) -> Zeroizing<String> {
-        text::encode_envelope(Self::KIND, false, &Zeroizing::new(codec::encode(self)))
+        encode_record(self, None)
     }
 
     /// Like [`to_text`](Self::to_text), encrypted under `passphrase`.
     fn to_encrypted_text(&self, passphrase: &str) -> Zeroizing<String> {
-        let body = passphrase::encrypt_body(Self::KIND, &Zeroizing::new(codec::encode(self)), passphrase);
-        text::encode_envelope(Self::KIND, true, &body)
+        encode_record(self, Some(Secret::Passphrase(passphrase)))
+    }
+
+    /// Like [`to_text`](Self::to_text), encrypted under `key`.
+    fn to_sealed_text(&self, key: &ListKey) -> Zeroizing<String> {
+        encode_record(self, Some(Secret::Key(key)))
     }
 
     /// Decodes an unencrypted record. Line breaks, quoting marks and surrounding prose are ignored.

@@ -3,12 +3,12 @@
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use blindrelay_client::store::{OrganizationKey, select_bootstrap};
+use blindrelay_client::store::OrganizationKey;
 use blindrelay_client::{NetworkOptions, ViewerConfig, get_now};
 use blindrelay_net::Socket;
 use blindrelay_proto::{
-    Contact, Entropy, Identity, Manifest, RelayEntry, Role, RosterEntry, Serial, Signer, StreamId, SubscriberId,
-    Ticket, Trust, UnixTime, ViewerAccess,
+    Bootstrap, Contact, Entropy, Identity, Manifest, RelayEntry, Role, RosterEntry, Serial, Signer, StreamId,
+    SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
 };
 use blindrelay_relay::server::{Server, ServerConfig};
 use blindrelay_roster::{RosterConfig, server as roster};
@@ -45,8 +45,7 @@ impl Cluster {
     pub fn start_with(worker_counts: &[u8], max_viewer_count: usize) -> Self {
         let organization = OrganizationKey::generate(&mut Entropy::from_system());
         let bind_address = ([127, 0, 0, 1], 0).into();
-        let mut manifest =
-            Manifest { version: 1, expiry: get_expiry(), relays: vec![], roster: vec![], revoked: vec![] };
+        let mut manifest = Manifest { version: 1, expiry: get_expiry(), ..Manifest::default() };
         let relays = worker_counts.iter().map(|&worker_count| {
             let (identity, trust) = (generate_identity(), Trust::new(organization.public_key()));
             let keys = *identity.public();
@@ -54,14 +53,14 @@ impl Cluster {
                 ServerConfig { identity, trust, bind_address, worker_count, max_viewer_count, on_manifest: None };
             let relay = Server::start(config).unwrap();
             let contact = Contact { address: relay.local_address(), key: keys.exchange };
-            manifest.relays.push(RelayEntry { contact, signing_key: keys.signing, zone: String::new() });
+            manifest.relays.push(RelayEntry::new(contact, keys.signing, String::new()));
             relay
         });
         let relays: Vec<_> = relays.collect();
         let roster_nodes = [(); 3].map(|()| {
             let (identity, socket) = (generate_identity(), Socket::bind(bind_address).unwrap());
             let contact = Contact { address: socket.local_address(), key: identity.public().exchange };
-            manifest.roster.push(RosterEntry { contact, signing_key: identity.public().signing });
+            manifest.roster.push(RosterEntry::new(contact, identity.public().signing));
             (identity, socket)
         });
         let manifest_file = organization.sign_manifest(manifest);
@@ -95,7 +94,7 @@ impl Cluster {
         };
         let access = ViewerAccess {
             organization: self.organization.public_key(),
-            bootstrap: select_bootstrap(self.trust.manifest().unwrap(), &mut entropy),
+            bootstrap: Bootstrap::for_ticket(self.trust.manifest().unwrap(), &mut entropy),
             ticket: self.issue_signer(Role::Administrator).sign(ticket),
             identity,
         };

@@ -136,8 +136,7 @@ impl BroadcastSender {
 
     /// Adopts a newer manifest. The tickets of an administrator that it revokes are treated as removed.
     pub fn set_trust(&mut self, trust: Trust) {
-        let has_new_revocation =
-            trust.manifest().is_some_and(|manifest| manifest.revoked.iter().any(|key| !self.trust.is_revoked(key)));
+        let has_new_revocation = trust.list_revoked_keys().any(|key| !self.trust.is_revoked(key));
         self.trust = trust;
         if has_new_revocation {
             self.freeze();

@@ -117,7 +117,7 @@ impl Line {
         let identity = Identity::generate(&mut self.entropy);
         let pass = Pass { invite: InviteId([invite_id; 16]), expiry: DISTANT_EXPIRY, identity: *identity.public() };
         let (organization, pass) = (identity.public().signing, self.reporter.sign(pass));
-        let invite = Invite { organization, bootstrap: Vec::new(), pass, identity, psk: [psk; 32].into() };
+        let invite = Invite { organization, bootstrap: Default::default(), pass, identity, psk: [psk; 32].into() };
         let session = CallSession::new_caller(&invite, self.entropy.fork());
         self.parties.push(self.create_party(session));
         self.parties.len() - 1

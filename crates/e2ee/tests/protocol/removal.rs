@@ -140,7 +140,7 @@ fn revoking_an_administrator_evicts_and_refuses_its_tickets() {
     let mut broadcast = Broadcast::with_viewers(1);
     let organization = &broadcast.organization.identity;
     let revoked = vec![broadcast.organization.administrator.identity.public().signing];
-    let manifest = Manifest { version: 1, expiry: DISTANT_EXPIRY, relays: Vec::new(), roster: Vec::new(), revoked };
+    let manifest = Manifest { version: 1, expiry: DISTANT_EXPIRY, revoked, ..Manifest::default() };
     let trust = Trust::with_manifest(organization.public().signing, Signed::new(manifest, organization), UnixTime(0));
     broadcast.sender.set_trust(trust.unwrap());
     broadcast.add_viewer(1);

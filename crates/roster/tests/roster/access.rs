@@ -115,7 +115,7 @@ impl RawClient {
         let mut cluster = Cluster::start(1);
         let organization = &mut cluster.organization;
         let mut endpoint = Endpoint::new(EndpointConfig::default(), organization.entropy.fork());
-        let node = organization.manifest.roster[0];
+        let node = &organization.manifest.roster[0];
         let link = endpoint.connect(cluster.now.instant, node.contact, 0);
         let keys = [&organization.key.public().signing.0[..], &node.signing_key.0, &node.contact.key.0];
         let membership = MembershipHash(truncate(&hash_parts("blindrelay roster membership", &keys)));

@@ -37,6 +37,7 @@ pub struct Organization {
 pub fn create_entry(identity: &Identity, address: SocketAddr) -> RosterEntry {
     RosterEntry {
         contact: Contact { address, key: identity.public().exchange },
+        alternatives: Vec::new(),
         signing_key: identity.public().signing,
     }
 }
@@ -45,7 +46,7 @@ impl Organization {
     pub fn new(addresses: &[SocketAddr], mut entropy: Entropy) -> Self {
         let nodes: Vec<_> = addresses.iter().map(|_| Identity::generate(&mut entropy)).collect();
         let roster = nodes.iter().zip(addresses).map(|(node, address)| create_entry(node, *address)).collect();
-        let manifest = Manifest { version: 1, expiry: NEVER, relays: Vec::new(), roster, revoked: Vec::new() };
+        let manifest = Manifest { version: 1, expiry: NEVER, roster, ..Manifest::default() };
         Self { key: Identity::generate(&mut entropy), nodes, manifest, entropy }
     }
 

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use blindrelay_proto::codec;
-use blindrelay_proto::signed::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::settings::Workload;
@@ -27,6 +26,9 @@ pub struct MergeArgs {
     pub output: OutputArgs,
 }
 
+/// The format version of a [`ShardRecord`].
+pub const SHARD_RECORD_VERSION: u8 = 2;
+
 /// What the records of one run have in common.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunId {
@@ -38,7 +40,7 @@ pub struct RunId {
 
 #[derive(Serialize, Deserialize)]
 pub struct ShardRecord {
-    pub version: FormatVersion,
+    pub version: u8,
     pub run: RunId,
     pub shard_index: u32,
     pub record: Record,
@@ -51,7 +53,8 @@ impl ShardRecord {
 
     fn load(path: &Path) -> anyhow::Result<Self> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-        codec::decode(&bytes).map_err(|_| anyhow!("{path:?} is truncated, or is not a shard record of this version"))
+        let shard = codec::decode(&bytes).ok().filter(|shard: &Self| shard.version == SHARD_RECORD_VERSION);
+        shard.ok_or_else(|| anyhow!("{path:?} is truncated, or is not a shard record of this version"))
     }
 }
 

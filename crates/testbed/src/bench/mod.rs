@@ -20,7 +20,6 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use blindrelay_proto::Instant;
-use blindrelay_proto::signed::FormatVersion;
 pub use merge::MergeArgs;
 use merge::{RunId, ShardRecord};
 use settings::{Layout, Workload};
@@ -179,7 +178,8 @@ impl BenchArgs {
             let (layout, workload) = (&options.layout, options.workload.clone());
             let (shard_count, server_host_count) = (layout.get_shard_count(), layout.server_host_count);
             let run = RunId { workload, shard_count, server_host_count, start_at_s: self.start_at };
-            let shard = ShardRecord { version: FormatVersion, run, shard_index: layout.shard_index, record };
+            let shard =
+                ShardRecord { version: merge::SHARD_RECORD_VERSION, run, shard_index: layout.shard_index, record };
             self.record.iter().try_for_each(|path| shard.save(path))?;
             if let Some(lag_ms @ MAX_VALID_LAG_MS..) = shard.record.generator_lag_ms.get_quantile(0.99) {
                 eprintln!(

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use blindrelay_client::store::{InviteEntry, create_invite, select_bootstrap};
+use blindrelay_client::store::{InviteEntry, create_invite};
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{
     Contact, Entropy, Identity, Invite, Manifest, RelayEntry, Role, RosterEntry, Serial, Signed, Signer, StreamId,
@@ -87,12 +87,12 @@ impl Deployment {
             let (contact, signing_key) = (Contact { address, key: keys.exchange }, keys.signing);
             match member {
                 Member::Relay(index) => {
-                    relays.push(RelayEntry { contact, signing_key, zone: topology.get_zone(index).unwrap_or_default() })
+                    relays.push(RelayEntry::new(contact, signing_key, topology.get_zone(index).unwrap_or_default()))
                 }
-                _ => roster.push(RosterEntry { contact, signing_key }),
+                _ => roster.push(RosterEntry::new(contact, signing_key)),
             }
         }
-        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, roster, revoked: Vec::new() };
+        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, roster, ..Manifest::default() };
         let trust =
             Trust::with_manifest(organization.public().signing, Signed::new(manifest, &organization), UnixTime(0))
                 .expect("the organization has just signed the manifest");
@@ -167,7 +167,7 @@ impl Deployment {
             identity: *identity.public(),
         });
         let mut entropy = Entropy::from_seed(create_generator(self.secret, "bootstrap", viewer.into()).random());
-        let bootstrap = select_bootstrap(self.get_manifest(), &mut entropy);
+        let bootstrap = blindrelay_proto::Bootstrap::for_ticket(self.get_manifest(), &mut entropy);
         ViewerAccess { organization: *self.trust.organization(), bootstrap, ticket, identity }
     }
 

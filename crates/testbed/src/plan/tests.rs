@@ -80,7 +80,7 @@ fn tickets_name_relays_of_every_zone() {
     let relays = (1..=6).map(|port| ([127, 0, 0, 1], port).into()).collect();
     let topology = Topology { relays, rosters: vec![([127, 0, 0, 1], 7).into()], zone_count: 2 };
     let deployment = Deployment::new(topology, 1);
-    assert_eq!(deployment.issue_ticket(0, 0).bootstrap.len(), 6);
+    assert_eq!(deployment.issue_ticket(0, 0).bootstrap.relays.len(), 6);
 }
 
 #[test]

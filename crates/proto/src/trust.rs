@@ -1,0 +1,260 @@
+//! The checks that start from the organization's key, and the manifests that they depend on.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, RwLock};
+
+use crate::credential::{Credential, Delegable, Delegated, TrustError};
+use crate::id::{hash_parts, truncate};
+use crate::identity::VerifyingKey;
+use crate::manifest::{Manifest, ManifestHash, ManifestId};
+use crate::signed::Signed;
+use crate::time::UnixTime;
+
+/// The number of verified credentials that a [`Trust`] remembers.
+const CREDENTIAL_CACHE_CAPACITY: usize = 16;
+
+/// The organization's key, the newest verified manifest, and every revocation of any verified manifest.
+///
+/// The result does not depend on the order in which manifests arrive. Clones are cheap and may move to other threads.
+#[derive(Clone, Debug)]
+pub struct Trust {
+    organization: VerifyingKey,
+    manifests: Option<Arc<ManifestSet>>,
+    /// Credentials whose signature has been verified, oldest first.
+    verified_credentials: Arc<RwLock<Vec<Signed<Credential>>>>,
+}
+
+/// Verified manifests.
+#[derive(Debug)]
+struct ManifestSet {
+    /// The newest manifest, followed by the forks that revoke a credential which no manifest before them revokes.
+    entries: Vec<Signed<Manifest>>,
+    revoked: BTreeSet<VerifyingKey>,
+    id: ManifestId,
+}
+
+impl ManifestSet {
+    /// `candidates` is not empty. Among manifests of one version, the highest hash counts as the newest.
+    fn new(mut candidates: Vec<Signed<Manifest>>) -> Self {
+        candidates.sort_by_cached_key(|signed| (signed.get_unverified().version, ManifestHash::compute(signed)));
+        let mut entries = Vec::new();
+        let mut revoked = BTreeSet::new();
+        for signed in candidates.into_iter().rev() {
+            let previous_count = revoked.len();
+            revoked.extend(&signed.get_unverified().revoked);
+            if entries.is_empty() || revoked.len() > previous_count {
+                entries.push(signed);
+            }
+        }
+        let revoked_bytes: Vec<u8> = revoked.iter().flat_map(|key: &VerifyingKey| key.0).collect();
+        let digest = hash_parts("blindrelay manifest id", &[&entries[0].compute_hash(), &revoked_bytes]);
+        let id = ManifestId { version: entries[0].get_unverified().version, digest: truncate(&digest) };
+        Self { entries, revoked, id }
+    }
+}
+
+impl Trust {
+    /// Trusts `organization`, with no manifest yet.
+    pub fn new(organization: VerifyingKey) -> Self {
+        Self { organization, manifests: None, verified_credentials: Arc::default() }
+    }
+
+    /// Trusts `organization`, starting from `manifest`.
+    pub fn with_manifest(
+        organization: VerifyingKey,
+        manifest: Signed<Manifest>,
+        wall: UnixTime,
+    ) -> Result<Self, TrustError> {
+        let mut trust = Self::new(organization);
+        trust.update_manifest(manifest, wall)?;
+        Ok(trust)
+    }
+
+    /// Returns the organization's key.
+    pub fn organization(&self) -> &VerifyingKey {
+        &self.organization
+    }
+
+    /// Returns the newest manifest. For revocations, use [`is_revoked`](Self::is_revoked), which covers forks too.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.signed_manifest().map(Signed::get_unverified)
+    }
+
+    /// Returns the newest manifest with its signature.
+    pub fn signed_manifest(&self) -> Option<&Signed<Manifest>> {
+        self.signed_manifests().first()
+    }
+
+    /// Returns the newest manifest, followed by any others that revoke a credential which it does not.
+    pub fn signed_manifests(&self) -> &[Signed<Manifest>] {
+        self.manifests.as_ref().map_or(&[], |manifests| &manifests.entries)
+    }
+
+    /// Returns the newest manifest's version, or 0 without a manifest.
+    pub fn manifest_version(&self) -> u64 {
+        self.manifest_id().version
+    }
+
+    /// Returns what peers compare to find out whether they have the same manifest and revocations.
+    pub fn manifest_id(&self) -> ManifestId {
+        self.manifests.as_ref().map_or_else(ManifestId::default, |manifests| manifests.id)
+    }
+
+    /// Returns the manifests to send to a peer that has `peer_id`: none if it is up to date or ahead.
+    pub fn list_missing_manifests(&self, peer_id: ManifestId) -> &[Signed<Manifest>] {
+        let own_id = self.manifest_id();
+        if own_id != peer_id && own_id.version >= peer_id.version { self.signed_manifests() } else { &[] }
+    }
+
+    /// Adopts the revocations of `manifest`, and its nodes if it is the newest. Returns whether anything changed.
+    ///
+    /// Only the first manifest must be unexpired at `wall`: a newer one is always preferable to the one it replaces.
+    pub fn update_manifest(&mut self, manifest: Signed<Manifest>, wall: UnixTime) -> Result<bool, TrustError> {
+        let unverified = manifest.get_unverified();
+        let is_obsolete =
+            unverified.version < self.manifest_version() && unverified.revoked.iter().all(|key| self.is_revoked(key));
+        if is_obsolete || self.signed_manifests().contains(&manifest) {
+            return Ok(false);
+        }
+        let expiry = manifest.verify(&self.organization).ok_or(TrustError::InvalidSignature)?.expiry;
+        if self.manifests.is_none() {
+            check_expiry(expiry, wall)?;
+        }
+        Ok(self.add_verified(&[manifest]))
+    }
+
+    /// Adopts the manifests of `other`, unless it trusts another organization. Returns whether anything changed.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        if other.organization != self.organization
+            || other.manifests.is_none()
+            || other.manifest_id() == self.manifest_id()
+        {
+            return false;
+        }
+        self.add_verified(other.signed_manifests())
+    }
+
+    fn add_verified(&mut self, manifests: &[Signed<Manifest>]) -> bool {
+        let merged = ManifestSet::new([self.signed_manifests(), manifests].concat());
+        let has_changed = merged.id != self.manifest_id();
+        if has_changed {
+            self.manifests = Some(Arc::new(merged));
+        }
+        has_changed
+    }
+
+    /// Returns whether any verified manifest revokes the credential of `key`.
+    pub fn is_revoked(&self, key: &VerifyingKey) -> bool {
+        self.manifests.as_ref().is_some_and(|manifests| manifests.revoked.contains(key))
+    }
+
+    /// Iterates over the signing keys of all revoked credentials, in ascending order.
+    pub fn list_revoked_keys(&self) -> impl Iterator<Item = &VerifyingKey> {
+        self.manifests.iter().flat_map(|manifests| &manifests.revoked)
+    }
+
+    /// Checks the signature, expiry and revocation of `signed`.
+    pub fn verify_credential<'a>(
+        &self,
+        signed: &'a Signed<Credential>,
+        wall: UnixTime,
+    ) -> Result<&'a Credential, TrustError> {
+        if !self.verified_credentials.read().is_ok_and(|cache| cache.contains(signed)) {
+            signed.verify(&self.organization).ok_or(TrustError::InvalidSignature)?;
+            if let Ok(mut cache) = self.verified_credentials.write() {
+                if cache.len() == CREDENTIAL_CACHE_CAPACITY {
+                    cache.remove(0);
+                }
+                cache.push(signed.clone());
+            }
+        }
+        let credential = signed.get_unverified();
+        check_expiry(credential.expiry, wall)?;
+        if self.is_revoked(&credential.identity.signing) {
+            return Err(TrustError::Revoked);
+        }
+        Ok(credential)
+    }
+
+    /// Checks the author's credential and role, and the record's signature and expiry.
+    pub fn verify<'a, T: Delegable>(&self, delegated: &'a Delegated<T>, wall: UnixTime) -> Result<&'a T, TrustError> {
+        let credential = self.verify_credential(&delegated.credential, wall)?;
+        let record = delegated.record.verify(&credential.identity.signing).ok_or(TrustError::InvalidSignature)?;
+        if !record.is_authorized(credential) {
+            return Err(TrustError::Unauthorized);
+        }
+        record.get_expiry().map_or(Ok(()), |expiry| check_expiry(expiry, wall))?;
+        Ok(record)
+    }
+}
+
+fn check_expiry(expiry: UnixTime, wall: UnixTime) -> Result<(), TrustError> {
+    if wall < expiry { Ok(()) } else { Err(TrustError::Expired) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Entropy, Identity};
+
+    const WALL: UnixTime = UnixTime(100);
+
+    fn create_organization() -> Identity {
+        Identity::generate(&mut Entropy::from_seed(1))
+    }
+
+    fn sign_manifest(version: u64, revoked_bytes: &[u8]) -> Signed<Manifest> {
+        let revoked = revoked_bytes.iter().map(|byte| VerifyingKey([*byte; 32])).collect();
+        let manifest = Manifest { version, expiry: UnixTime(200), revoked, ..Manifest::default() };
+        Signed::new(manifest, &create_organization())
+    }
+
+    fn create_trust<'a>(manifests: impl IntoIterator<Item = &'a Signed<Manifest>>) -> Trust {
+        let mut trust = Trust::new(create_organization().public().signing);
+        for manifest in manifests {
+            trust.update_manifest(manifest.clone(), WALL).unwrap();
+        }
+        trust
+    }
+
+    #[test]
+    fn revocations_of_forks_accumulate_in_every_order() {
+        let manifests = [sign_manifest(2, &[1]), sign_manifest(2, &[2]), sign_manifest(3, &[2, 3])];
+        let expected_id = create_trust(&manifests).manifest_id();
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let trust = create_trust(order.map(|index| &manifests[index]));
+            assert_eq!(trust.list_revoked_keys().map(|key| key.0[0]).collect::<Vec<_>>(), [1, 2, 3]);
+            assert_eq!((trust.manifest_id(), trust.manifest_version()), (expected_id, 3));
+        }
+    }
+
+    #[test]
+    fn peers_with_forks_of_one_version_converge() {
+        let mut first = create_trust([&sign_manifest(2, &[1])]);
+        let mut second = create_trust([&sign_manifest(2, &[2])]);
+        for manifest in first.list_missing_manifests(second.manifest_id()) {
+            assert_eq!(second.update_manifest(manifest.clone(), WALL), Ok(true));
+        }
+        assert!(first.merge(&second));
+        assert_eq!(first.manifest_id(), second.manifest_id());
+        assert_eq!(first.list_revoked_keys().count(), 2);
+        assert!(first.list_missing_manifests(second.manifest_id()).is_empty());
+    }
+
+    #[test]
+    fn manifest_with_all_revocations_replaces_the_forks() {
+        let successor = sign_manifest(3, &[1, 2]);
+        let trust = create_trust([&sign_manifest(2, &[1]), &sign_manifest(2, &[2]), &successor]);
+        assert_eq!(trust.signed_manifests(), [successor]);
+    }
+
+    #[test]
+    fn manifest_of_another_organization_revokes_nothing() {
+        let mut trust = create_trust([&sign_manifest(2, &[])]);
+        let other = Identity::generate(&mut Entropy::from_seed(2));
+        let forged = Signed::new(sign_manifest(1, &[1]).get_unverified().clone(), &other);
+        assert_eq!(trust.update_manifest(forged.clone(), WALL), Err(TrustError::InvalidSignature));
+        assert!(!trust.merge(&Trust::with_manifest(other.public().signing, forged, WALL).unwrap()));
+        assert_eq!(trust.list_revoked_keys().count(), 0);
+    }
+}
