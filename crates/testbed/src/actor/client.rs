@@ -9,14 +9,15 @@ use blindrelay_e2ee::{HandshakeJob, HandshakeResult, ReceivedFrame, SignatureCac
 use blindrelay_proto::{Counters, Entropy, Instant, Now, Outbox};
 
 use super::emulated_host::Links;
+use super::exemptions::{ExemptionCache, Route};
 use super::faults::FaultTable;
 use super::{Context, Credentials, Progress};
 use crate::media::{MediaPool, MediaSource, create_grid};
-use crate::plan::Member;
+use crate::plan::{Member, Plan};
 use crate::record::{CaptureGrid, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, ViewerKeys};
 use crate::scenario::MediaProfile;
 
-/// A client that has said goodbye is dropped after this time even if its links have not closed.
+/// A client that has sent `Leave` is dropped after this time even if its links have not closed.
 pub const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Why a generator drops a client.
@@ -44,6 +45,7 @@ pub struct Shared {
     pub context: Arc<Context>,
     pub recorder: Recorder,
     pub faults: FaultTable,
+    pub exemption_cache: ExemptionCache,
     pub credentials: Credentials,
     pub entropy: Entropy,
     pub pool: Arc<MediaPool>,
@@ -117,12 +119,39 @@ pub struct Sink {
     pub recorder: ReceiverRecorder,
     source_id: u32,
     grid: CaptureGrid,
+    route: Route,
 }
 
 impl Sink {
-    pub fn new(role: ReceiverRole, link: u16, source_id: u32, profile: &MediaProfile, start: RunTime) -> Self {
+    /// Returns the sink of the viewer or call party `member`.
+    pub fn new(plan: &Plan, member: Member, start: RunTime) -> Self {
+        let (role, sender, profile) = match member {
+            Member::Viewer(index) => {
+                let stream = plan.viewers[index as usize].stream;
+                (ReceiverRole::Viewer { stream }, Member::Publisher(stream), &plan.streams[stream as usize].media)
+            }
+            Member::Caller(call) => (ReceiverRole::Caller, Member::Listener(call), &plan.calls[call as usize].media),
+            Member::Listener(call) => (ReceiverRole::Listener, Member::Caller(call), &plan.calls[call as usize].media),
+            _ => unreachable!("{member} receives no media"),
+        };
+        let source_id = plan.get_source_id(sender);
         let grid = create_grid(source_id, profile);
-        Self { recorder: ReceiverRecorder::new(ReceiverInfo { role, link, grid }, start), source_id, grid }
+        let info = ReceiverInfo { member, role, link: plan.get_base_link(member), grid };
+        Self {
+            recorder: ReceiverRecorder::new(info, start),
+            source_id,
+            grid,
+            route: Route::new(member, sender, profile),
+        }
+    }
+
+    /// Gives the recorder the exemptions that follow from the faults announced so far.
+    pub fn update_exemptions(&mut self, shared: &mut Shared) {
+        self.recorder.set_exemptions(shared.exemption_cache.get_exemptions(
+            &shared.context,
+            &shared.faults,
+            self.route,
+        ));
     }
 
     pub fn record_frame(&mut self, shared: &mut Shared, time: RunTime, received: &ReceivedFrame) {

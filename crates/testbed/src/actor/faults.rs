@@ -44,6 +44,10 @@ impl FaultTable {
         self.edges.pop_first().map(|(_, index, edge)| (self.faults[index].clone(), edge))
     }
 
+    pub fn list_all(&self) -> &[Fault] {
+        &self.faults
+    }
+
     /// Iterates over the faults that apply at `time`, oldest first.
     pub fn list_active(&self, time: Duration) -> impl DoubleEndedIterator<Item = &Fault> {
         self.faults.iter().filter(move |fault| fault.is_active(time))

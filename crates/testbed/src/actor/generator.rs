@@ -96,6 +96,7 @@ impl Generator {
             context: context.clone(),
             recorder: Recorder::new(Arc::new(Schedule::new(&plan.scenario))),
             faults: Default::default(),
+            exemption_cache: Default::default(),
             credentials,
             entropy,
             pool: Arc::new(MediaPool::new(plan.scenario.seed)),
@@ -146,6 +147,10 @@ impl Generator {
                 .schedule_task(self.shared.context.origin + end + RESTART_RETRY_DELAY, Task::RetryRemoved(*stream));
         }
         self.shared.faults.insert(&self.shared.context, fault);
+        self.shared.exemption_cache = Default::default();
+        for sink in self.slots.iter_mut().filter_map(|(_, slot)| slot.client.sink_mut()) {
+            sink.update_exemptions(&mut self.shared);
+        }
     }
 
     /// Processes a datagram that has arrived at `socket`.
@@ -264,6 +269,9 @@ impl Generator {
 
     fn insert_client(&mut self, now: Now, member: Member, mut client: Box<dyn Client>, network: &mut impl Network) {
         client.links_mut().apply_faults(&self.shared.context, &self.shared.faults, now);
+        if let Some(sink) = client.sink_mut() {
+            sink.update_exemptions(&mut self.shared);
+        }
         let socket = self.slots.insert(Slot { client, member, deadline: NO_DEADLINE, paused_input: None });
         self.sockets.insert(member, socket);
         network.open(socket, member);

@@ -7,6 +7,7 @@ mod administrator;
 mod client;
 mod credentials;
 mod emulated_host;
+mod exemptions;
 mod faults;
 mod generator;
 mod party;
@@ -14,6 +15,7 @@ mod publisher;
 mod server;
 mod viewer;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +47,8 @@ pub struct Context {
     pub origin: Instant,
     /// With `None`, every node reads the true time.
     pub clocks: Option<Arc<dyn Clocks>>,
+    /// Each relay that the driver makes hostile outside the scenario's events, with the period in run time.
+    pub hostile_periods: Vec<(Member, Range<Duration>)>,
 }
 
 impl Context {

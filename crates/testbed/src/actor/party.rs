@@ -11,7 +11,7 @@ use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
 use crate::media::MediaSource;
 use crate::plan::Member;
-use crate::record::{ReceiverRole, RunTime, SenderInfo, SenderRecorder};
+use crate::record::{RunTime, SenderInfo, SenderRecorder};
 
 /// A listener starts this long before its caller, so that it is waiting on its relays.
 pub const LISTENER_LEAD: Duration = Duration::from_secs(2);
@@ -32,10 +32,7 @@ impl Party {
     pub fn new(shared: &mut Shared, now: Now, call: u32, is_caller: bool, instance: u32) -> Self {
         let (entropy, context) = (shared.entropy.fork(), &shared.context);
         let plan = &context.plan.calls[call as usize];
-        let (member, role, link) = match is_caller {
-            true => (Member::Caller(call), ReceiverRole::Caller, plan.caller_link),
-            false => (Member::Listener(call), ReceiverRole::Listener, plan.listener_link),
-        };
+        let member = if is_caller { Member::Caller(call) } else { Member::Listener(call) };
         let (reporter, invite, entry) = shared.credentials.get_invite(context, call);
         let mut host = EmulatedHost::new(context, member, instance.into(), now, |now| {
             if is_caller {
@@ -45,13 +42,12 @@ impl Party {
             node.set_invites(vec![(entry.id, entry.psk.clone(), entry.expiry)]);
             node
         });
-        let get_source_id = |is_caller: bool| context.plan.streams.len() as u32 + 2 * call + u32::from(is_caller);
         let start = context.get_run_time(now).max(RunTime::ZERO + plan.start);
-        let sink = Sink::new(role, link, get_source_id(!is_caller), &plan.media, start);
+        let sink = Sink::new(&context.plan, member, start);
         let recorder = SenderRecorder::new(SenderInfo { stream: None, instance });
         host.node_mut().set_tap(sink.recorder.create_tap());
         host.node_mut().session_mut().set_key_log(recorder.create_log());
-        let source = Some(shared.create_source(get_source_id(is_caller), instance, &plan.media, start));
+        let source = Some(shared.create_source(context.plan.get_source_id(member), instance, &plan.media, start));
         let end = plan.end.map(|end| context.origin + end);
         Self { host, sink, source, recorder, call, is_caller, is_connected: false, end }
     }

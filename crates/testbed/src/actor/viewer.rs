@@ -10,7 +10,7 @@ use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
 use crate::plan::{Departure, Member};
-use crate::record::{ReceiverRole, Rejoin, ViewerKeys};
+use crate::record::{Rejoin, ViewerKeys};
 
 /// How long a removed viewer tries to return.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,7 +29,7 @@ enum Phase {
     Watching(Option<(Instant, Departure)>),
     /// Its removal has been requested. It keeps receiving for as long as it can.
     Removed,
-    /// It has said goodbye, and is dropped at this time at the latest.
+    /// It has sent `Leave`, and is dropped at this time at the latest.
     Leaving(Instant),
 }
 
@@ -48,8 +48,8 @@ impl Viewer {
         let mut host = create_host(shared, now, index, instance);
         let context = &shared.context;
         let plan = &context.plan.viewers[index as usize];
-        let (stream, media) = (plan.stream, &context.plan.streams[plan.stream as usize].media);
-        let sink = Sink::new(ReceiverRole::Viewer { stream }, plan.link, stream, media, context.get_run_time(now));
+        let stream = plan.stream;
+        let sink = Sink::new(&context.plan, Member::Viewer(index), context.get_run_time(now));
         let node = host.node_mut();
         node.set_tap(sink.recorder.create_tap());
         if plan.has_signature_cache {
@@ -103,7 +103,7 @@ impl Client for Viewer {
                 ViewerEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
                 ViewerEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
                 ViewerEvent::State(state) => self.state = state,
-                ViewerEvent::Gap { .. } => self.sink.recorder.record_gap(),
+                ViewerEvent::Gap { .. } => self.sink.recorder.record_gap_event(),
             }
         }
         let is_finished = self.host.node().is_finished() && !self.host.is_sending();

@@ -168,6 +168,16 @@ impl Plan {
         self.blocked_relays.get(usize::from(index)).map_or(&[], Vec::as_slice)
     }
 
+    /// Returns the number that the payloads of the publisher or call party `sender` state as their source.
+    pub fn get_source_id(&self, sender: Member) -> u32 {
+        match sender {
+            Member::Publisher(stream) => stream,
+            Member::Listener(call) => self.streams.len() as u32 + 2 * call,
+            Member::Caller(call) => self.streams.len() as u32 + 2 * call + 1,
+            _ => unreachable!("{sender} sends no media"),
+        }
+    }
+
     /// Returns the index of the largest stream of the broadcast `name`.
     pub fn find_largest_stream(&self, name: &str) -> Option<u32> {
         let is_named = |stream: &StreamPlan| self.scenario.broadcasts[usize::from(stream.broadcast)].name == name;

@@ -19,8 +19,10 @@ pub struct FrameCounts {
     pub accepted_count: u64,
     /// Genuine frames that arrived whole and were never accepted.
     pub undecoded_count: u64,
-    /// Those of them that first arrived after a later frame was accepted, while a relay was made to reorder frames.
-    pub reordered_count: u64,
+    /// The accepted frames that P5 judges.
+    pub judged_accepted_count: u64,
+    /// The undecoded frames that P5 judges: those that are not exempt, and that P4 did not forbid accepting.
+    pub judged_undecoded_count: u64,
     /// Due video frames.
     pub video_count: u64,
     /// Due video frames that were missing or late, or that followed a missing one before the next keyframe.
@@ -33,7 +35,8 @@ impl FrameCounts {
         self.due_count += other.due_count;
         self.accepted_count += other.accepted_count;
         self.undecoded_count += other.undecoded_count;
-        self.reordered_count += other.reordered_count;
+        self.judged_accepted_count += other.judged_accepted_count;
+        self.judged_undecoded_count += other.judged_undecoded_count;
         self.video_count += other.video_count;
         self.frozen_count += other.frozen_count;
     }

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_proto::Track;
@@ -11,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::arrival::{Arrival, FrameId};
 use super::schedule::{SETTLING_DURATION, get_second, get_second_start};
-use super::{FrameCounts, GroupId, ReceiverInfo, Recorder, RunTime, Series};
+use super::{ClientExemptions, FrameCounts, GroupId, ReceiverInfo, Recorder, RunTime, Series};
 
 /// Frames that are captured this shortly before a receiver leaves are not due to it.
 const DEPARTURE_MARGIN: Duration = Duration::from_secs(1);
@@ -40,8 +41,9 @@ struct PendingFrame {
     arrival: Arrival,
     /// An estimate.
     capture_time: RunTime,
-    /// If later frames had arrived before: when it arrived, and the highest of their counters.
-    late_arrival: Option<(RunTime, u32)>,
+    arrival_time: RunTime,
+    /// The highest counter of the later frames that had arrived before it, if any had.
+    later_counter: Option<u32>,
 }
 
 fn estimate_capture_time(origin_us: i64, id: FrameId) -> RunTime {
@@ -64,6 +66,9 @@ pub(super) struct Ledger {
     totals: [[FrameCounts; 2]; 2],
     /// The mean lengths of the due frames that were missing after the ramps.
     pub missing_bytes: u64,
+    pub exemptions: Arc<ClientExemptions>,
+    /// The capture times from each restart of the publisher to the receiver's first frame from it.
+    pub readmission_periods: Vec<Range<RunTime>>,
 }
 
 impl Ledger {
@@ -79,6 +84,8 @@ impl Ledger {
             timestamp_origin: None,
             totals: Default::default(),
             missing_bytes: 0,
+            exemptions: Arc::default(),
+            readmission_periods: Vec::new(),
         }
     }
 
@@ -109,7 +116,8 @@ impl Ledger {
             self.pending.push_back(PendingFrame {
                 arrival,
                 capture_time: time,
-                late_arrival: (!is_in_order).then(|| (now, next_counter - 1)),
+                arrival_time: now,
+                later_counter: (!is_in_order).then(|| next_counter - 1),
             });
         }
     }
@@ -147,11 +155,10 @@ impl Ledger {
     /// repeats the freshness check of `add_arrival`.
     fn correct_capture_times(&mut self, incarnation: u64, origin_us: i64) {
         self.pending.retain_mut(|pending| {
-            let arrival_time = pending.capture_time;
             if pending.arrival.incarnation == incarnation {
                 pending.capture_time = estimate_capture_time(origin_us, pending.arrival.id);
             }
-            arrival_time - pending.capture_time < self.info.role.get_freshness_window()
+            pending.arrival_time - pending.capture_time < self.info.role.get_freshness_window()
         });
     }
 
@@ -217,8 +224,10 @@ impl Ledger {
                 continue;
             }
             let is_video = frame.track == Track::Video;
+            let is_judged = !self.exemptions.excludes_frame(capture_time);
             let count_accepted = |counts: &mut FrameCounts| {
                 counts.accepted_count += 1;
+                counts.judged_accepted_count += u64::from(is_judged);
                 counts.frozen_count -= u64::from(is_video && !frame.is_frozen);
             };
             missing_video_count -= u64::from(is_video);
@@ -240,15 +249,22 @@ impl Ledger {
         let get_acceptance_time = |frame: &AcceptedFrame| {
             grid.get_capture_time(frame.track, frame.index) + Duration::from_millis(frame.delay_ms.into())
         };
-        let is_reordered = |(time, later_counter): (RunTime, u32)| {
+        let is_reordered = |time: RunTime, later_counter: u32| {
             recorder.schedule.reordering_intervals.iter().any(|interval| interval.contains(&time))
                 && self.accepted.iter().any(|frame| {
                     frame.id.counter == later_counter && get_acceptance_time(frame) <= time + DELAY_RESOLUTION
                 })
         };
         for pending in self.pending.iter().filter(is_counted) {
-            let reordered_count = u64::from(pending.late_arrival.is_some_and(is_reordered));
-            let counts = FrameCounts { undecoded_count: 1, reordered_count, ..FrameCounts::default() };
+            let is_exempt =
+                [pending.capture_time, pending.arrival_time].iter().any(|time| self.exemptions.excludes_frame(*time))
+                    || self.readmission_periods.iter().any(|period| period.contains(&pending.capture_time))
+                    || pending.later_counter.is_some_and(|counter| is_reordered(pending.arrival_time, counter));
+            let counts = FrameCounts {
+                undecoded_count: 1,
+                judged_undecoded_count: (!is_exempt).into(),
+                ..FrameCounts::default()
+            };
             all.merge(&counts);
             if is_steady(pending.capture_time) {
                 steady.merge(&counts);

@@ -6,6 +6,7 @@
 
 mod arrival;
 mod delivery;
+mod exemptions;
 mod histogram;
 mod keys;
 mod ledger;
@@ -14,6 +15,7 @@ mod schedule;
 #[cfg(test)]
 mod tests;
 mod violations;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -24,11 +26,13 @@ use blindrelay_proto::{Counters, Serial, codec};
 use serde::{Deserialize, Serialize};
 
 pub use self::delivery::{Delivery, FrameCounts, Group, GroupId, PARTS_PER_MILLION, Second, Series, Timeline};
+pub use self::exemptions::{ClientExemptions, Exemption, ExemptionReason};
 pub use self::histogram::{Histogram, round_up_to_ms};
 pub use self::keys::*;
 pub use self::receiver::{Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Stamp};
 pub use self::schedule::*;
 pub use self::violations::{Check, Outcome, Outcomes};
+pub use self::waits::{PendingRestart, Wait, WaitKind};
 use crate::plan::Member;
 
 /// The true time since the cluster became ready, which all processes share. Nodes' own clocks may differ from it.
@@ -219,8 +223,10 @@ pub struct Record {
     pub call_bitrates: BTreeMap<Member, Vec<(RunTime, u64)>>,
     /// The machines whose records are absent, as after the loss of a machine.
     pub missing_shards: Vec<u32>,
-    /// Why P5 does not apply to the run, if the driver injected faults that the scenario does not show.
-    pub availability_exemption: Option<String>,
+    /// The samples that P5 judges.
+    pub waits: Vec<Wait>,
+    /// The number of clients to which each exemption applied.
+    pub exemptions: BTreeMap<Exemption, u64>,
     /// Why the run is invalid, such as a process that crashed. Any entry fails the run.
     pub errors: Vec<String>,
 }
@@ -260,7 +266,8 @@ impl Record {
         for (member, bitrates) in other.call_bitrates {
             self.call_bitrates.entry(member).or_default().extend(bitrates);
         }
-        self.availability_exemption = self.availability_exemption.take().or(other.availability_exemption);
+        self.waits.extend(other.waits);
+        add_counts(&mut self.exemptions, other.exemptions);
         self.missing_shards.extend(other.missing_shards);
         self.errors.extend(other.errors);
     }

@@ -1,5 +1,7 @@
 //! Records what one viewer or call party accepts: order, payload and age (P4), and joins and resumptions (P5).
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_e2ee::ReceivedFrame;
@@ -10,7 +12,12 @@ use blindrelay_transport::Tap;
 use super::arrival::{ArrivalQueue, ArrivalTap, FrameId};
 use super::ledger::{AcceptedFrame, Ledger};
 use super::schedule::{FAULT_TOLERANCE, get_second, get_second_start};
-use super::{CaptureGrid, Check, GroupId, Interruption, Recorder, Resumption, RunTime, Series, lock, round_up_to_ms};
+use super::waits::MIN_RECORDED_DURATION;
+use super::{
+    CaptureGrid, Check, ClientExemptions, GroupId, Interruption, Recorder, Resumption, RunTime, Series, WaitKind, lock,
+    round_up_to_ms,
+};
+use crate::plan::Member;
 
 /// A frame may exceed the freshness window by this share, since the product measures age on a clock that drifts.
 const DRIFT_TOLERANCE: f64 = 0.01;
@@ -78,6 +85,8 @@ impl ReceiverRole {
 /// Describes a receiver.
 #[derive(Clone, Copy, Debug)]
 pub struct ReceiverInfo {
+    /// Who it is.
+    pub member: Member,
     /// What it receives.
     pub role: ReceiverRole,
     /// The index of its link profile, in the order of the names.
@@ -92,7 +101,7 @@ impl ReceiverInfo {
         GroupId { series, link: self.link, stream }
     }
 
-    fn get_main_group(&self) -> GroupId {
+    pub(super) fn get_main_group(&self) -> GroupId {
         self.get_group(self.role.get_series()[0])
     }
 }
@@ -128,6 +137,15 @@ struct Attempt {
     resume_time: Option<RunTime>,
 }
 
+impl Attempt {
+    fn get_wait_kind(&self) -> WaitKind {
+        match self.interruption {
+            Interruption::PublisherRestart { .. } => WaitKind::Readmission,
+            Interruption::RelayFault { .. } | Interruption::Rebind => WaitKind::Resumption,
+        }
+    }
+}
+
 /// The recorder of one instance of a viewer, or of the receiving direction of one instance of a call party.
 pub struct ReceiverRecorder {
     info: ReceiverInfo,
@@ -137,6 +155,10 @@ pub struct ReceiverRecorder {
     max_age: Duration,
     /// The instance and sequence of the newest accepted frame.
     newest: Option<(u32, u32)>,
+    /// When that frame was accepted.
+    last_frame_time: Option<RunTime>,
+    /// When that frame was sent.
+    last_send_time: RunTime,
     windows: [IndexWindow; 2],
     /// Whether every video frame since the last keyframe was accepted.
     is_video_decodable: bool,
@@ -167,6 +189,8 @@ impl ReceiverRecorder {
             is_joined: false,
             max_age: info.role.get_freshness_window().mul_f64(1.0 + DRIFT_TOLERANCE),
             newest: None,
+            last_frame_time: None,
+            last_send_time: start,
             windows: Default::default(),
             is_video_decodable: false,
             rendition: None,
@@ -189,7 +213,12 @@ impl ReceiverRecorder {
         Box::new(ArrivalTap(self.arrivals.clone()))
     }
 
-    /// Returns whether the receiver has accepted its first keyframe (its first frame, without video).
+    /// Replaces the receiver's exemptions. Call it before the first period that differs begins.
+    pub fn set_exemptions(&mut self, exemptions: Arc<ClientExemptions>) {
+        self.ledger.exemptions = exemptions;
+    }
+
+    /// Returns whether the receiver has accepted its first keyframe (any frame, if its path carries no video).
     pub fn is_playing(&self) -> bool {
         self.is_joined
     }
@@ -206,6 +235,7 @@ impl ReceiverRecorder {
         let (track, is_keyframe) = (received.frame.track, received.frame.is_keyframe);
         self.start_attempts(recorder, now);
         self.frame_count += 1;
+        let previous_instance = self.newest.map(|(instance, _)| instance);
         let Some(stamp) = self.check_frame(recorder, now, track, payload) else { return };
 
         let capture_time = self.info.grid.get_capture_time(track, stamp.index);
@@ -224,12 +254,15 @@ impl ReceiverRecorder {
         let delay_ms = round_up_to_ms(delay).min(u16::MAX.into()) as u16;
         let frame =
             AcceptedFrame { id, index: stamp.index, delay_ms, track, is_frozen, rendition: stamp.rendition, is_switch };
+        if previous_instance.is_some_and(|instance| instance != stamp.instance) {
+            self.end_readmission(recorder, capture_time);
+        }
         self.ledger.add_accepted(recorder, now, capture_time, frame);
 
         if self.close_time.is_some() {
             return;
         }
-        if !self.is_joined && (!self.info.grid.has_video || (is_video && is_keyframe)) {
+        if !self.is_joined && ((is_video && is_keyframe) || !self.is_video_expected(now)) {
             self.is_joined = true;
             self.record_join(recorder, now);
         }
@@ -242,6 +275,31 @@ impl ReceiverRecorder {
         }
         if !self.attempts.is_empty() {
             self.advance_attempts(recorder, now, stamp.send_time, is_video && !is_frozen);
+        }
+        self.record_gap_until(recorder, now);
+        self.last_frame_time = Some(now);
+        self.last_send_time = stamp.send_time;
+    }
+
+    fn is_video_expected(&self, now: RunTime) -> bool {
+        self.info.grid.has_video
+            && !self.ledger.exemptions.audio_only_periods.iter().any(|period| period.contains(&now))
+    }
+
+    /// Leaves the frames from the publisher's restart until `end` out of the decoded share.
+    fn end_readmission(&mut self, recorder: &Recorder, end: RunTime) {
+        let restart = recorder.list_restarts(self.info.role).find(|time| *time > self.last_send_time);
+        self.ledger.readmission_periods.extend(restart.map(|time| time..end));
+    }
+
+    fn record_wait(&self, recorder: &mut Recorder, kind: WaitKind, period: Range<RunTime>) {
+        recorder.add_wait(&self.info, &self.ledger.exemptions, kind, period, self.last_send_time);
+    }
+
+    #[inline]
+    fn record_gap_until(&self, recorder: &mut Recorder, end: RunTime) {
+        if let Some(start) = self.last_frame_time.filter(|start| end - *start >= MIN_RECORDED_DURATION) {
+            self.record_wait(recorder, WaitKind::Gap, start..end);
         }
     }
 
@@ -289,7 +347,7 @@ impl ReceiverRecorder {
     }
 
     /// Records that the receiver told its user of missing frames.
-    pub fn record_gap(&mut self) {
+    pub fn record_gap_event(&mut self) {
         self.sequence_after_gap = self.newest.map(|(instance, sequence)| (instance, sequence + 1));
     }
 
@@ -330,11 +388,21 @@ impl ReceiverRecorder {
         let end = self.close_time.unwrap_or(recorder.schedule.end);
         self.record_arrivals(now);
         self.start_attempts(recorder, end);
+        self.end_readmission(recorder, end);
         self.ledger.finish(recorder);
+        self.record_gap_until(recorder, end);
+        for exemption in &self.ledger.exemptions.exemptions {
+            if !exemption.get_overlap(&(self.start..end)).is_zero() {
+                *recorder.record.exemptions.entry(*exemption).or_default() += 1;
+            }
+        }
         if !self.is_joined && end - self.start >= MIN_ABANDONED_DURATION {
             self.record_join(recorder, end);
         }
         for attempt in std::mem::take(&mut self.attempts) {
+            if attempt.resume_time.is_none() {
+                self.record_wait(recorder, attempt.get_wait_kind(), attempt.start..end);
+            }
             let is_video_known = end - attempt.start >= MIN_ABANDONED_DURATION;
             if is_video_known || attempt.resume_time.is_some() {
                 self.record_resumption(recorder, &attempt, end, is_video_known);
@@ -383,6 +451,7 @@ impl ReceiverRecorder {
     }
 
     fn record_join(&self, recorder: &mut Recorder, end: RunTime) {
+        self.record_wait(recorder, WaitKind::Join, self.start..end);
         if self.start < recorder.schedule.get_counted_end() {
             recorder.record.groups.entry(self.info.get_main_group()).or_default().join_ms.record(end - self.start);
         }
@@ -415,7 +484,10 @@ impl ReceiverRecorder {
             if send_time < attempt.min_send_time {
                 return true;
             }
-            attempt.resume_time.get_or_insert(now);
+            if attempt.resume_time.is_none() {
+                attempt.resume_time = Some(now);
+                self.record_wait(recorder, attempt.get_wait_kind(), attempt.start..now);
+            }
             let is_complete = is_fluent_video || !self.info.grid.has_video;
             if is_complete {
                 self.record_resumption(recorder, attempt, now, true);

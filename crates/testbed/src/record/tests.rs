@@ -51,7 +51,8 @@ impl Fixture {
             ingest_streams,
             description,
         });
-        let info = ReceiverInfo { role: ReceiverRole::Viewer { stream: 0 }, link: 0, grid: GRID };
+        let info =
+            ReceiverInfo { member: Member::Viewer(0), role: ReceiverRole::Viewer { stream: 0 }, link: 0, grid: GRID };
         let mut viewer = ReceiverRecorder::new(info, RunTime::ZERO);
         viewer.record_relay(&mut recorder, RunTime::ZERO, 0);
         Self { scenario, recorder, tap: viewer.create_tap(), viewer, incarnation: 1 }
@@ -220,6 +221,58 @@ fn attempts_that_never_finish_last_until_the_end() {
     let report = fixture.finish();
     assert_eq!(report.viewers.total.resume_ms.max, Some(13_000));
     assert!(report.list_failures().iter().any(|failure| failure.starts_with("P5")));
+}
+
+#[test]
+fn a_period_without_a_frame_is_judged_without_its_exempt_part() {
+    for (exempt_end_ms, expected_status) in
+        [(14_010, Status::Violated), (14_900, Status::Violated), (15_100, Status::Held)]
+    {
+        let mut fixture = Fixture::new();
+        let exemption =
+            Exemption { start: get_time(14_000), end: get_time(exempt_end_ms), reason: ExemptionReason::ClientPaused };
+        fixture.viewer.set_exemptions(Arc::new(ClientExemptions { exemptions: vec![exemption], ..Default::default() }));
+        fixture.deliver_frames(0..13_000, true);
+        fixture.deliver_frames(17_000..23_000, true);
+        let report = fixture.finish();
+        assert_eq!(report.promises[4].status, expected_status, "{report}");
+    }
+}
+
+#[test]
+fn a_client_that_ends_without_cause_violates_p5() {
+    for (is_closed, expected_status) in [(false, Status::Violated), (true, Status::Held)] {
+        let mut fixture = Fixture::new();
+        fixture.deliver_frames(0..15_000, true);
+        if is_closed {
+            fixture.viewer.close(&mut fixture.recorder, get_time(15_100));
+        }
+        assert_eq!(fixture.finish().promises[4].status, expected_status);
+    }
+}
+
+#[test]
+fn an_exemption_leaves_out_the_undecoded_frames_of_its_period_and_no_others() {
+    for (start_ms, expected_status) in [(15_000, Status::Held), (16_000, Status::Violated)] {
+        let mut fixture = Fixture::new();
+        let exemption = Exemption { start: get_time(15_000), end: get_time(16_000), reason: ExemptionReason::NoPath };
+        fixture.viewer.set_exemptions(Arc::new(ClientExemptions { exemptions: vec![exemption], ..Default::default() }));
+        fixture.deliver_frames(0..start_ms, true);
+        fixture.deliver_frames(start_ms..start_ms + 1000, false);
+        fixture.deliver_frames(start_ms + 1000..23_000, true);
+        assert_eq!(fixture.finish().promises[4].status, expected_status);
+    }
+}
+
+#[test]
+fn a_gap_event_is_false_only_if_no_frame_is_missing() {
+    for (next_ms, expected_count) in [(5000, 1), (5100, 0)] {
+        let mut fixture = Fixture::new();
+        fixture.deliver_frames(0..5000, true);
+        fixture.viewer.record_gap_event();
+        fixture.deliver_frames(next_ms..23_000, true);
+        assert_eq!(fixture.finish().viewers.total.false_gap_count, expected_count);
+    }
 }
 
 #[test]

@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::availability::Readmissions;
 use super::fields::*;
-use crate::record::{Group, GroupId, Interruption, Record, Resumption, RunTime, Second, Series};
+use crate::record::{
+    Group, GroupId, Interruption, Record, Resumption, RunTime, Second, Series, WaitKind, round_up_to_ms,
+};
 use crate::scenario::Scenario;
 
 /// A relay fault also cut off a receiver on another relay, through the tree, if it got nothing new for this long.
@@ -57,6 +60,10 @@ fn summarize_audience(
     let resumptions = record.resumptions.iter().filter(|resumption| is_selected(&resumption.group));
     let cut_offs = resumptions.clone().filter(|resumption| is_cut_off(record, resumption));
     let restarts = resumptions.filter(|other| matches!(other.interruption, Interruption::PublisherRestart { .. }));
+    let readmissions = Readmissions::new(scenario, record);
+    let joins = record.waits.iter().filter(|wait| wait.kind == WaitKind::Join && is_selected(&wait.group));
+    let restart_joins_ms =
+        joins.filter_map(|wait| Some(round_up_to_ms(wait.end - readmissions.find_restart(wait)?.max(wait.start))));
     let picture_count = group.steady.counts.video_count;
     let rendition_counts = (1..=count_renditions(scenario)).zip(group.rendition_counts);
     AudienceReport {
@@ -71,7 +78,7 @@ fn summarize_audience(
         join_ms: Distribution::from(&group.join_ms),
         resume_ms: cut_offs.clone().map(|resumption| resumption.resume_ms.into()).collect(),
         video_resume_ms: cut_offs.filter_map(|resumption| resumption.video_resume_ms).map(u64::from).collect(),
-        restart_resume_ms: restarts.map(|resumption| resumption.resume_ms.into()).collect(),
+        restart_resume_ms: restarts.map(|resumption| resumption.resume_ms.into()).chain(restart_joins_ms).collect(),
         wire_ratio: divide(group.wire_bytes as f64, group.media_bytes as f64),
     }
 }

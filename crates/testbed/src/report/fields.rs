@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::record::{Delivery, Histogram, LeakSearch, PARTS_PER_MILLION};
+use crate::record::{Delivery, ExemptionReason, Histogram, LeakSearch, PARTS_PER_MILLION};
 
 /// A summary of durations in milliseconds. The quantiles of an empty distribution are null.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -112,7 +112,7 @@ pub struct AudienceReport {
     pub resume_ms: Distribution,
     /// The same, to its next video frame that was not frozen.
     pub video_resume_ms: Distribution,
-    /// As `resume_ms`, from the start of a restarted publisher.
+    /// As `resume_ms`, from the start of a restarted publisher, with the joins that begin before the last one ends.
     pub restart_resume_ms: Distribution,
     /// UDP payload bytes sent to the viewers / media bytes due to them, after the ramps.
     pub wire_ratio: Option<f64>,
@@ -279,8 +279,8 @@ pub enum Status {
     /// Some case broke it, or its check did not work.
     #[strum(to_string = "VIOLATED")]
     Violated,
-    /// The run had no case to examine.
-    #[strum(to_string = "not examined")]
+    /// The run had no case to examine, or only exempt ones.
+    #[strum(to_string = "not judged")]
     NotExamined,
 }
 
@@ -295,6 +295,16 @@ pub struct PromiseReport {
     pub status: Status,
     /// What was examined, and the first violations.
     pub details: Vec<String>,
+}
+
+/// A period in which P5's clock was stopped for some clients.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[allow(missing_docs)]
+pub struct ExemptionReport {
+    pub start_s: f64,
+    pub end_s: f64,
+    pub reason: ExemptionReason,
+    pub client_count: u64,
 }
 
 /// The result of one `[expect]` line.
@@ -320,6 +330,8 @@ pub struct Report {
     /// Whether no promise was violated, every expectation was met, and the run had no error.
     pub is_passed: bool,
     pub promises: Vec<PromiseReport>,
+    /// What the verdict on P5 left out.
+    pub exemptions: Vec<ExemptionReport>,
     pub expectations: Vec<ExpectationReport>,
     /// Why the run is invalid.
     pub errors: Vec<String>,

@@ -1,6 +1,7 @@
 //! The report of a run: its measurements, the verdict on each promise, and the `[expect]` lines.
 
 mod audience;
+mod availability;
 mod expect;
 mod fields;
 mod html;
@@ -39,6 +40,7 @@ impl Report {
             duration_s: scenario.duration_s,
             is_passed: false,
             promises: Vec::new(),
+            exemptions: availability::list_exemptions(record, &availability::Readmissions::new(scenario, record)),
             expectations: Vec::new(),
             errors: [record.errors.clone(), errors, list_late_events(scenario, &events)].concat(),
             missing_shards: record.missing_shards.clone(),
@@ -59,7 +61,7 @@ impl Report {
             events,
             counters: record.counters.clone(),
         };
-        report.promises = promises::judge_promises(scenario, record, &outcomes, &report);
+        report.promises = promises::evaluate_promises(scenario, record, &outcomes, &report);
         let value = serde_json::to_value(&report).expect("the report has only string keys");
         report.expectations =
             scenario.expect.iter().map(|(field, bound)| expect::evaluate_expectation(&value, field, bound)).collect();

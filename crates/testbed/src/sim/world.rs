@@ -12,7 +12,7 @@ use blindrelay_proto::{Entropy, Instant, Now, Outbox, UnixTime};
 use blindrelay_roster::MemoryStorage;
 
 use super::bottleneck::SharedQueue;
-use super::fault_config::{FaultConfig, SkewedClocks};
+use super::fault_config::{ControlFaultPeriod, FaultConfig, SkewedClocks};
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
 use super::process::{Process, Relay, Roster, Traffic};
 use crate::actor::{Clocks, Colluder, Context, Credentials, Generator, ServerActor, Share};
@@ -81,6 +81,10 @@ impl<'a> World<'a> {
         let clocks = is_skewed.then(|| {
             Arc::new(SkewedClocks { seed, max_drift_ppm, max_wall_step, plan: plan.clone() }) as Arc<dyn Clocks>
         });
+        // A control fault ends at the first tick after its period.
+        let get_hostile_period =
+            |fault: &ControlFaultPeriod| (Member::Relay(fault.relay), fault.period.start..fault.period.end + TICK);
+        let hostile_periods = fault_config.control_faults.iter().map(get_hostile_period).collect();
         let mut wire = Wire::default();
         wire.shared_queue =
             fault_config.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
@@ -88,7 +92,7 @@ impl<'a> World<'a> {
         let disk = MemoryStorage::from(deployment.create_roster_history(&plan));
         Self {
             fault_scheduler: FaultScheduler::new(&plan),
-            context: Arc::new(Context { plan, deployment, origin: START + WARM_UP, clocks }),
+            context: Arc::new(Context { plan, deployment, origin: START + WARM_UP, clocks, hostile_periods }),
             fault_config,
             now: get_now(START),
             entropy: Entropy::from_seed(seed),
@@ -358,9 +362,6 @@ impl<'a> World<'a> {
     fn finish(mut self) -> Wire {
         let record = &mut self.wire.record;
         self.slots.drain(..).flatten().for_each(|slot| slot.process.finish(self.now, record));
-        if !self.fault_config.control_faults.is_empty() {
-            record.availability_exemption = Some("a relay manipulated control messages".to_owned());
-        }
         search_traffic(&self.context.plan.scenario, &self.traffic, record);
         self.wire
     }

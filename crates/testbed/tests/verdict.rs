@@ -1,0 +1,102 @@
+//! The periods that the P5 verdict leaves out, and the clients to which they apply.
+
+use blindrelay_testbed::record::ExemptionReason::{self, *};
+use blindrelay_testbed::report::{Report, Status};
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{FaultConfig, simulate};
+
+/// Returns a scenario of 12 s with four viewers and `events`, each of which lasts from 4 to 6 s unless it says otherwise.
+fn create_scenario(events: &[&str]) -> Scenario {
+    let format_event = |keys: &&str| match keys.contains("at_s") {
+        true => format!("{{ {keys} }},"),
+        false => format!("{{ at_s = 4, duration_s = 2, {keys} }},"),
+    };
+    let text = format!(
+        "name = 'verdict'\nduration_s = 12\ncluster = {{ relay_count = 3, roster_count = 3 }}\n\
+         media.m = {{ audio_kbps = 32 }}\nnetwork.clients = {{ near = 1 }}\n\
+         link.near = {{ rtt_ms = 20 }}\nlink.lossy = {{ loss_percent = 21 }}\nlink.slow = {{ rtt_ms = 601 }}\n\
+         link.narrow = {{ bandwidth_kbps = 31 }}\nlink.censored = {{ blocked_relay_percent = 100 }}\n\
+         link.worst_covered = {{ loss_percent = 20, rtt_ms = 600, bandwidth_kbps = 1000, blocked_relay_percent = 67 }}\n\
+         broadcast = [{{ name = 'b', media = 'm', viewer_count = 4 }}]\nevent = [{}]",
+        events.iter().map(format_event).collect::<String>()
+    );
+    Scenario::parse(&text).unwrap()
+}
+
+fn create_report(scenario: &Scenario) -> Report {
+    simulate(scenario, &FaultConfig::default()).report
+}
+
+fn list_exemptions(scenario: &Scenario) -> Vec<(f64, f64, ExemptionReason, u64)> {
+    let exemptions = create_report(scenario).exemptions.into_iter();
+    exemptions.map(|exemption| (exemption.start_s, exemption.end_s, exemption.reason, exemption.client_count)).collect()
+}
+
+#[test]
+fn faults_that_leave_a_path_exempt_nobody() {
+    for event in [
+        "action = 'kill', target = 'relay:random', count = 2",
+        "action = 'tamper', target = 'relay:ingest', mode = 'alter', percent = 100, replace = true",
+        "action = 'set_link', target = 'relay:ingest', link = 'lossy'",
+        "action = 'set_link', target = 'viewer:random', link = 'worst_covered'",
+        "action = 'partition', target = 'relay:all', peer = 'relay:all'",
+        "action = 'partition', target = 'publisher:b', peer = 'relay:ingest'",
+        "action = 'kill', target = 'roster:random'",
+    ] {
+        assert_eq!(list_exemptions(&create_scenario(&[event])), [], "{event}");
+    }
+}
+
+#[test]
+fn a_fault_exempts_only_its_period_and_the_clients_that_it_cuts_off() {
+    for (event, reason, client_count) in [
+        ("action = 'pause', target = 'viewer:random'", ClientPaused, 1),
+        ("action = 'partition', target = 'viewer:random', one_way = true", NoPath, 1),
+        ("action = 'set_link', target = 'viewer:random', link = 'lossy'", NoPath, 1),
+        ("action = 'set_link', target = 'viewer:random', link = 'slow'", NoPath, 1),
+        ("action = 'set_link', target = 'viewer:random', link = 'censored'", NoPath, 1),
+        ("action = 'set_link', target = 'publisher:b', link = 'narrow'", NoPath, 4),
+        ("action = 'kill', target = 'relay:all'", NoPath, 4),
+        ("action = 'pause', target = 'publisher:b'", SenderStopped, 4),
+        ("action = 'kill', target = 'roster:random', count = 2", NoRosterMajority, 4),
+    ] {
+        assert_eq!(list_exemptions(&create_scenario(&[event])), [(4.0, 6.0, reason, client_count)], "{event}");
+    }
+}
+
+#[test]
+fn a_restarted_roster_node_is_no_voter_until_it_can_recover() {
+    let events = [
+        "at_s = 2, duration_s = 6, action = 'kill', target = 'roster:random'",
+        "action = 'kill', target = 'roster:random', disk = 'empty'",
+    ];
+    assert_eq!(list_exemptions(&create_scenario(&events)), [(4.0, 8.0, NoRosterMajority, 4)]);
+}
+
+#[test]
+fn only_the_scenario_can_declare_the_relays_full() {
+    let mut scenario = create_scenario(&["action = 'kill', target = 'relay:random', count = 2"]);
+    scenario.cluster.max_viewers_per_relay = 3;
+    assert_eq!(list_exemptions(&scenario), [(4.0, 6.0, RelaysFull, 4)]);
+}
+
+#[test]
+fn joins_during_a_readmission_count_in_restart_resume_ms() {
+    let events = [
+        "action = 'kill', target = 'publisher:b'",
+        "at_s = 5, action = 'join', broadcast = 'b', count = 2",
+        "at_s = 8.9, action = 'join', broadcast = 'b'",
+    ];
+    let report = create_report(&create_scenario(&events));
+    assert_eq!(report.viewers.total.restart_resume_ms.count, 6);
+    assert!(report.exemptions.iter().map(|exemption| exemption.reason).eq([SenderStopped, Readmission]), "{report}");
+}
+
+#[test]
+fn a_run_that_is_exempt_throughout_is_not_judged() {
+    let mut scenario = create_scenario(&[]);
+    scenario.network.clients = [("lossy".to_owned(), 1.0)].into();
+    let report = create_report(&scenario);
+    assert_eq!(report.promises[4].status, Status::NotExamined, "{report}");
+    assert!(report.to_string().contains("P5 not judged"), "{report}");
+}
