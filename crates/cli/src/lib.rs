@@ -11,12 +11,15 @@ pub mod input;
 #[doc(hidden)]
 pub mod media;
 mod output;
+mod standard_error;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use blindrelay_net::Blocking;
+#[cfg(feature = "testbed")]
 use blindrelay_testbed::{bench, demo, sim};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -27,12 +30,17 @@ use crate::failure::{EXIT_CODE_HELP, classify_error, describe_usage_error, failu
 use crate::media::MEDIA_HELP;
 use crate::output::Output;
 
+const DEMO_EXAMPLE: &str = if cfg!(feature = "testbed") {
+    "  blindrelay demo    # a self-checking broadcast and calls, with faults\n"
+} else {
+    ""
+};
+
 /// End-to-end encrypted calls and broadcasts over blind relays
 #[derive(Parser)]
 #[command(name = "blindrelay", version, max_term_width = 120, after_help = format!("\
 Examples:
-  blindrelay demo    # a self-checking broadcast and calls, with faults
-  blindrelay dev     # a local cluster, with commands to paste
+{DEMO_EXAMPLE}  blindrelay dev     # a local cluster, with commands to paste
 
 {EXIT_CODE_HELP}"))]
 struct Arguments {
@@ -55,6 +63,7 @@ enum Command {
     #[command(after_help = "Examples:
   blindrelay demo
   blindrelay demo --html demo.html")]
+    #[cfg(feature = "testbed")]
     Demo(demo::DemoArgs),
     /// Run a local cluster and print commands for publishing, watching and calling
     #[command(after_help = "Examples:
@@ -119,13 +128,16 @@ Examples:
     #[command(after_help = "Examples:
   blindrelay bench scenarios/smoke.toml
   blindrelay bench scenarios/evening.toml --seed 7 --report report.json --html report.html")]
+    #[cfg(feature = "testbed")]
     Bench(Box<bench::BenchArgs>),
     /// Run a scenario, or random fault schedules, in the deterministic simulator
     #[command(after_help = "Examples:
   blindrelay sim scenarios/key-faults.toml --seed 7
   blindrelay sim --random 100")]
+    #[cfg(feature = "testbed")]
     Sim(sim::SimArgs),
     #[command(name = bench::WORKER_COMMAND, hide = true)]
+    #[cfg(feature = "testbed")]
     BenchWorker(bench::WorkerArgs),
     /// Print a completion script for a shell
     #[command(after_help = "Examples:
@@ -143,15 +155,21 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
             .map_err(|cause| failure!(InvalidInput, "cannot enter {directory:?}: {cause}"))?;
     }
     // The promise checker reads a worker's memory, which the kernel refuses for a process that cannot dump core.
-    if !matches!(arguments.command, Command::BenchWorker(_)) {
-        blindrelay_net::process::disable_core_dumps()?;
+    #[cfg(feature = "testbed")]
+    if let Command::BenchWorker(options) = &arguments.command {
+        return Ok(bench::run_worker(options));
     }
+    blindrelay_net::process::disable_core_dumps()?;
     let context = &Context { output: Output { is_json: arguments.json }, passphrase_file: arguments.passphrase_file };
     match arguments.command {
+        #[cfg(feature = "testbed")]
         Command::Demo(options) => return Ok(demo::run(&options)),
+        #[cfg(feature = "testbed")]
         Command::Bench(options) => return Ok(bench::run(&options)),
+        #[cfg(feature = "testbed")]
         Command::Sim(options) => return Ok(sim::run(&options)),
-        Command::BenchWorker(options) => return Ok(bench::run_worker(&options)),
+        #[cfg(feature = "testbed")]
+        Command::BenchWorker(_) => unreachable!("a worker has returned above"),
         Command::Dev(options) => block_on(commands::dev::run_dev_cluster(context, options)),
         Command::Publish(options) => block_on(media::publish::publish_channel(context, options)),
         Command::Watch(options) => block_on(media::watch::watch_channel(context, options)),
@@ -174,7 +192,9 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
 fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Arguments::command(), "blindrelay", &mut script);
-    Ok(io::stdout().write_all(&script)?)
+    let mut stdout = Blocking(io::stdout());
+    stdout.write_all(&script)?;
+    Ok(stdout.flush()?)
 }
 
 fn parse_arguments() -> Result<Arguments> {
@@ -188,7 +208,7 @@ fn parse_arguments() -> Result<Arguments> {
 
 /// Runs the command in the arguments of this process, and reports its error.
 pub fn run_process() -> ExitCode {
-    parse_arguments().and_then(run_command).unwrap_or_else(|error| {
+    let exit_code = parse_arguments().and_then(run_command).unwrap_or_else(|error| {
         let exit_code = classify_error(&error) as u8;
         // A reader such as `head` that closes the pipe needs no message.
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
@@ -198,7 +218,9 @@ pub fn run_process() -> ExitCode {
             output.print_notice(value, format_args!("error: {error:#}"));
         }
         exit_code.into()
-    })
+    });
+    standard_error::flush();
+    exit_code
 }
 
 #[cfg(test)]

@@ -4,11 +4,13 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
 
+use blindrelay_net::Blocking;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::failure::flatten_message;
+use crate::standard_error;
 
 /// The characters that make a spreadsheet evaluate a cell that starts with one.
 pub const FORMULA_PREFIXES: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
@@ -22,7 +24,7 @@ pub struct Output {
 impl Output {
     /// Prints a command's result: `value` as one line of JSON, or `text`.
     pub fn print_result(self, value: impl Serialize, text: impl Display) -> io::Result<()> {
-        let mut stdout = BufWriter::new(io::stdout().lock());
+        let mut stdout = BufWriter::new(Blocking(io::stdout().lock()));
         if self.is_json {
             serde_json::to_writer(&mut stdout, &value)?;
         } else {
@@ -34,9 +36,13 @@ impl Output {
 
     /// Prints one line on standard error: `value` as JSON, or `text`.
     pub fn print_notice(self, value: impl Serialize, text: impl Display) {
+        standard_error::write_line(self.format_notice(value, text));
+    }
+
+    /// Returns the line that [`print_notice`](Self::print_notice) prints.
+    pub fn format_notice(self, value: impl Serialize, text: impl Display) -> Vec<u8> {
         let line = if self.is_json { json!(value).to_string() } else { flatten_message(&text.to_string()) };
-        // A closed standard error must not end a broadcast or call.
-        let _ = writeln!(io::stderr(), "{line}");
+        (line + "\n").into_bytes()
     }
 
     /// Prints a warning on standard error.
@@ -52,11 +58,6 @@ impl Output {
         let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len} {eta}")
             .expect("the template is valid");
         ProgressBar::new(length as u64).with_style(style).with_message(label).with_finish(ProgressFinish::AndClear)
-    }
-
-    /// Returns a status line, which is drawn only on a terminal.
-    pub fn create_spinner(self) -> ProgressBar {
-        if self.is_json { ProgressBar::hidden() } else { ProgressBar::new_spinner() }
     }
 }
 

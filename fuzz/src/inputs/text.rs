@@ -9,7 +9,6 @@ use blindrelay_client::store::{
 };
 use blindrelay_proto::{Entropy, Invite, PublicIdentity, Role, ViewerAccess, codec};
 use blindrelay_testbed::scenario::Scenario;
-use futures_util::FutureExt;
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize};
 
@@ -84,9 +83,11 @@ pub fn create_records() -> Vec<Vec<u8>> {
     .concat()
 }
 
-pub fn parse_cli_input(mut input: &[u8]) -> bool {
+pub fn parse_cli_input(input: &[u8]) -> bool {
     let text = &*String::from_utf8_lossy(input);
     names::quote_with_suggestion(text, [&"briefing".to_owned()]);
+    let mut parser = blindrelay::media::framing::FrameParser::default();
+    parser.push_bytes(input);
     let results = [
         spreadsheet::parse_spreadsheet(text, None).is_ok(),
         spreadsheet::parse_spreadsheet(text, Some("Contact")).is_ok(),
@@ -94,7 +95,7 @@ pub fn parse_cli_input(mut input: &[u8]) -> bool {
         names::parse_address(text).is_ok(),
         names::parse_label(text).is_ok(),
         blindrelay::expiry::parse_duration(text).is_ok(),
-        matches!(blindrelay::media::framing::read_frame(&mut input).now_or_never(), Some(Ok(Some(_)))),
+        matches!(parser.take_frame(), Ok(Some(_))),
     ];
     results.contains(&true)
 }

@@ -6,15 +6,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use blindrelay_proto::Counters;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::{Response, StatusCode};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tiny_http::{Header, Response};
+
+use super::http::start_http_server;
 
 /// A node whose newest sample is older than this is reported as unresponsive.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const TEXT_TYPE: &str = "text/plain; charset=utf-8";
 
 /// The state that `/health` reports. Only `Serving` has the status 200.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::IntoStaticStr)]
@@ -26,6 +30,7 @@ pub enum Health {
     Recovering,
     Draining,
     StorageError,
+    ManifestExpired,
     Unresponsive,
 }
 
@@ -48,19 +53,15 @@ pub struct MetricsServer {
 
 impl MetricsServer {
     pub fn start(address: SocketAddr) -> Result<Self> {
-        let server = tiny_http::Server::http(address)
-            .map_err(|cause| anyhow!("cannot serve metrics on TCP {address}: {cause}; choose another --metrics"))?;
         let newest = Arc::new(Mutex::new((Instant::now(), Sample::default())));
         let shared = newest.clone();
-        std::thread::Builder::new().name("blindrelay-metrics".into()).spawn(move || {
-            for request in server.incoming_requests() {
-                let (time, sample) = shared.lock().unwrap_or_else(PoisonError::into_inner).clone();
-                let health = if time.elapsed() < MAX_SAMPLE_AGE { sample.health } else { Health::Unresponsive };
-                let response = create_response(request.url(), Sample { health, ..sample });
-                // A client that disconnects early affects nobody else.
-                let _ = request.respond(response);
-            }
-        })?;
+        let handle_request = move |path: &str| {
+            let (time, sample) = shared.lock().unwrap_or_else(PoisonError::into_inner).clone();
+            let health = if time.elapsed() < MAX_SAMPLE_AGE { sample.health } else { Health::Unresponsive };
+            create_response(path, Sample { health, ..sample })
+        };
+        start_http_server(address, handle_request)
+            .map_err(|cause| anyhow!("cannot serve metrics on TCP {address}: {cause}; choose another --metrics"))?;
         Ok(Self { newest })
     }
 
@@ -69,14 +70,20 @@ impl MetricsServer {
     }
 }
 
-fn create_response(url: &str, sample: Sample) -> Response<std::io::Cursor<Vec<u8>>> {
-    match url.split('?').next() {
-        Some("/metrics") => Response::from_data(encode_metrics(sample))
-            .with_header(Header::from_bytes("Content-Type", OPENMETRICS_TYPE).expect("the header is ASCII")),
-        Some("/health") => Response::from_string(format!("{}\n", <&str>::from(sample.health)))
-            .with_status_code(if sample.health == Health::Serving { 200 } else { 503 }),
-        _ => Response::from_string("the paths are /metrics and /health\n").with_status_code(404),
-    }
+fn create_response(path: &str, sample: Sample) -> Response<String> {
+    let (status, content_type, body) = match path {
+        "/metrics" => (StatusCode::OK, OPENMETRICS_TYPE, encode_metrics(sample)),
+        "/health" => {
+            let status =
+                if sample.health == Health::Serving { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+            (status, TEXT_TYPE, format!("{}\n", <&str>::from(sample.health)))
+        }
+        _ => (StatusCode::NOT_FOUND, TEXT_TYPE, "the paths are /metrics and /health\n".to_owned()),
+    };
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
 }
 
 fn encode_metrics(sample: Sample) -> String {

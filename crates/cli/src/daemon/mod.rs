@@ -1,6 +1,7 @@
 //! `relay` and `roster`: the process around a node, with its signals, logs, metrics and stored manifest.
 
-mod metrics;
+mod http;
+pub mod metrics;
 pub mod relay;
 pub mod roster;
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindrelay_client::store::{ManifestFile, PrivateKey, Record};
+use blindrelay_net::get_now;
 use blindrelay_proto::{Contact, Identity, Trust};
 use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -22,6 +24,7 @@ use crate::commands::key::NODE_KEY_PATH;
 use crate::context::{Context, MANIFEST_PATH, load_trust};
 use crate::expiry::{format_time, is_expiring};
 use crate::failure::failure;
+use crate::standard_error::{self, LogWriter};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
@@ -104,8 +107,8 @@ struct Monitor {
 
 impl Monitor {
     fn start(context: &Context, options: &NodeOptions, setup: &NodeSetup) -> Result<Self> {
-        let logger =
-            tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
+        standard_error::start_thread(context.output)?;
+        let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).with_target(false).log_internal_errors(false);
         if context.output.is_json {
             logger.json().flatten_event(true).init()
         } else {
@@ -152,6 +155,10 @@ impl Monitor {
         if is_expiring(manifest.expiry) && Instant::now() >= self.next_expiry_warning {
             warn!(expiry = format_time(manifest.expiry), "the manifest expires; sign and push a new one");
             self.next_expiry_warning = Instant::now() + EXPIRY_WARNING_INTERVAL;
+        }
+        // Clients refuse an expired manifest, so the node is of no use to a new one.
+        if sample.health == Health::Serving && get_now().wall >= manifest.expiry {
+            sample.health = Health::ManifestExpired;
         }
         let health = sample.health;
         sample.gauges.extend([

@@ -2,6 +2,10 @@
 
 use std::net::SocketAddr;
 
+use anyhow::Result;
+
+use crate::failure::failure;
+
 /// Where frames come from or go to.
 #[derive(Clone, Copy, Debug)]
 pub enum MediaEndpoint {
@@ -10,6 +14,20 @@ pub enum MediaEndpoint {
     /// Standard input or output.
     Standard,
     Udp(SocketAddr),
+}
+
+impl MediaEndpoint {
+    /// Fails if the endpoint carries plaintext off this host, unless `is_allowed`. `flag` is the option that allows it.
+    pub fn check_loopback(self, is_allowed: bool, flag: &str) -> Result<()> {
+        match self {
+            Self::Udp(address) if !is_allowed && !address.ip().to_canonical().is_loopback() => Err(failure!(
+                InvalidInput,
+                "udp://{address} is not a loopback address, and media on it is neither encrypted nor authenticated; \
+                 use 127.0.0.1, or {flag} on a network that you trust"
+            )),
+            _ => Ok(()),
+        }
+    }
 }
 
 pub fn parse_input(text: &str) -> Result<MediaEndpoint, String> {

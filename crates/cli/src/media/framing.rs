@@ -5,7 +5,7 @@ use anyhow::Result;
 use blindrelay_client::Frame;
 use blindrelay_proto::Track;
 use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+use bytes::{Buf, BytesMut};
 
 use crate::failure::failure;
 
@@ -13,54 +13,84 @@ use crate::failure::failure;
 const KINDS: [(Track, bool); 4] =
     [(Track::Data, false), (Track::Audio, false), (Track::Video, false), (Track::Video, true)];
 
-/// Returns `frame` with its prefix.
-pub fn encode_frame(frame: &Frame) -> Vec<u8> {
+const PREFIX_LENGTH: usize = 4;
+
+/// Appends `frame` with its prefix to `buffer`.
+pub fn append_frame(buffer: &mut Vec<u8>, frame: &Frame) {
     let kind = (frame.track, frame.is_keyframe && frame.track == Track::Video);
     let mut prefix = (frame.payload.len() as u32).to_be_bytes();
     prefix[0] = KINDS.iter().position(|candidate| *candidate == kind).expect("every track has a kind") as u8;
-    [&prefix[..], &frame.payload].concat()
+    buffer.extend_from_slice(&prefix);
+    buffer.extend_from_slice(&frame.payload);
 }
 
-/// Reads one frame, or returns `None` at the end of `reader`.
-pub async fn read_frame(reader: &mut (impl AsyncBufRead + Unpin)) -> Result<Option<Frame>> {
-    if reader.fill_buf().await?.is_empty() {
-        return Ok(None);
+/// Splits a byte stream into frames.
+#[derive(Default)]
+pub struct FrameParser {
+    buffer: BytesMut,
+}
+
+impl FrameParser {
+    /// Appends the next part of the stream.
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
     }
-    let describe_error = |cause| failure!(InvalidInput, "standard input ended inside a frame: {cause}");
-    let prefix = reader.read_u32().await.map_err(describe_error)?;
-    let length = (prefix & 0x00ff_ffff) as usize;
-    let Some(&(track, is_keyframe)) = KINDS.get((prefix >> 24) as usize).filter(|_| length <= MAX_FRAME_LENGTH) else {
-        return Err(failure!(
-            InvalidInput,
-            "standard input has the frame prefix {prefix:#010x}; expected a kind of 0 to 3 in the first byte and a \
-             big-endian length of at most {MAX_FRAME_LENGTH}"
-        ));
-    };
-    let mut payload = vec![0; length];
-    reader.read_exact(&mut payload).await.map_err(describe_error)?;
-    Ok(Some(Frame { track, is_keyframe, payload: payload.into() }))
+
+    /// Returns the next frame, or `None` if it is incomplete.
+    pub fn take_frame(&mut self) -> Result<Option<Frame>> {
+        let Some(prefix) = self.buffer.first_chunk().copied().map(u32::from_be_bytes) else { return Ok(None) };
+        let length = (prefix & 0x00ff_ffff) as usize;
+        let kind = KINDS.get((prefix >> 24) as usize).filter(|_| length <= MAX_FRAME_LENGTH);
+        let Some(&(track, is_keyframe)) = kind else {
+            return Err(failure!(
+                InvalidInput,
+                "standard input has the frame prefix {prefix:#010x}; expected a kind of 0 to 3 in the first byte and \
+                 a big-endian length of at most {MAX_FRAME_LENGTH}"
+            ));
+        };
+        if self.buffer.len() < PREFIX_LENGTH + length {
+            return Ok(None);
+        }
+        self.buffer.advance(PREFIX_LENGTH);
+        Ok(Some(Frame { track, is_keyframe, payload: self.buffer.split_to(length).freeze() }))
+    }
+
+    /// Fails if the stream has ended inside a frame.
+    pub fn check_end(&self) -> Result<()> {
+        match self.buffer.len() {
+            0 => Ok(()),
+            length => Err(failure!(InvalidInput, "standard input ended inside a frame, after {length} of its bytes")),
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn every_kind_round_trips() {
+    #[test]
+    fn every_kind_round_trips_a_byte_at_a_time() {
+        let mut parser = FrameParser::default();
         for (kind, (track, is_keyframe)) in KINDS.into_iter().enumerate() {
-            let bytes = encode_frame(&Frame { track, is_keyframe, payload: "abc".into() });
+            let frame = Frame { track, is_keyframe, payload: "abc".into() };
+            let mut bytes = Vec::new();
+            append_frame(&mut bytes, &frame);
             assert_eq!(bytes, [kind as u8, 0, 0, 3, b'a', b'b', b'c']);
-            let mut reader = &bytes[..];
-            let frame = read_frame(&mut reader).await.unwrap().unwrap();
-            assert_eq!((frame.track, frame.is_keyframe, &frame.payload[..]), (track, is_keyframe, &b"abc"[..]));
-            assert!(read_frame(&mut reader).await.unwrap().is_none());
+            for byte in bytes {
+                assert_eq!(parser.take_frame().unwrap(), None);
+                parser.push_bytes(&[byte]);
+            }
+            assert_eq!(parser.take_frame().unwrap(), Some(frame));
+            parser.check_end().unwrap();
         }
     }
 
-    #[tokio::test]
-    async fn truncated_oversized_and_unknown_frames_are_errors() {
-        for mut bytes in [&[0, 0][..], &[0, 0, 0, 2, 1], &[0, 0x10, 0, 1], &[4, 0, 0, 0]] {
-            assert!(read_frame(&mut bytes).await.is_err());
+    #[test]
+    fn truncated_oversized_and_unknown_frames_are_errors() {
+        for bytes in [&[0, 0][..], &[0, 0, 0, 2, 1], &[0, 0x10, 0, 1], &[4, 0, 0, 0]] {
+            let mut parser = FrameParser::default();
+            parser.push_bytes(bytes);
+            assert!(parser.take_frame().and_then(|_| parser.check_end()).is_err());
         }
     }
 }

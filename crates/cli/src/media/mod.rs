@@ -7,6 +7,7 @@ pub(crate) mod publish;
 mod session;
 mod sink;
 mod source;
+mod totals;
 pub(crate) mod watch;
 
 /// The help text on inputs and outputs.

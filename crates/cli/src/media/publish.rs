@@ -38,7 +38,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
 
 impl Client for Publisher {
     fn get_unreached_message(&self) -> Option<&'static str> {
-        Some("the broadcast never started: no relay, or no majority of the roster, answered")
+        Some("the broadcast never started")
     }
 
     async fn next_update(&self) -> Option<Update> {

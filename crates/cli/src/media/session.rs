@@ -1,29 +1,34 @@
 //! The loop that `publish`, `watch` and `call` share: it moves frames, prints states and stops on a signal.
 
 use std::cell::{Cell, RefCell};
-use std::future::pending;
+use std::future::{pending, poll_fn};
+use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use blindrelay_client::{Error, Frame, NetworkOptions, SealError};
 use blindrelay_net::LinkProfile;
 use clap::Args;
-use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
 
-use super::sink::Sink;
+use super::sink::{Sink, WriteError};
 use super::source::Source;
+use super::totals::Totals;
 use crate::context::StopSignals;
 use crate::expiry::parse_duration;
 use crate::failure::{FailureKind, failure};
 use crate::output::Output;
+use crate::standard_error;
 
 /// The name of a client's final state.
 const ENDED_STATE_NAME: &str = "ended";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two warnings about dropped input or output.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// How often a frame from standard input is offered again before the session is established.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a stopping session may take to deliver the frames that it has already received.
@@ -104,36 +109,6 @@ pub trait Client {
     }
 }
 
-#[derive(Default, Serialize)]
-struct Totals {
-    sent_frame_count: u64,
-    /// Frames of the input that were dropped during a pause.
-    unsent_frame_count: u64,
-    /// Frames of a live input that were dropped because the link was too slow or the process was suspended.
-    late_frame_count: u64,
-    received_frame_count: u64,
-    received_byte_count: u64,
-    missing_frame_count: u64,
-}
-
-impl std::fmt::Display for Totals {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let sent = match self.late_frame_count {
-            0 => format!("sent {} frames", self.sent_frame_count),
-            late_count => format!("sent {} frames, dropped {late_count} that were late", self.sent_frame_count),
-        };
-        let bytes = indicatif::HumanBytes(self.received_byte_count);
-        let received =
-            format!("received {} frames ({bytes}), {} missing", self.received_frame_count, self.missing_frame_count);
-        match (self.sent_frame_count, self.received_frame_count) {
-            (0, 0) => write!(formatter, "no frames"),
-            (_, 0) => write!(formatter, "{sent}"),
-            (0, _) => write!(formatter, "{received}"),
-            _ => write!(formatter, "{sent}, {received}"),
-        }
-    }
-}
-
 #[derive(Serialize)]
 struct Event<T> {
     event: &'static str,
@@ -144,8 +119,10 @@ struct Event<T> {
 struct Session<'a, C> {
     client: &'a C,
     output: Output,
-    spinner: ProgressBar,
     totals: RefCell<Totals>,
+    state: RefCell<State>,
+    /// Why the output last dropped a frame.
+    output_error: RefCell<Option<String>>,
     is_keyframe_requested: Cell<bool>,
     is_established: Cell<bool>,
 }
@@ -159,11 +136,13 @@ pub async fn run_session(
     sink: Sink,
 ) -> Result<()> {
     let mut signals = StopSignals::register()?;
+    standard_error::start_thread(output)?;
     let session = Session {
         client,
         output,
-        spinner: output.create_spinner(),
         totals: RefCell::default(),
+        state: RefCell::default(),
+        output_error: RefCell::default(),
         is_keyframe_requested: Cell::new(false),
         is_established: Cell::new(false),
     };
@@ -183,7 +162,7 @@ pub async fn run_session(
     if !has_updates_ended {
         result = result.and(tokio::time::timeout(FLUSH_TIMEOUT, updates).await.unwrap_or(Ok(())));
     }
-    session.spinner.finish_and_clear();
+    standard_error::set_status(String::new());
     let totals = session.totals.borrow();
     if output.is_json || session.is_established.get() {
         output.print_notice(Event { event: "summary", fields: &*totals }, format_args!("summary: {totals}"));
@@ -194,7 +173,7 @@ pub async fn run_session(
 impl<C: Client> Session<'_, C> {
     fn check_established(&self) -> Result<()> {
         let message = self.client.get_unreached_message().filter(|_| !self.is_established.get());
-        message.map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}")))
+        message.map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}: {}", self.state.borrow().message)))
     }
 
     /// Prints an event that only programs need.
@@ -205,10 +184,34 @@ impl<C: Client> Session<'_, C> {
     }
 
     async fn report_progress(&self) {
+        let has_status_line = !self.output.is_json && std::io::stderr().is_terminal();
+        let mut warned_totals = Totals::default();
+        let mut next_warning_time = Instant::now();
         loop {
             tokio::time::sleep(PROGRESS_INTERVAL).await;
-            self.print_json_event("progress", &*self.totals.borrow());
-            self.spinner.set_message(self.totals.borrow().to_string());
+            let totals = *self.totals.borrow();
+            self.print_json_event("progress", totals);
+            if has_status_line {
+                standard_error::set_status(totals.to_string());
+            }
+            if totals.list_losses() != warned_totals.list_losses() && Instant::now() >= next_warning_time {
+                self.warn_about_losses(&totals, &warned_totals);
+                warned_totals = totals;
+                next_warning_time = Instant::now() + WARNING_INTERVAL;
+            }
+        }
+    }
+
+    fn warn_about_losses(&self, totals: &Totals, earlier_totals: &Totals) {
+        for ((count, description), (earlier_count, _)) in
+            totals.list_losses().into_iter().zip(earlier_totals.list_losses())
+        {
+            if count > earlier_count {
+                self.output.print_warning(format_args!("dropped {} {description}", count - earlier_count));
+            }
+        }
+        if let Some(message) = self.output_error.take() {
+            self.output.print_warning(message);
         }
     }
 
@@ -218,7 +221,8 @@ impl<C: Client> Session<'_, C> {
         // Input waits only for the start of a session. A backlog from a later pause would be sealed as fresh, and a
         // listener's backlog would reach the next caller.
         let mut may_wait = source.supports_backpressure() && self.client.has_fixed_recipients();
-        while let Some((frame, capture_time)) = source.read_frame().await? {
+        while let Some((frame, capture_time)) = source.read_frame(&self.totals).await? {
+            self.totals.borrow_mut().input_byte_count += frame.payload.len() as u64;
             loop {
                 match self.client.send_frame(frame.clone(), capture_time).await {
                     Ok(_) => {
@@ -247,23 +251,38 @@ impl<C: Client> Session<'_, C> {
         Ok(())
     }
 
+    /// Flushes `sink` only if no update is ready, so that the frames of one batch share a write.
+    async fn wait_for_update(&self, sink: &mut Sink) -> Result<Option<Update>> {
+        let mut update = pin!(self.client.next_update());
+        if let Poll::Ready(update) = poll_fn(|context| Poll::Ready(update.as_mut().poll(context))).await {
+            return Ok(update);
+        }
+        sink.flush().await?;
+        Ok(update.await)
+    }
+
     /// Returns when the client has ended, with the failure of its last state.
     async fn handle_updates(&self, mut sink: Sink) -> Result<()> {
-        let mut last_state = State::default();
-        while let Some(update) = self.client.next_update().await {
+        while let Some(update) = self.wait_for_update(&mut sink).await? {
             match update {
                 Update::State(state) => {
                     self.is_established.set(self.is_established.get() || state.is_established);
                     // A person reads the reason for a failure once, in the error line.
                     if self.output.is_json || state.failure_kind.is_none() {
                         let text = format_args!("{}: {}", state.name, state.message);
-                        self.spinner
-                            .suspend(|| self.output.print_notice(Event { event: "state", fields: &state }, text));
+                        self.output.print_notice(Event { event: "state", fields: &state }, text);
                     }
-                    last_state = state;
+                    self.state.replace(state);
                 }
                 Update::Frame(frame) => {
-                    sink.write_frame(&frame).await?;
+                    match sink.write_frame(&frame).await {
+                        Ok(()) => {}
+                        Err(WriteError::Dropped(message)) => {
+                            self.totals.borrow_mut().unwritten_frame_count += 1;
+                            self.output_error.replace(Some(message));
+                        }
+                        Err(WriteError::Fatal(error)) => return Err(error.into()),
+                    }
                     let mut totals = self.totals.borrow_mut();
                     totals.received_frame_count += 1;
                     totals.received_byte_count += frame.payload.len() as u64;
@@ -282,7 +301,8 @@ impl<C: Client> Session<'_, C> {
                 Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),
             }
         }
-        let State { name, failure_kind, message, .. } = last_state;
+        sink.close().await?;
+        let State { name, failure_kind, message, .. } = self.state.take();
         ensure!(name == ENDED_STATE_NAME, "the client thread exited unexpectedly in the state {name:?}");
         failure_kind.map_or(Ok(()), |kind| Err(crate::failure::Failure { kind, message }.into()))
     }

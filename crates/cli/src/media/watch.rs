@@ -51,7 +51,7 @@ fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Resul
 
 impl Client for Viewer {
     fn get_unreached_message(&self) -> Option<&'static str> {
-        Some("no frame arrived: the channel is not live, or no relay answered")
+        Some("no frame arrived")
     }
 
     async fn next_update(&self) -> Option<Update> {

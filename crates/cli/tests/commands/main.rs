@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod calls;
+mod environment;
 mod input;
 mod media;
 mod operations;

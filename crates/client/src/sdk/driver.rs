@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use blindrelay_net::{Direction, EventLoop, Impaired, JobPool, Socket, Waker, get_now};
+use blindrelay_net::{EventLoop, JobPool, Socket, Waker, get_now};
 use blindrelay_proto::{Counters, Entropy, Instant, Node, Now};
 use tokio::sync::{mpsc, oneshot};
 
 use super::event_queue::EventQueue;
 pub use super::event_queue::{MAX_EVENT_COUNT, MAX_QUEUED_LENGTH, QueuedEvent};
+use super::linked_node::LinkedNode;
 use super::{Error, NetworkOptions};
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
@@ -81,8 +82,8 @@ impl<N: Driven> Driver<N> {
         options.link.validate()?;
         let event_loop = EventLoop::new(options.bind_address.map_or_else(Socket::bind_ephemeral, Socket::bind)?)?;
         let mut entropy = Entropy::from_system();
-        let mut node = Impaired::new(create_node(get_now(), entropy.fork()), entropy.generate_u64());
-        Direction::BOTH.into_iter().for_each(|direction| node.set_default(direction, options.link));
+        let node = create_node(get_now(), entropy.fork());
+        let node = LinkedNode::new(node, options.link, entropy.generate_u64());
 
         let (sender, requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let (send_request_sender, send_requests) = mpsc::channel(MAX_COMMAND_COUNT);
@@ -191,7 +192,7 @@ impl<N: Driven> Drop for Driver<N> {
 
 /// The state of a node's thread.
 struct Runner<N: Driven> {
-    node: Impaired<N>,
+    node: LinkedNode<N>,
     event_loop: EventLoop,
     requests: mpsc::Receiver<Request<N>>,
     send_requests: mpsc::Receiver<Request<N>>,

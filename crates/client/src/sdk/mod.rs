@@ -3,6 +3,7 @@
 mod call;
 pub mod driver;
 mod event_queue;
+mod linked_node;
 mod publisher;
 mod viewer;
 

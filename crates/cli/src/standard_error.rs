@@ -1,0 +1,127 @@
+//! Standard error. A long-running command writes it from a thread, so that a full pipe or a stopped terminal cannot
+//! delay media, health checks or the handling of signals.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use blindrelay_net::Blocking;
+use indicatif::ProgressBar;
+use serde_json::json;
+
+use crate::output::Output;
+
+/// Beyond this many unwritten lines, the oldest are dropped and counted.
+const MAX_LINE_COUNT: usize = 1024;
+/// How long the exit waits for a reader of the remaining lines.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Queue {
+    has_thread: bool,
+    lines: VecDeque<Vec<u8>>,
+    dropped_count: u64,
+    /// The next text of the status line. An empty one erases it.
+    status: Option<String>,
+    is_writing: bool,
+}
+
+static QUEUE: Mutex<Queue> =
+    Mutex::new(Queue { has_thread: false, lines: VecDeque::new(), dropped_count: 0, status: None, is_writing: false });
+static QUEUE_CHANGED: Condvar = Condvar::new();
+
+impl Queue {
+    fn is_empty(&self) -> bool {
+        self.lines.is_empty() && self.status.is_none()
+    }
+}
+
+fn lock_queue() -> MutexGuard<'static, Queue> {
+    QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Makes all later writes return at once.
+pub fn start_thread(output: Output) -> io::Result<()> {
+    let mut queue = lock_queue();
+    if !queue.has_thread {
+        std::thread::Builder::new().name("blindrelay-log".into()).spawn(move || run_writer(output))?;
+        queue.has_thread = true;
+    }
+    Ok(())
+}
+
+/// Writes `line`, which includes its line break.
+pub fn write_line(line: Vec<u8>) {
+    let mut queue = lock_queue();
+    if !queue.has_thread {
+        drop(queue);
+        return write_blocking(&line);
+    }
+    if queue.lines.len() == MAX_LINE_COUNT {
+        queue.lines.pop_front();
+        queue.dropped_count += 1;
+    }
+    queue.lines.push_back(line);
+    drop(queue);
+    QUEUE_CHANGED.notify_all();
+}
+
+/// Shows `text` in a status line, if standard error is a terminal. An empty `text` erases the line.
+pub fn set_status(text: String) {
+    lock_queue().status = Some(text);
+    QUEUE_CHANGED.notify_all();
+}
+
+/// Waits until the thread has written every line, for at most `FLUSH_TIMEOUT`.
+pub fn flush() {
+    let is_pending = |queue: &mut Queue| queue.has_thread && (queue.is_writing || !queue.is_empty());
+    drop(QUEUE_CHANGED.wait_timeout_while(lock_queue(), FLUSH_TIMEOUT, is_pending));
+}
+
+/// A closed standard error must not end a command.
+fn write_blocking(line: &[u8]) {
+    let _ = Blocking(io::stderr()).write_all(line);
+}
+
+fn run_writer(output: Output) {
+    let mut spinner = ProgressBar::hidden();
+    loop {
+        let mut queue =
+            QUEUE_CHANGED.wait_while(lock_queue(), |queue| queue.is_empty()).unwrap_or_else(PoisonError::into_inner);
+        let status = queue.status.take();
+        let line = match std::mem::take(&mut queue.dropped_count) {
+            0 => queue.lines.pop_front(),
+            line_count => Some(output.format_notice(
+                json!({ "event": "log_dropped", "line_count": line_count }),
+                format_args!("warning: dropped {line_count} lines, because standard error was not read"),
+            )),
+        };
+        queue.is_writing = true;
+        drop(queue);
+        match status {
+            Some(text) if text.is_empty() => std::mem::replace(&mut spinner, ProgressBar::hidden()).finish_and_clear(),
+            Some(text) if spinner.is_hidden() => spinner = ProgressBar::new_spinner().with_message(text),
+            Some(text) => spinner.set_message(text),
+            None => {}
+        }
+        if let Some(line) = line {
+            spinner.suspend(|| write_blocking(&line));
+        }
+        lock_queue().is_writing = false;
+        QUEUE_CHANGED.notify_all();
+    }
+}
+
+/// A destination for a logger that passes each line in one call.
+pub struct LogWriter;
+
+impl Write for LogWriter {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        write_line(line.to_vec());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
