@@ -173,15 +173,15 @@ impl PublisherNode {
 
     /// Returns a viewer's handshake, for the driver to run on another thread.
     pub fn poll_job(&mut self) -> Option<HandshakeJob> {
-        self.broadcast.as_mut()?.sender.poll_job()
+        self.broadcast.as_mut()?.sender.poll_job(&self.connection.trust)
     }
 
     /// Applies the result of a job.
     pub fn handle_job_result(&mut self, now: Now, result: HandshakeResult) {
         if let Some(broadcast) = &mut self.broadcast {
-            broadcast.sender.handle_job_result(now, result);
+            broadcast.sender.handle_job_result(result);
         }
-        self.process_sender_output(now.instant);
+        self.process_sender_output(now);
     }
 
     /// Sends the remaining frames and closes the links.
@@ -259,7 +259,7 @@ impl PublisherNode {
             }
         }
         self.process_watcher_events(now);
-        self.process_sender_output(now.instant);
+        self.process_sender_output(now);
     }
 
     fn handle_manifest_change(&mut self, now: Now) {
@@ -272,8 +272,12 @@ impl PublisherNode {
         {
             self.connection.endpoint.counters_mut().increment("invalid_manifest");
         }
+        self.revoke_issuers(now);
+    }
+
+    fn revoke_issuers(&mut self, now: Now) {
         if let Some(broadcast) = &mut self.broadcast {
-            broadcast.sender.set_trust(self.connection.trust.clone());
+            broadcast.sender.revoke_issuers(now, self.connection.trust.list_revoked_keys());
         }
     }
 
@@ -292,6 +296,7 @@ impl PublisherNode {
         match message {
             Message::Subscribe { incarnation, start, next_generation } if incarnation == own_header.incarnation => {
                 self.outgoing.fanout.subscribe(now.instant, link, start);
+                broadcast.sender.handle_update_stored(now, next_generation.unwrap_or(0).saturating_sub(1));
                 for update in broadcast.updates.iterate_updates(next_generation.unwrap_or(0)) {
                     self.connection.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
                 }
@@ -319,7 +324,7 @@ impl PublisherNode {
             match (event, &mut self.broadcast) {
                 (WatcherEvent::Registered(incarnation), _) => self.start_broadcast(now, incarnation.number),
                 (WatcherEvent::Revocations(revocations), Some(broadcast)) => {
-                    broadcast.sender.handle_revocations(&revocations)
+                    broadcast.sender.handle_revocations(now, &revocations)
                 }
                 (WatcherEvent::ViewTime(view_time), Some(broadcast)) => {
                     broadcast.sender.handle_view_time(now, view_time)
@@ -340,9 +345,9 @@ impl PublisherNode {
     }
 
     fn start_broadcast(&mut self, now: Now, incarnation_number: u64) {
-        let (channel, trust) = (self.connection.stream(), self.connection.trust.clone());
+        let channel = self.connection.stream();
         let mut sender =
-            BroadcastSender::new(now, channel, incarnation_number, self.identity.clone(), trust, self.entropy.fork());
+            BroadcastSender::new(now, channel, incarnation_number, self.identity.clone(), self.entropy.fork());
         if let Some(key_log) = self.audit.take() {
             sender.set_key_log(key_log);
         }
@@ -353,7 +358,7 @@ impl PublisherNode {
         }
     }
 
-    fn process_sender_output(&mut self, now: Instant) {
+    fn process_sender_output(&mut self, now: Now) {
         let Some(broadcast) = &mut self.broadcast else { return };
         let endpoint = &mut self.connection.endpoint;
         while let Some(update) = broadcast.sender.poll_key_update() {
@@ -361,9 +366,11 @@ impl PublisherNode {
             {
                 endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
             }
-            broadcast.updates.insert_update(now, update);
+            broadcast.updates.insert_update(now.instant, update);
         }
-        while let Some((mut route, payload)) = broadcast.sender.poll_signal() {
+        while let Some((mut route, payload)) =
+            broadcast.sender.poll_signal().or_else(|| broadcast.sender.poll_reply(now, |_, _| true))
+        {
             match route.0.pop().map(LinkId).filter(|link| endpoint.get_queued_length(*link) < MAX_QUEUED_LENGTH) {
                 Some(link) => endpoint.send(link, &Message::Reply { route, payload }),
                 None => endpoint.counters_mut().increment("signal_queue_full"),
@@ -415,7 +422,7 @@ impl PublisherNode {
             (false, PublisherState::Live) => self.set_state(PublisherState::Paused),
             _ => {}
         }
-        self.process_sender_output(now.instant);
+        self.process_sender_output(now);
         self.outgoing.fanout.advance(now.instant, &mut self.connection.endpoint);
     }
 

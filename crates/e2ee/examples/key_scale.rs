@@ -58,20 +58,27 @@ impl Benchmark {
 
     /// Runs the whole handshake for each of `subscribers`. `run_jobs` decides on which threads the jobs run.
     fn admit(&mut self, subscribers: Range<u64>, run_jobs: fn(Vec<HandshakeJob>) -> Vec<HandshakeResult>) {
-        let (now, header) = (get_now(self.time_ms), self.sender.header());
+        let (now, header) = (get_now(self.time_ms), self.organization.publisher.sign(self.sender.header()));
         let mut receivers = map_in_parallel(subscribers.collect(), |subscriber| {
-            let mut receiver = self.organization.create_receiver(subscriber, &mut Entropy::from_system());
-            receiver.handle_header(now, &header);
+            let mut receiver = self.organization.create_receiver(now, subscriber, &mut Entropy::from_system());
+            receiver.handle_announcement(now, &header).expect("the header is valid");
             receiver
         });
         self.forward_signals(&mut receivers);
-        let results = run_jobs(self.call_sender(|sender, _| std::iter::from_fn(|| sender.poll_job()).collect()));
-        self.call_sender(|sender, now| results.into_iter().for_each(|result| sender.handle_job_result(now, result)));
-        while self.sender.get_stats().pending_handshake_count > 0 {
+        let trust = self.organization.trust.clone();
+        let results = run_jobs(self.call_sender(|sender, _| std::iter::from_fn(|| sender.poll_job(&trust)).collect()));
+        self.call_sender(|sender, _| results.into_iter().for_each(|result| sender.handle_job_result(result)));
+        let mut replies = Vec::new();
+        loop {
+            self.call_sender(|sender, now| {
+                replies.extend(std::iter::from_fn(|| sender.poll_reply(now, |_, _| true)).map(|(_, reply)| reply))
+            });
+            if replies.len() == receivers.len() {
+                break;
+            }
             self.step();
         }
         let now = get_now(self.time_ms);
-        let replies = std::iter::from_fn(|| self.sender.poll_signal()).map(|(_, reply)| reply);
         let mut receivers = map_in_parallel(receivers.into_iter().zip(replies).collect(), |(mut receiver, reply)| {
             receiver.handle_signal(now, &reply);
             assert!(receiver.key_cursor().is_some(), "every viewer is admitted");
@@ -125,7 +132,7 @@ impl Benchmark {
                     .map(|_| members.swap_remove(entropy.generate_u64() as usize % members.len()))
                     .map(|subscriber| (get_subscriber_id(subscriber), Serial(1)))
                     .collect();
-                self.call_sender(|sender, _| sender.handle_revocations(&revocations));
+                self.call_sender(|sender, now| sender.handle_revocations(now, &revocations));
                 while self.sender.poll_signal().is_some() {}
                 // The earliest removal that this reply reports was confirmed just after the previous probe.
                 let removal_ms = self.time_ms - PROBE_INTERVAL_MS - ROUND_TRIP_MS / 2;
@@ -180,7 +187,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     };
 
     let revocations: Vec<_> = (0..1_000_000).map(|index| (get_subscriber_id(u64::MAX - index), Serial(1))).collect();
-    benchmark.call_sender(|sender, _| sender.handle_revocations(&revocations));
+    benchmark.call_sender(|sender, now| sender.handle_revocations(now, &revocations));
     drop(revocations);
     benchmark.step();
     println!("start with 1000000 revocations: {:.0?}", std::mem::take(&mut benchmark.sender_time));

@@ -20,8 +20,8 @@ const KEY_LABEL: &str = "blindrelay signal key";
 pub struct SignalChannel {
     sending_key: SecretKey,
     receiving_key: SecretKey,
-    sent_count: u64,
-    received_count: u64,
+    sent_counter: u64,
+    received_counter: u64,
 }
 
 impl SignalChannel {
@@ -34,8 +34,8 @@ impl SignalChannel {
         Self {
             sending_key: derive_secret(sending_secret, KEY_LABEL),
             receiving_key: derive_secret(receiving_secret, KEY_LABEL),
-            sent_count: 0,
-            received_count: 0,
+            sent_counter: 0,
+            received_counter: 0,
         }
     }
 
@@ -45,27 +45,30 @@ impl SignalChannel {
     }
 
     /// Returns the counter as a varint, then the ciphertext of `message` and its tag.
-    pub fn seal(&mut self, message: &impl Serialize, auditor: &Auditor) -> Vec<u8> {
-        self.sent_count += 1;
-        let nonce = encode_nonce(self.sent_count);
+    ///
+    /// The counter is at least `elapsed_ms`, the session's age. A process that is restored from a memory snapshot
+    /// therefore skips the counters that the original used in the meantime (P2).
+    pub fn seal(&mut self, elapsed_ms: u64, message: &impl Serialize, auditor: &Auditor) -> Vec<u8> {
+        self.sent_counter = elapsed_ms.max(self.sent_counter + 1);
+        let nonce = encode_nonce(self.sent_counter);
         if let Some(key_log) = &auditor.key_log {
             key_log.log_signal_seal(compute_fingerprint(&*self.sending_key), nonce);
         }
         let mut body = codec::encode(message);
         let tag = AesGcmKey::new(&*self.sending_key).seal_in_place(nonce, &[], &mut body);
-        [&codec::encode(&self.sent_count)[..], &body, &tag].concat()
+        [&codec::encode(&self.sent_counter)[..], &body, &tag].concat()
     }
 
     pub fn open<Message: DeserializeOwned>(&mut self, sealed: &[u8]) -> Result<Message, SignalError> {
         let (counter, ciphertext): (u64, _) = codec::decode_prefix(sealed).map_err(|_| SignalError::Malformed)?;
-        if counter <= self.received_count {
+        if counter <= self.received_counter {
             return Err(SignalError::Unauthentic);
         }
         let mut buffer = Zeroizing::new(ciphertext.to_vec());
         let plaintext = AesGcmKey::new(&*self.receiving_key)
             .open_in_place(encode_nonce(counter), &[], &mut buffer)
             .map_err(|_| SignalError::Unauthentic)?;
-        self.received_count = counter;
+        self.received_counter = counter;
         codec::decode(plaintext).map_err(|_| SignalError::Malformed)
     }
 }

@@ -20,8 +20,8 @@ mod wrap;
 
 pub use audit::KeyLog;
 pub use broadcast::{
-    BroadcastReceiver, BroadcastSender, HandshakeJob, HandshakeResult, ReceiverEvent, Refusal, SenderEvent,
-    SenderStats, SignatureCache, SliceError,
+    Announcement, BroadcastReceiver, BroadcastSender, HandshakeJob, HandshakeResult, ReceiverEvent, Refusal,
+    SenderEvent, SenderStats, SignatureCache, SliceError, split_hello,
 };
 pub use call::{CallEnd, CallEvent, CallSession, SafetyCode};
 pub use frame::{BundleError, Frame, Position, ReceivedFrame, SealError};

@@ -69,6 +69,8 @@ pub struct Heartbeat {
     pub timestamp_ms: u64,
     /// Whether the publisher lacks a fresh roster view, and so admits no viewer.
     pub is_paused: bool,
+    /// How long the oldest unanswered hellos have waited, or 0 without a queue.
+    pub admission_delay_ms: u32,
 }
 
 /// A decoded bundle that borrows its ciphertexts. A bundle without entries is a heartbeat.

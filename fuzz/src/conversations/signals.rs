@@ -100,13 +100,13 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
     const LOCKOUT_STEP: u64 = REMOVAL_STEP + 9;
     let (keys, mut entropy, start) = (Arc::new(SignalKeys::default()), Entropy::from_seed(4), get_time(0));
     let identity = FIXTURE.publisher.identity.clone();
-    let mut sender = BroadcastSender::new(start, CHANNEL, 1, identity, FIXTURE.trust.clone(), entropy.fork());
+    let mut sender = BroadcastSender::new(start, CHANNEL, 1, identity, entropy.fork());
     sender.set_key_log(keys.clone());
     let mut viewers = [0, 1].map(|index| {
         let access = FIXTURE.viewers[index].clone();
-        let mut receiver = BroadcastReceiver::new(access.ticket, access.identity, None, entropy.fork());
+        let mut receiver = BroadcastReceiver::new(start, access.ticket, access.identity, FIXTURE.trust.clone(), None, entropy.fork());
         receiver.set_key_log(keys.clone());
-        receiver.handle_header(start, &sender.header());
+        receiver.handle_announcement(start, &FIXTURE.publisher.sign(sender.header())).unwrap();
         Viewer { receiver, checker: FrameChecker::default(), is_refused: false }
     });
     let mut updates = Vec::new();
@@ -115,7 +115,7 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
         sender.handle_view_time(now, now.instant);
         if step == REMOVAL_STEP {
             let ticket = FIXTURE.viewers[1].ticket.get_unverified();
-            sender.handle_revocations(&[(ticket.subscriber, ticket.serial)]);
+            sender.handle_revocations(now, &[(ticket.subscriber, ticket.serial)]);
         }
         if step == STEP_COUNT - 1 {
             viewers[0].receiver.leave(now);
@@ -127,11 +127,11 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
                     .for_each(|signal| sender.handle_signal(now, Route(vec![token]), signal));
             }
         }
-        while let Some(job) = sender.poll_job() {
-            sender.handle_job_result(now, job.run());
+        while let Some(job) = sender.poll_job(&FIXTURE.trust) {
+            sender.handle_job_result(job.run());
         }
         sender.advance(now);
-        while let Some((route, signal)) = sender.poll_signal() {
+        while let Some((route, signal)) = sender.poll_signal().or_else(|| sender.poll_reply(now, |_, _| true)) {
             let receiver = &mut viewers[route.0[0] as usize].receiver;
             keys.edit_signal(mutator, &signal).iter().for_each(|signal| receiver.handle_signal(now, signal));
         }

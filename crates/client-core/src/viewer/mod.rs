@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_e2ee::{BroadcastReceiver, BundleError, Position, ReceivedFrame, ReceiverEvent, Refusal};
+use blindrelay_e2ee::{Announcement, BroadcastReceiver, BundleError, Position, ReceivedFrame, ReceiverEvent, Refusal};
 use blindrelay_proto::bundle::Entry;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Bundle, Contact, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Track,
-    Trust, TrustError, ViewerAccess,
+    Bundle, Contact, Counters, Delegated, Entropy, Instant, Node, Now, Outbox, Route, StreamHeader, Track, Trust,
+    TrustError, ViewerAccess,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Start};
@@ -113,10 +113,6 @@ pub struct ViewerNode {
     receiver: BroadcastReceiver,
     entropy: Entropy,
     zone: Option<String>,
-    /// The highest valid header. It is never below `admitted_header`, which each admission copies from it.
-    header: Option<Box<Delegated<StreamHeader>>>,
-    /// The header of the incarnation that admitted this viewer last. It plays on until a higher one has done so.
-    admitted_header: Option<Box<Delegated<StreamHeader>>>,
     relay_monitor: RelayMonitor,
     /// The link that carries signals.
     signal_link: Option<LinkId>,
@@ -152,12 +148,10 @@ impl ViewerNode {
             profile: MediaProfile::Viewer,
         };
         let mut viewer = Self {
-            connection: RelayConnection::new(membership, trust, policy, entropy.fork()),
-            receiver: BroadcastReceiver::new(ticket, identity, config.last_position, entropy.fork()),
+            connection: RelayConnection::new(membership, trust.clone(), policy, entropy.fork()),
+            receiver: BroadcastReceiver::new(now, ticket, identity, trust, config.last_position, entropy.fork()),
             entropy,
             zone: config.zone,
-            header: None,
-            admitted_header: None,
             relay_monitor: RelayMonitor::default(),
             signal_link: None,
             media_link: None,
@@ -294,30 +288,20 @@ impl ViewerNode {
         }
     }
 
-    /// A publisher whose credential is revoked is no longer listened to.
     fn handle_manifest_change(&mut self, now: Now) {
         self.select_relays(Vec::new());
-        self.receiver.erase_superseded_incarnation();
-        for slot in [&mut self.header, &mut self.admitted_header] {
-            if let Some(header) = slot.take_if(|header| self.connection.trust.verify(header, now.wall).is_err()) {
-                self.receiver.revoke_incarnation(header.get_unverified().incarnation);
-            }
-        }
-        if self.header.is_none() {
-            self.set_header(self.admitted_header.clone());
+        let previous_incarnation = self.receiver.get_incarnation();
+        self.receiver.set_trust(now, self.connection.trust.clone());
+        if self.receiver.get_incarnation() != previous_incarnation {
+            self.relay_monitor.reset();
             self.send_subscriptions();
         }
     }
 
-    fn set_header(&mut self, header: Option<Box<Delegated<StreamHeader>>>) {
-        self.header = header;
-        self.relay_monitor.reset();
-    }
-
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         match message {
-            Message::Announce(header) => self.handle_announcement(now, link, header),
-            Message::Reply { payload, .. } => self.handle_signal(now, &payload),
+            Message::Announce(header) => self.handle_announcement(now, link, &header),
+            Message::Reply { payload, .. } => self.receiver.handle_signal(now, &payload),
             // The receiver counts a bad slice and recovers by itself.
             Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
             Message::SourceLost => self.relay_monitor.handle_source_lost(now.instant, link, &mut self.connection),
@@ -326,45 +310,27 @@ impl ViewerNode {
         }
     }
 
-    fn get_incarnation(&self) -> Option<Incarnation> {
-        self.header.as_ref().map(|header| header.get_unverified().incarnation)
-    }
-
-    /// Revocation depends on `admitted_header`, so it does not follow `ReceiverEvent::Admitted`, which a full queue drops.
-    fn handle_signal(&mut self, now: Now, signal: &[u8]) {
-        self.receiver.handle_signal(now, signal);
-        if self.receiver.get_adopted_incarnation() == self.get_incarnation() {
-            self.admitted_header.clone_from(&self.header);
-        }
-    }
-
-    fn handle_announcement(&mut self, now: Now, link: LinkId, signed: Box<Delegated<StreamHeader>>) {
-        if self.header.as_ref() != Some(&signed) {
-            let Some(header) = self
-                .connection
-                .trust
-                .verify(&signed, now.wall)
-                .ok()
-                .filter(|header| header.channel == self.connection.stream())
-            else {
+    fn handle_announcement(&mut self, now: Now, link: LinkId, header: &Delegated<StreamHeader>) {
+        match self.receiver.handle_announcement(now, header) {
+            Ok(Announcement::New) => {
+                if self.media_link == Some(link) {
+                    // The silence was the publisher's, so the search for another relay ends.
+                    self.connection.report_progress(now.instant, link);
+                }
+                self.relay_monitor.reset();
+                self.signal_link = Some(link);
+            }
+            Ok(Announcement::Current) => {
+                let healthy_links = self.connection.get_healthy_links(now.instant);
+                if self.signal_link.is_none_or(|current| !healthy_links.contains(&current)) {
+                    self.set_signal_link(now, link);
+                }
+            }
+            Ok(Announcement::Obsolete) => return,
+            Err(_) => {
                 self.connection.endpoint.counters_mut().increment("invalid_stream_header");
                 return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
-            };
-            if self.header.as_ref().is_some_and(|current| current.get_unverified().incarnation >= header.incarnation) {
-                return;
             }
-            self.receiver.handle_header(now, header);
-            if self.media_link == Some(link) {
-                // The silence was the publisher's, so the search for another relay ends.
-                self.connection.report_progress(now.instant, link);
-            }
-            self.set_header(Some(signed));
-            self.signal_link = Some(link);
-        } else if self
-            .signal_link
-            .is_none_or(|current| !self.connection.get_healthy_links(now.instant).contains(&current))
-        {
-            self.set_signal_link(now, link);
         }
         // The relay ignores this if the subscription that was sent with the hello has taken effect.
         self.send_subscription(link);
@@ -383,12 +349,9 @@ impl ViewerNode {
     }
 
     fn send_subscription(&mut self, link: LinkId) {
-        let Some(header) = &self.header else { return };
+        let Some(incarnation) = self.receiver.get_incarnation() else { return };
         let start = self.relay_monitor.last_sequence().map_or(Start::Keyframe, Start::After);
-        self.connection.endpoint.send(
-            link,
-            &Message::Subscribe { incarnation: header.get_unverified().incarnation, start, next_generation: None },
-        );
+        self.connection.endpoint.send(link, &Message::Subscribe { incarnation, start, next_generation: None });
         if let Some(cursor) = self.receiver.key_cursor() {
             self.connection.endpoint.send(link, &Message::FollowKeys(cursor));
         }
@@ -415,7 +378,7 @@ impl ViewerNode {
     /// Passes the bundle `bytes` to the receiver, which counts it if it is invalid.
     fn use_held_bundle(&mut self, now: Now, bytes: Bytes) {
         if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes)
-            && self.get_incarnation() == Some(incarnation)
+            && self.receiver.get_incarnation() == Some(incarnation)
         {
             self.relay_monitor.record_held_bundle(sequence);
         }
@@ -425,11 +388,11 @@ impl ViewerNode {
         for earlier_bytes in self.reorder_buffer.take_earlier_bundles(&bytes) {
             self.use_held_bundle(now, earlier_bytes);
         }
-        let Some(header) = &self.header else { return };
+        let Some(current_incarnation) = self.receiver.get_incarnation() else { return };
         match self.receiver.handle_bundle(now, bytes.clone()) {
-            Ok((incarnation, _)) if incarnation == header.get_unverified().incarnation => {}
+            Ok((incarnation, _)) if incarnation == current_incarnation => {}
             Err(BundleError::Malformed | BundleError::BadSignature) => {
-                self.hold_later_bundles(now, link, header.get_unverified().incarnation.number);
+                self.hold_later_bundles(now, link, current_incarnation.number);
                 return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
             }
             _ => return,

@@ -68,8 +68,7 @@ impl Network {
     pub fn start() -> Self {
         let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
         let [organization, administrator, publisher, identity] = [(); 4].map(|()| Identity::generate(&mut entropy));
-        let trust = Trust::new(organization.public().signing);
-        let sender = BroadcastSender::new(now, CHANNEL, 1, publisher.clone(), trust, entropy.fork());
+        let sender = BroadcastSender::new(now, CHANNEL, 1, publisher.clone(), entropy.fork());
         let header = Signer::issue(&organization, publisher, Role::Publisher(CHANNEL), EXPIRY).sign(sender.header());
         let create_relay = |port| {
             let (identity, address) = (Identity::generate(&mut entropy), ([127, 0, 0, 1], port).into());
@@ -131,9 +130,9 @@ impl Network {
     /// Like [`restart_publisher`](Self::restart_publisher), but announces nothing.
     pub fn replace_sender(&mut self, number: u64, seed: u64) -> VerifyingKey {
         let mut entropy = Entropy::from_seed(seed);
-        let (publisher, trust) = (Identity::generate(&mut entropy), Trust::new(self.organization.public().signing));
+        let publisher = Identity::generate(&mut entropy);
         let key = publisher.public().signing;
-        self.sender = BroadcastSender::new(self.now, CHANNEL, number, publisher.clone(), trust, entropy);
+        self.sender = BroadcastSender::new(self.now, CHANNEL, number, publisher.clone(), entropy);
         let signer = Signer::issue(&self.organization, publisher, Role::Publisher(CHANNEL), EXPIRY);
         *self.header = signer.sign(self.sender.header());
         key
@@ -188,10 +187,12 @@ impl Network {
         if self.has_roster {
             self.sender.handle_view_time(self.now, self.now.instant);
         }
-        while let Some(job) = self.sender.poll_job() {
-            self.sender.handle_job_result(self.now, job.run());
+        while let Some(job) = self.sender.poll_job(&Trust::new(self.organization.public().signing)) {
+            self.sender.handle_job_result(job.run());
         }
-        while let Some((mut route, payload)) = self.sender.poll_signal() {
+        while let Some((mut route, payload)) =
+            self.sender.poll_signal().or_else(|| self.sender.poll_reply(self.now, |_, _| true))
+        {
             let relay = &mut self.relays[route.0.pop().unwrap() as usize];
             relay.endpoint.send(relay.viewer_link.unwrap(), &Message::Reply { route, payload });
         }

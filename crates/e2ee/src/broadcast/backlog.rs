@@ -10,7 +10,8 @@ use super::receiver::ReceiverEvent;
 use crate::opener::{FrameOpener, OpenError};
 use crate::output::Output;
 
-const MAX_WAIT: Duration = Duration::from_secs(5);
+/// How long a frame waits for its key.
+pub const MAX_WAIT: Duration = Duration::from_secs(5);
 const MAX_BUNDLE_COUNT: usize = 1024;
 const MAX_TOTAL_LENGTH: usize = 16 << 20;
 

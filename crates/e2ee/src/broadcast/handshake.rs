@@ -2,20 +2,22 @@
 
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{
-    Entropy, ExchangeKey, Identity, Serial, StreamHeader, SubscriberId, Trust, UnixTime, VerifyingKey, codec,
+    Credential, Delegated, Entropy, ExchangeKey, Identity, Serial, Signed, StreamHeader, SubscriberId, Trust, UnixTime,
+    VerifyingKey, codec,
 };
 
-use super::signal::{Application, Refusal, derive_leaf_key, encode_prologue};
+use super::signal::{JoinRequest, Refusal, ViewerSignal, derive_leaf_key, encode_prologue};
 use crate::channel::SignalChannel;
 use crate::wrap::SecretKey;
 
-/// A truncated hash of a first handshake message.
+/// A truncated hash of a hello.
 pub type HelloId = [u8; 16];
 
 /// One viewer's handshake, which may run on any thread. It holds no frame key.
 pub struct HandshakeJob {
     pub(super) hello_id: HelloId,
-    pub(super) message: Vec<u8>,
+    /// An encoded [`ViewerSignal::Hello`].
+    pub(super) hello: Vec<u8>,
     pub(super) wall: UnixTime,
     pub(super) header: StreamHeader,
     pub(super) identity: Identity,
@@ -34,22 +36,30 @@ pub struct FinishedHandshake {
     pub reply: Vec<u8>,
     pub channel: SignalChannel,
     pub leaf_key: SecretKey,
-    pub applicant: Result<Applicant, Refusal>,
+    pub ticket: Result<VerifiedTicket, Refusal>,
 }
 
-/// A device that has proved that it holds a correctly signed ticket. Revocations are checked later.
+/// A correctly signed ticket, and the device that has proved that it holds it. Revocations are checked later.
 #[derive(Clone, Copy)]
-pub struct Applicant {
+pub struct VerifiedTicket {
     pub subscriber: SubscriberId,
     pub serial: Serial,
     /// The earlier of the expiries of the ticket and of its issuer's credential.
     pub expiry: UnixTime,
     pub issuer: VerifyingKey,
     /// Tells a subscriber's tickets apart.
-    pub ticket_key: ExchangeKey,
+    pub key: ExchangeKey,
     pub device: u64,
     pub is_resuming: bool,
     pub attempt: u64,
+}
+
+impl HandshakeResult {
+    /// Returns the subscriber and serial of the ticket, if its signatures verified.
+    pub fn get_subscriber(&self) -> Option<(SubscriberId, Serial)> {
+        let ticket = self.handshake.as_ref()?.ticket.ok()?;
+        Some((ticket.subscriber, ticket.serial))
+    }
 }
 
 impl HandshakeJob {
@@ -59,31 +69,38 @@ impl HandshakeJob {
     }
 
     fn respond(&mut self) -> Option<FinishedHandshake> {
+        let ViewerSignal::Hello { issuer, handshake: message, .. } = codec::decode(&self.hello).ok()? else {
+            return None;
+        };
         let pattern = Pattern::IkResponder { identity: &self.identity };
-        let mut handshake = Handshake::new(pattern, &encode_prologue(&self.header), &mut self.entropy);
-        let application = codec::decode(&handshake.read_message(&self.message).ok()?).ok()?;
-        let applicant = self.verify_application(&application, handshake.get_peer_key()?);
+        let mut handshake = Handshake::new(pattern, &encode_prologue(&self.header, &issuer), &mut self.entropy);
+        let request = codec::decode(&handshake.read_message(message).ok()?).ok()?;
+        let ticket = self.verify_request(request, *issuer, handshake.get_peer_key()?);
         let reply = handshake.write_message(&[]).ok()?;
         let secrets = handshake.split();
         let (channel, leaf_key) = (SignalChannel::new(&secrets), derive_leaf_key(&secrets.receiving));
-        Some(FinishedHandshake { reply, channel, leaf_key, applicant })
+        Some(FinishedHandshake { reply, channel, leaf_key, ticket })
     }
 
-    fn verify_application(&self, application: &Application, peer_key: ExchangeKey) -> Result<Applicant, Refusal> {
-        let ticket = self.trust.verify(&application.ticket, self.wall)?;
-        if ticket.channel != self.header.channel || ticket.identity.exchange != peer_key {
-            return Err(Refusal::InvalidTicket);
-        }
-        let credential = application.ticket.credential.get_unverified();
-        Ok(Applicant {
+    fn verify_request(
+        &self,
+        request: JoinRequest,
+        issuer: Signed<Credential>,
+        peer_key: ExchangeKey,
+    ) -> Result<VerifiedTicket, Refusal> {
+        let record = request.ticket.expand(self.header.channel, peer_key);
+        let delegated = Delegated { credential: issuer, record };
+        let ticket = self.trust.verify(&delegated, self.wall)?;
+        let credential = delegated.credential.get_unverified();
+        Ok(VerifiedTicket {
             subscriber: ticket.subscriber,
             serial: ticket.serial,
             expiry: ticket.expiry.min(credential.expiry),
             issuer: credential.identity.signing,
-            ticket_key: peer_key,
-            device: application.device,
-            is_resuming: application.is_resuming,
-            attempt: application.attempt,
+            key: peer_key,
+            device: request.device,
+            is_resuming: request.is_resuming,
+            attempt: request.attempt,
         })
     }
 }

@@ -1,8 +1,10 @@
 //! Broadcasts: one publisher, whose viewers share generation secrets through a key tree.
 
-mod admission;
 mod backlog;
+mod compact_ticket;
 mod handshake;
+mod hello_schedule;
+mod hello_table;
 mod path;
 mod receiver;
 mod schedule;
@@ -15,7 +17,7 @@ mod tree;
 
 pub use handshake::{HandshakeJob, HandshakeResult};
 pub use path::SliceError;
-pub use receiver::{BroadcastReceiver, ReceiverEvent};
+pub use receiver::{Announcement, BroadcastReceiver, ReceiverEvent};
 pub use sender::{BroadcastSender, SenderEvent, SenderStats};
-pub use signal::Refusal;
+pub use signal::{Refusal, split_hello};
 pub use signature_cache::SignatureCache;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Bundle, Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket,
+    Bundle, Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket, Trust,
+    TrustError,
 };
 use bytes::Bytes;
 
@@ -30,6 +31,17 @@ pub enum ReceiverEvent {
     Refused(Refusal),
 }
 
+/// How a valid stream header relates to the incarnation that a viewer follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Announcement {
+    /// The viewer follows this incarnation from now on.
+    New,
+    /// The viewer already follows it.
+    Current,
+    /// The viewer does not go back to it.
+    Obsolete,
+}
+
 /// The incarnation before the adopted one. Signals overtake media, so its last bundles may arrive after the handshake.
 struct Superseded {
     subscription: Box<Subscription>,
@@ -40,6 +52,11 @@ struct Superseded {
 /// Joins a broadcast, follows its keys and accepts its frames, across relays and publisher restarts.
 pub struct BroadcastReceiver {
     context: Context,
+    trust: Trust,
+    /// When every frame that an earlier run accepted is stale, so that `Context::initial_position` has no more use.
+    initial_position_expiry: Instant,
+    /// The highest incarnation that admitted this viewer. No other one up to it is followed again (I6).
+    highest_adopted: Option<Incarnation>,
     /// The incarnation that admitted this viewer last.
     adopted: Option<Box<Subscription>>,
     /// A higher incarnation that has not admitted it yet. While there is one, all signals are for it.
@@ -49,10 +66,12 @@ pub struct BroadcastReceiver {
 }
 
 impl BroadcastReceiver {
-    /// Returns a receiver for `ticket`, whose secret is `identity`. It accepts only frames after `last_position`.
+    /// Returns a receiver for `ticket`, whose secret is `identity`. It accepts no frame up to `last_position` again.
     pub fn new(
+        now: Now,
         ticket: Delegated<Ticket>,
         identity: Identity,
+        trust: Trust,
         last_position: Option<Position>,
         mut entropy: Entropy,
     ) -> Self {
@@ -67,7 +86,16 @@ impl BroadcastReceiver {
             key_log: None,
             output: Output::new(),
         };
-        Self { context, adopted: None, announced: None, superseded: None, has_ended: false }
+        Self {
+            context,
+            trust,
+            initial_position_expiry: now.instant + FRESHNESS_WINDOW,
+            highest_adopted: None,
+            adopted: None,
+            announced: None,
+            superseded: None,
+            has_ended: false,
+        }
     }
 
     /// Shares the results of signature checks with the other users of `cache`.
@@ -84,37 +112,61 @@ impl BroadcastReceiver {
         Some((self.announced.as_mut().or(self.adopted.as_mut())?, &mut self.context))
     }
 
-    /// Starts a handshake if `header`, which the caller has verified, announces a higher incarnation of the channel.
-    pub fn handle_header(&mut self, now: Now, header: &StreamHeader) {
-        let newest_incarnation = self.get_newest().map(|(subscription, _)| subscription.header.incarnation);
-        if !self.has_ended
-            && header.channel == self.context.ticket.get_unverified().channel
-            && Some(header.incarnation) > newest_incarnation
-            && self.context.initial_position.is_none_or(|position| header.incarnation >= position.incarnation)
-        {
-            // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
-            self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
-            self.context.erase_subscription(self.announced.take());
-            self.announced = Some(Box::new(Subscription::new(header.clone(), self.adopted.is_some(), &self.context)));
-            self.advance(now);
-        }
+    /// Returns the incarnation that this viewer follows: the highest announced one that is not revoked.
+    pub fn get_incarnation(&self) -> Option<Incarnation> {
+        self.announced.as_ref().or(self.adopted.as_ref()).map(|subscription| subscription.header.incarnation)
     }
 
-    /// Erases the keys and waiting frames of `incarnation`, whose credential is revoked, and accepts no more of it.
-    /// If it had admitted this viewer, only higher incarnations are accepted afterwards (I6).
-    pub fn revoke_incarnation(&mut self, incarnation: Incarnation) {
-        self.context
-            .erase_subscription(self.announced.take_if(|announced| announced.header.incarnation == incarnation));
-        self.erase_superseded_incarnation();
-        if self.adopted.as_ref().is_some_and(|adopted| adopted.header.incarnation == incarnation) {
-            self.context.erase_subscription(self.adopted.take());
-            self.context.initial_position = Some(Position { incarnation, counter: u64::MAX });
+    /// Verifies `signed`, and starts a handshake if it announces a higher incarnation of the ticket's channel.
+    pub fn handle_announcement(
+        &mut self,
+        now: Now,
+        signed: &Delegated<StreamHeader>,
+    ) -> Result<Announcement, TrustError> {
+        if self.get_newest().is_some_and(|(subscription, _)| subscription.signed_header == *signed) {
+            return Ok(Announcement::Current);
         }
+        let header = self.trust.verify(signed, now.wall)?;
+        if header.channel != self.context.ticket.get_unverified().channel {
+            return Err(TrustError::Unauthorized);
+        }
+        if now.instant >= self.initial_position_expiry {
+            self.context.initial_position = None;
+        }
+        if self.has_ended
+            || Some(header.incarnation) <= self.get_incarnation().max(self.highest_adopted)
+            || self.context.initial_position.is_some_and(|position| header.incarnation < position.incarnation)
+        {
+            return Ok(Announcement::Obsolete);
+        }
+        // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
+        self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
+        self.context.erase_subscription(self.announced.take());
+        self.announced = Some(Box::new(Subscription::new(signed.clone(), &self.context)));
+        self.advance(now);
+        Ok(Announcement::New)
+    }
+
+    /// Adopts a newer manifest. Erases the keys and waiting frames of every incarnation whose credential is no longer
+    /// valid, which may change [`get_incarnation`](Self::get_incarnation).
+    pub fn set_trust(&mut self, now: Now, trust: Trust) {
+        let is_invalid = |subscription: &Subscription| trust.verify(&subscription.signed_header, now.wall).is_err();
+        self.context.erase_subscription(self.announced.take_if(|announced| is_invalid(announced)));
+        self.context.erase_subscription(self.adopted.take_if(|adopted| is_invalid(adopted)));
+        if self.superseded.as_ref().is_some_and(|superseded| is_invalid(&superseded.subscription)) {
+            self.erase_superseded_incarnation();
+        }
+        self.expire_superseded_incarnation(now.instant);
+        self.trust = trust;
+    }
+
+    /// Returns whether the publisher's signed heartbeat reports a queue in which this viewer's hello may be waiting.
+    pub fn is_waiting_in_queue(&self, now: Instant) -> bool {
+        self.announced.as_ref().or(self.adopted.as_ref()).is_some_and(|newest| newest.is_waiting_in_queue(now))
     }
 
     /// Erases the keys that are kept for late frames of the incarnation before the adopted one.
-    /// Call it when that incarnation's credential may have been revoked.
-    pub fn erase_superseded_incarnation(&mut self) {
+    fn erase_superseded_incarnation(&mut self) {
         self.context.erase_subscription(self.superseded.take().map(|superseded| superseded.subscription));
     }
 
@@ -131,11 +183,12 @@ impl BroadcastReceiver {
     pub fn handle_signal(&mut self, now: Now, signal: &[u8]) {
         let result = decode_signal(signal).and_then(|signal| {
             let (subscription, context) = self.get_newest().ok_or(SignalError::UnknownIncarnation)?;
-            subscription.handle_signal(now.instant, signal, context)
+            subscription.handle_signal(now, signal, context)
         });
         match result {
             Ok(None) => {
                 if let Some(admitted) = self.announced.take_if(|announced| announced.get_cursor().is_some()) {
+                    self.highest_adopted = Some(admitted.header.incarnation);
                     self.erase_superseded_incarnation();
                     self.superseded = (self.adopted.replace(admitted))
                         .map(|subscription| Superseded { subscription, expiry: now.instant + FRESHNESS_WINDOW });
@@ -169,11 +222,6 @@ impl BroadcastReceiver {
             subscription.handle_path_change();
             subscription.advance(now.instant, context);
         }
-    }
-
-    /// Returns the incarnation that admitted this viewer last, unless it was revoked.
-    pub fn get_adopted_incarnation(&self) -> Option<Incarnation> {
-        self.adopted.as_ref().map(|adopted| adopted.header.incarnation)
     }
 
     /// Returns which slices this viewer needs, once it is admitted.
@@ -215,9 +263,9 @@ impl BroadcastReceiver {
     }
 
     /// Queues a goodbye, which evicts this viewer's leaf, and erases the keys.
-    pub fn leave(&mut self, _now: Now) {
+    pub fn leave(&mut self, now: Now) {
         if let Some(subscription) = &mut self.adopted {
-            subscription.send_message(&ViewerMessage::Goodbye, &mut self.context);
+            subscription.send_message(now.instant, &ViewerMessage::Leave, &mut self.context);
         }
         self.erase_subscriptions();
     }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use blindrelay_proto::{Instant, Track};
 use zeroize::Zeroizing;
 
+use super::backlog;
+use super::subscription::FRESHNESS_WINDOW;
 use crate::epoch::Epoch;
 use crate::frame::{Frame, SealError};
 use crate::sealer::FrameSealer;
@@ -16,12 +18,14 @@ const VALIDITY: Duration = Duration::from_millis(2500);
 const ACTIVATION_LEAD: Duration = Duration::from_millis(450);
 /// The lead grows by one microsecond for this many bytes of the update.
 const LEAD_BYTES_PER_MICROSECOND: u64 = 4;
-/// A generation activates after this long even if no relay has stored its update.
-const MAX_PENDING_DURATION: Duration = Duration::from_secs(10);
 /// A joiner's relay may lag the publisher by this much, so a younger keyframe may not be its newest.
 const MIN_HISTORY: Duration = Duration::from_millis(1500);
-/// A joiner gets no epoch that ended longer ago.
-const MAX_HISTORY: Duration = Duration::from_secs(5);
+/// A joiner gets no epoch that ended longer ago, because it would reject the frames as stale.
+const MAX_HISTORY: Duration = FRESHNESS_WINDOW;
+/// A member that handshakes again gets the epochs of this period, for which it keeps frames that lack a key.
+const MEMBER_HISTORY: Duration = backlog::MAX_WAIT;
+/// A stream counts as audio only this long after its last video frame.
+const VIDEO_TIMEOUT: Duration = Duration::from_secs(5);
 /// An admission asks for a keyframe if the newest is older than this.
 const MAX_KEYFRAME_AGE: Duration = Duration::from_millis(2200);
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,8 +35,15 @@ const KEYFRAME_RESOLUTION: Duration = Duration::from_millis(20);
 struct PendingGeneration {
     epoch: Epoch,
     valid_until: Instant,
-    activate_at: Instant,
+    /// `None` until a relay has the generation's update. It seals no frame before that, because no viewer could open it.
+    activate_at: Option<Instant>,
     lead: Duration,
+}
+
+impl PendingGeneration {
+    fn is_usable(&self, now: Instant) -> bool {
+        self.activate_at.is_some() && now < self.valid_until
+    }
 }
 
 pub struct KeySchedule {
@@ -45,7 +56,7 @@ pub struct KeySchedule {
     retired: VecDeque<(Epoch, Instant)>,
     last_frame_at: Instant,
     last_video_at: Option<Instant>,
-    /// The newest keyframe that is at least `MIN_HISTORY` old, and all after it.
+    /// The newest keyframe that is between `MIN_HISTORY` and `MAX_HISTORY` old, and all younger ones.
     keyframe_times: VecDeque<Instant>,
     next_keyframe_request: Instant,
 }
@@ -74,11 +85,15 @@ impl KeySchedule {
         now < self.compute_valid_until()
     }
 
-    pub fn is_paused(&self, now: Instant) -> bool {
-        now >= self.sealer.valid_until && self.pending.iter().all(|generation| now >= generation.valid_until)
+    pub fn get_view_time(&self) -> Option<Instant> {
+        self.view_time
     }
 
-    /// Extends the generations that are not frozen.
+    pub fn is_paused(&self, now: Instant) -> bool {
+        now >= self.sealer.valid_until && !self.pending.iter().any(|generation| generation.is_usable(now))
+    }
+
+    /// Extends the generations that are not frozen. The caller first freezes those that have expired.
     pub fn handle_view_time(&mut self, view_time: Instant) {
         self.view_time = self.view_time.max(Some(view_time));
         let valid_until = self.compute_valid_until();
@@ -102,11 +117,11 @@ impl KeySchedule {
     }
 
     /// Adds a generation that no revoked subscriber can unwrap.
-    pub fn push_generation(&mut self, now: Instant, epoch: Epoch, update_length: usize) {
+    pub fn push_generation(&mut self, epoch: Epoch, update_length: usize) {
         self.pending.push_back(PendingGeneration {
             epoch,
             valid_until: self.compute_valid_until(),
-            activate_at: now + MAX_PENDING_DURATION,
+            activate_at: None,
             lead: ACTIVATION_LEAD + Duration::from_micros(update_length as u64 / LEAD_BYTES_PER_MICROSECOND),
         });
     }
@@ -115,23 +130,24 @@ impl KeySchedule {
     pub fn handle_update_stored(&mut self, now: Instant, generation: u64) {
         let mut earliest = now;
         for pending in self.pending.iter_mut().take_while(|pending| pending.epoch.generation() <= generation) {
-            pending.activate_at = pending.activate_at.min(earliest.max(now + pending.lead));
-            earliest = pending.activate_at;
+            earliest = *pending.activate_at.get_or_insert(earliest.max(now + pending.lead));
         }
     }
 
     /// Activates and ratchets as far as `now` requires, and erases the epochs that no joiner may get.
     pub fn refresh(&mut self, now: Instant) {
-        let due_index = self.pending.iter().rposition(|generation| generation.activate_at <= now);
+        let due_index =
+            self.pending.iter().rposition(|generation| generation.activate_at.is_some_and(|time| time <= now));
         self.activate_pending(due_index);
         if now >= self.sealer.valid_until {
-            self.activate_pending(self.pending.iter().position(|generation| now < generation.valid_until));
+            self.activate_pending(self.pending.iter().position(|generation| generation.is_usable(now)));
         }
         self.retired.extend(self.sealer.ratchet_if_due(now).map(|epoch| (epoch, self.last_frame_at)));
         while self.retired.pop_front_if(|(_, last_frame_at)| now - *last_frame_at > MAX_HISTORY).is_some() {}
         while self.keyframe_times.get(1).is_some_and(|&time| now - time >= MIN_HISTORY) {
             self.keyframe_times.pop_front();
         }
+        while self.keyframe_times.pop_front_if(|time| now - *time > MAX_HISTORY).is_some() {}
     }
 
     fn activate_pending(&mut self, index: Option<usize>) {
@@ -155,15 +171,16 @@ impl KeySchedule {
     }
 
     fn has_video(&self, now: Instant) -> bool {
-        self.last_video_at.is_some_and(|time| now - time <= MAX_HISTORY)
+        self.last_video_at.is_some_and(|time| now - time <= VIDEO_TIMEOUT)
     }
 
     /// Returns the earliest readable step of each generation, from a joiner's first keyframe through the pending ones.
-    /// A device that is a member since `member_since` may read back to that instant.
+    /// A device that is a member since `member_since` may read back to that instant, within `MEMBER_HISTORY`.
     pub fn collect_epochs(&mut self, now: Instant, member_since: Option<Instant>) -> Vec<(u64, Zeroizing<Vec<u8>>)> {
         self.refresh(now);
         let keyframe_time = self.keyframe_times.front().copied().filter(|_| self.has_video(now));
-        let start = [keyframe_time, member_since].into_iter().flatten().fold(now - MIN_HISTORY, Instant::min);
+        let member_start = member_since.map(|member_since| member_since.max(now - MEMBER_HISTORY));
+        let start = [keyframe_time, member_start].into_iter().flatten().fold(now - MIN_HISTORY, Instant::min);
         let mut epochs: Vec<_> = (self.retired.iter())
             .filter_map(|(epoch, last_frame_at)| (*last_frame_at >= start).then_some(epoch))
             .chain(self.sealer.get_epoch())

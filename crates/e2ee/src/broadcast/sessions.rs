@@ -7,7 +7,7 @@ use blindrelay_proto::{Instant, Route, SubscriberId, UnixTime};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::handshake::{Applicant, HelloId};
+use super::handshake::{HelloId, VerifiedTicket};
 use crate::channel::SignalChannel;
 
 /// The most confirmed sessions of one ticket.
@@ -19,13 +19,15 @@ const MAX_UNCONFIRMED_COUNT: usize = 1 << 17;
 
 pub struct Session {
     pub leaf: u32,
-    pub applicant: Applicant,
+    pub ticket: VerifiedTicket,
     pub channel: SignalChannel,
     /// The route of the newest authentic signal.
     pub route: Route,
     pub hello_id: HelloId,
     pub admitted_at: Instant,
     pub is_confirmed: bool,
+    /// Whether the session owes the answer to a probe.
+    pub is_probed: bool,
 }
 
 #[derive(Default)]
@@ -67,34 +69,38 @@ impl SessionTable {
         self.by_subscriber.get(subscriber).into_iter().flatten().filter_map(|&leaf| self.get(leaf))
     }
 
-    fn iter_ticket(&self, applicant: &Applicant, is_confirmed: bool) -> impl Iterator<Item = &Session> {
-        self.iter_subscriber(&applicant.subscriber).filter(move |session| {
-            session.applicant.ticket_key == applicant.ticket_key && session.is_confirmed == is_confirmed
-        })
+    fn iter_ticket(&self, ticket: &VerifiedTicket, is_confirmed: bool) -> impl Iterator<Item = &Session> {
+        self.iter_subscriber(&ticket.subscriber)
+            .filter(move |session| session.ticket.key == ticket.key && session.is_confirmed == is_confirmed)
     }
 
-    /// Returns the confirmed session of the applicant's device.
-    pub fn find_device(&self, applicant: &Applicant) -> Option<&Session> {
-        self.iter_ticket(applicant, true).find(|session| session.applicant.device == applicant.device)
+    /// Iterates over the confirmed sessions of `ticket`, oldest first.
+    pub fn iter_confirmed(&self, ticket: &VerifiedTicket) -> impl Iterator<Item = &Session> {
+        self.iter_ticket(ticket, true)
     }
 
-    /// Returns whether the applicant lost its session to other devices that still fill the ticket's cap.
-    pub fn is_replaced(&self, applicant: &Applicant) -> bool {
-        applicant.is_resuming
-            && self.find_device(applicant).is_none()
-            && self.iter_ticket(applicant, true).count() >= MAX_TICKET_SESSION_COUNT
+    /// Returns the confirmed session of the device that presented `ticket`.
+    pub fn find_device(&self, ticket: &VerifiedTicket) -> Option<&Session> {
+        self.iter_ticket(ticket, true).find(|session| session.ticket.device == ticket.device)
     }
 
-    /// Returns whether the caps allow another unconfirmed session of the applicant's ticket.
-    pub fn has_room(&self, applicant: &Applicant) -> bool {
+    /// Returns whether the device that presented `ticket` lost its session to other devices that still fill the ticket's cap.
+    pub fn is_replaced(&self, ticket: &VerifiedTicket) -> bool {
+        ticket.is_resuming
+            && self.find_device(ticket).is_none()
+            && self.iter_ticket(ticket, true).count() >= MAX_TICKET_SESSION_COUNT
+    }
+
+    /// Returns whether the caps allow another unconfirmed session of `ticket`.
+    pub fn has_room(&self, ticket: &VerifiedTicket) -> bool {
         self.unconfirmed_count < MAX_UNCONFIRMED_COUNT
-            && self.iter_ticket(applicant, false).count() < MAX_TICKET_UNCONFIRMED_COUNT
+            && self.iter_ticket(ticket, false).count() < MAX_TICKET_UNCONFIRMED_COUNT
     }
 
-    /// Returns the leaf of the ticket's unconfirmed session with the lowest attempt, if that is below the applicant's.
-    pub fn find_earlier_attempt(&self, applicant: &Applicant) -> Option<u32> {
-        let session = self.iter_ticket(applicant, false).min_by_key(|session| session.applicant.attempt)?;
-        (session.applicant.attempt < applicant.attempt).then_some(session.leaf)
+    /// Returns the leaf of the ticket's unconfirmed session with the lowest attempt, if that is below `ticket.attempt`.
+    pub fn find_earlier_attempt(&self, ticket: &VerifiedTicket) -> Option<u32> {
+        let session = self.iter_ticket(ticket, false).min_by_key(|session| session.ticket.attempt)?;
+        (session.ticket.attempt < ticket.attempt).then_some(session.leaf)
     }
 
     /// Adds an unconfirmed session.
@@ -103,8 +109,8 @@ impl SessionTable {
         if self.by_leaf_index.len() <= index {
             self.by_leaf_index.resize_with(index + 1, || None);
         }
-        self.by_subscriber.entry(session.applicant.subscriber).or_default().push(session.leaf);
-        self.by_expiry.insert((session.applicant.expiry, session.leaf));
+        self.by_subscriber.entry(session.ticket.subscriber).or_default().push(session.leaf);
+        self.by_expiry.insert((session.ticket.expiry, session.leaf));
         self.unconfirmed_count += 1;
         self.by_leaf_index[index] = Some(Box::new(session));
     }
@@ -113,18 +119,18 @@ impl SessionTable {
     pub fn confirm(&mut self, leaf: u32) -> Vec<u32> {
         let Some(session) = self.get_mut(leaf) else { return Vec::new() };
         session.is_confirmed = true;
-        let Applicant { subscriber, ticket_key, device, .. } = session.applicant;
+        let VerifiedTicket { subscriber, key, device, .. } = session.ticket;
         self.unconfirmed_count -= 1;
         (self.iter_subscriber(&subscriber).take_while(|session| session.leaf != leaf))
-            .filter(|session| (session.applicant.ticket_key, session.applicant.device) == (ticket_key, device))
+            .filter(|session| (session.ticket.key, session.ticket.device) == (key, device))
             .map(|session| session.leaf)
             .collect()
     }
 
     /// Returns the leaf of the ticket's oldest confirmed session, if the ticket exceeds its cap.
-    pub fn find_excess(&self, applicant: &Applicant) -> Option<u32> {
-        self.iter_ticket(applicant, true).nth(MAX_TICKET_SESSION_COUNT)?;
-        self.iter_ticket(applicant, true).next().map(|session| session.leaf)
+    pub fn find_excess(&self, ticket: &VerifiedTicket) -> Option<u32> {
+        self.iter_ticket(ticket, true).nth(MAX_TICKET_SESSION_COUNT)?;
+        self.iter_ticket(ticket, true).next().map(|session| session.leaf)
     }
 
     /// Returns the leaf of a session whose ticket has expired.
@@ -134,12 +140,12 @@ impl SessionTable {
 
     pub fn remove(&mut self, leaf: u32) -> Option<Box<Session>> {
         let session = self.by_leaf_index.get_mut(get_index(leaf))?.take_if(|session| session.leaf == leaf)?;
-        let leaves = self.by_subscriber.get_mut(&session.applicant.subscriber)?;
+        let leaves = self.by_subscriber.get_mut(&session.ticket.subscriber)?;
         leaves.retain(|other| *other != leaf);
         if leaves.is_empty() {
-            self.by_subscriber.remove(&session.applicant.subscriber);
+            self.by_subscriber.remove(&session.ticket.subscriber);
         }
-        self.by_expiry.remove(&(session.applicant.expiry, leaf));
+        self.by_expiry.remove(&(session.ticket.expiry, leaf));
         self.unconfirmed_count -= usize::from(!session.is_confirmed);
         Some(session)
     }

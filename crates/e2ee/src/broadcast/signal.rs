@@ -1,10 +1,12 @@
 //! The signals between a viewer and a publisher, and the values that both derive.
 
 use blindrelay_proto::identity::derive_secret;
-use blindrelay_proto::{Delegated, KeyCursor, StreamHeader, Ticket, TrustError, codec};
+use blindrelay_proto::{Credential, KeyCursor, Signed, StreamHeader, TrustError, codec};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::compact_ticket::CompactTicket;
 use crate::audit::Scope;
 use crate::wrap::SecretKey;
 
@@ -45,9 +47,11 @@ impl From<TrustError> for Refusal {
 /// A signal from a viewer.
 #[derive(Serialize, Deserialize)]
 pub enum ViewerSignal<'a> {
-    /// The first Noise message, whose payload is an [`Application`].
+    /// The first Noise message, whose payload is a [`JoinRequest`].
     Hello {
         incarnation: u64,
+        /// The credential of the administrator who signed the ticket.
+        issuer: Box<Signed<Credential>>,
         #[serde(with = "serde_bytes")]
         handshake: &'a [u8],
     },
@@ -59,10 +63,18 @@ pub enum ViewerSignal<'a> {
     },
 }
 
+/// If `signal` is a viewer's hello, returns the prefix that it shares with the other hellos of the same ticket issuer
+/// and incarnation, and the remainder. A link needs to carry each prefix only once.
+pub fn split_hello(signal: &Bytes) -> Option<(Bytes, Bytes)> {
+    let ViewerSignal::Hello { handshake, .. } = codec::decode(signal).ok()? else { return None };
+    let prefix_length = signal.len() - codec::encode(&serde_bytes::Bytes::new(handshake)).len();
+    Some((signal.slice(..prefix_length), signal.slice(prefix_length..)))
+}
+
 /// A viewer's request for admission.
 #[derive(Serialize, Deserialize)]
-pub struct Application {
-    pub ticket: Delegated<Ticket>,
+pub struct JoinRequest {
+    pub ticket: CompactTicket,
     /// Random for each receiver. A new session replaces the same device's older ones, instead of another device's.
     pub device: u64,
     /// Whether this incarnation confirmed an earlier session of the device.
@@ -77,7 +89,7 @@ pub enum ViewerMessage {
     Challenge {
         nonce: u64,
     },
-    Goodbye,
+    Leave,
 }
 
 /// A signal from a publisher.
@@ -107,13 +119,19 @@ pub struct Grant {
 
 #[derive(Serialize, Deserialize)]
 pub enum PublisherMessage {
-    Response { nonce: u64, timestamp_ms: u64 },
+    Response {
+        nonce: u64,
+        timestamp_ms: u64,
+    },
     Evicted(Refusal),
+    /// Asks for a challenge, as proof that the device still exists.
+    Probe,
 }
 
-/// Returns the Noise prologue, which binds a handshake to the protocol version and to `header`.
-pub fn encode_prologue(header: &StreamHeader) -> Vec<u8> {
-    [b"blindrelay broadcast 1", &codec::encode(header)[..]].concat()
+/// Returns the Noise prologue, which binds a handshake to the protocol version, to `header` and to the cleartext
+/// `issuer`. A relay that could replace the issuer could provoke a final refusal.
+pub fn encode_prologue(header: &StreamHeader, issuer: &Signed<Credential>) -> Vec<u8> {
+    [b"blindrelay broadcast 2", &codec::encode(&(header, issuer))[..]].concat()
 }
 
 /// Derives the leaf key from the session's secret for the direction from the viewer to the publisher.

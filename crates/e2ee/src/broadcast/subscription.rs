@@ -6,15 +6,19 @@ use std::time::Duration;
 use blindrelay_proto::key_update::KeySlice;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Bundle, Delegated, Entropy, Identity, Instant, KeyCursor, Route, StreamHeader, Ticket, codec};
+use blindrelay_proto::{
+    Bundle, Delegated, Entropy, Identity, Instant, KeyCursor, Now, Route, StreamHeader, Ticket, codec,
+};
 use blindrelay_sframe::BaseKey;
 use bytes::Bytes;
 
 use super::backlog::{Backlog, Progress, release_frames};
+use super::compact_ticket::CompactTicket;
+use super::hello_schedule::{HelloSchedule, Retry};
 use super::path::{KeyPath, SliceError};
 use super::receiver::ReceiverEvent;
 use super::signal::{
-    Application, Grant, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal,
+    Grant, JoinRequest, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal,
     derive_leaf_key, encode_prologue,
 };
 use super::signature_cache::SignatureCache;
@@ -27,18 +31,9 @@ use crate::opener::FrameOpener;
 use crate::output::{Output, SignalError};
 
 pub const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
-/// Every hop repairs signals, so a retry matters only when the path has vanished or the publisher is overloaded.
-const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(700);
-/// A restarted publisher answers a large audience over seconds, and early retries would only lengthen its queue.
-const SURGE_RETRY_INTERVAL: Duration = Duration::from_millis(1800);
-const RETRY_INTERVAL_INCREMENT: Duration = Duration::from_millis(200);
-/// The interval stays constant for this many retries, so that a joiner whose first three requests were lost in a
-/// relay's failover still plays within 3 s.
-const CONSTANT_RETRY_COUNT: u32 = 3;
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-/// After this long a first message is replaced, because its first send would anchor frame ages too loosely.
+/// After this long a hello anchors frame ages too loosely, so a retry replaces it.
 const HELLO_LIFETIME: Duration = Duration::from_secs(5);
-/// The most first messages whose replies are awaited.
+/// The most hellos whose replies are awaited.
 const MAX_HELLO_COUNT: usize = 3;
 /// After this many unanswered challenges the session is presumed lost.
 const MAX_CHALLENGE_COUNT: u32 = 6;
@@ -54,6 +49,7 @@ pub struct Context {
     pub device: u64,
     /// The `attempt` of the newest handshake.
     pub attempt: u64,
+    /// The last frame that an earlier run accepted, while frames up to it can still be fresh.
     pub initial_position: Option<Position>,
     pub entropy: Entropy,
     pub signature_cache: Option<SignatureCache>,
@@ -70,28 +66,6 @@ impl Context {
     }
 }
 
-/// The retransmission timer of a request.
-#[derive(Clone, Copy)]
-struct Retry {
-    deadline: Instant,
-    send_count: u32,
-}
-
-impl Retry {
-    const IMMEDIATE: Self = Self { deadline: Instant::ZERO, send_count: 0 };
-
-    /// Returns whether a send is due, and if so schedules the next.
-    fn poll_send(&mut self, now: Instant) -> bool {
-        let is_due = self.deadline <= now;
-        if is_due {
-            let increment_count = (self.send_count + 1).saturating_sub(CONSTANT_RETRY_COUNT);
-            let interval = FIRST_RETRY_INTERVAL + RETRY_INTERVAL_INCREMENT * increment_count;
-            *self = Self { deadline: now + interval.min(MAX_RETRY_INTERVAL), send_count: self.send_count + 1 };
-        }
-        is_due
-    }
-}
-
 struct PendingHello {
     handshake: Handshake,
     signal: Bytes,
@@ -103,35 +77,47 @@ struct Membership {
     channel: SignalChannel,
     path: KeyPath,
     opener: FrameOpener,
-    /// Challenges carry the microseconds since this instant as their nonce.
+    /// Challenges carry the milliseconds since this instant as their nonce.
     admitted_at: Instant,
+    /// Whether the hello waited so long in a queue that frames must wait for the tighter anchor of a challenge.
+    awaits_anchor: bool,
+}
+
+impl Membership {
+    /// Returns the opener and the first generation that it lacks, if frames may be opened.
+    fn get_keys(&mut self) -> Option<(&mut FrameOpener, u64)> {
+        (!self.awaits_anchor).then_some((&mut self.opener, self.path.cursor.next_generation))
+    }
 }
 
 pub struct Subscription {
     pub header: StreamHeader,
+    /// `header` with the credential whose revocation ends this subscription.
+    pub signed_header: Delegated<StreamHeader>,
     auditor: Auditor,
     hellos: Vec<PendingHello>,
-    hello_retry: Option<Retry>,
+    /// Exists while a handshake is unfinished.
+    hello_schedule: Option<HelloSchedule>,
     challenge_retry: Option<Retry>,
     membership: Option<Membership>,
-    /// Whether the next first message competes with those of the whole audience.
-    is_in_surge: bool,
     was_confirmed: bool,
     slice_deadline: Option<Instant>,
     backlog: Backlog,
 }
 
 impl Subscription {
-    pub fn new(header: StreamHeader, is_after_restart: bool, context: &Context) -> Self {
+    /// `signed_header` must have been verified.
+    pub fn new(signed_header: Delegated<StreamHeader>, context: &Context) -> Self {
+        let header = signed_header.get_unverified().clone();
         let scope = Scope { stream: header.channel, incarnation: header.incarnation.number };
         Self {
             header,
+            signed_header,
             auditor: Auditor { scope, key_log: context.key_log.clone() },
             hellos: Vec::new(),
-            hello_retry: Some(Retry::IMMEDIATE),
+            hello_schedule: Some(HelloSchedule::default()),
             challenge_retry: None,
             membership: None,
-            is_in_surge: is_after_restart,
             was_confirmed: false,
             slice_deadline: None,
             backlog: Backlog::default(),
@@ -146,26 +132,61 @@ impl Subscription {
         self.membership.as_ref().is_some_and(|membership| membership.opener.has_accepted_frame())
     }
 
-    /// Processes `signal`, and returns the publisher's refusal if it is one.
+    /// Returns whether the publisher reports a queue in which this viewer's hello may still be waiting.
+    pub fn is_waiting_in_queue(&self, now: Instant) -> bool {
+        self.hello_schedule.as_ref().is_some_and(|schedule| schedule.is_waiting_in_queue(now))
+    }
+
+    /// Processes `signal`, and returns the publisher's refusal if it is a final one.
     pub fn handle_signal(
         &mut self,
-        now: Instant,
+        now: Now,
         signal: PublisherSignal<'_>,
         context: &mut Context,
     ) -> Result<Option<Refusal>, SignalError> {
-        let sealed = match signal {
-            PublisherSignal::Reply { handshake, sealed } => return self.handle_reply(now, handshake, sealed, context),
-            PublisherSignal::Session(sealed) => sealed,
+        let refusal = match signal {
+            PublisherSignal::Reply { handshake, sealed } => {
+                self.handle_reply(now.instant, handshake, sealed, context)?
+            }
+            PublisherSignal::Session(sealed) => self.handle_session_signal(now.instant, sealed, context)?,
         };
+        let expiry = context.ticket.get_unverified().expiry.min(context.ticket.credential.get_unverified().expiry);
+        if refusal == Some(Refusal::Expired) && now.wall < expiry {
+            // One of the two wall clocks is wrong, and it may be corrected.
+            context.output.counters.increment("expiry_disputed");
+            self.hellos.clear();
+            self.hello_schedule = Some(HelloSchedule::after_refusal(now.instant));
+            self.challenge_retry = None;
+            return Ok(None);
+        }
+        Ok(refusal)
+    }
+
+    fn handle_session_signal(
+        &mut self,
+        now: Instant,
+        sealed: &[u8],
+        context: &mut Context,
+    ) -> Result<Option<Refusal>, SignalError> {
         let membership = self.membership.as_mut().ok_or(SignalError::Unauthentic)?;
         match membership.channel.open(sealed)? {
             PublisherMessage::Response { nonce, timestamp_ms } => {
-                let sent_at = membership.admitted_at + Duration::from_micros(nonce);
+                let sent_at = membership.admitted_at + Duration::from_millis(nonce);
                 membership.opener.anchor.tighten(now, sent_at, timestamp_ms);
-                (self.was_confirmed, self.challenge_retry) = (true, None);
-                Ok(None)
+                membership.awaits_anchor = false;
+                self.was_confirmed = true;
+                self.challenge_retry = None;
+                self.release_backlog(now, context);
             }
-            PublisherMessage::Evicted(refusal) => Ok(Some(refusal)),
+            PublisherMessage::Probe => self.challenge_retry = Some(Retry::default()),
+            PublisherMessage::Evicted(refusal) => return Ok(Some(refusal)),
+        }
+        Ok(None)
+    }
+
+    fn release_backlog(&mut self, now: Instant, context: &mut Context) {
+        if let Some(keys) = self.membership.as_mut().and_then(Membership::get_keys) {
+            self.backlog.release(now, keys, &mut context.output);
         }
     }
 
@@ -196,11 +217,14 @@ impl Subscription {
             opener.insert_epoch(Epoch { key_id, base_key: BaseKey::new(&base_key) });
         }
         context.output.push_event(ReceiverEvent::Admitted);
-        self.backlog.release(now, (&mut opener, cursor.next_generation), &mut context.output);
         let path = KeyPath::new(cursor, derive_leaf_key(&secrets.sending), incarnation.signing_key, &self.auditor);
-        self.membership = Some(Membership { channel, path, opener, admitted_at: now });
+        let was_queued = self.hello_schedule.take().is_some_and(|schedule| schedule.was_queued());
+        let awaits_anchor = was_queued && now - hello.first_sent_at >= HELLO_LIFETIME;
+        self.membership = Some(Membership { channel, path, opener, admitted_at: now, awaits_anchor });
         self.hellos = Vec::new();
-        (self.hello_retry, self.slice_deadline, self.challenge_retry) = (None, None, Some(Retry::IMMEDIATE));
+        self.slice_deadline = None;
+        self.challenge_retry = Some(Retry::default());
+        self.release_backlog(now, context);
         Ok(None)
     }
 
@@ -213,11 +237,12 @@ impl Subscription {
         let Some(Membership { path, opener, .. }) = &mut self.membership else { return Ok(()) };
         let previous_cursor = path.cursor;
         let result = path.handle_slice(slice, context.signature_cache.as_ref(), opener);
+        let has_gap = path.has_gap();
         if path.cursor != previous_cursor {
             self.slice_deadline = None;
-            self.backlog.release(now, (opener, path.cursor.next_generation), &mut context.output);
+            self.release_backlog(now, context);
         }
-        if result.is_err() || path.has_gap() {
+        if result.is_err() || has_gap {
             self.slice_deadline.get_or_insert(now + SLICE_TIMEOUT);
         }
         result
@@ -245,7 +270,10 @@ impl Subscription {
         {
             return Err(BundleError::Stale);
         }
-        let keys = self.membership.as_mut().map(|member| (&mut member.opener, member.path.cursor.next_generation));
+        if let (Some(heartbeat), Some(schedule)) = (bundle.heartbeat, &mut self.hello_schedule) {
+            schedule.handle_admission_delay(now, Duration::from_millis(heartbeat.admission_delay_ms.into()));
+        }
+        let keys = self.membership.as_mut().and_then(Membership::get_keys);
         match keys {
             Some(keys) if self.backlog.get_first_arrival().is_none() => {
                 match release_frames(now, bundle, 0, keys, &mut context.output) {
@@ -266,15 +294,16 @@ impl Subscription {
 
     /// Makes the pending request due, or else a challenge, which gives the publisher the new return route.
     pub fn handle_path_change(&mut self) {
-        match &mut self.hello_retry {
-            Some(retry) => *retry = Retry::IMMEDIATE,
-            None => self.challenge_retry = Some(Retry::IMMEDIATE),
+        match &mut self.hello_schedule {
+            Some(schedule) => *schedule = HelloSchedule::default(),
+            None => self.challenge_retry = Some(Retry::default()),
         }
     }
 
-    pub fn send_message(&mut self, message: &ViewerMessage, context: &mut Context) {
+    pub fn send_message(&mut self, now: Instant, message: &ViewerMessage, context: &mut Context) {
         if let Some(membership) = &mut self.membership {
-            let sealed = membership.channel.seal(message, &self.auditor);
+            let elapsed_ms = (now - membership.admitted_at).as_millis() as u64;
+            let sealed = membership.channel.seal(elapsed_ms, message, &self.auditor);
             let signal = ViewerSignal::Session { leaf: membership.path.cursor.leaf, sealed: &sealed };
             context.output.push_signal(Route::default(), &signal);
         }
@@ -283,18 +312,20 @@ impl Subscription {
     fn send_hello(&mut self, now: Instant, context: &mut Context) {
         if self.hellos.last().is_none_or(|hello| now - hello.first_sent_at >= HELLO_LIFETIME) {
             let pattern = Pattern::IkInitiator { identity: &context.identity, responder: &self.header.exchange_key };
-            let mut handshake = Handshake::new(pattern, &encode_prologue(&self.header), &mut context.entropy);
+            let issuer = Box::new(context.ticket.credential.clone());
+            let mut handshake = Handshake::new(pattern, &encode_prologue(&self.header, &issuer), &mut context.entropy);
             context.attempt = context.attempt.saturating_add(1);
-            let application = Application {
+            let request = JoinRequest {
                 attempt: context.attempt,
-                ticket: context.ticket.clone(),
+                ticket: CompactTicket::new(&context.ticket.record),
                 device: context.device,
                 is_resuming: self.was_confirmed,
             };
-            let Ok(message) = handshake.write_message(&codec::encode(&application)) else {
+            let Ok(message) = handshake.write_message(&codec::encode(&request)) else {
                 return context.output.counters.increment("header_exchange_key_invalid");
             };
-            let signal = ViewerSignal::Hello { incarnation: self.header.incarnation.number, handshake: &message };
+            let signal =
+                ViewerSignal::Hello { incarnation: self.header.incarnation.number, issuer, handshake: &message };
             if self.hellos.len() == MAX_HELLO_COUNT {
                 self.hellos.remove(0);
             }
@@ -307,10 +338,11 @@ impl Subscription {
 
     /// Returns when missing keys or an unanswered challenge call for a new handshake.
     fn get_rejoin_deadline(&self) -> Option<Instant> {
-        let admitted_at = self.membership.as_ref().filter(|_| self.hello_retry.is_none())?.admitted_at;
+        let membership = self.membership.as_ref().filter(|_| self.hello_schedule.is_none())?;
+        let first_arrival = self.backlog.get_first_arrival().filter(|_| !membership.awaits_anchor);
         find_earliest([
             self.slice_deadline,
-            self.backlog.get_first_arrival().map(|arrival| arrival.max(admitted_at) + KEY_TIMEOUT),
+            first_arrival.map(|arrival| arrival.max(membership.admitted_at) + KEY_TIMEOUT),
             self.challenge_retry.filter(|retry| retry.send_count >= MAX_CHALLENGE_COUNT).map(|retry| retry.deadline),
         ])
     }
@@ -319,28 +351,26 @@ impl Subscription {
         self.backlog.enforce_limits(now, &mut context.output.counters);
         if self.get_rejoin_deadline().is_some_and(|deadline| deadline <= now) {
             context.output.counters.increment("handshake_repeated");
-            (self.hello_retry, self.challenge_retry) = (Some(Retry::IMMEDIATE), None);
+            self.hello_schedule = Some(HelloSchedule::default());
+            self.challenge_retry = None;
         }
-        if self.hello_retry.as_mut().is_some_and(|retry| retry.poll_send(now)) {
+        if self.hello_schedule.as_mut().is_some_and(|schedule| schedule.poll_send(now)) {
             self.send_hello(now, context);
-            if std::mem::take(&mut self.is_in_surge) {
-                self.hello_retry =
-                    Some(Retry { deadline: now + SURGE_RETRY_INTERVAL, send_count: CONSTANT_RETRY_COUNT });
-            }
         }
         let Some(membership) = &mut self.membership else { return };
         if membership.opener.anchor.poll_challenge(now) {
-            self.challenge_retry.get_or_insert(Retry::IMMEDIATE);
+            self.challenge_retry.get_or_insert_default();
         }
         if self.challenge_retry.as_mut().is_some_and(|retry| retry.poll_send(now)) {
-            let nonce = (now - membership.admitted_at).as_micros() as u64;
-            self.send_message(&ViewerMessage::Challenge { nonce }, context);
+            let nonce = (now - membership.admitted_at).as_millis() as u64;
+            self.send_message(now, &ViewerMessage::Challenge { nonce }, context);
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let retries = [self.hello_retry, self.challenge_retry].map(|retry| retry.map(|retry| retry.deadline));
+        let hello_deadline = self.hello_schedule.as_ref().map(HelloSchedule::get_deadline);
+        let challenge_deadline = self.challenge_retry.map(|retry| retry.deadline);
         let anchor_deadline = self.membership.as_ref().and_then(|member| member.opener.anchor.get_challenge_deadline());
-        find_earliest(retries.into_iter().chain([anchor_deadline, self.get_rejoin_deadline()]))
+        find_earliest([hello_deadline, challenge_deadline, anchor_deadline, self.get_rejoin_deadline()])
     }
 }

@@ -123,11 +123,9 @@ impl KeyTree {
             && (!self.vacated_indices.is_empty() || (has_leaf && self.insertion_node_count < MAX_INSERTION_NODE_COUNT))
     }
 
-    /// Returns whether evictions, or enough insertions to delay a later eviction, are waiting for a commit.
-    pub fn needs_commit(&self) -> bool {
-        !self.evicted_leaves.is_empty()
-            || !self.vacated_indices.is_empty()
-            || self.changed_node_count >= MAX_INSERTION_NODE_COUNT / 8
+    /// Returns whether enough insertions are waiting for a commit to delay a later eviction.
+    pub fn has_many_insertions(&self) -> bool {
+        self.changed_node_count >= MAX_INSERTION_NODE_COUNT / 8
     }
 
     /// Adds a member with the next commit and returns its leaf ID. It requires [`can_insert`](Self::can_insert).

@@ -180,7 +180,7 @@ impl Session {
 
     pub fn send_on_route(&mut self, now: Instant, route: Route, body: Body, context: &mut Context) {
         let (timestamp_ms, generation) = (self.sealer.get_timestamp_ms(now), self.sealer.get_generation());
-        let sealed = self.channel.seal(&Message { timestamp_ms, generation, body }, &self.sealer.auditor);
+        let sealed = self.channel.seal(timestamp_ms, &Message { timestamp_ms, generation, body }, &self.sealer.auditor);
         context.output.push_signal(route, &CallSignal::Session(&sealed));
         self.last_sent = now;
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use blindrelay_e2ee::{BroadcastReceiver, BundleError, Frame, SealError, SliceError};
+use blindrelay_e2ee::{Announcement, BundleError, Frame, SealError, SliceError};
 use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use blindrelay_proto::{Bundle, Track};
 use bytes::Bytes;
@@ -12,10 +12,9 @@ use crate::harness::{Broadcast, create_frame};
 #[test]
 fn viewer_decodes_through_70_000_rotations_with_distinct_keys() {
     let mut broadcast = Broadcast::with_viewers(1);
-    for subscriber in 1..=70_000 {
+    for _ in 0..70_000 {
         broadcast.time_ms += 390;
-        broadcast.remove(subscriber);
-        broadcast.run(10);
+        broadcast.run_rotating(10);
     }
     broadcast.assert_gapless(0);
     assert_eq!(broadcast.viewers[0].admission_count, 1);
@@ -109,7 +108,7 @@ fn idle_stream_needs_one_small_update_in_10_seconds() {
 #[test]
 fn restarts_and_two_copies_repeat_no_nonce_and_old_frames_stay_rejected() {
     let mut broadcast = Broadcast::with_viewers(1);
-    let (old_header, old_bundle) = (broadcast.sender.header(), broadcast.bundles.last().unwrap().clone());
+    let (old_header, old_bundle) = (broadcast.header.clone(), broadcast.bundles.last().unwrap().clone());
     // The second copy has the same number and clock readings. The recorder fails on a repeated key and nonce.
     broadcast.time_ms -= 1000;
     broadcast.restart_sender(1);
@@ -119,7 +118,7 @@ fn restarts_and_two_copies_repeat_no_nonce_and_old_frames_stay_rejected() {
     broadcast.assert_gapless(0);
     let now = broadcast.now();
     let receiver = &mut broadcast.viewers[0].receiver;
-    receiver.handle_header(now, &old_header);
+    assert_eq!(receiver.handle_announcement(now, &old_header), Ok(Announcement::Obsolete));
     assert_eq!(receiver.poll_signal(), None);
     assert_eq!(receiver.handle_bundle(now, old_bundle), Err(BundleError::UnknownIncarnation));
 }
@@ -155,7 +154,7 @@ fn previous_incarnation_is_accepted_until_the_first_frame_of_the_next() {
 fn previous_incarnation_is_erased_by_a_timeout_a_revocation_or_leaving() {
     let actions: [fn(&mut Broadcast); 3] = [
         |broadcast| broadcast.run(10_000),
-        |broadcast| broadcast.viewers[0].receiver.revoke_incarnation(broadcast.sender.header().incarnation),
+        |broadcast| broadcast.revoke_credential(broadcast.organization.publisher.identity.public().signing),
         |broadcast| {
             let now = broadcast.now();
             broadcast.viewers[0].receiver.leave(now);
@@ -198,9 +197,8 @@ fn viewer_that_waits_over_3_seconds_for_a_restarted_publisher_loses_no_frame() {
 fn restarted_viewer_continues_after_its_last_position() {
     let mut broadcast = Broadcast::with_viewers(1);
     let position = broadcast.viewers[0].frames[20].position;
-    let (ticket, identity) = broadcast.issue_ticket(1, |_| {});
-    let receiver = BroadcastReceiver::new(ticket, identity, Some(position), broadcast.entropy.fork());
-    let index = broadcast.add_receiver(receiver);
+    let ticket = broadcast.issue_ticket(1, |_| {});
+    let index = broadcast.add_restarted_device(&ticket, Some(position));
     broadcast.run(200);
     assert_eq!(broadcast.viewers[index].frames[0].position.counter, position.counter + 1);
 }
@@ -233,4 +231,51 @@ fn late_frames_without_a_key_are_counted_when_their_incarnation_is_erased() {
     let counters = broadcast.viewers[0].receiver.counters();
     assert_eq!(broadcast.viewers[0].frames.len(), frame_count);
     assert_eq!(counters.get("frame_without_key"), 2, "{counters:?}");
+}
+
+#[test]
+fn last_position_of_a_higher_incarnation_delays_a_viewer_by_at_most_the_freshness_window() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let mut position = broadcast.viewers[0].frames[0].position;
+    position.incarnation.number = u64::MAX;
+    let ticket = broadcast.issue_ticket(1, |_| {});
+    let index = broadcast.add_restarted_device(&ticket, Some(position));
+    broadcast.run(9900);
+    assert_eq!(broadcast.viewers[index].admission_count, 0);
+    broadcast.run(500);
+    assert!(!broadcast.viewers[index].frames.is_empty());
+}
+
+#[test]
+fn restored_snapshot_with_an_advanced_clock_repeats_no_key_and_nonce() {
+    // Equal seeds give two copies of one process. The original runs on, and the copy resumes after `elapsed_ms`.
+    let [original, restored] = [0, 5000].map(|elapsed_ms| {
+        let mut broadcast = Broadcast::with_viewers(1);
+        let earlier_nonces = broadcast.recorder.nonces.lock().unwrap().clone();
+        broadcast.time_ms += elapsed_ms;
+        let now = broadcast.now();
+        broadcast.viewers[0].receiver.handle_path_change(now);
+        broadcast.run(1000);
+        broadcast.assert_gapless(0);
+        let nonces = broadcast.recorder.nonces.lock().unwrap();
+        &*nonces - &earlier_nonces
+    });
+    assert!(original.len() > 50 && restored.len() > 45);
+    assert!(original.is_disjoint(&restored));
+}
+
+#[test]
+fn no_frame_is_sealed_under_a_generation_whose_update_no_relay_has() {
+    let mut broadcast = Broadcast::with_viewers(2);
+    broadcast.stores_updates = false;
+    broadcast.viewers[1].receives_slices = false;
+    broadcast.remove(0);
+    broadcast.run(15_000);
+    assert!(broadcast.sender.is_paused(broadcast.now()));
+    broadcast.stores_updates = true;
+    broadcast.viewers[1].receives_slices = true;
+    broadcast.run(200);
+    assert!(!broadcast.sender.is_paused(broadcast.now()));
+    assert_eq!(broadcast.viewers[1].admission_count, 1);
+    broadcast.assert_gapless(1);
 }

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use blindrelay_e2ee::audit::{self, BaseKey, Epoch, Scope, SecretName};
-use blindrelay_e2ee::{BroadcastReceiver, BroadcastSender, Frame, ReceivedFrame, ReceiverEvent, Refusal};
-use blindrelay_proto::{Bundle, Delegated, Entropy, Identity, KeyUpdate, Now, Route, Serial, Ticket, Track};
+use blindrelay_e2ee::{BroadcastReceiver, BroadcastSender, Frame, Position, ReceivedFrame, ReceiverEvent, Refusal};
+use blindrelay_proto::{
+    Bundle, Delegated, Entropy, Identity, KeyUpdate, Manifest, Now, Route, Serial, Signed, StreamHeader, Ticket, Track,
+    VerifyingKey,
+};
 use bytes::Bytes;
 
-use crate::organization::{CHANNEL, Organization, get_now, get_subscriber_id};
+use crate::organization::{CHANNEL, DISTANT_EXPIRY, Organization, get_now, get_subscriber_id};
 use crate::recorder::Recorder;
 
 pub const STEP_MS: u64 = 10;
@@ -28,6 +31,7 @@ pub struct Viewer {
     pub frames: Vec<ReceivedFrame>,
     pub admission_count: usize,
     pub refusal: Option<Refusal>,
+    pub has_crashed: bool,
     pub receives_signals: bool,
     pub receives_slices: bool,
     pub receives_bundles: bool,
@@ -57,6 +61,11 @@ pub struct Broadcast {
     pub entropy: Entropy,
     pub organization: Organization,
     pub sender: BroadcastSender,
+    pub header: Delegated<StreamHeader>,
+    /// The publisher's wall clock is ahead by this much.
+    pub wall_offset_s: u64,
+    /// Whether the uplink has room for replies to hellos.
+    pub sends_replies: bool,
     pub recorder: Arc<Recorder>,
     pub viewers: Vec<Viewer>,
     /// The current incarnation's updates and bundles.
@@ -85,6 +94,9 @@ impl Broadcast {
         Self {
             time_ms,
             entropy,
+            header: organization.publisher.sign(sender.header()),
+            wall_offset_s: 0,
+            sends_replies: true,
             organization,
             sender,
             recorder,
@@ -126,12 +138,22 @@ impl Broadcast {
     }
 
     pub fn add_viewer(&mut self, subscriber: u64) -> usize {
-        let receiver = self.organization.create_receiver(subscriber, &mut self.entropy);
+        let receiver = self.organization.create_receiver(self.now(), subscriber, &mut self.entropy);
         self.add_receiver(receiver)
     }
 
-    pub fn add_device(&mut self, (ticket, identity): &(Delegated<Ticket>, Identity)) -> usize {
-        let receiver = BroadcastReceiver::new(ticket.clone(), identity.clone(), None, self.entropy.fork());
+    pub fn add_device(&mut self, ticket: &(Delegated<Ticket>, Identity)) -> usize {
+        self.add_restarted_device(ticket, None)
+    }
+
+    pub fn add_restarted_device(
+        &mut self,
+        (ticket, identity): &(Delegated<Ticket>, Identity),
+        position: Option<Position>,
+    ) -> usize {
+        let (now, trust) = (self.now(), self.organization.trust.clone());
+        let receiver =
+            BroadcastReceiver::new(now, ticket.clone(), identity.clone(), trust, position, self.entropy.fork());
         self.add_receiver(receiver)
     }
 
@@ -146,6 +168,7 @@ impl Broadcast {
             frames: Vec::new(),
             admission_count: 0,
             refusal: None,
+            has_crashed: false,
             receives_signals: true,
             receives_slices: true,
             receives_bundles: true,
@@ -158,13 +181,23 @@ impl Broadcast {
     /// Revokes serial 1 of `subscriber`. The view time does not advance.
     pub fn remove(&mut self, subscriber: u64) {
         self.revoked_subscribers.push(subscriber);
-        self.sender.handle_revocations(&[(get_subscriber_id(subscriber), Serial(1))]);
+        self.sender.handle_revocations(self.now(), &[(get_subscriber_id(subscriber), Serial(1))]);
+    }
+
+    /// Gives the publisher and every viewer a manifest that revokes the credential of `key`.
+    pub fn revoke_credential(&mut self, key: VerifyingKey) {
+        let (now, version) = (self.now(), self.organization.trust.manifest_version() + 1);
+        let manifest = Manifest { version, expiry: DISTANT_EXPIRY, revoked: vec![key], ..Manifest::default() };
+        self.organization.trust.update_manifest(Signed::new(manifest, &self.organization.identity), now.wall).unwrap();
+        self.sender.revoke_issuers(now, [&key]);
+        self.viewers.iter_mut().for_each(|viewer| viewer.receiver.set_trust(now, self.organization.trust.clone()));
     }
 
     /// Replaces the publisher with a new process of incarnation `number`.
     pub fn restart_sender(&mut self, number: u64) {
         self.sender = self.organization.create_sender(get_now(self.time_ms), number, &mut self.entropy);
         self.sender.set_key_log(self.recorder.clone());
+        self.header = self.organization.publisher.sign(self.sender.header());
         std::mem::take(&mut self.revoked_subscribers).into_iter().for_each(|subscriber| self.remove(subscriber));
         (self.updates, self.bundles) = Default::default();
         self.viewers.iter_mut().for_each(|viewer| viewer.next_bundle_index = 0);
@@ -178,10 +211,10 @@ impl Broadcast {
         }
     }
 
-    /// Runs with a new generation every 400 ms, caused by removals of subscribers who are not connected.
+    /// Runs with a new generation every 400 ms, as during continuous removals.
     pub fn run_rotating(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / STEP_MS {
-            self.remove(self.time_ms);
+            self.sender.freeze_generations();
             self.run(STEP_MS);
         }
     }
@@ -193,7 +226,8 @@ impl Broadcast {
     }
 
     fn step_sender(&mut self) {
-        let (now, time_ms) = (self.now(), self.time_ms);
+        let (mut now, time_ms) = (self.now(), self.time_ms);
+        now.wall.0 += self.wall_offset_s;
         if self.has_roster {
             self.sender.handle_view_time(now, get_now(time_ms - STEP_MS).instant);
         }
@@ -201,16 +235,21 @@ impl Broadcast {
             if is_upstream {
                 self.sender.handle_signal(now, Route(vec![index as u64]), &signal);
             } else if self.viewers[index].receives_signals {
-                self.viewers[index].receiver.handle_signal(now, &signal);
+                self.viewers[index].receiver.handle_signal(get_now(time_ms), &signal);
             }
         }
-        while let Some(job) = self.sender.poll_job() {
-            self.sender.handle_job_result(now, job.run());
+        while let Some(job) = self.sender.poll_job(&self.organization.trust) {
+            self.sender.handle_job_result(job.run());
         }
         self.sender.advance(now);
         self.updates.extend(std::iter::from_fn(|| self.sender.poll_key_update()));
         if self.stores_updates {
             self.sender.handle_update_stored(now, self.updates.len() as u64);
+        }
+        while self.sends_replies
+            && let Some((route, reply)) = self.sender.poll_reply(now, |_, _| true)
+        {
+            self.send_signal(route.0[0] as usize, false, reply);
         }
         while let Some((route, signal)) = self.sender.poll_signal() {
             self.send_signal(route.0[0] as usize, false, signal);
@@ -223,13 +262,20 @@ impl Broadcast {
                 self.paused_frame_count += usize::from(self.sender.seal_frame(now, &frame).is_err());
             }
             self.bundles.push(self.sender.finish_bundle(now));
+            if time_ms.is_multiple_of(200) && !self.sends_replies {
+                self.bundles.push(self.sender.finish_bundle(now));
+            }
         }
     }
 
     fn step_viewer(&mut self, index: usize) {
         let (now, header) = (self.now(), self.sender.header());
         let viewer = &mut self.viewers[index];
-        viewer.receiver.handle_header(now, &header);
+        if viewer.has_crashed {
+            return;
+        }
+        // The header of a revoked publisher is an error.
+        let _ = viewer.receiver.handle_announcement(now, &self.header);
         viewer.drain_events();
         let cursor = viewer.receiver.key_cursor().filter(|cursor| cursor.incarnation == header.incarnation.number);
         if let Some(cursor) = cursor.filter(|_| viewer.receives_slices) {

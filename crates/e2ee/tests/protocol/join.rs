@@ -1,10 +1,10 @@
 //! Admission, and what a joiner can read.
 
-use blindrelay_e2ee::{Refusal, SenderEvent};
-use blindrelay_proto::{Entropy, Identity, Route, StreamId, UnixTime};
+use blindrelay_e2ee::{Refusal, SenderEvent, split_hello};
+use blindrelay_proto::{Entropy, Identity, Role, Route, Signer, StreamId, UnixTime};
 
 use crate::harness::{Broadcast, get_send_time_ms};
-use crate::organization::Organization;
+use crate::organization::{CHANNEL, DISTANT_EXPIRY, Organization};
 
 #[test]
 fn joiners_at_every_10_ms_of_a_rotation_start_at_a_keyframe_within_3_seconds() {
@@ -60,8 +60,9 @@ fn joiner_plays_within_2500_ms_when_its_first_three_requests_are_lost() {
 
 #[test]
 fn joiner_reads_nothing_before_the_documented_window() {
-    // The keyframe interval, and the start of the window: the keyframe or 5 s before the admission at 113,650 ms.
-    for (keyframe_interval_ms, window_start_ms) in [(2000, 112_000), (100_000, 108_650)] {
+    // The keyframe interval, and the start of the window: the keyframe, or 1.5 s before the admission at 113,650 ms
+    // if the keyframe is stale.
+    for (keyframe_interval_ms, window_start_ms) in [(2000, 112_000), (8720, 104_640), (100_000, 112_150)] {
         for is_rotating in [false, true] {
             let mut broadcast = Broadcast::new(3);
             broadcast.time_ms -= 10;
@@ -94,18 +95,19 @@ fn joiner_reads_5_seconds_back_only_in_the_first_30_seconds_after_a_restart() {
 fn duplicate_first_messages_run_one_job_and_get_the_same_reply() {
     let mut broadcast = Broadcast::with_viewers(0);
     let (now, sender) = (broadcast.now(), &mut broadcast.sender);
-    let mut receiver = broadcast.organization.create_receiver(0, &mut broadcast.entropy);
-    receiver.handle_header(now, &sender.header());
+    let mut receiver = broadcast.organization.create_receiver(now, 0, &mut broadcast.entropy);
+    receiver.handle_announcement(now, &broadcast.header).unwrap();
     let hello = receiver.poll_signal().unwrap();
     sender.handle_signal(now, Route(vec![1]), &hello);
-    let job = sender.poll_job().unwrap();
+    let job = sender.poll_job(&broadcast.organization.trust).unwrap();
     sender.handle_signal(now, Route(vec![2]), &hello);
-    sender.handle_job_result(now, std::thread::spawn(|| job.run()).join().unwrap());
-    let (route, reply) = sender.poll_signal().unwrap();
+    sender.handle_job_result(std::thread::spawn(|| job.run()).join().unwrap());
+    assert_eq!(sender.poll_reply(now, |_, _| false), None);
+    let (route, reply) = sender.poll_reply(now, |_, _| true).unwrap();
     assert_eq!(route, Route(vec![2]));
     sender.handle_signal(now, Route(vec![3]), &hello);
     assert_eq!(sender.poll_signal(), Some((Route(vec![3]), reply)));
-    assert!(sender.poll_job().is_none());
+    assert!(sender.poll_job(&broadcast.organization.trust).is_none());
 }
 
 #[test]
@@ -219,10 +221,86 @@ fn replays_of_earlier_handshakes_do_not_lock_a_ticket_out() {
 fn revoked_incarnation_is_not_accepted_again_and_its_successor_is() {
     let mut broadcast = Broadcast::with_viewers(1);
     let frame_count = broadcast.viewers[0].frames.len();
-    broadcast.viewers[0].receiver.revoke_incarnation(broadcast.sender.header().incarnation);
+    broadcast.revoke_credential(broadcast.organization.publisher.identity.public().signing);
+    // The same incarnation under a valid credential is not followed again.
+    broadcast.organization.publisher = Signer::issue(
+        &broadcast.organization.identity,
+        Identity::generate(&mut broadcast.entropy),
+        Role::Publisher(CHANNEL),
+        DISTANT_EXPIRY,
+    );
+    broadcast.header = broadcast.organization.publisher.sign(broadcast.sender.header());
     broadcast.run(2000);
     assert_eq!(broadcast.viewers[0].frames.len(), frame_count);
     broadcast.restart_sender(2);
     broadcast.run(1000);
     broadcast.assert_gapless(0);
+}
+
+#[test]
+fn joiner_starts_at_a_keyframe_that_is_9_seconds_old() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    broadcast.keyframe_interval_ms = 9200;
+    broadcast.run_rotating(18_400);
+    let index = broadcast.add_viewer(0);
+    broadcast.run_rotating(100);
+    assert_eq!(get_send_time_ms(&broadcast.viewers[index].frames[0].frame.payload), 110_400);
+    broadcast.assert_gapless(index);
+}
+
+#[test]
+fn hellos_of_one_issuer_differ_in_at_most_240_bytes() {
+    let broadcast = Broadcast::with_viewers(2);
+    let hellos: Vec<_> = broadcast.viewer_signals.iter().filter_map(split_hello).collect();
+    assert_eq!((hellos.len(), &hellos[0].0), (2, &hellos[1].0));
+    assert!(hellos[0].1.len() <= 240, "{}", hellos[0].1.len());
+}
+
+#[test]
+fn queued_viewer_sends_one_hello_and_opens_its_waiting_frames() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    broadcast.sends_replies = false;
+    let index = broadcast.add_viewer(0);
+    broadcast.run(12_000);
+    assert!(broadcast.viewers[index].receiver.is_waiting_in_queue(broadcast.now().instant));
+    assert_eq!(broadcast.viewer_signals.len(), 1);
+    broadcast.sends_replies = true;
+    broadcast.run(200);
+    assert!(broadcast.viewers[index].frames.len() > 75);
+    assert_eq!(broadcast.viewers[index].receiver.counters().get("frame_stale"), 0);
+}
+
+#[test]
+fn lost_hello_is_repeated_although_younger_ones_are_queued() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    broadcast.signal_loss_percent = 100;
+    broadcast.add_viewer(0);
+    broadcast.run(2200);
+    broadcast.signal_loss_percent = 0;
+    for subscriber in 1..5 {
+        broadcast.add_viewer(subscriber);
+        broadcast.sends_replies = false;
+        broadcast.run(390);
+        broadcast.sends_replies = true;
+        broadcast.run(10);
+    }
+    assert_eq!(broadcast.viewers[0].admission_count, 1);
+}
+
+#[test]
+fn relay_that_replaces_the_issuer_of_a_hello_provokes_no_refusal() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let (organization, entropy) = (&mut broadcast.organization, &mut broadcast.entropy);
+    organization.administrator =
+        Signer::issue(&organization.identity, Identity::generate(entropy), Role::Administrator, DISTANT_EXPIRY);
+    broadcast.signal_loss_percent = 100;
+    let index = broadcast.add_viewer(1);
+    broadcast.run(10);
+    broadcast.signal_loss_percent = 0;
+    let hellos: Vec<_> = broadcast.viewer_signals.iter().filter_map(split_hello).collect();
+    let altered_hello = [&hellos[0].0[..], &hellos[1].1].concat();
+    broadcast.sender.handle_signal(broadcast.now(), Route(vec![index as u64]), &altered_hello);
+    broadcast.run(1000);
+    assert_eq!(broadcast.sender.counters().get("signal_unauthentic"), 1);
+    broadcast.assert_gapless(index);
 }

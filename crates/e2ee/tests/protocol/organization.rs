@@ -18,20 +18,23 @@ pub fn get_subscriber_id(subscriber: u64) -> SubscriberId {
 }
 
 pub struct Organization {
+    #[allow(dead_code, reason = "the benchmark that shares this file signs no manifest")]
     pub identity: Identity,
     pub administrator: Signer,
+    pub publisher: Signer,
+    pub trust: Trust,
 }
 
 impl Organization {
     pub fn new(entropy: &mut Entropy) -> Self {
         let identity = Identity::generate(entropy);
         let administrator = Signer::issue(&identity, Identity::generate(entropy), Role::Administrator, DISTANT_EXPIRY);
-        Self { identity, administrator }
+        let publisher = Signer::issue(&identity, Identity::generate(entropy), Role::Publisher(CHANNEL), DISTANT_EXPIRY);
+        Self { trust: Trust::new(identity.public().signing), identity, administrator, publisher }
     }
 
     pub fn create_sender(&self, now: Now, incarnation: u64, entropy: &mut Entropy) -> BroadcastSender {
-        let trust = Trust::new(self.identity.public().signing);
-        BroadcastSender::new(now, CHANNEL, incarnation, Identity::generate(entropy), trust, entropy.fork())
+        BroadcastSender::new(now, CHANNEL, incarnation, Identity::generate(entropy), entropy.fork())
     }
 
     /// Returns a ticket of serial 1 for `subscriber`, changed by `modify` before it is signed, and its secret.
@@ -53,8 +56,8 @@ impl Organization {
         (self.administrator.sign(ticket), identity)
     }
 
-    pub fn create_receiver(&self, subscriber: u64, entropy: &mut Entropy) -> BroadcastReceiver {
+    pub fn create_receiver(&self, now: Now, subscriber: u64, entropy: &mut Entropy) -> BroadcastReceiver {
         let (ticket, identity) = self.issue_ticket(subscriber, entropy, |_| {});
-        BroadcastReceiver::new(ticket, identity, None, entropy.fork())
+        BroadcastReceiver::new(now, ticket, identity, self.trust.clone(), None, entropy.fork())
     }
 }

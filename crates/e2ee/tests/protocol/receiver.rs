@@ -46,9 +46,9 @@ fn reply_and_frames_delayed_by_the_same_time_are_stale() {
         broadcast.run(10);
         let (now, sender) = (broadcast.now(), &mut broadcast.sender);
         sender.handle_signal(now, Route(vec![0]), &broadcast.viewer_signals[0]);
-        let result = sender.poll_job().unwrap().run();
-        sender.handle_job_result(now, result);
-        let (_, reply) = sender.poll_signal().unwrap();
+        let result = sender.poll_job(&broadcast.organization.trust).unwrap().run();
+        sender.handle_job_result(result);
+        let (_, reply) = sender.poll_reply(now, |_, _| true).unwrap();
         let first_bundle_index = broadcast.bundles.len();
         broadcast.run(delay_ms);
         let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[index]);

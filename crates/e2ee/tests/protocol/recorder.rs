@@ -10,7 +10,7 @@ use blindrelay_e2ee::audit::{Fingerprint, Scope, SealRecord, SecretName};
 pub struct Recorder {
     pub secrets: Mutex<BTreeSet<(SecretName, Vec<u8>)>>,
     pub seals: Mutex<Vec<SealRecord>>,
-    nonces: Mutex<HashSet<(Fingerprint, [u8; 12])>>,
+    pub nonces: Mutex<HashSet<(Fingerprint, [u8; 12])>>,
 }
 
 impl KeyLog for Recorder {

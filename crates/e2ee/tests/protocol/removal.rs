@@ -1,10 +1,9 @@
 //! Removals and evictions, judged by what the removed viewers can decrypt with all ciphertext and all updates.
 
 use blindrelay_e2ee::{Refusal, SealError};
-use blindrelay_proto::{Manifest, Serial, Signed, Track, Trust, UnixTime};
+use blindrelay_proto::{Serial, Track, UnixTime};
 
-use crate::harness::{Broadcast, create_frame};
-use crate::organization::DISTANT_EXPIRY;
+use crate::harness::{Broadcast, create_frame, get_send_time_ms};
 
 /// The generation interval, the activation lead and two steps of the harness.
 const MAX_LOCKOUT_MS: u64 = 870;
@@ -29,9 +28,11 @@ fn removals_that_overlap_for_a_minute_wait_for_no_other() {
 #[test]
 fn revocation_without_a_new_view_freezes_the_active_and_pending_generations() {
     let mut broadcast = Broadcast::with_viewers(2);
+    broadcast.run_rotating(10);
+    broadcast.run(200);
+    let stats = broadcast.sender.get_stats();
+    assert!(stats.active_generation < stats.generation);
     broadcast.stores_updates = false;
-    broadcast.run_rotating(500);
-    broadcast.run(400);
     let removal_ms = broadcast.time_ms;
     broadcast.remove(0);
     // Views continue, but no later generation is ever stored, so only the freeze ends the existing ones.
@@ -138,13 +139,64 @@ fn goodbye_and_expiry_evict_the_leaf() {
 #[test]
 fn revoking_an_administrator_evicts_and_refuses_its_tickets() {
     let mut broadcast = Broadcast::with_viewers(1);
-    let organization = &broadcast.organization.identity;
-    let revoked = vec![broadcast.organization.administrator.identity.public().signing];
-    let manifest = Manifest { version: 1, expiry: DISTANT_EXPIRY, revoked, ..Manifest::default() };
-    let trust = Trust::with_manifest(organization.public().signing, Signed::new(manifest, organization), UnixTime(0));
-    broadcast.sender.set_trust(trust.unwrap());
+    broadcast.revoke_credential(broadcast.organization.administrator.identity.public().signing);
     broadcast.add_viewer(1);
     broadcast.run(3000);
     assert!(broadcast.viewers.iter().all(|viewer| viewer.refusal == Some(Refusal::IssuerRevoked)));
     assert!(broadcast.measure_lockout_ms(&[0, 1], 101_000) <= MAX_LOCKOUT_MS);
+}
+
+#[test]
+fn viewer_that_leaves_before_its_removal_is_locked_out_although_no_update_is_stored() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.stores_updates = false;
+    let now = broadcast.now();
+    broadcast.viewers[0].receiver.leave(now);
+    broadcast.run(200);
+    broadcast.remove(0);
+    broadcast.run(6000);
+    assert!(broadcast.measure_lockout_ms(&[0], 101_200) <= 2500);
+}
+
+#[test]
+fn removals_of_subscribers_who_never_had_keys_rotate_nothing() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    (1..100).for_each(|subscriber| broadcast.remove(subscriber));
+    broadcast.run(3000);
+    assert_eq!(broadcast.updates.len(), 1);
+}
+
+#[test]
+fn sessions_of_a_crashing_device_do_not_displace_a_live_one() {
+    let mut broadcast = Broadcast::new(1);
+    let ticket = broadcast.issue_ticket(0, |_| {});
+    let live = broadcast.add_device(&ticket);
+    for _ in 0..20 {
+        let crashing = broadcast.add_device(&ticket);
+        broadcast.run(300);
+        let viewer = &mut broadcast.viewers[crashing];
+        assert!(!viewer.frames.is_empty());
+        viewer.has_crashed = true;
+    }
+    broadcast.run(1000);
+    assert_eq!((broadcast.viewers[live].refusal, broadcast.viewers[live].admission_count), (None, 1));
+    assert!(broadcast.sender.get_stats().session_count <= 3);
+    broadcast.assert_gapless(live);
+}
+
+#[test]
+fn viewer_resumes_after_the_wall_clock_of_the_publisher_was_wrong() {
+    let mut broadcast = Broadcast::new(1);
+    let ticket = broadcast.issue_ticket(0, |ticket| ticket.expiry = UnixTime(1000));
+    broadcast.add_device(&ticket);
+    broadcast.run(1000);
+    broadcast.wall_offset_s = 1000;
+    broadcast.run(12_000);
+    assert!(broadcast.measure_lockout_ms(&[0], 101_000) <= MAX_LOCKOUT_MS);
+    assert!(broadcast.sender.counters().get("viewer_expired") <= 7);
+    broadcast.wall_offset_s = 0;
+    broadcast.run(2200);
+    let viewer = &broadcast.viewers[0];
+    assert_eq!(viewer.refusal, None);
+    assert!(get_send_time_ms(&viewer.frames.last().unwrap().frame.payload) > broadcast.time_ms - 100);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindrelay_e2ee::BroadcastReceiver;
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-use blindrelay_proto::{Contact, Entropy, Now, Outbox, Route, StreamHeader, Trust, ViewerAccess};
+use blindrelay_proto::{Contact, Delegated, Entropy, Now, Outbox, Route, StreamHeader, Trust, ViewerAccess};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
@@ -44,7 +44,7 @@ pub struct Source {
     endpoint: Endpoint,
     entropy: Entropy,
     /// The links on which the relay has announced the stream.
-    links: Vec<(LinkId, StreamHeader)>,
+    links: Vec<(LinkId, Delegated<StreamHeader>)>,
     totals: SourceTotals,
 }
 
@@ -99,9 +99,15 @@ impl Source {
         let index = self.totals.sent_count as usize;
         let (access, (link, header)) =
             (&self.tickets[index % self.tickets.len()], &self.links[index % self.links.len()]);
-        let mut receiver =
-            BroadcastReceiver::new(access.ticket.clone(), access.identity.clone(), None, self.entropy.fork());
-        receiver.handle_header(now, header);
+        let mut receiver = BroadcastReceiver::new(
+            now,
+            access.ticket.clone(),
+            access.identity.clone(),
+            Trust::new(access.organization),
+            None,
+            self.entropy.fork(),
+        );
+        receiver.handle_announcement(now, header).unwrap();
         let payload = receiver.poll_signal().expect("a header starts a handshake");
         self.endpoint.send(*link, &Message::Request { route: Route::default(), payload });
     }
@@ -122,7 +128,7 @@ impl Source {
                     );
                 }
                 Event::Message { link, payload, .. } => match self.endpoint.decode_message(&payload) {
-                    Some(Message::Announce(header)) => self.links.push((link, header.get_unverified().clone())),
+                    Some(Message::Announce(header)) => self.links.push((link, *header)),
                     Some(Message::Reply { .. }) => self.totals.answered_count += 1,
                     _ => {}
                 },

@@ -154,7 +154,6 @@ fn mass_eviction_is_split_into_bounded_updates_of_which_the_last_excludes_everyo
     assert!(fixture.commit(&mut remaining));
     evicted.iter().for_each(|member| fixture.tree.remove(member.path.cursor.leaf));
     assert!(!fixture.commit(&mut remaining));
-    assert!(fixture.tree.needs_commit());
     assert!(fixture.commit(&mut remaining));
     let last_generation = fixture.updates.len() as u64;
     assert_eq!(fixture.compute_known_generations(&evicted).last(), Some(&(last_generation - 1)));

@@ -30,12 +30,18 @@ pub struct HelloTable {
     states: HashMap<HelloId, (Instant, HelloState)>,
     deadlines: BTreeSet<(Instant, HelloId)>,
     queue: VecDeque<(HelloId, Vec<u8>, UnixTime)>,
-    running_count: usize,
+    /// The deadlines of the running handshakes, which are in the order of their arrival.
+    running_deadlines: BTreeSet<(Instant, HelloId)>,
 }
 
 impl HelloTable {
     pub fn get_running_count(&self) -> usize {
-        self.running_count
+        self.running_deadlines.len()
+    }
+
+    /// Returns when the oldest hello that has no reply yet arrived.
+    pub fn get_oldest_arrival(&self) -> Option<Instant> {
+        self.running_deadlines.first().map(|(deadline, _)| *deadline - JOB_TIMEOUT)
     }
 
     pub fn get_state(&mut self, id: &HelloId) -> Option<&mut HelloState> {
@@ -44,7 +50,7 @@ impl HelloTable {
 
     /// Queues a job for `message`.
     pub fn enqueue(&mut self, now: Now, id: HelloId, route: Route, message: &[u8]) -> Result<(), SignalError> {
-        if self.running_count.max(self.queue.len()) >= MAX_RUNNING_COUNT {
+        if self.get_running_count().max(self.queue.len()) >= MAX_RUNNING_COUNT {
             return Err(SignalError::OverLimit);
         }
         self.insert(now.instant + JOB_TIMEOUT, id, HelloState::Running(route));
@@ -71,7 +77,9 @@ impl HelloTable {
 
     fn insert(&mut self, deadline: Instant, id: HelloId, state: HelloState) {
         self.remove(&id);
-        self.running_count += usize::from(matches!(state, HelloState::Running(_)));
+        if matches!(state, HelloState::Running(_)) {
+            self.running_deadlines.insert((deadline, id));
+        }
         self.states.insert(id, (deadline, state));
         self.deadlines.insert((deadline, id));
     }
@@ -79,7 +87,7 @@ impl HelloTable {
     fn remove(&mut self, id: &HelloId) -> Option<HelloState> {
         let (deadline, state) = self.states.remove(id)?;
         self.deadlines.remove(&(deadline, *id));
-        self.running_count -= usize::from(matches!(state, HelloState::Running(_)));
+        self.running_deadlines.remove(&(deadline, *id));
         Some(state)
     }
 

@@ -1,0 +1,209 @@
+//! A viewer's way from its hello to a grant: queued, run as a job, and answered when the uplink has room.
+
+use std::time::Duration;
+
+use blindrelay_proto::id::{hash_parts, truncate};
+use blindrelay_proto::key_update::NodeName;
+use blindrelay_proto::{Instant, KeyCursor, Now, Route, Serial, SubscriberId, Trust, codec};
+use bytes::Bytes;
+
+use super::{BroadcastSender, SenderEvent};
+use crate::audit::SecretName;
+use crate::broadcast::handshake::{FinishedHandshake, HandshakeJob, HandshakeResult, HelloId, VerifiedTicket};
+use crate::broadcast::hello_table::HelloState;
+use crate::broadcast::sessions::Session;
+use crate::broadcast::signal::{Grant, PublisherSignal, Refusal, Verdict};
+use crate::output::SignalError;
+use crate::wrap::SecretKey;
+
+/// For this long after its start, an incarnation treats every viewer as a member since that start. Viewers of the
+/// previous incarnation buffer frames until their new handshake finishes, and no session identifies them.
+const REJOIN_PERIOD: Duration = Duration::from_secs(30);
+/// Exceeds the length of a hello with any ticket.
+const MAX_HELLO_LENGTH: usize = 1024;
+/// A reported wait at relays counts towards the admission delay for this long.
+const RELAY_WAIT_LIFETIME: Duration = Duration::from_millis(300);
+/// Hellos that wait less than this are not considered queued.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(150);
+
+/// The longest time that a recent hello spent in the queues of relays.
+#[derive(Default)]
+pub struct RelayWait {
+    duration: Duration,
+    expiry: Instant,
+}
+
+impl BroadcastSender {
+    /// Queues `hello`, a whole encoded signal, or answers it as before if it is a duplicate.
+    pub(super) fn handle_hello(&mut self, now: Now, route: Route, hello: &[u8]) -> Result<(), SignalError> {
+        if hello.len() > MAX_HELLO_LENGTH {
+            return Err(SignalError::Malformed);
+        }
+        let id = truncate(&hash_parts("blindrelay hello", &[hello]));
+        match self.hellos.get_state(&id) {
+            Some(HelloState::Running(reply_route)) => {
+                *reply_route = route;
+                Err(SignalError::Duplicate)
+            }
+            Some(HelloState::Answered { leaf, reply })
+                if self.sessions.get(*leaf).is_some_and(|session| session.hello_id == id) =>
+            {
+                self.output.push_encoded_signal(route, reply.clone().ok_or(SignalError::Duplicate)?);
+                Ok(())
+            }
+            _ => self.hellos.enqueue(now, id, route, hello),
+        }
+    }
+
+    /// Records that a hello spent `duration` in the queues of relays before it arrived at `now`.
+    pub fn record_relay_wait(&mut self, now: Now, duration: Duration) {
+        if duration >= self.relay_wait.duration || now.instant >= self.relay_wait.expiry {
+            self.relay_wait = RelayWait { duration, expiry: now.instant + RELAY_WAIT_LIFETIME };
+        }
+    }
+
+    /// Returns how long the oldest unanswered hellos have waited, here and at relays, or zero without a queue.
+    pub fn get_admission_delay(&self, now: Now) -> Duration {
+        let relay_wait = if now.instant < self.relay_wait.expiry { self.relay_wait.duration } else { Duration::ZERO };
+        let own_wait = self.hellos.get_oldest_arrival().map_or(Duration::ZERO, |arrival| now.instant - arrival);
+        Some(relay_wait + own_wait).filter(|delay| *delay >= MIN_QUEUE_DELAY).unwrap_or_default()
+    }
+
+    /// Returns the next handshake to run, which checks its ticket against `trust`.
+    /// Jobs that are not polled wait in a bounded queue.
+    pub fn poll_job(&mut self, trust: &Trust) -> Option<HandshakeJob> {
+        let (hello_id, hello, wall) = self.hellos.pop_queued()?;
+        Some(HandshakeJob {
+            hello_id,
+            hello,
+            wall,
+            header: self.header(),
+            identity: self.identity.clone(),
+            trust: trust.clone(),
+            entropy: self.entropy.fork(),
+        })
+    }
+
+    /// Queues a finished job for [`poll_reply`](Self::poll_reply).
+    pub fn handle_job_result(&mut self, result: HandshakeResult) {
+        match result.handshake {
+            Some(handshake) => self.finished_handshakes.push_back((result.hello_id, handshake)),
+            None => {
+                self.hellos.finish_running(&result.hello_id);
+                self.output.counters.increment(SignalError::Unauthentic);
+            }
+        }
+    }
+
+    /// Admits or refuses the viewer of the oldest finished job, and returns the reply with its route.
+    /// Call it only while the uplink has room, so that the queue stays where duplicates are recognized.
+    ///
+    /// `is_covered` returns whether roster views cover a ticket's subscriber and serial. Until then the job waits.
+    pub fn poll_reply(
+        &mut self,
+        now: Now,
+        mut is_covered: impl FnMut(SubscriberId, Serial) -> bool,
+    ) -> Option<(Route, Bytes)> {
+        // A ticket may have been removed since a stale view, so its handshake waits like the frames do.
+        while self.generation > 0 && self.schedule.is_view_fresh(now.instant) && self.tree.can_insert() {
+            let ticket = self.finished_handshakes.front()?.1.ticket.and_then(|ticket| self.check_ticket(now, ticket));
+            if ticket.is_ok_and(|ticket| !is_covered(ticket.subscriber, ticket.serial)) {
+                return None;
+            }
+            let (hello_id, handshake) = self.finished_handshakes.pop_front()?;
+            let Some(route) = self.hellos.finish_running(&hello_id) else { continue };
+            let handshake = FinishedHandshake { ticket, ..*handshake };
+            if let Some(reply) = self.answer_handshake(now.instant, hello_id, &route, handshake) {
+                return Some((route, reply));
+            }
+        }
+        None
+    }
+
+    /// Repeats the checks whose outcome may have changed since the job started, and adds those that need the tables.
+    fn check_ticket(&self, now: Now, ticket: VerifiedTicket) -> Result<VerifiedTicket, Refusal> {
+        if ticket.serial <= self.get_revoked_serial(&ticket.subscriber) {
+            Err(Refusal::Removed)
+        } else if self.revoked_issuers.contains(&ticket.issuer) {
+            Err(Refusal::IssuerRevoked)
+        } else if ticket.expiry <= now.wall {
+            Err(Refusal::Expired)
+        } else if self.sessions.is_replaced(&ticket) {
+            Err(Refusal::Replaced)
+        } else {
+            Ok(ticket)
+        }
+    }
+
+    /// The only step that releases keys. Returns `None` if the ticket has no room for another unconfirmed session.
+    fn answer_handshake(
+        &mut self,
+        now: Instant,
+        hello_id: HelloId,
+        route: &Route,
+        handshake: FinishedHandshake,
+    ) -> Option<Bytes> {
+        let FinishedHandshake { reply, mut channel, leaf_key, ticket } = handshake;
+        if let Ok(ticket) = ticket
+            && !self.sessions.has_room(&ticket)
+        {
+            self.output.counters.increment("unconfirmed_sessions_full");
+            self.evict(now, self.sessions.find_earlier_attempt(&ticket)?, None);
+        }
+        let verdict: Verdict = ticket.map(|ticket| self.create_grant(now, &ticket, &leaf_key));
+        channel.log_keys(&self.schedule.sealer.auditor);
+        let sealed = channel.seal(0, &verdict, &self.schedule.sealer.auditor);
+        let reply = Bytes::from(codec::encode(&PublisherSignal::Reply { handshake: &reply, sealed: &sealed }));
+        match ticket.and_then(|ticket| Ok((ticket, verdict?.cursor.leaf))) {
+            Ok((ticket, leaf)) => {
+                self.sessions.insert(Session {
+                    leaf,
+                    ticket,
+                    channel,
+                    route: route.clone(),
+                    hello_id,
+                    admitted_at: now,
+                    is_confirmed: false,
+                    is_probed: false,
+                });
+                self.hellos.insert_answered(now, hello_id, leaf, reply.clone());
+            }
+            Err(refusal) => self.output.counters.increment(refusal),
+        }
+        Some(reply)
+    }
+
+    fn create_grant(&mut self, now: Instant, ticket: &VerifiedTicket, leaf_key: &SecretKey) -> Grant {
+        let leaf = self.tree.insert(leaf_key);
+        let next_generation = self.generation + 1;
+        let name = SecretName::Tree { node: NodeName::on_path(leaf, 0), generation: next_generation };
+        self.schedule.sealer.auditor.log_secret(name, &**leaf_key);
+        self.admission_count += 1;
+        if self.schedule.poll_keyframe_request(now) {
+            self.output.push_event(SenderEvent::KeyframeRequested);
+        }
+        let member_since = (self.restarted_at.filter(|restarted_at| now < *restarted_at + REJOIN_PERIOD))
+            .or_else(|| self.sessions.find_device(ticket).map(|session| session.admitted_at));
+        Grant {
+            cursor: KeyCursor { incarnation: self.header.incarnation.number, leaf, next_generation },
+            timestamp_ms: self.schedule.sealer.get_timestamp_ms(now),
+            epochs: self.schedule.collect_epochs(now, member_since),
+        }
+    }
+
+    /// Forgets the hellos whose job or confirmation has timed out.
+    pub(super) fn expire_hellos(&mut self, now: Instant) {
+        while let Some((id, state)) = self.hellos.pop_expired(now) {
+            match state {
+                HelloState::Running(_) => self.output.counters.increment("handshake_expired"),
+                HelloState::Answered { leaf, .. } => {
+                    if self.sessions.get(leaf).is_some_and(|session| session.hello_id == id && !session.is_confirmed) {
+                        self.output.counters.increment("unconfirmed_session_expired");
+                        self.evict(now, leaf, None);
+                    }
+                }
+            }
+        }
+        while self.finished_handshakes.pop_front_if(|(id, _)| self.hellos.get_state(id).is_none()).is_some() {}
+    }
+}

@@ -1,0 +1,152 @@
+//! Admitted viewers: their signals, the device limit of a ticket, and evictions.
+
+use std::time::Duration;
+
+use blindrelay_proto::{Instant, Now, Route, Serial, SubscriberId, VerifyingKey};
+
+use super::BroadcastSender;
+use crate::broadcast::handshake::VerifiedTicket;
+use crate::broadcast::hello_table::HelloState;
+use crate::broadcast::sessions::Session;
+use crate::broadcast::signal::{PublisherMessage, PublisherSignal, Refusal, ViewerMessage};
+use crate::output::SignalError;
+
+/// A session of a ticket above its device limit ends if it does not answer a probe within this time.
+/// A live device that answers later only has to repeat its handshake.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A ticket above its device limit, whose older sessions were asked whether they still exist.
+pub struct ProbeRound {
+    pub deadline: Instant,
+    ticket: VerifiedTicket,
+}
+
+impl BroadcastSender {
+    /// Merges revoked serials. A new one evicts the sessions of the tickets that it voids.
+    ///
+    /// Pass the revocations of a roster reply before the view time that the reply completes.
+    pub fn handle_revocations(&mut self, now: Now, revocations: &[(SubscriberId, Serial)]) {
+        for &(subscriber, serial) in revocations {
+            if serial <= self.get_revoked_serial(&subscriber) {
+                continue;
+            }
+            self.revoked_serials.insert(subscriber, serial);
+            let sessions = self.sessions.iter_subscriber(&subscriber).filter(|session| session.ticket.serial <= serial);
+            for leaf in collect_leaves(sessions) {
+                self.evict(now.instant, leaf, Some(Refusal::Removed));
+            }
+        }
+    }
+
+    /// Merges the signing keys of revoked credentials. The tickets that they issued are treated as removed.
+    pub fn revoke_issuers<'a>(&mut self, now: Now, issuers: impl IntoIterator<Item = &'a VerifyingKey>) {
+        let previous_count = self.revoked_issuers.len();
+        self.revoked_issuers.extend(issuers);
+        if self.revoked_issuers.len() == previous_count {
+            return;
+        }
+        let sessions = self.sessions.iter().filter(|session| self.revoked_issuers.contains(&session.ticket.issuer));
+        for leaf in collect_leaves(sessions) {
+            self.evict(now.instant, leaf, Some(Refusal::IssuerRevoked));
+        }
+    }
+
+    pub(super) fn get_revoked_serial(&self, subscriber: &SubscriberId) -> Serial {
+        self.revoked_serials.get(subscriber).copied().unwrap_or_default()
+    }
+
+    pub(super) fn handle_session_signal(
+        &mut self,
+        now: Instant,
+        route: Route,
+        leaf: u32,
+        sealed: &[u8],
+    ) -> Result<(), SignalError> {
+        let session = self.sessions.get_mut(leaf).ok_or(SignalError::Unauthentic)?;
+        let ViewerMessage::Challenge { nonce } = session.channel.open(sealed)? else {
+            self.evict(now, leaf, None);
+            return Ok(());
+        };
+        session.route = route;
+        let ticket = session.ticket;
+        let was_confirmed = session.is_confirmed;
+        let was_probed = std::mem::take(&mut session.is_probed);
+        if let Some(HelloState::Answered { reply, .. }) = self.hellos.get_state(&session.hello_id) {
+            *reply = None;
+        }
+        let timestamp_ms = self.schedule.sealer.get_timestamp_ms(now);
+        self.send_message(now, leaf, &PublisherMessage::Response { nonce, timestamp_ms });
+        if !was_confirmed {
+            for older_leaf in self.sessions.confirm(leaf) {
+                self.evict(now, older_leaf, None);
+            }
+            self.probe_other_devices(now, leaf, ticket);
+        } else if was_probed && self.sessions.iter_confirmed(&ticket).all(|session| !session.is_probed) {
+            self.enforce_device_limit(now, &ticket);
+        }
+        Ok(())
+    }
+
+    /// Starts a probe round if the new session `leaf` takes `ticket` above its limit. A crashed device sends no
+    /// goodbye, so without the round its session would displace a live one.
+    fn probe_other_devices(&mut self, now: Instant, leaf: u32, ticket: VerifiedTicket) {
+        let is_probing = self.sessions.iter_confirmed(&ticket).any(|session| session.is_probed);
+        if is_probing || self.sessions.find_excess(&ticket).is_none() {
+            return;
+        }
+        for other_leaf in collect_leaves(self.sessions.iter_confirmed(&ticket).filter(|other| other.leaf != leaf)) {
+            self.send_message(now, other_leaf, &PublisherMessage::Probe);
+            if let Some(session) = self.sessions.get_mut(other_leaf) {
+                session.is_probed = true;
+            }
+        }
+        self.probe_rounds.retain(|round| round.ticket.key != ticket.key);
+        self.probe_rounds.push_back(ProbeRound { deadline: now + PROBE_TIMEOUT, ticket });
+    }
+
+    /// Ends the sessions of `ticket` that have not answered their probe, and then the oldest ones above the limit.
+    fn enforce_device_limit(&mut self, now: Instant, ticket: &VerifiedTicket) {
+        for leaf in collect_leaves(self.sessions.iter_confirmed(ticket).filter(|session| session.is_probed)) {
+            self.output.counters.increment("silent_session_evicted");
+            self.evict(now, leaf, None);
+        }
+        while let Some(oldest_leaf) = self.sessions.find_excess(ticket) {
+            self.evict(now, oldest_leaf, Some(Refusal::Replaced));
+        }
+    }
+
+    /// Ends the sessions whose ticket has expired or whose probe has timed out.
+    pub(super) fn expire_sessions(&mut self, now: Now) {
+        while let Some(leaf) = self.sessions.find_expired(now.wall) {
+            self.evict(now.instant, leaf, Some(Refusal::Expired));
+        }
+        while let Some(round) = self.probe_rounds.pop_front_if(|round| round.deadline <= now.instant) {
+            self.enforce_device_limit(now.instant, &round.ticket);
+        }
+    }
+
+    /// Ends the session `leaf`, and tells the viewer the `reason` if there is one.
+    ///
+    /// Every eviction freezes, so a later removal of a viewer that has left needs no record of its session (P3).
+    pub(super) fn evict(&mut self, now: Instant, leaf: u32, reason: Option<Refusal>) {
+        if let Some(reason) = reason {
+            self.output.counters.increment(reason);
+            self.send_message(now, leaf, &PublisherMessage::Evicted(reason));
+        }
+        if self.sessions.remove(leaf).is_some() {
+            self.tree.remove(leaf);
+            self.freeze_generations();
+        }
+    }
+
+    fn send_message(&mut self, now: Instant, leaf: u32, message: &PublisherMessage) {
+        let Some(session) = self.sessions.get_mut(leaf) else { return };
+        let elapsed_ms = (now - session.admitted_at).as_millis() as u64;
+        let sealed = session.channel.seal(elapsed_ms, message, &self.schedule.sealer.auditor);
+        self.output.push_signal(session.route.clone(), &PublisherSignal::Session(&sealed));
+    }
+}
+
+fn collect_leaves<'a>(sessions: impl Iterator<Item = &'a Session>) -> Vec<u32> {
+    sessions.map(|session| session.leaf).collect()
+}
