@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_e2ee::{self as e2ee, CallSession, Frame, ReceivedFrame, SafetyCode, SealError};
+use blindrelay_e2ee::{self as e2ee, CallSession, OutgoingFrame, ReceivedFrame, SafetyCode, SealError};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Counters, Delegated, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Pass, Route, Signer, StreamId, Trust,
@@ -189,10 +189,12 @@ impl CallNode {
     }
 
     /// Seals `frame` and returns its counter.
-    pub fn send_frame(&mut self, now: Now, frame: &Frame) -> Result<u64, SealError> {
+    pub fn send_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
+        let frame = frame.into();
+        let length = frame.frame.payload.len();
         let counter = self.session.seal_frame(now, frame)?;
-        self.outgoing.record_frame(frame.payload.len());
-        self.congestion_limit.record_frame(frame.payload.len());
+        self.outgoing.record_frame(length);
+        self.congestion_limit.record_frame(length);
         if self.session.is_bundle_full() {
             self.finish_bundle(now);
         }

@@ -13,7 +13,7 @@ mod viewer;
 
 pub use call::{CallEnd, CallEvent, CallNode, CallState};
 pub use publisher::{PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState};
-pub use viewer::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
+pub use viewer::{Rendition, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 
 use blindrelay_e2ee::Position;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_e2ee::{
-    BroadcastSender, Frame, HandshakeJob, HandshakeResult, KeyLog, SealError, SenderEvent, SenderStats,
+    BroadcastSender, HandshakeJob, HandshakeResult, KeyLog, OutgoingFrame, SealError, SenderEvent, SenderStats,
 };
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
@@ -155,15 +155,29 @@ impl PublisherNode {
     }
 
     /// Seals `frame` and returns its counter. `now` must be read after the payload was obtained (I3).
-    pub fn send_frame(&mut self, now: Now, frame: &Frame) -> Result<u64, SealError> {
+    pub fn send_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
+        self.send_renditions(now, vec![frame.into()])
+    }
+
+    /// Seals the renditions of one picture into one bundle, and returns the counter of the last.
+    pub fn send_renditions(&mut self, now: Now, frames: Vec<OutgoingFrame>) -> Result<u64, SealError> {
         let has_ended = self.has_ended();
         let sender = &mut self.broadcast.as_mut().filter(|_| !has_ended).ok_or(SealError::Paused)?.sender;
-        let counter = sender.seal_frame(now, frame)?;
-        self.outgoing.record_frame(frame.payload.len());
-        if sender.is_bundle_full() {
+        // A keyframe starts a bundle, so that a viewer can start there without earlier frames.
+        let has_keyframe = frames.iter().any(|frame| frame.get_layer() > 0 && frame.frame.is_keyframe);
+        if has_keyframe && self.outgoing.get_bundle_time().is_some() {
             self.outgoing.append_bundle(now.instant, sender.finish_bundle(now));
         }
-        Ok(counter)
+        let mut counter = Err(SealError::InvalidRendition);
+        for frame in frames {
+            let length = frame.frame.payload.len();
+            counter = Ok(sender.seal_frame(now, frame)?);
+            self.outgoing.record_frame(length);
+            if sender.is_bundle_full() {
+                self.outgoing.append_bundle(now.instant, sender.finish_bundle(now));
+            }
+        }
+        counter
     }
 
     /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.

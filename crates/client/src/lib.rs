@@ -9,7 +9,9 @@ pub mod store;
 
 pub use admin::Admin;
 pub use blindrelay_client_core as node;
-pub use blindrelay_e2ee::{Frame, Position, ReceivedFrame, SafetyCode, SealError, SenderStats};
+pub use blindrelay_e2ee::{
+    Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SafetyCode, SealError, SenderStats,
+};
 pub use blindrelay_net::impairment::ProfileError;
 pub use blindrelay_net::{LinkProfile, get_now};
 pub use blindrelay_proto::{
@@ -20,8 +22,8 @@ pub use blindrelay_proto::{
 };
 pub use bytes::Bytes;
 pub use node::{
-    CallEnd, CallEvent, CallState, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, ViewerConfig,
-    ViewerEnd, ViewerEvent, ViewerState,
+    CallEnd, CallEvent, CallState, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, Rendition,
+    ViewerConfig, ViewerEnd, ViewerEvent, ViewerState,
 };
 pub use sdk::{Call, Error, NetworkOptions, Publisher, Viewer};
 pub use zeroize::Zeroizing;

@@ -11,6 +11,7 @@ use blindrelay_proto::{Instant, KeyUpdate, StreamHeader, StreamId};
 use blindrelay_sframe::{Header, KeyMaterial, OpeningKey, SealingKey};
 
 pub use crate::epoch::{Epoch, split_key_id};
+use crate::plaintext::decode_plaintext;
 pub use crate::wrap::{SecretKey, unwrap_key, wrap_key};
 pub use blindrelay_sframe::BaseKey;
 
@@ -90,7 +91,9 @@ pub fn decode_sframe_header(ciphertext: &[u8]) -> Option<(u64, u64)> {
 /// Decrypts a frame with `epoch`, ratcheted forward as required. It checks no signature, order or age.
 pub fn open_frame(scope: Scope, epoch: &Epoch, header: &FrameHeader, ciphertext: &[u8]) -> Option<Vec<u8>> {
     let material = epoch.ratchet_to(decode_sframe_header(ciphertext)?.0)?.derive_material();
-    OpeningKey::new(&material).open(&header.encode_metadata(&scope.stream, scope.incarnation), ciphertext).ok()
+    let metadata = header.encode_metadata(&scope.stream, scope.incarnation);
+    let plaintext = OpeningKey::new(&material).open(&metadata, ciphertext).ok()?;
+    Some(decode_plaintext(plaintext.into())?.1.to_vec())
 }
 
 /// Encrypts a frame with `epoch` and `counter`, as any holder of the epoch can. Nothing prevents a repeated nonce.

@@ -15,6 +15,53 @@ pub struct Frame {
     pub payload: Bytes,
 }
 
+/// What a player needs besides a frame's payload. It is encrypted with the payload.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FrameDescription {
+    /// When to present the frame, in microseconds on a clock that all of the sender's tracks share.
+    pub presentation_time_us: Option<u64>,
+    /// What a decoder needs to start. At most [`MAX_CODEC_PARAMETERS_LENGTH`](Self::MAX_CODEC_PARAMETERS_LENGTH) bytes.
+    pub codec_parameters: Bytes,
+}
+
+impl FrameDescription {
+    /// The longest `codec_parameters`.
+    pub const MAX_CODEC_PARAMETERS_LENGTH: usize = 1024;
+}
+
+/// A [`Frame`] with the optional settings for sending it. Create it with `from`, and then set its fields.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct OutgoingFrame {
+    /// The frame.
+    pub frame: Frame,
+    /// Empty by default.
+    pub description: FrameDescription,
+    /// The rendition of a video frame, from 1 (the default) for the lowest bitrate to 7. Other tracks leave it at 1.
+    pub rendition: u8,
+    /// A shorter plaintext is padded to this length, which includes the description and up to 16 bytes of framing.
+    pub padded_length: usize,
+}
+
+impl OutgoingFrame {
+    /// Returns the rendition of a video frame, and 0 for any other frame.
+    pub fn get_layer(&self) -> u8 {
+        if self.frame.track == Track::Video { self.rendition } else { 0 }
+    }
+}
+
+impl From<Frame> for OutgoingFrame {
+    fn from(frame: Frame) -> Self {
+        Self { frame, description: FrameDescription::default(), rendition: 1, padded_length: 0 }
+    }
+}
+
+impl From<&Frame> for OutgoingFrame {
+    fn from(frame: &Frame) -> Self {
+        frame.clone().into()
+    }
+}
+
 /// A frame's position in sender order. The positions of the frames that a receiver accepts only increase (I6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
@@ -29,6 +76,10 @@ pub struct Position {
 pub struct ReceivedFrame {
     /// The frame as it was sent.
     pub frame: Frame,
+    /// The description that it was sent with.
+    pub description: FrameDescription,
+    /// The rendition of a video frame, from 1. It is 0 for other tracks.
+    pub rendition: u8,
     /// The frame's position in sender order.
     pub position: Position,
     /// When it was sealed, in milliseconds on the sender's clock since the start of the incarnation.
@@ -38,13 +89,17 @@ pub struct ReceivedFrame {
 /// Why a frame was not sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case", prefix = "seal_")]
+#[non_exhaustive]
 pub enum SealError {
     /// No generation is valid at this time (I3, I4).
     #[error("the stream is paused because it has no valid key")]
     Paused,
-    /// The payload exceeds the limit.
-    #[error("the frame's payload exceeds 1 MiB")]
+    /// The payload, the padded length or the codec parameters exceed their limit.
+    #[error("the frame's payload exceeds 1 MiB, or its codec parameters exceed 1 KiB")]
     TooLarge,
+    /// A video frame's rendition is out of range.
+    #[error("the frame's rendition is not between 1 and 7")]
+    InvalidRendition,
     /// The caller did not finish the bundle when `is_bundle_full` returned true.
     #[error("the bundle is full and must be finished before the next frame")]
     BundleFull,

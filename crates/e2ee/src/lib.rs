@@ -13,8 +13,11 @@ mod call;
 mod channel;
 mod epoch;
 mod frame;
+mod gap_counter;
+mod layer_table;
 mod opener;
 mod output;
+mod plaintext;
 mod sealer;
 mod wrap;
 
@@ -24,4 +27,5 @@ pub use broadcast::{
     SenderEvent, SenderStats, SignatureCache, SliceError, split_hello,
 };
 pub use call::{CallEnd, CallEvent, CallSession, SafetyCode};
-pub use frame::{BundleError, Frame, Position, ReceivedFrame, SealError};
+pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};
+pub use gap_counter::Gap;

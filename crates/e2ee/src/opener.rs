@@ -10,6 +10,8 @@ use crate::anchor::Anchor;
 use crate::audit::Auditor;
 use crate::epoch::{Epoch, split_key_id};
 use crate::frame::{Frame, Position, ReceivedFrame};
+use crate::gap_counter::GapCounter;
+use crate::plaintext::decode_plaintext;
 
 /// The most generations whose keys are held.
 const MAX_GENERATION_COUNT: usize = 64;
@@ -19,6 +21,8 @@ const MAX_GENERATION_COUNT: usize = 64;
 #[strum(serialize_all = "snake_case", prefix = "frame_")]
 pub enum OpenError {
     Unauthentic,
+    /// Its sender did not encode the plaintext correctly.
+    Malformed,
     /// Its counter does not exceed the last accepted counter.
     Duplicate,
     Stale,
@@ -31,6 +35,7 @@ pub enum OpenError {
 pub struct FrameOpener {
     pub auditor: Auditor,
     pub anchor: Anchor,
+    pub gaps: GapCounter,
     incarnation: Incarnation,
     last_counter: Option<u64>,
     /// The earliest held step of each generation, ascending.
@@ -42,7 +47,15 @@ pub struct FrameOpener {
 impl FrameOpener {
     /// Returns an opener that labels frames with `incarnation` and accepts only counters above `last_counter`.
     pub fn new(auditor: Auditor, anchor: Anchor, incarnation: Incarnation, last_counter: Option<u64>) -> Self {
-        Self { auditor, anchor, incarnation, last_counter, epochs: VecDeque::new(), active: None }
+        Self {
+            auditor,
+            anchor,
+            gaps: GapCounter::default(),
+            incarnation,
+            last_counter,
+            epochs: VecDeque::new(),
+            active: None,
+        }
     }
 
     pub fn set_incarnation_number(&mut self, number: u64) {
@@ -82,7 +95,7 @@ impl FrameOpener {
             return Err(OpenError::Duplicate);
         }
         let metadata = header.encode_metadata(&self.auditor.scope.stream, self.auditor.scope.incarnation);
-        let payload = match &self.active {
+        let plaintext = match &self.active {
             Some((active_id, key)) if *active_id == key_id => {
                 key.open(&metadata, ciphertext).map_err(|_| OpenError::Unauthentic)?
             }
@@ -91,9 +104,12 @@ impl FrameOpener {
         if !self.anchor.check_freshness(now, header.timestamp_ms) {
             return Err(OpenError::Stale);
         }
+        let (description, payload) = decode_plaintext(plaintext.into()).ok_or(OpenError::Malformed)?;
         self.last_counter = Some(counter);
         Ok(ReceivedFrame {
-            frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload: payload.into() },
+            frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload },
+            description,
+            rendition: header.layer,
             position: Position { incarnation: self.incarnation, counter },
             timestamp_ms: header.timestamp_ms,
         })

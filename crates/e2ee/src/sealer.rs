@@ -3,14 +3,18 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use blindrelay_proto::bundle::{Entry, FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH};
+use blindrelay_proto::bundle::{
+    FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH, MAX_LAYER_COUNT, SealedFrame,
+};
 use blindrelay_proto::{Bundle, Identity, Instant};
 use blindrelay_sframe::SealingKey;
 use bytes::Bytes;
 
 use crate::audit::{Auditor, Fingerprint, SealRecord, compute_fingerprint};
 use crate::epoch::Epoch;
-use crate::frame::{Frame, SealError};
+use crate::frame::{Frame, FrameDescription, OutgoingFrame, SealError};
+use crate::layer_table::LayerTable;
+use crate::plaintext::encode_plaintext;
 
 /// An epoch ends this long after its first frame.
 const RATCHET_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,13 +38,25 @@ pub struct FrameSealer {
     bundle_count: u64,
     frames: Vec<(FrameHeader, Range<usize>)>,
     ciphertexts: Vec<u8>,
+    /// A buffer that `seal_frame` reuses.
+    plaintext: Vec<u8>,
+    pub layers: LayerTable,
 }
 
 impl FrameSealer {
     /// Returns a sealer without a key, whose timestamps count from `origin`.
     pub fn new(origin: Instant, auditor: Auditor) -> Self {
-        let (frames, ciphertexts) = Default::default();
-        Self { auditor, valid_until: Instant::ZERO, origin, active: None, bundle_count: 0, frames, ciphertexts }
+        Self {
+            auditor,
+            valid_until: Instant::ZERO,
+            origin,
+            active: None,
+            bundle_count: 0,
+            frames: Vec::new(),
+            ciphertexts: Vec::new(),
+            plaintext: Vec::new(),
+            layers: LayerTable::default(),
+        }
     }
 
     pub fn get_timestamp_ms(&self, now: Instant) -> u64 {
@@ -90,21 +106,29 @@ impl FrameSealer {
     }
 
     /// Seals `frame` into the open bundle and returns its counter.
-    pub fn seal_frame(&mut self, now: Instant, frame: &Frame) -> Result<u64, SealError> {
-        if frame.payload.len() > MAX_FRAME_LENGTH {
+    pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame) -> Result<u64, SealError> {
+        let Frame { track, is_keyframe, payload } = &frame.frame;
+        if payload.len().max(frame.padded_length) > MAX_FRAME_LENGTH
+            || frame.description.codec_parameters.len() > FrameDescription::MAX_CODEC_PARAMETERS_LENGTH
+        {
             return Err(SealError::TooLarge);
+        }
+        if !(1..MAX_LAYER_COUNT).contains(&frame.rendition.into()) {
+            return Err(SealError::InvalidRendition);
         }
         if self.is_bundle_full() {
             return Err(SealError::BundleFull);
         }
         let timestamp_ms = self.get_timestamp_ms(now);
         let active = self.active.as_mut().filter(|_| now < self.valid_until).ok_or(SealError::Paused)?;
-        let header = FrameHeader { track: frame.track, is_keyframe: frame.is_keyframe, timestamp_ms };
+        let header = FrameHeader { track: *track, layer: frame.get_layer(), is_keyframe: *is_keyframe, timestamp_ms };
         let scope = self.auditor.scope;
         let metadata = header.encode_metadata(&scope.stream, scope.incarnation);
         let start = self.ciphertexts.len();
-        let info = active.key.seal(&metadata, &frame.payload, &mut self.ciphertexts).map_err(|_| SealError::Paused)?;
+        encode_plaintext(frame, &mut self.plaintext);
+        let info = active.key.seal(&metadata, &self.plaintext, &mut self.ciphertexts).map_err(|_| SealError::Paused)?;
         active.first_frame_at.get_or_insert(now);
+        self.layers.record_frame(now, header.layer, self.ciphertexts.len() - start);
         self.frames.push((header, start..self.ciphertexts.len()));
         let (key_id, counter) = (info.header.key_id, info.header.counter);
         if let Some(key_log) = &self.auditor.key_log {
@@ -124,17 +148,21 @@ impl FrameSealer {
     pub fn finish_bundle(&mut self, signer: Option<&Identity>, heartbeat: Option<Heartbeat>) -> Bytes {
         let heartbeat = heartbeat.filter(|_| self.frames.is_empty());
         self.bundle_count += 1;
-        let entries = self.frames.drain(..).map(|(header, range)| Entry::Frame(header, &self.ciphertexts[range]));
+        let generation = self.get_generation();
+        let frames =
+            self.frames.drain(..).map(|(header, range)| SealedFrame { header, ciphertext: &self.ciphertexts[range] });
         let scope = self.auditor.scope;
         let mut bundle = Bundle {
             incarnation: scope.incarnation,
             sequence: self.bundle_count,
+            generation,
             heartbeat,
-            signature: None,
-            entries: entries.collect(),
+            frames: frames.collect(),
+            ..Bundle::default()
         };
         if let Some(identity) = signer {
-            bundle.sign(&scope.stream, identity);
+            bundle.layers = self.layers.layers().to_vec();
+            self.layers.set_layers(bundle.sign(&scope.stream, identity));
         }
         let bytes = bundle.encode();
         self.ciphertexts.clear();

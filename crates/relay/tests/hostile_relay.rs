@@ -35,13 +35,13 @@ impl Network {
     fn new() -> Self {
         let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
         let [organization, identity, hostile_identity] = [(); 3].map(|()| Identity::generate(&mut entropy));
-        let create_entry = |identity: &Identity, port| RelayEntry {
+        let create_frame = |identity: &Identity, port| RelayEntry {
             contact: Contact { address: SocketAddr::from(([127, 0, 0, 1], port)), key: identity.public().exchange },
             alternatives: Vec::new(),
             signing_key: identity.public().signing,
             zone: String::new(),
         };
-        let relays = vec![create_entry(&identity, 1), create_entry(&hostile_identity, 2)];
+        let relays = vec![create_frame(&identity, 1), create_frame(&hostile_identity, 2)];
         let contact = relays[0].contact;
         let manifest = Manifest { version: 1, expiry: EXPIRY, relays, ..Manifest::default() };
         let trust = Trust::with_manifest(organization.public().signing, Signed::new(manifest, &organization), now.wall)
@@ -140,7 +140,7 @@ impl Network {
     }
 
     fn send_heartbeat(&mut self, link: LinkId, identity: &Identity, sequence: u64) {
-        let mut bundle = Bundle { incarnation: 1, sequence, heartbeat: None, signature: None, entries: Vec::new() };
+        let mut bundle = Bundle { incarnation: 1, sequence, ..Bundle::default() };
         bundle.sign(&CHANNEL, identity);
         let mut fanout = Fanout::new(CHANNEL);
         fanout.subscribe(self.now.instant, link, Start::Backfill);

@@ -1,12 +1,11 @@
 //! The recent bundles of a stream, and the batches that were made of them.
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use blindrelay_proto::bundle::MAX_BUNDLE_LENGTH;
-use blindrelay_proto::{Bundle, Instant, StreamId, Track};
+use blindrelay_proto::bundle::{LayerSet, MAX_BUNDLE_LENGTH, MAX_LAYER_COUNT};
+use blindrelay_proto::{Bundle, Instant, StreamId};
 use bytes::Bytes;
 
 use crate::message::Start;
@@ -19,16 +18,30 @@ const MAX_CACHED_COUNT: usize = 4096;
 /// A backfill covers the time that a viewer needs to leave a failed relay.
 const BACKFILL_DURATION: Duration = Duration::from_millis(1200);
 const RATE_WINDOW_S: f64 = 5.0;
+/// Bundles that arrived further apart are not merged, because the next relay cannot split them again.
+const MAX_MERGED_DURATION: Duration = Duration::from_millis(400);
 const MAX_SHARED_BATCH_COUNT: usize = 16;
 
 pub struct CachedBundle {
     pub sequence: u64,
     bytes: Bytes,
-    without_video: OnceCell<Bytes>,
-    has_video: bool,
-    pub has_keyframe: bool,
+    /// The length of the ciphertexts of each layer.
+    layer_lengths: [u32; MAX_LAYER_COUNT],
+    pub keyframe_layers: LayerSet,
     pub arrival: Instant,
     pub origin: Option<LinkId>,
+}
+
+impl CachedBundle {
+    /// Returns the length of the bundle with only `layers`, before merging.
+    pub fn get_length(&self, layers: LayerSet) -> usize {
+        let omitted_lengths = (0..).zip(self.layer_lengths).filter(|(layer, _)| !layers.contains(*layer));
+        self.bytes.len() - omitted_lengths.map(|(_, length)| length as usize).sum::<usize>()
+    }
+
+    fn decode(&self) -> Bundle<'_> {
+        Bundle::decode(&self.bytes).expect("cached bundles were decoded before")
+    }
 }
 
 /// Bundles are addressed by an index that counts every bundle ever appended.
@@ -41,8 +54,8 @@ pub struct Cache {
     rate_length: f64,
     rate_duration_s: f64,
     last_arrival: Option<Instant>,
-    /// The batches made since the last bundle arrived, by index range and whether they omit video.
-    batches: Vec<((Range<u64>, bool), Batch)>,
+    /// The batches made since the last bundle arrived, by index range and layers.
+    batches: Vec<((Range<u64>, LayerSet), Batch)>,
 }
 
 impl Cache {
@@ -65,12 +78,15 @@ impl Cache {
         self.rate_length = self.rate_length * decay + bytes.len() as f64;
         self.rate_duration_s = self.rate_duration_s * decay + elapsed_s;
         self.cached_length += bytes.len();
+        let mut layer_lengths = [0; MAX_LAYER_COUNT];
+        for (header, ciphertext) in bundle.frames() {
+            layer_lengths[usize::from(header.layer)] += ciphertext.len() as u32;
+        }
         self.bundles.push_back(CachedBundle {
             sequence: bundle.sequence,
             bytes,
-            without_video: OnceCell::new(),
-            has_video: bundle.frames().any(|(header, _)| header.track == Track::Video),
-            has_keyframe: bundle.has_keyframe(),
+            layer_lengths,
+            keyframe_layers: bundle.get_keyframe_layers(),
             arrival: now,
             origin,
         });
@@ -121,14 +137,17 @@ impl Cache {
     }
 
     /// Returns the total length of the cached bundles from `index` on.
-    pub fn get_length_from(&self, index: u64, omits_video: bool) -> usize {
-        (index.max(self.first_index)..self.get_end_index()).map(|index| self.get_bytes(index, omits_video).len()).sum()
+    pub fn get_length_from(&self, index: u64, layers: LayerSet) -> usize {
+        (index.max(self.first_index)..self.get_end_index()).map(|index| self.get(index).get_length(layers)).sum()
     }
 
     pub fn find_start(&self, now: Instant, start: Start) -> u64 {
         let find_since = |age: Duration| self.bundles.partition_point(|bundle| bundle.arrival + age < now);
         let find_keyframe = || {
-            self.bundles.iter().rposition(|bundle| bundle.has_keyframe).unwrap_or(self.bundles.len().saturating_sub(1))
+            self.bundles
+                .iter()
+                .rposition(|bundle| !bundle.keyframe_layers.is_empty())
+                .unwrap_or(self.bundles.len().saturating_sub(1))
         };
         let offset = match start {
             Start::Keyframe => find_keyframe(),
@@ -139,26 +158,38 @@ impl Cache {
         self.first_index + offset.max(find_since(RETENTION)) as u64
     }
 
-    /// Returns the encoding of the bundle at `index`.
-    pub fn get_bytes(&self, index: u64, omits_video: bool) -> &Bytes {
-        let cached = self.get(index);
-        if !(omits_video && cached.has_video) {
-            return &cached.bytes;
+    /// Encodes `layers` of the bundles at `indexes`, merged into as few bundles as possible.
+    ///
+    /// A keyframe starts a new bundle, so that the next relay can start or switch a viewer there.
+    pub fn encode_bundles(&self, indexes: Range<u64>, layers: LayerSet) -> Vec<Bytes> {
+        let mut cached_bundles = indexes.map(|index| self.get(index)).peekable();
+        let mut encodings = Vec::new();
+        while let Some(first) = cached_bundles.next() {
+            let mut merged = first.decode();
+            while let Some(next) = cached_bundles.peek()
+                && !next.keyframe_layers.intersects(layers)
+                && next.arrival <= first.arrival + MAX_MERGED_DURATION
+                && let next = next.decode()
+                && merged.can_merge(&next, layers)
+            {
+                merged.merge(next, layers);
+                cached_bundles.next();
+            }
+            if merged.sequence == first.sequence && first.get_length(layers) == first.bytes.len() {
+                encodings.push(first.bytes.clone());
+            } else {
+                merged.retain_layers(&self.stream, layers);
+                encodings.push(merged.encode().into());
+            }
         }
-        cached.without_video.get_or_init(|| {
-            Bundle::decode(&cached.bytes)
-                .expect("cached bundles were decoded before")
-                .omit_video(&self.stream)
-                .encode()
-                .into()
-        })
+        encodings
     }
 
     /// Returns the position of the batch of `indexes` for [`get_batch`](Self::get_batch), and creates it on first use.
-    pub fn prepare_batch(&mut self, indexes: Range<u64>, omits_video: bool) -> usize {
-        let key = (indexes.clone(), omits_video);
+    pub fn prepare_batch(&mut self, indexes: Range<u64>, layers: LayerSet) -> usize {
+        let key = (indexes.clone(), layers);
         self.batches.iter().position(|(existing_key, _)| *existing_key == key).unwrap_or_else(|| {
-            let batch = Batch::new(indexes.map(|index| self.get_bytes(index, omits_video)));
+            let batch = Batch::new(self.encode_bundles(indexes, layers).iter());
             self.batches.truncate(MAX_SHARED_BATCH_COUNT - 1);
             self.batches.push((key, batch));
             self.batches.len() - 1

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use blindrelay_e2ee::KeyLog;
-use blindrelay_proto::bundle::{Entry, FrameHeader};
+use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_sframe::{Header, SealingKey};
 use blindrelay_transport::{Flow, LinkId, Tap};
@@ -216,9 +216,9 @@ impl Adversary {
             let forgery = (mode == TamperMode::Forge).then(|| self.forge_frame(header, ciphertext));
             (header, forgery.flatten().unwrap_or_else(|| add_mark(ciphertext.to_vec())))
         };
-        let frames: Vec<_> = bundle.frames().map(falsify_frame).collect();
-        let entries = frames.iter().map(|(header, ciphertext)| Entry::Frame(*header, ciphertext)).collect();
-        let result = Bytes::from(Bundle { entries, ..bundle }.encode());
+        let falsified: Vec<_> = bundle.frames().map(falsify_frame).collect();
+        let frames = falsified.iter().map(|(header, ciphertext)| SealedFrame { header: *header, ciphertext }).collect();
+        let result = Bytes::from(Bundle { frames, ..bundle }.encode());
         self.last_rewrite = Some((payload.clone(), result.clone()));
         Some(result)
     }

@@ -5,7 +5,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use blindrelay_e2ee::audit::{unwrap_key, wrap_key};
-use blindrelay_proto::bundle::{Entry, FrameHeader};
+use blindrelay_proto::bundle::{FrameHeader, Layer, SealedFrame};
 use blindrelay_proto::{Bundle, Entropy, Identity, StreamId, Track};
 
 const STREAM: StreamId = StreamId([1; 16]);
@@ -50,11 +50,12 @@ fn measure_signatures(interval_ms: Option<u64>, identity: &Identity) {
     let (bundles, signing_time) = measure_median(|| {
         let groups = frames.chunk_by(|a, b| interval_ms.is_some_and(|interval| a.0 / interval == b.0 / interval));
         let encode_group = |(sequence, group): (u64, &[(u64, Track, usize)])| {
-            let entries = group.iter().map(|&(timestamp_ms, track, length)| {
-                Entry::Frame(FrameHeader { track, is_keyframe: false, timestamp_ms }, &ciphertext[..length])
+            let frames = group.iter().map(|&(timestamp_ms, track, length)| SealedFrame {
+                header: FrameHeader::new(track, false, timestamp_ms),
+                ciphertext: &ciphertext[..length],
             });
-            let mut bundle =
-                Bundle { incarnation: 1, sequence, heartbeat: None, signature: None, entries: entries.collect() };
+            let layers = vec![Layer::default(); 2];
+            let mut bundle = Bundle { incarnation: 1, sequence, layers, frames: frames.collect(), ..Bundle::default() };
             bundle.sign(&STREAM, identity);
             bundle.encode()
         };

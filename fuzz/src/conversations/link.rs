@@ -1,7 +1,7 @@
 //! Two endpoints exchange messages on all flows over a lossy link.
 
 use blindrelay_crypto::AesGcmKey;
-use blindrelay_proto::bundle::{Entry, FrameHeader};
+use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{Handshake, Pattern, encode_nonce};
 use blindrelay_proto::{Bundle, Entropy, Node, Now, Track};
@@ -34,9 +34,9 @@ impl Peer {
     }
 
     fn append_bundle(&mut self, now: Now, sequence: u64) {
-        let header = FrameHeader { track: Track::Video, is_keyframe: sequence % 4 == 1, timestamp_ms: sequence * 100 };
-        let entries = vec![Entry::Frame(header, &[3; 2500])];
-        let bundle = Bundle { incarnation: 1, sequence, heartbeat: None, signature: None, entries };
+        let header = FrameHeader::new(Track::Video, sequence % 4 == 1, sequence * 100);
+        let frames = vec![SealedFrame { header, ciphertext: &[3; 2500] }];
+        let bundle = Bundle { incarnation: 1, sequence, frames, ..Bundle::default() };
         self.fanout.append(now.instant, bundle.encode().into(), &bundle, None);
     }
 

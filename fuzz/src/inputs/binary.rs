@@ -1,6 +1,7 @@
 //! The binary formats. Whatever a parser accepts must survive a round trip.
 
 use blindrelay_erasure::{encode_repair, reconstruct};
+use blindrelay_proto::bundle::LayerSet;
 use blindrelay_proto::key_update::{KeySlice, UpdateBody, WRAP_LENGTH};
 use blindrelay_proto::{Bundle, Incarnation, KeyUpdate, Signature, codec};
 use blindrelay_roster::message::{Reply, Request};
@@ -32,9 +33,11 @@ pub fn create_messages() -> Vec<Vec<u8>> {
 pub fn parse_bundle(input: &[u8]) -> bool {
     let Ok(bundle) = Bundle::decode(input) else { return false };
     assert_eq!(Bundle::decode(&bundle.encode()).as_ref(), Ok(&bundle));
-    let (audio, key) = (bundle.omit_video(&CHANNEL), &FIXTURE.publisher.identity.public().signing);
+    let key = &FIXTURE.publisher.identity.public().signing;
+    let mut audio = bundle.clone();
+    audio.retain_layers(&CHANNEL, LayerSet::WITHOUT_VIDEO);
     assert!(!audio.has_keyframe());
-    assert_eq!(audio.verify(&CHANNEL, key), bundle.verify(&CHANNEL, key));
+    assert!(audio.verify(&CHANNEL, key) || !bundle.verify(&CHANNEL, key));
     true
 }
 

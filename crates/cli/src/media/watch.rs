@@ -58,7 +58,7 @@ impl Client for Viewer {
         Some(match self.next_event().await? {
             ViewerEvent::State(state) => Update::State(describe_state(state)),
             ViewerEvent::Frame(received) => Update::Frame(received.frame),
-            ViewerEvent::Gap { frame_count } => Update::Gap { frame_count },
+            ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => Update::Gap { frame_count },
             ViewerEvent::RelayChanged { address } => Update::RelayChanged { address },
         })
     }

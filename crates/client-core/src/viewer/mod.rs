@@ -2,18 +2,20 @@
 
 mod arrival_estimator;
 mod relay_monitor;
+mod renditions;
 mod reorder_buffer;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_e2ee::{Announcement, BroadcastReceiver, BundleError, Position, ReceivedFrame, ReceiverEvent, Refusal};
-use blindrelay_proto::bundle::Entry;
+use blindrelay_e2ee::{
+    Announcement, BroadcastReceiver, BundleError, Gap, Position, ReceivedFrame, ReceiverEvent, Refusal,
+};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Bundle, Contact, Counters, Delegated, Entropy, Instant, Node, Now, Outbox, Route, StreamHeader, Track, Trust,
-    TrustError, ViewerAccess,
+    Bundle, Contact, Counters, Delegated, Entropy, Instant, Node, Now, Outbox, Route, StreamHeader, Trust, TrustError,
+    ViewerAccess,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Start};
@@ -22,8 +24,9 @@ use blindrelay_transport::{LinkId, MediaProfile, Tap};
 use bytes::Bytes;
 
 use self::relay_monitor::RelayMonitor;
-use self::reorder_buffer::{MAX_HELD_BUNDLE_COUNT, ReorderBuffer, decode_position};
-use crate::GapDetector;
+pub use self::renditions::Rendition;
+use self::renditions::RenditionTracker;
+use self::reorder_buffer::{MAX_HELD_BUNDLE_COUNT, ReorderBuffer};
 use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection};
 
 /// A relay that reports the loss of its source gets this time once more, so that a fault upstream moves no viewers.
@@ -97,7 +100,12 @@ pub enum ViewerEvent {
     State(ViewerState),
     /// Frames before the next one are missing.
     Gap {
-        /// How many, over all tracks.
+        /// How many, over all tracks of the rendition that is playing.
+        frame_count: u64,
+    },
+    /// Only video is missing before the next frame, which is a keyframe. A decoder needs no action.
+    VideoGap {
+        /// How many video frames.
         frame_count: u64,
     },
     /// The stream now arrives from another relay.
@@ -122,9 +130,10 @@ pub struct ViewerNode {
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
     reorder_buffer: ReorderBuffer,
-    is_video_omitted: bool,
+    renditions: RenditionTracker,
     state: ViewerState,
-    gaps: GapDetector,
+    /// The size of the gap that precedes the next frame.
+    missing_count: Option<u64>,
     events: VecDeque<ViewerEvent>,
 }
 
@@ -159,9 +168,9 @@ impl ViewerNode {
             first_admission: None,
             last_frame: None,
             reorder_buffer: ReorderBuffer::default(),
-            is_video_omitted: false,
+            renditions: RenditionTracker::default(),
             state: ViewerState::Connecting,
-            gaps: GapDetector(config.last_position),
+            missing_count: None,
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
         viewer.select_relays(bootstrap.list_contacts());
@@ -189,6 +198,11 @@ impl ViewerNode {
     /// Returns the relay that delivered the newest bundle.
     pub fn get_relay(&self) -> Option<SocketAddr> {
         self.relay
+    }
+
+    /// Returns the renditions that the publisher currently sends, lowest bitrate first.
+    pub fn renditions(&self) -> &[Rendition] {
+        self.renditions.renditions()
     }
 
     /// Returns the end-to-end receiver, to install a signature cache or an audit hook.
@@ -363,11 +377,12 @@ impl ViewerNode {
         let later_bundles: Vec<_> =
             self.connection.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT).cloned().collect();
         for bytes in later_bundles {
-            if self
-                .relay_monitor
-                .last_sequence()
-                .is_some_and(|last| decode_position(&bytes) == Some((incarnation, last.saturating_add(1))))
-            {
+            let continues_stream = |last_sequence: u64| {
+                Bundle::decode(&bytes).is_ok_and(|bundle| {
+                    bundle.incarnation == incarnation && bundle.get_first_sequence() == last_sequence.saturating_add(1)
+                })
+            };
+            if self.relay_monitor.last_sequence().is_some_and(continues_stream) {
                 self.use_held_bundle(now, bytes);
             } else if !self.reorder_buffer.insert(now.instant, &bytes) {
                 self.connection.endpoint.counters_mut().increment("bundle_not_held");
@@ -401,11 +416,7 @@ impl ViewerNode {
         if !self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
             return;
         }
-        if !bundle.entries.is_empty() {
-            let has_video = bundle.frames().any(|(header, _)| header.track == Track::Video);
-            self.is_video_omitted = bundle.entries.iter().any(|entry| matches!(entry, Entry::Omitted(_)))
-                || (self.is_video_omitted && !has_video);
-        }
+        self.renditions.record_bundle(&bundle);
         self.follow_best_link(now, link);
     }
 
@@ -439,12 +450,27 @@ impl ViewerNode {
                 _ if self.has_ended() => {}
                 ReceiverEvent::Frame(frame) => {
                     self.last_frame = Some(now);
-                    self.set_state(if self.is_video_omitted { ViewerState::AudioOnly } else { ViewerState::Playing });
+                    self.set_state(if self.renditions.is_video_omitted() {
+                        ViewerState::AudioOnly
+                    } else {
+                        ViewerState::Playing
+                    });
                     self.reorder_buffer.record_frame(now, &frame);
-                    let missing_count = self.gaps.record_position(frame.position);
-                    self.relay_monitor.record_frame(now, missing_count, self.media_link, &mut self.connection);
-                    self.events.extend(missing_count.map(|frame_count| ViewerEvent::Gap { frame_count }));
+                    self.relay_monitor.record_frame(
+                        now,
+                        self.missing_count.take(),
+                        self.media_link,
+                        &mut self.connection,
+                    );
                     self.events.push_back(ViewerEvent::Frame(frame));
+                }
+                ReceiverEvent::Gap(Gap { frame_count, is_video_only }) => {
+                    self.missing_count = Some(frame_count);
+                    self.events.push_back(if is_video_only {
+                        ViewerEvent::VideoGap { frame_count }
+                    } else {
+                        ViewerEvent::Gap { frame_count }
+                    });
                 }
                 ReceiverEvent::Refused(reason) => self.end(match reason {
                     Refusal::Removed => ViewerEnd::Removed,

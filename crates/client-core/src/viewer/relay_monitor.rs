@@ -92,7 +92,7 @@ impl RelayMonitor {
             return false;
         }
         self.last_sequence = Some(bundle.sequence);
-        if !bundle.entries.is_empty() {
+        if !bundle.frames.is_empty() {
             self.unreadable_since.get_or_insert(now);
         }
         let is_rejoining = receiver.key_cursor().is_some_and(|cursor| cursor.incarnation != bundle.incarnation);

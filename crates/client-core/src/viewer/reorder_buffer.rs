@@ -13,7 +13,7 @@ pub const MAX_HELD_BUNDLE_COUNT: usize = 256;
 const MAX_HELD_LENGTH: usize = 16 << 20;
 
 /// Returns the unverified incarnation number and sequence number of a bundle, unless it is malformed.
-pub fn decode_position(bytes: &[u8]) -> Option<(u64, u64)> {
+fn decode_position(bytes: &[u8]) -> Option<(u64, u64)> {
     Bundle::decode(bytes).ok().map(|bundle| (bundle.incarnation, bundle.sequence))
 }
 
@@ -87,12 +87,12 @@ impl ReorderBuffer {
 
 #[test]
 fn malformed_bundles_and_those_beyond_the_length_limit_are_not_held() {
-    use blindrelay_proto::bundle::{Entry, FrameHeader, Track};
+    use blindrelay_proto::bundle::{FrameHeader, SealedFrame, Track};
 
     let mut reorder_buffer = ReorderBuffer::default();
     assert!(!reorder_buffer.insert(Instant::ZERO, &[0xff; 100]));
-    let (header, payload) = (FrameHeader { track: Track::Data, is_keyframe: false, timestamp_ms: 0 }, vec![0; 1 << 20]);
-    let entries = vec![Entry::Frame(header, &payload)];
-    let bytes = Bundle { incarnation: 1, sequence: 1, heartbeat: None, signature: None, entries }.encode();
+    let (header, payload) = (FrameHeader::new(Track::Data, false, 0), vec![0; 1 << 20]);
+    let frames = vec![SealedFrame { header, ciphertext: &payload }];
+    let bytes = Bundle { incarnation: 1, sequence: 1, frames, ..Bundle::default() }.encode();
     assert_eq!((0..20).filter(|_| reorder_buffer.insert(Instant::ZERO, &bytes)).count(), 15);
 }

@@ -160,9 +160,11 @@ impl Network {
     /// Returns four consecutive bundles of one frame each. The first has an invalid signature.
     pub fn create_bundles_with_altered_first(&mut self) -> [Bytes; 4] {
         std::array::from_fn(|index| {
-            let mut bundle = self.seal_bundle().to_vec();
-            *bundle.last_mut().unwrap() ^= u8::from(index == 0);
-            bundle.into()
+            let bytes = self.seal_bundle();
+            let mut bundle = Bundle::decode(&bytes).unwrap();
+            // An altered count also keeps the relay from merging this bundle with the genuine ones.
+            bundle.layers[0].frame_count += if index == 0 { 100 } else { 0 };
+            bundle.encode().into()
         })
     }
 

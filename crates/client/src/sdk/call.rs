@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use blindrelay_e2ee::Frame;
+use blindrelay_e2ee::OutgoingFrame;
 use blindrelay_proto::{Counters, Invite, Now, Signer, Trust};
 
 use super::driver::{Driven, Driver};
@@ -49,14 +49,16 @@ impl Call {
     /// to the relay is more than 0.5 s behind.
     ///
     /// Without a connected call, this fails with [`SealError::Paused`](crate::SealError::Paused).
-    pub async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
-        Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, &frame)).await??)
+    pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
+        let frame = frame.into();
+        Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, frame)).await??)
     }
 
     /// Like [`send_frame`](Self::send_frame), for a source that cannot be slowed. A frame that is not encrypted within
     /// 0.3 s of `capture_time` is dropped with [`Error::Late`], so the delay stays bounded on a slow link.
-    pub async fn send_live_frame(&self, frame: Frame, capture_time: Instant) -> Result<u64, Error> {
-        Ok(self.0.call_for_live_frame(capture_time, move |node, now| node.send_frame(now, &frame)).await??)
+    pub async fn send_live_frame(&self, frame: impl Into<OutgoingFrame>, capture_time: Instant) -> Result<u64, Error> {
+        let frame = frame.into();
+        Ok(self.0.call_for_live_frame(capture_time, move |node, now| node.send_frame(now, frame)).await??)
     }
 
     /// Asks the other party for a keyframe, for example after a gap.

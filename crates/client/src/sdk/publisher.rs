@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use blindrelay_e2ee::{Frame, SenderStats};
+use blindrelay_e2ee::{OutgoingFrame, SenderStats};
 use blindrelay_proto::{Counters, Now};
 
 use super::driver::{Driven, Driver, Job, QueuedEvent};
@@ -29,14 +29,31 @@ impl Publisher {
     ///
     /// While the publisher is not live, this fails with [`SealError::Paused`](crate::SealError::Paused) and the frame
     /// is not sent. The application should go on with its next frame.
-    pub async fn send_frame(&self, frame: Frame) -> Result<u64, Error> {
-        Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, &frame)).await??)
+    pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
+        let frame = frame.into();
+        Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, frame)).await??)
     }
 
     /// Like [`send_frame`](Self::send_frame), for a source that cannot be slowed. A frame that is not encrypted within
     /// 0.3 s of `capture_time` is dropped with [`Error::Late`], so the delay stays bounded on a slow link.
-    pub async fn send_live_frame(&self, frame: Frame, capture_time: Instant) -> Result<u64, Error> {
-        Ok(self.0.call_for_live_frame(capture_time, move |node, now| node.send_frame(now, &frame)).await??)
+    pub async fn send_live_frame(&self, frame: impl Into<OutgoingFrame>, capture_time: Instant) -> Result<u64, Error> {
+        let frame = frame.into();
+        Ok(self.0.call_for_live_frame(capture_time, move |node, now| node.send_frame(now, frame)).await??)
+    }
+
+    /// Like [`send_frame`](Self::send_frame), for all renditions of one picture. Each frame states its `rendition`.
+    /// With a `capture_time` it behaves like [`send_live_frame`](Self::send_live_frame).
+    pub async fn send_renditions(
+        &self,
+        frames: Vec<OutgoingFrame>,
+        capture_time: Option<Instant>,
+    ) -> Result<(), Error> {
+        let send = move |node: &mut PublisherNode, now| node.send_renditions(now, frames);
+        match capture_time {
+            Some(capture_time) => self.0.call_for_live_frame(capture_time, send).await??,
+            None => self.0.call_with_backpressure(send).await??,
+        };
+        Ok(())
     }
 
     /// Returns the next event, or `None` after the last. It is cancel safe.

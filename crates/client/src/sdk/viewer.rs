@@ -5,7 +5,7 @@ use blindrelay_proto::{Counters, Now};
 use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
-use crate::node::{ViewerConfig, ViewerEvent, ViewerNode};
+use crate::node::{Rendition, ViewerConfig, ViewerEvent, ViewerNode};
 
 /// Watches one channel. Dropping it leaves the broadcast in the background; [`close`](Self::close) also waits.
 ///
@@ -25,6 +25,11 @@ impl Viewer {
     /// If the application falls 1,024 events or 16 MiB behind, [`ViewerEvent::Gap`] replaces the oldest frames.
     pub async fn next_event(&self) -> Option<ViewerEvent> {
         self.0.next_event().await
+    }
+
+    /// Returns the renditions that the publisher currently sends, lowest bitrate first.
+    pub async fn get_renditions(&self) -> Result<Vec<Rendition>, Error> {
+        self.0.call(|node, _| node.renditions().to_vec()).await
     }
 
     /// Returns the counts of dropped input by reason.

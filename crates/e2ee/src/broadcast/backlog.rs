@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::{Bundle, Counters, Instant};
+use blindrelay_proto::{Bundle, Counters, DecodeError, Instant};
+use blindrelay_sframe::Header;
 use bytes::Bytes;
 
 use super::receiver::ReceiverEvent;
@@ -23,6 +24,13 @@ pub enum Progress {
     Blocked { frame_index: usize },
 }
 
+/// Decodes a bundle, and sorts its frames by counter, because its signature fixes their order only within a layer.
+pub fn decode_in_counter_order(bytes: &[u8]) -> Result<Bundle<'_>, DecodeError> {
+    let mut bundle = Bundle::decode(bytes)?;
+    bundle.frames.sort_by_key(|frame| Header::decode(frame.ciphertext).ok().map(|(header, _)| header.counter));
+    Ok(bundle)
+}
+
 /// Opens the frames of `bundle` from `first_index`, up to the first one of `next_generation` or later.
 pub fn release_frames(
     now: Instant,
@@ -36,7 +44,12 @@ pub fn release_frames(
         let result = opener.open_frame(now, header, ciphertext);
         is_stale = matches!(result, Err(OpenError::Stale));
         match result {
-            Ok(frame) => output.push_event(ReceiverEvent::Frame(frame)),
+            Ok(frame) => {
+                if let Some(gap) = opener.gaps.record_frame(bundle, frame_index) {
+                    output.push_event(ReceiverEvent::Gap(gap));
+                }
+                output.push_event(ReceiverEvent::Frame(frame));
+            }
             Err(OpenError::WithoutKey { generation }) if generation >= next_generation => {
                 return Progress::Blocked { frame_index };
             }
@@ -75,7 +88,7 @@ impl Backlog {
 
     /// Adds `bundle`, whose encoding is `bytes`, unless it is a heartbeat or is already waiting.
     pub fn insert(&mut self, now: Instant, bundle: &Bundle<'_>, bytes: Bytes, next_frame_index: usize) {
-        let (sequence, frame_count) = (bundle.sequence, bundle.frames().count());
+        let (sequence, frame_count) = (bundle.sequence, bundle.frames.len());
         if frame_count > 0
             && let Err(index) = self.bundles.binary_search_by_key(&sequence, |waiting| waiting.sequence)
         {
@@ -114,7 +127,7 @@ impl Backlog {
         output: &mut Output<ReceiverEvent>,
     ) {
         while let Some(first) = self.bundles.front_mut() {
-            let bundle = Bundle::decode(&first.bytes).expect("the bundle was decoded before it was inserted");
+            let bundle = decode_in_counter_order(&first.bytes).expect("the bundle was decoded before it was inserted");
             match release_frames(now, &bundle, first.next_frame_index, (opener, next_generation), output) {
                 Progress::Finished { .. } => self.pop_first(),
                 Progress::Blocked { frame_index } => return first.next_frame_index = frame_index,

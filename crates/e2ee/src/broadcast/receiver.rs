@@ -4,17 +4,19 @@ use std::sync::Arc;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Bundle, Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket, Trust,
+    Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket, Trust,
     TrustError,
 };
 use bytes::Bytes;
 
+use super::backlog::decode_in_counter_order;
 use super::path::{SliceError, decode_slice};
 use super::signal::{Refusal, ViewerMessage};
 use super::signature_cache::SignatureCache;
 use super::subscription::{Context, FRESHNESS_WINDOW, Subscription};
 use crate::audit::KeyLog;
 use crate::frame::{BundleError, Position, ReceivedFrame};
+use crate::gap_counter::Gap;
 use crate::output::{Output, SignalError, decode_signal};
 
 /// Exceeds the rate at which a viewer starts handshakes.
@@ -25,6 +27,8 @@ const ATTEMPTS_PER_SECOND: u64 = 1000;
 pub enum ReceiverEvent {
     /// The next frame in sender order.
     Frame(ReceivedFrame),
+    /// Frames before the next one are missing.
+    Gap(Gap),
     /// A handshake finished. The relay needs the new [`key_cursor`](BroadcastReceiver::key_cursor).
     Admitted,
     /// The publisher refused or evicted this viewer. No event follows.
@@ -245,7 +249,7 @@ impl BroadcastReceiver {
     }
 
     fn accept_bundle(&mut self, now: Instant, bytes: &Bytes) -> Result<(Incarnation, u64), BundleError> {
-        let bundle = Bundle::decode(bytes).map_err(|_| BundleError::Malformed)?;
+        let bundle = decode_in_counter_order(bytes).map_err(|_| BundleError::Malformed)?;
         let mut error = BundleError::UnknownIncarnation;
         self.expire_superseded_incarnation(now);
         let superseded = self.superseded.as_mut().map(|superseded| &mut superseded.subscription);

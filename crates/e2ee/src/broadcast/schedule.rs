@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 use super::backlog;
 use super::subscription::FRESHNESS_WINDOW;
 use crate::epoch::Epoch;
-use crate::frame::{Frame, SealError};
+use crate::frame::{OutgoingFrame, SealError};
 use crate::sealer::FrameSealer;
 
 /// A generation is valid for this long after the newest roster view that preceded its freezing.
@@ -157,13 +157,15 @@ impl KeySchedule {
         }
     }
 
-    pub fn seal_frame(&mut self, now: Instant, frame: &Frame) -> Result<u64, SealError> {
+    pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame) -> Result<u64, SealError> {
         self.refresh(now);
         let counter = self.sealer.seal_frame(now, frame)?;
         self.last_frame_at = now;
-        if frame.track == Track::Video {
+        if frame.frame.track == Track::Video {
             self.last_video_at = Some(now);
-            if frame.is_keyframe && self.keyframe_times.back().is_none_or(|&time| now - time >= KEYFRAME_RESOLUTION) {
+            if frame.frame.is_keyframe
+                && self.keyframe_times.back().is_none_or(|&time| now - time >= KEYFRAME_RESOLUTION)
+            {
                 self.keyframe_times.push_back(now);
             }
         }

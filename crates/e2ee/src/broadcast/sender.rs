@@ -26,7 +26,7 @@ use super::signal::{Refusal, ViewerSignal};
 use super::tree::KeyTree;
 use crate::audit::{Auditor, KeyLog, Scope};
 use crate::epoch::Epoch;
-use crate::frame::{Frame, SealError};
+use crate::frame::{OutgoingFrame, SealError};
 use crate::output::{Output, SignalError, decode_signal};
 use crate::sealer::FrameSealer;
 use crate::wrap::SecretKey;
@@ -236,8 +236,13 @@ impl BroadcastSender {
     }
 
     /// Seals `frame` into the open bundle and returns its counter. Read `now` after receiving the payload.
-    pub fn seal_frame(&mut self, now: Now, frame: &Frame) -> Result<u64, SealError> {
-        self.schedule.seal_frame(now.instant, frame).inspect_err(|error| self.output.counters.increment(*error))
+    pub fn seal_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
+        self.schedule.seal_frame(now.instant, &frame.into()).inspect_err(|error| self.output.counters.increment(*error))
+    }
+
+    /// Tells relays and viewers that `rendition` has no more frames for now.
+    pub fn stop_rendition(&mut self, rendition: u8) {
+        self.schedule.sealer.layers.stop_layer(rendition);
     }
 
     /// Returns whether no generation is valid at `now`.
@@ -256,6 +261,7 @@ impl BroadcastSender {
             timestamp_ms: self.schedule.sealer.get_timestamp_ms(now.instant),
             is_paused: !self.schedule.is_view_fresh(now.instant),
             admission_delay_ms: self.get_admission_delay(now).as_millis().try_into().unwrap_or(u32::MAX),
+            ..Heartbeat::default()
         };
         self.schedule.sealer.finish_bundle(Some(&self.identity), Some(heartbeat))
     }

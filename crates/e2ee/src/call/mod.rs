@@ -20,7 +20,7 @@ use self::session::{Context, Session};
 pub use self::signal::CallEnd;
 use self::signal::{Body, CallSignal, Message};
 use crate::audit::KeyLog;
-use crate::frame::{BundleError, Frame, ReceivedFrame, SealError};
+use crate::frame::{BundleError, OutgoingFrame, ReceivedFrame, SealError};
 use crate::opener::OpenError;
 use crate::output::{Output, SignalError, decode_signal};
 
@@ -222,10 +222,10 @@ impl CallSession {
     }
 
     /// Seals `frame` into the open bundle and returns its counter. Without a session the call is paused.
-    pub fn seal_frame(&mut self, now: Now, frame: &Frame) -> Result<u64, SealError> {
+    pub fn seal_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
         self.expire_sessions(now);
         let session = self.active.as_mut().ok_or(SealError::Paused);
-        let result = session.and_then(|session| session.seal_frame(now.instant, frame));
+        let result = session.and_then(|session| session.seal_frame(now.instant, &frame.into()));
         result.inspect_err(|error| self.context.output.counters.increment(*error))
     }
 
@@ -239,9 +239,7 @@ impl CallSession {
     pub fn finish_bundle(&mut self, _now: Now) -> Bytes {
         match &mut self.active {
             Some(session) => session.sealer.finish_bundle(None, None),
-            None => Bundle { incarnation: 0, sequence: 0, heartbeat: None, signature: None, entries: Vec::new() }
-                .encode()
-                .into(),
+            None => Bundle::default().encode().into(),
         }
     }
 
@@ -276,7 +274,7 @@ impl CallSession {
                 Err(error) => {
                     self.context.output.counters.increment(error);
                     match error {
-                        OpenError::Duplicate => {}
+                        OpenError::Duplicate | OpenError::Malformed => {}
                         OpenError::Stale => result = Err(BundleError::Stale),
                         OpenError::Unauthentic | OpenError::WithoutKey { .. } => return Err(BundleError::BadSignature),
                     }

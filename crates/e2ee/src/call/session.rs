@@ -17,7 +17,7 @@ use crate::anchor::Anchor;
 use crate::audit::{Auditor, KeyLog, Scope, SecretName};
 use crate::channel::SignalChannel;
 use crate::epoch::Epoch;
-use crate::frame::{Frame, SealError};
+use crate::frame::{OutgoingFrame, SealError};
 use crate::opener::FrameOpener;
 use crate::output::{Output, SignalError};
 use crate::sealer::FrameSealer;
@@ -169,7 +169,7 @@ impl Session {
         self.start_generation()
     }
 
-    pub fn seal_frame(&mut self, now: Instant, frame: &Frame) -> Result<u64, SealError> {
+    pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame) -> Result<u64, SealError> {
         self.sealer.ratchet_if_due(now);
         self.sealer.seal_frame(now, frame).inspect(|_| self.last_sent = now)
     }

@@ -160,7 +160,7 @@ impl Line {
                 outgoing.push((route.0.first().map_or(LISTENER, |&index| index as usize), false, bytes));
             }
         }
-        if self.sends_media && party.session.seal_frame(now, &create_frame(Track::Audio, false, self.time_ms)).is_ok() {
+        if self.sends_media && party.session.seal_frame(now, create_frame(Track::Audio, false, self.time_ms)).is_ok() {
             let destination = if source == LISTENER { self.confirmed_caller } else { LISTENER };
             outgoing.push((destination, true, party.session.finish_bundle(now)));
         }
@@ -292,8 +292,8 @@ fn altered_and_delayed_bundles_are_rejected_and_move_nothing() {
     line.in_flight.clear();
     let frame_count = line.parties[LISTENER].count_frames();
     let mut bundle = Bundle::decode(&packet.bytes).unwrap();
-    let entry_length = packet.bytes.len() - Bundle { entries: Vec::new(), ..bundle }.encode().len();
-    for index in packet.bytes.len() - entry_length..packet.bytes.len() {
+    let frame_length = packet.bytes.len() - Bundle { frames: Vec::new(), ..bundle.clone() }.encode().len();
+    for index in packet.bytes.len() - frame_length..packet.bytes.len() {
         let mut altered = packet.bytes.to_vec();
         altered[index] ^= 1;
         let _ = line.deliver(&Packet { bytes: altered.into(), ..packet.clone() });

@@ -213,7 +213,7 @@ fn frames_and_bundles_stay_within_their_limits() {
     };
     assert_eq!(seal(MAX_FRAME_LENGTH + 1), Err(SealError::TooLarge));
     assert_eq!([seal(500_000), seal(MAX_FRAME_LENGTH), seal(1)], [Ok(()), Ok(()), Err(SealError::BundleFull)]);
-    assert_eq!(Bundle::decode(&broadcast.sender.finish_bundle(now)).unwrap().entries.len(), 2);
+    assert_eq!(Bundle::decode(&broadcast.sender.finish_bundle(now)).unwrap().frames.len(), 2);
 }
 
 #[test]

@@ -49,6 +49,7 @@ impl Viewer {
                     assert!(self.frames.last().is_none_or(|last| last.position < frame.position));
                     self.frames.push(frame);
                 }
+                ReceiverEvent::Gap(_) => {}
                 ReceiverEvent::Admitted => (self.admission_count, self.last_slice) = (self.admission_count + 1, None),
                 ReceiverEvent::Refused(refusal) => self.refusal = Some(refusal),
             }

@@ -2,7 +2,7 @@
 
 use blindrelay_e2ee::audit;
 use blindrelay_e2ee::{BundleError, SignatureCache};
-use blindrelay_proto::bundle::Entry;
+use blindrelay_proto::bundle::{LayerSet, SealedFrame};
 use blindrelay_proto::{Bundle, Route, Track};
 use bytes::Bytes;
 
@@ -27,7 +27,7 @@ fn ten_thousand_forged_frames_change_nothing_with_or_without_the_signature_cache
             let counter = if index % 2 == 0 { counter + 2 } else { u64::MAX - index };
             let ciphertext = audit::seal_frame(broadcast.get_scope(), &epoch, counter, &header, b"forgery!");
             let mut forged = genuine.clone();
-            forged.entries[0] = Entry::Frame(header, &ciphertext);
+            forged.frames[0] = SealedFrame { header, ciphertext: &ciphertext };
             let result = broadcast.viewers[index as usize % 3].receiver.handle_bundle(now, forged.encode().into());
             assert_eq!(result, Err(BundleError::BadSignature));
         }
@@ -113,7 +113,8 @@ fn audio_verifies_when_video_is_omitted() {
     broadcast.run_rotating(2000);
     let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[0]);
     for bytes in &broadcast.bundles[viewer.next_bundle_index..] {
-        let bundle = Bundle::decode(bytes).unwrap().omit_video(&CHANNEL);
+        let mut bundle = Bundle::decode(bytes).unwrap();
+        bundle.retain_layers(&CHANNEL, LayerSet::WITHOUT_VIDEO);
         assert_eq!(viewer.receiver.handle_bundle(now, bundle.encode().into()).unwrap().1, bundle.sequence);
     }
     viewer.drain_events();

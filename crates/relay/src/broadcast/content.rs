@@ -67,7 +67,7 @@ impl Content {
         if Some(bundle.sequence) > self.fanout.get_last_sequence() {
             self.fanout.append(now, bytes.clone(), &bundle, Some(origin));
             self.last_bundle = Some(now);
-            self.last_frame = self.last_frame.max((!bundle.entries.is_empty()).then_some(now));
+            self.last_frame = self.last_frame.max((!bundle.frames.is_empty()).then_some(now));
         }
         Ok(bundle.sequence)
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::bundle::LayerSet;
 
 use crate::message::Start;
 use crate::stream_cache::{Cache, CachedBundle};
@@ -71,7 +72,11 @@ impl Feed {
 
     /// Returns the length of the cached bundles that this feed has yet to send.
     pub fn get_unsent_length(&self, cache: &Cache) -> usize {
-        cache.get_length_from(self.next_index, self.next_probe.is_some())
+        cache.get_length_from(self.next_index, self.get_layers())
+    }
+
+    fn get_layers(&self) -> LayerSet {
+        if self.next_probe.is_some() { LayerSet::WITHOUT_VIDEO } else { LayerSet::ALL }
     }
 
     /// Sends the next bundles to `link` if it has room, and returns whether it did.
@@ -105,25 +110,25 @@ impl Feed {
         let is_path_full = status.is_congested || endpoint.has_shared_loss(now);
         let can_resume_video = self.select_tracks(now, &status, is_path_full, cache);
         let omits_video = self.next_probe.is_some();
+        let layers = self.get_layers();
         let start_index = self.next_index;
         let mut length = 0;
         while self.next_index < end_index {
             let bundle = cache.get(self.next_index);
-            length += cache.get_bytes(self.next_index, omits_video).len();
-            let ends_before =
-                length > max_length || bundle.origin == Some(link) || (can_resume_video && bundle.has_keyframe);
+            length += bundle.get_length(layers);
+            let ends_before = length > max_length
+                || bundle.origin == Some(link)
+                || (can_resume_video && !bundle.keyframe_layers.is_empty());
             if ends_before && self.next_index > start_index {
                 break;
             }
             self.next_index += 1;
         }
         let indexes = start_index..self.next_index;
-        let position = cache.prepare_batch(indexes.clone(), omits_video);
+        let position = cache.prepare_batch(indexes.clone(), layers);
         let is_constrained =
             omits_video || status.get_media_rate() < cache.get_rate() * CONSTRAINED_HEADROOM && status.is_rate_measured;
-        endpoint.send_media(link, cache.get_batch(position), is_constrained, || {
-            indexes.map(|index| cache.get_bytes(index, omits_video).clone()).collect()
-        });
+        endpoint.send_media(link, cache.get_batch(position), is_constrained, || cache.encode_bundles(indexes, layers));
 
         if let Some(next_probe) = &mut self.next_probe {
             endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
@@ -158,7 +163,7 @@ impl Feed {
             return false;
         }
         let can_resume_video = headroom >= RESUME_HEADROOM && !is_path_full;
-        if can_resume_video && next_bundle.has_keyframe {
+        if can_resume_video && !next_bundle.keyframe_layers.is_empty() {
             self.next_probe = None;
             return false;
         }

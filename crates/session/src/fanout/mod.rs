@@ -4,6 +4,7 @@ mod feed;
 
 use std::time::Duration;
 
+use blindrelay_proto::bundle::LayerSet;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Bundle, Instant, StreamId};
 use bytes::Bytes;
@@ -102,9 +103,9 @@ impl Fanout {
         let status = endpoint.get_status(link).filter(|status| !exceeds_silence_limit(now, status))?;
         let unsent_length = match self.feeds.get(&link) {
             Some(feed) => feed.get_unsent_length(&self.cache) + status.queued_media_length,
-            None => {
-                self.cache.get_length_from(self.cache.find_start(now, Start::Recent(UNSUBSCRIBED_BACKLOG_MS)), false)
-            }
+            None => self
+                .cache
+                .get_length_from(self.cache.find_start(now, Start::Recent(UNSUBSCRIBED_BACKLOG_MS)), LayerSet::ALL),
         };
         let rate = status.get_media_rate().min(MAX_CACHED_LENGTH as f64);
         Some(Duration::from_secs_f64((unsent_length + extra_length) as f64 / rate))

@@ -103,7 +103,7 @@ impl Client for Viewer {
                 ViewerEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
                 ViewerEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
                 ViewerEvent::State(state) => self.state = state,
-                ViewerEvent::Gap { .. } => self.sink.recorder.record_gap_event(),
+                ViewerEvent::Gap { .. } | ViewerEvent::VideoGap { .. } => self.sink.recorder.record_gap_event(),
             }
         }
         let is_finished = self.host.node().is_finished() && !self.host.is_sending();

@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_e2ee::{Frame, Position, ReceivedFrame};
-use blindrelay_proto::bundle::{Entry, FrameHeader};
+use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, Incarnation, Track, VerifyingKey};
 use blindrelay_sframe::Header;
 use blindrelay_transport::{Flow, Tap};
@@ -70,7 +70,13 @@ impl Fixture {
                 Frame { track, is_keyframe: track == Track::Video && index % 60 == 0, payload: vec![0; 100].into() };
             let incarnation = Incarnation { number: 1, signing_key: VerifyingKey([0; 32]) };
             let position = Position { incarnation, counter: sequence.into() };
-            let received = ReceivedFrame { frame, position, timestamp_ms: send_time.as_micros() / 1000 };
+            let received = ReceivedFrame {
+                rendition: u8::from(frame.track == Track::Video),
+                frame,
+                description: Default::default(),
+                position,
+                timestamp_ms: send_time.as_micros() / 1000,
+            };
             (received, Stamp { index, instance: 0, sequence, send_time, rendition: 0 })
         };
         (0..).zip(frames).map(create_frame).filter(|(frame, _)| range_ms.contains(&frame.timestamp_ms)).collect()
@@ -85,16 +91,13 @@ impl Fixture {
             let mut ciphertext = Vec::new();
             Header { key_id: 0, counter: received.position.counter }.encode(&mut ciphertext);
             let Frame { track, is_keyframe, .. } = received.frame;
-            let entry =
-                Entry::Frame(FrameHeader { track, is_keyframe, timestamp_ms: received.timestamp_ms }, &ciphertext);
-            let bundle = Bundle {
-                incarnation: self.incarnation,
-                sequence: 1,
-                heartbeat: None,
-                signature: None,
-                entries: vec![entry],
-            }
-            .encode();
+            let entry = SealedFrame {
+                header: FrameHeader::new(track, is_keyframe, received.timestamp_ms),
+                ciphertext: &ciphertext,
+            };
+            let bundle =
+                Bundle { incarnation: self.incarnation, sequence: 1, frames: vec![entry], ..Bundle::default() }
+                    .encode();
             let now = stamp.send_time + delay;
             // Every frame arrives twice, and must count once.
             (0..2).for_each(|_| self.tap.observe(now, Flow::Media, &bundle));

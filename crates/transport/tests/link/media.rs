@@ -1,7 +1,7 @@
 //! A fan-out feeding one viewer over lossy and thin links. Delays are in virtual time.
 
 use blindrelay_net::impairment::{Direction, LinkProfile};
-use blindrelay_proto::bundle::{Entry, FrameHeader};
+use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, StreamId, Track};
 use blindrelay_session::Fanout;
 use blindrelay_session::message::Start;
@@ -49,12 +49,12 @@ impl Session {
                 let is_keyframe = self.sequence.is_multiple_of(50);
                 self.sequence += 1;
                 let video_length = if is_keyframe { 36_000 } else { 4400 + self.sequence as usize * 613 % 2000 };
-                let create_entry = |(track, length)| {
-                    Entry::Frame(FrameHeader { track, is_keyframe, timestamp_ms }, &payload[..length])
+                let create_frame = |(track, length)| SealedFrame {
+                    header: FrameHeader::new(track, is_keyframe, timestamp_ms),
+                    ciphertext: &payload[..length],
                 };
-                let entries = [(Track::Audio, 160), (Track::Video, video_length)].map(create_entry).into();
-                let bundle =
-                    Bundle { incarnation: 1, sequence: self.sequence, heartbeat: None, signature: None, entries };
+                let frames = [(Track::Audio, 160), (Track::Video, video_length)].map(create_frame).into();
+                let bundle = Bundle { incarnation: 1, sequence: self.sequence, frames, ..Bundle::default() };
                 media_length += 160 + video_length;
                 self.fanout.append(now, bundle.encode().into(), &bundle, None);
             }

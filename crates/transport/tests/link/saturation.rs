@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_net::impairment::LinkProfile;
-use blindrelay_proto::bundle::{Entry, FrameHeader};
+use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, StreamId, Track};
 use blindrelay_session::Fanout;
 use blindrelay_session::message::Start;
@@ -41,11 +41,11 @@ impl Transfer {
                 fanout.get_backlog(pair.now.instant, pair.server_link, 5 * frame_count * FRAME.len(), &pair.server);
             backlog.unwrap() <= MAX_BACKLOG
         };
-        let header = FrameHeader { track: Track::Data, is_keyframe: false, timestamp_ms: 0 };
-        let entries: Vec<_> = (0..).take_while(has_room).map(|_| Entry::Frame(header, &FRAME)).collect();
-        if !entries.is_empty() {
+        let header = FrameHeader::new(Track::Data, false, 0);
+        let frames: Vec<_> = (0..).take_while(has_room).map(|_| SealedFrame { header, ciphertext: &FRAME }).collect();
+        if !frames.is_empty() {
             *sent_count += 1;
-            let bundle = Bundle { incarnation: 1, sequence: *sent_count, heartbeat: None, signature: None, entries };
+            let bundle = Bundle { incarnation: 1, sequence: *sent_count, frames, ..Bundle::default() };
             fanout.append(pair.now.instant, bundle.encode().into(), &bundle, None);
         }
     }

@@ -1,0 +1,51 @@
+//! What the publisher's video consists of, and whether any of it arrives.
+
+use blindrelay_proto::Bundle;
+
+/// One encoding of a broadcast's video.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Rendition {
+    /// The number that frames state as their `rendition`, from 1 for the lowest bitrate.
+    pub number: u8,
+    /// The recent bitrate in kbit/s.
+    pub kbps: u32,
+}
+
+/// Follows the layers of the newest authentic bundle.
+#[derive(Default)]
+pub struct RenditionTracker {
+    renditions: Vec<Rendition>,
+    sequence: u64,
+    /// The frames of all renditions that the publisher had sealed at `sequence`.
+    video_frame_count: u64,
+    is_video_omitted: bool,
+}
+
+impl RenditionTracker {
+    pub fn record_bundle(&mut self, bundle: &Bundle<'_>) {
+        let video_layers = bundle.layers.iter().skip(1);
+        let video_frame_count = video_layers.clone().fold(0u64, |sum, layer| sum.saturating_add(layer.frame_count));
+        if bundle.frames.iter().any(|frame| frame.header.layer > 0) || video_frame_count == 0 {
+            self.is_video_omitted = false;
+        } else if bundle.get_first_sequence().saturating_sub(1) <= self.sequence {
+            // After a lost bundle, a higher count would not show that this one lacks anything.
+            self.is_video_omitted |= video_frame_count > self.video_frame_count;
+        }
+        self.sequence = bundle.sequence;
+        self.video_frame_count = video_frame_count;
+        self.renditions.clear();
+        let renditions = (1..).zip(video_layers).map(|(number, layer)| Rendition { number, kbps: layer.kbps });
+        self.renditions.extend(renditions.filter(|rendition| rendition.kbps > 0));
+    }
+
+    /// Returns the renditions that the publisher currently sends, lowest first.
+    pub fn renditions(&self) -> &[Rendition] {
+        &self.renditions
+    }
+
+    /// Returns whether the relay left out the publisher's newest video.
+    pub fn is_video_omitted(&self) -> bool {
+        self.is_video_omitted
+    }
+}

@@ -1,0 +1,45 @@
+//! Counts the frames that a viewer missed, from the signed frame counts of the layers.
+//!
+//! SFrame counters cannot tell: they also count the renditions that the viewer was never meant to get.
+
+use blindrelay_proto::bundle::{Bundle, MAX_LAYER_COUNT};
+
+/// Frames that are missing before an accepted one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// How many frames of layer 0 and of the accepted frame's rendition are missing.
+    pub frame_count: u64,
+    /// Whether only video is missing, and it resumes at a keyframe.
+    pub is_video_only: bool,
+}
+
+#[derive(Default)]
+pub struct GapCounter {
+    /// For each layer, the index of the frame that would follow without a gap.
+    expected_indexes: [Option<u64>; MAX_LAYER_COUNT],
+}
+
+impl GapCounter {
+    /// Records that the frame at `frame_index` of `bundle` was accepted, and returns the gap before it.
+    pub fn record_frame(&mut self, bundle: &Bundle<'_>, frame_index: usize) -> Option<Gap> {
+        let header = bundle.frames[frame_index].header;
+        let mut next_indexes = bundle.get_frame_counts();
+        for later in &bundle.frames[frame_index + 1..] {
+            let index = &mut next_indexes[usize::from(later.header.layer)];
+            *index = index.saturating_sub(1);
+        }
+        let count_missing = |layer: u8| {
+            let index = next_indexes[usize::from(layer)].saturating_sub(u64::from(layer == header.layer));
+            self.expected_indexes[usize::from(layer)].map_or(0, |expected| index.saturating_sub(expected))
+        };
+        let base_count = count_missing(0);
+        let video_count = if header.layer > 0 { count_missing(header.layer) } else { 0 };
+        // The renditions of a picture share a bundle, so after a video frame every rendition is up to date.
+        let updated_count = if header.layer > 0 { MAX_LAYER_COUNT } else { 1 };
+        for (expected, next_index) in self.expected_indexes.iter_mut().zip(next_indexes).take(updated_count) {
+            *expected = Some(next_index);
+        }
+        let frame_count = base_count.saturating_add(video_count);
+        (frame_count > 0).then_some(Gap { frame_count, is_video_only: base_count == 0 && header.is_keyframe })
+    }
+}

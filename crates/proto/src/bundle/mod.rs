@@ -1,0 +1,205 @@
+//! Bundles: sealed frames under one signature. Relays cache and forward bundles.
+//!
+//! The frames of each layer form a hash chain, and a signature covers the chains' newest values. So a relay, without
+//! any key, can leave out a layer, and merge consecutive bundles under the newest signature.
+
+mod frame;
+mod layer;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::frame::{FrameHeader, SealedFrame, Track};
+pub use self::layer::{Layer, LayerSet, MAX_LAYER_COUNT};
+use crate::codec::{self, DecodeError};
+use crate::id::{StreamId, hash_parts};
+use crate::identity::{Identity, Signature, VerifyingKey};
+
+/// The largest frame payload that a sender accepts.
+pub const MAX_FRAME_LENGTH: usize = 1024 * 1024;
+/// The largest encoded bundle.
+pub const MAX_BUNDLE_LENGTH: usize = 2 * MAX_FRAME_LENGTH;
+/// The most frames in one bundle.
+pub const MAX_BUNDLE_FRAME_COUNT: usize = 256;
+
+const SIGNATURE_CONTEXT: &str = "blindrelay bundle";
+
+/// The publisher's state, in a broadcast bundle that it closed without frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// When the bundle was signed, on the clock of [`FrameHeader::timestamp_ms`].
+    pub timestamp_ms: u64,
+    /// Whether the publisher lacks a fresh roster view, and so admits no viewer.
+    pub is_paused: bool,
+    /// Whether the publisher has ended the broadcast. The bundle's layers then hold the final frame counts.
+    pub has_ended: bool,
+    /// How long the oldest unanswered hellos have waited, or 0 without a queue.
+    pub admission_delay_ms: u32,
+}
+
+/// A decoded bundle that borrows its ciphertexts. A call's bundles have no layers and no signature.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Bundle<'a> {
+    /// The number of the sender's incarnation.
+    pub incarnation: u64,
+    /// Counts the incarnation's bundles from 1. A merged bundle has the number of its newest part.
+    pub sequence: u64,
+    /// How many earlier bundles were merged into this one. No signature covers it.
+    pub merged_count: u32,
+    /// The key generation that was active when the bundle was closed.
+    pub generation: u64,
+    /// The publisher's state, if it closed the bundle without frames.
+    pub heartbeat: Option<Heartbeat>,
+    /// Signed bytes for later versions. Relays forward them, and receivers ignore them.
+    #[serde(with = "serde_bytes")]
+    pub extensions: &'a [u8],
+    /// Present in broadcasts.
+    pub signature: Option<Signature>,
+    /// Layer 0, then the renditions.
+    pub layers: Vec<Layer>,
+    /// The frames, which senders and honest relays keep in the order of their counters.
+    pub frames: Vec<SealedFrame<'a>>,
+}
+
+impl<'a> Bundle<'a> {
+    /// Decodes `bytes` within the size limits. Nothing is authenticated yet.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let (fields, remainder) = codec::decode_prefix(bytes)?;
+        let (incarnation, sequence, merged_count, generation, heartbeat, extensions, signature) = fields;
+        let (layers, remainder) = decode_list(remainder, MAX_LAYER_COUNT)?;
+        let (frames, remainder) = decode_list(remainder, MAX_BUNDLE_FRAME_COUNT)?;
+        if bytes.len() > MAX_BUNDLE_LENGTH || !remainder.is_empty() {
+            return Err(DecodeError);
+        }
+        Ok(Self { incarnation, sequence, merged_count, generation, heartbeat, extensions, signature, layers, frames })
+    }
+
+    /// Encodes the bundle.
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(self)
+    }
+
+    /// Iterates over the headers and ciphertexts of the frames.
+    pub fn frames(&self) -> impl Iterator<Item = (FrameHeader, &'a [u8])> + '_ {
+        self.frames.iter().map(|frame| (frame.header, frame.ciphertext))
+    }
+
+    /// Returns the sequence number of the oldest bundle that was merged into this one. It is not authenticated.
+    pub fn get_first_sequence(&self) -> u64 {
+        self.sequence.saturating_sub(self.merged_count.into())
+    }
+
+    /// Returns the renditions in which a video decoder can start in this bundle.
+    pub fn get_keyframe_layers(&self) -> LayerSet {
+        let headers = self.frames.iter().map(|frame| frame.header);
+        headers.filter(|header| header.is_keyframe && header.layer > 0).map(|header| header.layer).collect()
+    }
+
+    /// Returns whether a video decoder can start in this bundle.
+    pub fn has_keyframe(&self) -> bool {
+        !self.get_keyframe_layers().is_empty()
+    }
+
+    /// Returns the [`Layer::frame_count`] of each layer.
+    pub fn get_frame_counts(&self) -> [u64; MAX_LAYER_COUNT] {
+        std::array::from_fn(|index| self.layers.get(index).map_or(0, |layer| layer.frame_count))
+    }
+
+    /// Returns how many frames of each layer precede those that are present. Where that exceeds the
+    /// [frame count](Self::get_frame_counts) of the preceding bundle, frames were lost or left out.
+    pub fn get_preceding_counts(&self) -> [u64; MAX_LAYER_COUNT] {
+        let mut counts = self.get_frame_counts();
+        for frame in &self.frames {
+            let count = &mut counts[usize::from(frame.header.layer)];
+            *count = count.saturating_sub(1);
+        }
+        counts
+    }
+
+    /// Leaves out the frames that are not in `layers`. The signature stays valid.
+    pub fn retain_layers(&mut self, stream: &StreamId, layers: LayerSet) {
+        for frame in self.frames.extract_if(.., |frame| !layers.contains(frame.header.layer)) {
+            extend_chain(&mut self.layers, stream, self.incarnation, &frame);
+        }
+    }
+
+    /// Returns whether the signed bundle `next` continues this one in each of `layers`, and both fit one bundle.
+    pub fn can_merge(&self, next: &Self, layers: LayerSet) -> bool {
+        let (end_counts, start_counts) = (self.get_frame_counts(), next.get_preceding_counts());
+        let is_continuous = |index: usize| !layers.contains(index as u8) || end_counts[index] == start_counts[index];
+        let get_length = |bundle: &Self| bundle.frames.iter().map(|frame| frame.ciphertext.len()).sum::<usize>();
+        next.signature.is_some()
+            && next.incarnation == self.incarnation
+            && next.layers.len() >= self.layers.len()
+            && (0..MAX_LAYER_COUNT).all(is_continuous)
+            && self.frames.len() + next.frames.len() <= MAX_BUNDLE_FRAME_COUNT
+            && get_length(self) + get_length(next) <= MAX_FRAME_LENGTH
+    }
+
+    /// Becomes `next`, preceded by this bundle's frames of `layers`. Call it only if [`can_merge`](Self::can_merge).
+    pub fn merge(&mut self, mut next: Self, layers: LayerSet) {
+        for (index, (earlier, later)) in (0..).zip(self.layers.iter().zip(&mut next.layers)) {
+            if layers.contains(index) {
+                later.hash = earlier.hash;
+            }
+        }
+        next.merged_count = u32::try_from(next.sequence.saturating_sub(self.get_first_sequence())).unwrap_or(u32::MAX);
+        self.frames.retain(|frame| layers.contains(frame.header.layer));
+        self.frames.append(&mut next.frames);
+        *self = Self { frames: std::mem::take(&mut self.frames), ..next };
+    }
+
+    /// Signs the bundle with the incarnation's `identity`. Returns the layers with the hashes after its frames.
+    pub fn sign(&mut self, stream: &StreamId, identity: &Identity) -> Vec<Layer> {
+        let final_layers = self.compute_final_layers(stream);
+        self.signature = Some(identity.sign(SIGNATURE_CONTEXT, &[&self.encode_signed_fields(stream, &final_layers)]));
+        final_layers
+    }
+
+    /// Returns whether `key` signed this bundle, and so each of its frames, for `stream`.
+    #[must_use]
+    pub fn verify(&self, stream: &StreamId, key: &VerifyingKey) -> bool {
+        let Some(signature) = &self.signature else { return false };
+        self.frames.iter().all(|frame| usize::from(frame.header.layer) < self.layers.len())
+            && key.verify(
+                SIGNATURE_CONTEXT,
+                &[&self.encode_signed_fields(stream, &self.compute_final_layers(stream))],
+                signature,
+            )
+    }
+
+    fn compute_final_layers(&self, stream: &StreamId) -> Vec<Layer> {
+        let mut layers = self.layers.clone();
+        self.frames.iter().for_each(|frame| extend_chain(&mut layers, stream, self.incarnation, frame));
+        layers
+    }
+
+    fn encode_signed_fields(&self, stream: &StreamId, final_layers: &[Layer]) -> Vec<u8> {
+        let Self { incarnation, sequence, generation, heartbeat, extensions, .. } = self;
+        codec::encode(&(stream, incarnation, sequence, generation, heartbeat, extensions, final_layers))
+    }
+}
+
+/// Adds `frame` to the hash chain of its layer, if `layers` has that layer.
+fn extend_chain(layers: &mut [Layer], stream: &StreamId, incarnation: u64, frame: &SealedFrame<'_>) {
+    if let Some(layer) = layers.get_mut(usize::from(frame.header.layer)) {
+        let metadata = frame.header.encode_metadata(stream, incarnation);
+        layer.hash = hash_parts("blindrelay frame", &[&layer.hash, &metadata, frame.ciphertext]);
+    }
+}
+
+/// Decodes a list of at most `max_count` items, and returns it with the remaining bytes.
+fn decode_list<'a, T: Deserialize<'a>>(bytes: &'a [u8], max_count: usize) -> Result<(Vec<T>, &'a [u8]), DecodeError> {
+    let (count, mut remainder) = codec::decode_prefix::<usize>(bytes)?;
+    if count > max_count {
+        return Err(DecodeError);
+    }
+    let mut items = Vec::with_capacity(count);
+    for _ in 0..count {
+        let (item, tail) = codec::decode_prefix(remainder)?;
+        items.push(item);
+        remainder = tail;
+    }
+    Ok((items, remainder))
+}
