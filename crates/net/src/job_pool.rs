@@ -1,6 +1,6 @@
 //! Threads for computation, such as handshakes, that must not delay a node's thread.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -53,11 +53,15 @@ impl<R: Send + 'static> JobPool<R> {
             && let Some(task) = take_job()
         {
             self.pending_count += 1;
-            // If a thread cannot start, the next job tries again.
+            // If a thread cannot start, as under a container's process limit, the next job tries again.
             if self.thread_count < self.pending_count.min(self.max_thread_count) && self.spawn_thread().is_ok() {
                 self.thread_count += 1;
             }
-            self.task_sender.send(task).expect("the pool holds the receiver");
+            if self.thread_count > 0 {
+                self.task_sender.send(task).expect("the pool holds the receiver");
+            } else {
+                run_task(task, &self.result_sender, self.waker.as_ref());
+            }
         }
     }
 
@@ -74,11 +78,34 @@ impl<R: Send + 'static> JobPool<R> {
         // The closure releases the lock before the task runs.
         let receive_task = move || tasks.lock().ok()?.recv().ok();
         thread::Builder::new().name("blindrelay-job".into()).spawn(move || {
-            while receive_task().is_some_and(|task| results.send(catch_unwind(AssertUnwindSafe(task)).ok()).is_ok()) {
-                if let Some(waker) = &waker {
-                    waker.wake();
+            while let Some(task) = receive_task() {
+                if !run_task(task, &results, waker.as_ref()) {
+                    return;
                 }
             }
         })
     }
+}
+
+/// Returns false if the pool no longer exists.
+fn run_task<R>(task: Task<R>, results: &Sender<Option<R>>, waker: Option<&Waker>) -> bool {
+    let is_delivered = results.send(catch_unwind(AssertUnwindSafe(task)).ok()).is_ok();
+    waker.inspect(|waker| waker.wake());
+    is_delivered
+}
+
+/// Returns `function` of each of `items`, in order. It uses a thread for each core, or as many as the system allows.
+pub fn map_in_parallel<T: Sync, R: Send>(items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    let map_chunk = |chunk: &[T]| chunk.iter().map(&function).collect::<Vec<_>>();
+    thread::scope(|scope| {
+        let chunks = items.chunks(items.len().div_ceil(core_count).max(1));
+        let threads: Vec<_> =
+            chunks.map(|chunk| (chunk, thread::Builder::new().spawn_scoped(scope, || map_chunk(chunk)))).collect();
+        let results = threads.into_iter().flat_map(|(chunk, thread)| match thread {
+            Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+            Err(_) => map_chunk(chunk),
+        });
+        results.collect()
+    })
 }

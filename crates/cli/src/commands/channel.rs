@@ -41,7 +41,7 @@ impl ChannelCommand {
                 create_channel(ManifestFile::load(manifest)?.organization, &name)?;
                 let path = get_list_path(&name);
                 let text = format!("Created the channel {name}; its subscriber list is {path:?}.");
-                Ok(context.output.print_result(json!({ "channel": name, "path": path }), text)?)
+                Ok(context.output.print_result(json!({ "channel": name, "path": path.to_string_lossy() }), text)?)
             }
             Self::List => {
                 let (mut values, mut rows) = (Vec::new(), Vec::new());

@@ -93,7 +93,9 @@ fn run_create(context: &Context, options: CreateOptions) -> Result<()> {
     let expiry = format_time(create_credential(&mut authority, request, &options.encryption)?.credential().expiry);
     let (role, path) = (get_role_name(role), get_credential_path(&name));
     let text = format!("Wrote the {role} credential {path:?}, valid until {expiry}.");
-    Ok(context.output.print_result(json!({ "name": name, "role": role, "path": path, "expiry": expiry }), text)?)
+    Ok(context
+        .output
+        .print_result(json!({ "name": name, "role": role, "path": path.to_string_lossy(), "expiry": expiry }), text)?)
 }
 
 fn resolve_role(key: &OrganizationKey, role: RoleName, channel_name: Option<&str>) -> Result<Role> {

@@ -49,6 +49,8 @@ impl SecretDestination {
                 .print_result(json!({ "name": name, "expiry": expiry, kind: *self.text }), &*self.text)?);
         };
         let text = format!("Wrote the {kind} for {name} to {path:?}, valid until {expiry}.");
-        Ok(context.output.print_result(json!({ "name": name, "expiry": expiry, "path": path }), text)?)
+        Ok(context
+            .output
+            .print_result(json!({ "name": name, "expiry": expiry, "path": path.to_string_lossy() }), text)?)
     }
 }

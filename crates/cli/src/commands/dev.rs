@@ -114,7 +114,8 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
 
 fn print_commands(context: &Context, directory: &Path, relay_count: usize) -> Result<()> {
     // A relative path to the binary would not work from another directory.
-    let program = std::env::args().next().filter(|name| !name.contains('/'));
+    let program =
+        std::env::args_os().next().and_then(|name| name.into_string().ok()).filter(|name| !name.contains('/'));
     let program = program.map_or_else(|| std::env::current_exe().map(|path| path.display().to_string()), Ok)?;
     let prefix = shlex::try_join([&*program, "-C", &directory.to_string_lossy()])?;
     let removal = format!("subscriber remove {SUBSCRIBER_NAME} --channel {CHANNEL_NAME}");
@@ -134,5 +135,5 @@ fn print_commands(context: &Context, directory: &Path, relay_count: usize) -> Re
         commands.extend([first, second]);
     }
     text += "\nCtrl-C stops the cluster and deletes its directory.";
-    Ok(context.output.print_result(json!({ "directory": directory, "commands": commands }), text)?)
+    Ok(context.output.print_result(json!({ "directory": directory.to_string_lossy(), "commands": commands }), text)?)
 }

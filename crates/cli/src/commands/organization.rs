@@ -30,7 +30,9 @@ impl OrganizationCommand {
         let Self::Create { output, encryption } = self;
         let organization = create_organization(&output, &encryption)?.public_key().to_string();
         let text = format!("Created the organization {organization} in {output:?}.");
-        Ok(context.output.print_result(json!({ "organization": organization, "path": output }), text)?)
+        Ok(context
+            .output
+            .print_result(json!({ "organization": organization, "path": output.to_string_lossy() }), text)?)
     }
 }
 

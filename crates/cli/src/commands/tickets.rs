@@ -3,8 +3,8 @@
 use anyhow::{Context as _, Result};
 use blindrelay_client::admin::{Admin, Subscriber};
 use blindrelay_client::store::{DirectoryLock, Record, StagedFile, SubscriberEntry, SubscriberList, TicketFile};
+use blindrelay_net::job_pool::map_in_parallel;
 use blindrelay_proto::UnixTime;
-use rayon::prelude::*;
 use serde_json::json;
 use zeroize::Zeroizing;
 
@@ -116,7 +116,7 @@ pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Re
     let progress = context.output.create_progress_bar("Issuing tickets", subscribers.len());
     for batch in subscribers.chunks(BATCH_SIZE) {
         let tickets = issuer.issue_tickets(batch.to_vec()).await?;
-        let texts: Vec<_> = tickets.par_iter().map(TicketFile::to_text).collect();
+        let texts = map_in_parallel(&tickets, TicketFile::to_text);
         file.append(&format_rows(batch, &texts)?)?;
         progress.inc(batch.len() as u64);
     }

@@ -1,15 +1,17 @@
 //! The commands in ordinary environments: unread and non-blocking pipes, stalled HTTP clients, bursty encoders.
 
+use std::ffi::OsString;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use blindrelay_net::process::{Signal, kill_on_parent_death, send_signal};
 
-use crate::support::{BINARY, Cluster, Port, wait_until};
+use crate::support::{BINARY, Cluster, Port, Process, wait_until};
 
 /// A child with standard streams of the test's choice. It is killed when dropped.
 struct RawProcess(Child);
@@ -152,7 +154,7 @@ fn udp_output_counts_an_oversized_frame_and_continues() {
     let mut publisher = cluster.start_publisher("--input -");
     let viewer = cluster.start_viewer("ada", &format!("--output udp://{}", player.local_addr().unwrap()));
     let mut buffer = [0; 16];
-    let mut wait_for_datagram = |publisher: &mut crate::support::Process, payload: &[u8; 5]| {
+    let mut wait_for_datagram = |publisher: &mut Process, payload: &[u8; 5]| {
         let has_arrived = || {
             publisher.write_stdin(&[&[0, 0, 0, 5], &payload[..]].concat());
             std::iter::from_fn(|| player.recv(&mut buffer).ok().map(|_| buffer.starts_with(payload)))
@@ -183,4 +185,40 @@ fn udp_input_reports_every_datagram_that_overflows() {
     let is_complete = || fields.iter().map(|field| publisher.get_progress(field)).sum::<u64>() == DATAGRAM_COUNT;
     wait_until(is_complete, || publisher.get_stderr());
     publisher.wait_for_stderr("overflowed the receive buffer");
+}
+
+#[test]
+fn file_names_need_not_be_utf_8_or_short() {
+    let cluster = Cluster::start(1, 1);
+    let commands = [
+        "organization create",
+        "key create",
+        "subscriber add ada@example.org --channel news --reissue",
+        "invite create",
+    ];
+    for (stem_index, stem) in [&b"caf\xe9"[..], b"two\nlines", &[b'x'; 250]].into_iter().enumerate() {
+        for (index, arguments) in commands.into_iter().enumerate() {
+            let name = OsString::from_vec([stem, index.to_string().as_bytes()].concat());
+            let mut command = cluster.create_command(BINARY, arguments);
+            match arguments {
+                "key create" => command.arg("--json"),
+                "invite create" => command.args([&format!("source-{stem_index}"), "--json", "--output"]),
+                _ => command.args(["--json", "--output"]),
+            };
+            Process::spawn(command.arg(&name)).assert_exit(0);
+            assert!(cluster.get_path("").join(name).exists());
+        }
+    }
+}
+
+/// An address-space limit refuses a thread as a container's process limit does, and also applies to root.
+#[test]
+fn import_works_when_few_threads_can_start() {
+    let cluster = Cluster::start(1, 1);
+    cluster
+        .write_file("members.csv", (0..200).map(|index| format!("member-{index}@example.org\n")).collect::<String>());
+    let script = "ulimit -v 8000000 && exec \"$0\" subscriber import members.csv --channel news --output tickets.csv";
+    let mut command = cluster.create_command("sh", "-c");
+    Process::spawn(command.args([script, BINARY]).env("RUST_MIN_STACK", "2000000000")).assert_exit(0);
+    assert_eq!(cluster.read_file("tickets.csv").lines().count(), 201);
 }

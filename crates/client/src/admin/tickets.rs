@@ -1,10 +1,10 @@
 //! Generates subscribers' keys and signs their tickets.
 
+use blindrelay_net::job_pool::map_in_parallel;
 use blindrelay_proto::{
     Bootstrap, Entropy, Identity, PublicIdentity, Serial, Signer, StreamId, SubscriberId, Ticket, TicketFile, Trust,
     UnixTime,
 };
-use rayon::prelude::*;
 use tokio::sync::oneshot;
 
 use crate::Error;
@@ -28,13 +28,13 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    /// Signs on the global thread pool, without blocking the caller's executor.
+    /// Signs on other threads, without blocking the caller's executor.
     pub async fn sign_tickets(self) -> Result<Vec<TicketFile>, Error> {
         let (sender, receiver) = oneshot::channel();
-        rayon::spawn(move || {
-            let tickets = self.entries.par_iter().map(|&((id, serial), key)| self.sign_ticket(id, serial, key));
-            drop(sender.send(tickets.collect()));
-        });
+        std::thread::Builder::new().name("blindrelay-sign".into()).spawn(move || {
+            let tickets = map_in_parallel(&self.entries, |&((id, serial), key)| self.sign_ticket(id, serial, key));
+            drop(sender.send(tickets));
+        })?;
         receiver.await.map_err(|_| Error::Closed)
     }
 

@@ -87,7 +87,7 @@ fn decode_file(path: &Path) -> Result<(Zeroizing<String>, bool), FileError> {
 fn read_bytes(path: &Path) -> io::Result<Zeroizing<Vec<u8>>> {
     let create_size_error = || io::Error::new(io::ErrorKind::FileTooLarge, "it exceeds the limit of 256 MiB");
     let (reader, length): (Box<dyn Read>, u64) = if path == Path::new("-") {
-        (Box::new(io::stdin()), 0)
+        (Box::new(blindrelay_net::Blocking(io::stdin())), 0)
     } else {
         let file = File::open(path)?;
         let length = file.metadata()?.len();
