@@ -6,6 +6,7 @@ mod aes_gcm;
 mod ed25519;
 mod hash;
 mod key_wrap;
+mod link_cipher;
 #[cfg(feature = "passphrase")]
 mod passphrase;
 mod x25519;
@@ -14,6 +15,7 @@ pub use aes_gcm::{AesGcmKey, NONCE_LENGTH, Nonce, TAG_LENGTH, Tag};
 pub use ed25519::{SigningKey, verify_signature};
 pub use hash::{HashAlgorithm, HmacKey, Sha256, derive_hkdf, is_equal_in_constant_time};
 pub use key_wrap::{unwrap_key, wrap_key};
+pub use link_cipher::{LinkCipher, LinkKey};
 #[cfg(feature = "passphrase")]
 pub use passphrase::derive_passphrase_key;
 pub use x25519::AgreementKey;

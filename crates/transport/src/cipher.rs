@@ -1,8 +1,9 @@
-//! Encryption of data packets: AES-128-GCM with explicit counters and a replay window.
+//! Encryption of data packets: the negotiated cipher with explicit counters and a replay window.
 
-use blindrelay_crypto::AesGcmKey;
+use blindrelay_crypto::{LinkCipher, LinkKey, Nonce};
 use blindrelay_proto::identity::derive_secret;
-use blindrelay_proto::noise::encode_nonce;
+use blindrelay_proto::noise::SessionSecrets;
+use zeroize::Zeroizing;
 
 use crate::DropReason;
 use crate::packet::{ConnectionId, DATA_HEADER_LENGTH, PREFIX_LENGTH, PacketType, TAG_LENGTH, encode_prefix};
@@ -11,20 +12,52 @@ const WINDOW_WORD_COUNT: usize = 16;
 /// One word of the ring is being reused, so it does not count.
 const WINDOW_LENGTH: u32 = (WINDOW_WORD_COUNT as u32 - 1) * 64;
 
-fn derive_key(secret: &[u8; 32]) -> AesGcmKey {
-    AesGcmKey::new(&*derive_secret::<16>(secret, "blindrelay link key"))
+/// The secret of one direction of a link, and the cipher that it is for.
+pub struct DirectionSecret {
+    cipher: LinkCipher,
+    secret: Zeroizing<[u8; 32]>,
+}
+
+impl DirectionSecret {
+    fn derive_key(&self) -> LinkKey {
+        LinkKey::new(self.cipher, derive_secret(&*self.secret, "blindrelay link key"))
+    }
+}
+
+/// The result of a link handshake.
+pub struct LinkSecrets {
+    pub sending: DirectionSecret,
+    pub receiving: DirectionSecret,
+    pub transcript_hash: [u8; 32],
+}
+
+impl LinkSecrets {
+    pub fn new(cipher: LinkCipher, secrets: SessionSecrets) -> Self {
+        Self {
+            sending: DirectionSecret { cipher, secret: secrets.sending },
+            receiving: DirectionSecret { cipher, secret: secrets.receiving },
+            transcript_hash: secrets.transcript_hash,
+        }
+    }
+}
+
+/// Extends `header` with zeros. It contains the counter, so it is unique, and as the nonce it is authenticated.
+fn encode_nonce(header: &[u8]) -> Nonce {
+    let mut nonce = Nonce::default();
+    nonce[..DATA_HEADER_LENGTH].copy_from_slice(header);
+    nonce
 }
 
 /// The sending key. It owns its counter and cannot be copied (I2).
 pub struct PacketSealer {
-    key: AesGcmKey,
+    key: LinkKey,
     prefix: [u8; PREFIX_LENGTH],
     next_counter: u32,
 }
 
 impl PacketSealer {
-    pub fn new(secret: &[u8; 32], receiver: ConnectionId) -> Self {
-        Self { key: derive_key(secret), prefix: encode_prefix(PacketType::Data, receiver), next_counter: 0 }
+    pub fn new(secret: &DirectionSecret, receiver: ConnectionId) -> Self {
+        Self { key: secret.derive_key(), prefix: encode_prefix(PacketType::Data, receiver), next_counter: 0 }
     }
 
     /// Returns whether the link must close. The margin covers all that a link sends before it checks again.
@@ -45,21 +78,21 @@ impl PacketSealer {
             length += part.len();
         }
         let (plaintext, tag) = remainder.split_at_mut(length);
-        tag.copy_from_slice(&self.key.seal_in_place(encode_nonce(counter.into()), header, plaintext));
+        tag.copy_from_slice(&self.key.seal_in_place(encode_nonce(header), plaintext));
     }
 }
 
 /// The receiving key and the counters that it has accepted.
 pub struct PacketOpener {
-    key: AesGcmKey,
+    key: LinkKey,
     highest_counter: u32,
     /// A ring of bits, indexed by counter.
     window: [u64; WINDOW_WORD_COUNT],
 }
 
 impl PacketOpener {
-    pub fn new(secret: &[u8; 32]) -> Self {
-        Self { key: derive_key(secret), highest_counter: 0, window: [0; WINDOW_WORD_COUNT] }
+    pub fn new(secret: &DirectionSecret) -> Self {
+        Self { key: secret.derive_key(), highest_counter: 0, window: [0; WINDOW_WORD_COUNT] }
     }
 
     /// Decrypts `datagram` in place, and returns its counter and plaintext. Each counter is accepted once.
@@ -79,7 +112,7 @@ impl PacketOpener {
         }
         let plaintext = self
             .key
-            .open_in_place(encode_nonce(counter.into()), header, ciphertext)
+            .open_in_place(encode_nonce(header), ciphertext)
             .map_err(|_| DropReason::UnauthenticatedDatagram)?;
         for reused_index in ((self.highest_counter / 64) as usize + 1..=word_index).take(WINDOW_WORD_COUNT) {
             self.window[reused_index % WINDOW_WORD_COUNT] = 0;
@@ -94,8 +127,12 @@ impl PacketOpener {
 mod tests {
     use super::*;
 
+    fn create_secret() -> DirectionSecret {
+        DirectionSecret { cipher: LinkCipher::detect_fastest(), secret: Zeroizing::new([7; 32]) }
+    }
+
     fn seal_datagrams(count: usize) -> Vec<Vec<u8>> {
-        let mut sealer = PacketSealer::new(&[7; 32], ConnectionId::default());
+        let mut sealer = PacketSealer::new(&create_secret(), ConnectionId::default());
         let seal_datagram = |_| {
             let mut datagram = vec![0; DATA_HEADER_LENGTH + 3 + TAG_LENGTH];
             sealer.seal(&[b"a", b"bc"], &mut datagram);
@@ -107,7 +144,7 @@ mod tests {
     #[test]
     fn accepts_each_counter_once_within_the_window() {
         let datagrams = seal_datagrams(3000);
-        let mut opener = PacketOpener::new(&[7; 32]);
+        let mut opener = PacketOpener::new(&create_secret());
         let mut open =
             |index: usize| opener.open(&mut datagrams[index].clone()).map(|(_, plaintext)| plaintext.to_vec());
         for index in [0, 5, 3, 1029, 1027, 100, 2999] {
@@ -120,7 +157,7 @@ mod tests {
     #[test]
     fn altered_datagram_does_not_consume_its_counter() {
         let datagram = seal_datagrams(1).remove(0);
-        let mut opener = PacketOpener::new(&[7; 32]);
+        let mut opener = PacketOpener::new(&create_secret());
         for index in 0..datagram.len() {
             let mut altered = datagram.clone();
             altered[index] ^= 0x40;

@@ -21,6 +21,7 @@ mod tap;
 pub use backoff::Backoff;
 pub use endpoint::{Endpoint, EndpointConfig, Event, LinkId};
 pub use flow::{Batch, Flow, MediaProfile};
+pub use handshake::MAX_ANSWER_LENGTH;
 pub use link::LinkStatus;
 pub use rate_limit::RateLimit;
 pub use tap::Tap;
@@ -36,6 +37,9 @@ pub const MAX_DATAGRAM_PAYLOAD_LENGTH: usize = 1100;
 enum DropReason {
     MalformedDatagram,
     UnsupportedVersion,
+    /// Version 1 has no message that could tell the initiator why it gets no answer.
+    #[strum(serialize = "version_1_handshake")]
+    Version1Handshake,
     UnknownConnection,
     UnauthenticatedDatagram,
     ReplayedDatagram,

@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Backoff, Flow};
 
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;
 pub const TAG_LENGTH: usize = 16;
 /// Packet type and connection ID.
 pub const PREFIX_LENGTH: usize = 6;
-/// The prefix and the counter. It is the associated data of a data packet.
+/// The prefix and the counter. It is the nonce of a data packet.
 pub const DATA_HEADER_LENGTH: usize = PREFIX_LENGTH + 4;
 /// Timestamp and flags, at the start of the plaintext.
 pub const PREAMBLE_LENGTH: usize = 3;
@@ -26,6 +26,7 @@ pub enum PacketType {
     Response = 2,
     Cookie = 3,
     Data = 4,
+    VersionRefusal = 5,
 }
 
 /// Selects a link at the receiver, whatever address the packet came from.

@@ -1,9 +1,9 @@
 //! Two endpoints exchange messages on all flows over a lossy link.
 
-use blindrelay_crypto::AesGcmKey;
+use blindrelay_crypto::{LinkCipher, LinkKey};
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::identity::derive_secret;
-use blindrelay_proto::noise::{Handshake, Pattern, encode_nonce};
+use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{Bundle, Entropy, Node, Now, Track};
 use blindrelay_session::Fanout;
 use blindrelay_session::message::Start;
@@ -122,7 +122,7 @@ pub fn run_with_edited_datagrams(mutator: &Mutator) -> bool {
 }
 
 /// Returns the key of each direction, by repeating the client's handshake with the client's entropy.
-fn recover_keys(initiation: &[u8], response: &[u8]) -> [AesGcmKey; 2] {
+fn recover_keys(initiation: &[u8], response: &[u8]) -> [LinkKey; 2] {
     let mut entropy = Entropy::from_seed(CLIENT_SEED);
     // An endpoint's first random value is its first link serial.
     entropy.generate_u64();
@@ -130,11 +130,13 @@ fn recover_keys(initiation: &[u8], response: &[u8]) -> [AesGcmKey; 2] {
     let pattern = Pattern::NkInitiator { responder: &FIXTURE.relays[0].1.key, psk: None };
     let mut handshake =
         Handshake::new(pattern, &[b"blindrelay link", version_and_connection_id].concat(), &mut entropy);
-    handshake.write_message(&[]).unwrap();
+    let cipher = LinkCipher::detect_fastest();
+    // The feature bits, and an empty request.
+    handshake.write_message(&[u8::from(cipher != LinkCipher::AesGcm), 0]).unwrap();
     handshake.read_message(&response[PREFIX_LENGTH..]).expect("recover_keys repeats the client's handshake");
     let secrets = handshake.split();
     [secrets.sending, secrets.receiving]
-        .map(|secret| AesGcmKey::new(&*derive_secret::<16>(&*secret, "blindrelay link key")))
+        .map(|secret| LinkKey::new(cipher, derive_secret(&*secret, "blindrelay link key")))
 }
 
 /// Edits the counter and plaintext of data packets and encrypts them again, as a hostile peer can.
@@ -150,12 +152,12 @@ pub fn run_with_edited_plaintext(mutator: &Mutator) -> bool {
         let key = &keys[sender_index];
         let (header, ciphertext) = datagram.split_at_mut(DATA_HEADER_LENGTH);
         let (prefix, counter) = header.split_last_chunk::<4>().unwrap();
-        let to_nonce = |counter: &[u8; 4]| encode_nonce(u32::from_be_bytes(*counter).into());
-        let plaintext = key.open_in_place(to_nonce(counter), header, ciphertext).unwrap();
+        let to_nonce = |counter: &[u8; 4]| [prefix, counter, &[0; 2]].concat().try_into().unwrap();
+        let plaintext = key.open_in_place(to_nonce(counter), ciphertext).unwrap();
         let seal_packet = |edited: Vec<u8>| {
             let (counter, plaintext) = edited.split_first_chunk()?;
             let (header, mut body) = ([prefix, counter].concat(), plaintext.to_vec());
-            let tag = key.seal_in_place(to_nonce(counter), &header, &mut body);
+            let tag = key.seal_in_place(to_nonce(counter), &mut body);
             body.extend(tag);
             Some([header, body].concat())
         };

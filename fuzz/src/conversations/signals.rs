@@ -104,7 +104,8 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
     sender.set_key_log(keys.clone());
     let mut viewers = [0, 1].map(|index| {
         let access = FIXTURE.viewers[index].clone();
-        let mut receiver = BroadcastReceiver::new(start, access.ticket, access.identity, FIXTURE.trust.clone(), None, entropy.fork());
+        let mut receiver =
+            BroadcastReceiver::new(start, access.ticket, access.identity, FIXTURE.trust.clone(), None, entropy.fork());
         receiver.set_key_log(keys.clone());
         receiver.handle_announcement(start, &FIXTURE.publisher.sign(sender.header())).unwrap();
         Viewer { receiver, checker: FrameChecker::default(), is_refused: false }

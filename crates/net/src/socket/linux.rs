@@ -70,6 +70,7 @@ pub(super) fn configure_socket(socket: &UdpSocket) -> Offload {
     // This mode sets "don't fragment", for which the kernel generates no IP ID, and ignores ICMP reports of a lower
     // path MTU, which anyone can forge. A failure costs only speed.
     let _ = set_option(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE);
+    let _ = set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, &libc::IPV6_PMTUDISC_PROBE);
     // Kernels before 4.18 ignore the control message and would send a whole batch as one datagram.
     let has_segmentation = set_option::<c_int>(socket, libc::SOL_UDP, libc::UDP_SEGMENT, &0).is_ok();
     Offload { has_segmentation, has_receive: false }
@@ -176,12 +177,12 @@ impl Socket {
         OutgoingMessage { transmit, address: self.map_destination(transmit.destination).into(), vector, control }
     }
 
-    /// Returns whether the kernel accepted any message as it is.
+    /// Returns whether the kernel accepted every message as it is.
     fn send_messages(&mut self, messages: &[OutgoingMessage<'_>], wait: &mut SendWait) -> bool {
         let mut headers = SmallVec::<[libc::mmsghdr; SEND_BATCH_SIZE]>::new();
         headers.extend(messages.iter().map(build_send_header));
         let mut index = 0;
-        let mut is_any_sent = false;
+        let mut is_all_sent = true;
         while index < headers.len() {
             let pending = &mut headers[index..];
             // SAFETY: the headers point into `messages` and the outbox, which outlive the call. The kernel writes only
@@ -189,18 +190,16 @@ impl Socket {
             let result = unsafe { libc::sendmmsg(self.as_raw_fd(), pending.as_mut_ptr(), pending.len() as _, 0) };
             // The call stops at the first message that fails, and reports the error only if that is the first of all.
             match check_result(result) {
-                Ok(sent_count) => {
-                    index += sent_count.max(1);
-                    is_any_sent = true;
-                }
+                Ok(sent_count) => index += sent_count.max(1),
                 Err(error) if wait.prepare_retry(&self.socket, &error) => {}
                 Err(error) => {
                     self.handle_send_error(messages[index].transmit, &error, wait);
                     index += 1;
+                    is_all_sent = false;
                 }
             }
         }
-        is_any_sent
+        is_all_sent
     }
 
     fn handle_send_error(&mut self, transmit: Transmit<'_>, error: &io::Error, wait: &mut SendWait) {
@@ -212,7 +211,7 @@ impl Socket {
             }
             return self.count_send_error(error, datagram_count);
         }
-        // A bad destination, such as port 0, also gives EINVAL. Offload is the cause only if a plain send succeeds.
+        // Port 0 or a segment above the MTU also gives EINVAL. Offload is the cause only if the plain sends succeed.
         let messages: Vec<_> =
             transmit.datagrams().map(|contents| self.prepare_message(Transmit { contents, ..transmit })).collect();
         if self.send_messages(&messages, wait) && self.offload.has_segmentation {

@@ -77,6 +77,7 @@ pub struct Endpoint {
     config: EndpointConfig,
     entropy: Entropy,
     responder: Option<Responder>,
+    peer_versions: Option<std::ops::RangeInclusive<u8>>,
     slots: Slab<Slot>,
     next_serial: u64,
     /// Links with new input or output.
@@ -98,6 +99,7 @@ impl Endpoint {
             next_serial: entropy.generate_u64() >> 40,
             config,
             entropy,
+            peer_versions: None,
             slots: Slab::new(),
             ready: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -112,8 +114,14 @@ impl Endpoint {
     /// Starts a link to `contact`, whose worker `steering` selects. [`Event::Connected`] follows, or
     /// [`Event::Closed`] after 5 s. Messages can be sent once it is connected.
     pub fn connect(&mut self, now: Instant, contact: Contact, steering: u8) -> LinkId {
+        self.connect_with_request(now, contact, steering, &[])
+    }
+
+    /// Like [`connect`](Self::connect), with a short `request` in the first message, where it has no forward secrecy.
+    /// If the response has an answer, an [`Event::Datagram`] with it directly follows [`Event::Connected`].
+    pub fn connect_with_request(&mut self, now: Instant, contact: Contact, steering: u8, request: &[u8]) -> LinkId {
         let local_id = self.get_vacant_connection_id();
-        let initiator = Initiator::new(now, contact, steering, local_id, &mut self.entropy);
+        let initiator = Initiator::new(now, contact, steering, local_id, request, &mut self.entropy);
         self.insert_link(State::Connecting(Box::new(initiator)))
     }
 
@@ -428,10 +436,7 @@ fn find_link_mut(slots: &mut Slab<Slot>, id: LinkId) -> Option<&mut Link> {
 
 impl Node for Endpoint {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.output.now = now.instant;
-        if let Err(reason) = self.dispatch_datagram(now.instant, source, datagram) {
-            self.counters.increment(reason);
-        }
+        self.handle_datagram_with_answer(now.instant, source, datagram, &mut |_| Vec::new());
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {

@@ -1,28 +1,39 @@
 //! Demultiplexing: passes each datagram to the responder, an unfinished handshake or a link.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 
 use super::{Endpoint, Event, INDEX_BIT_COUNT, LinkId, State};
 use crate::DropReason;
-use crate::handshake::Verdict;
+use crate::handshake::{Verdict, decode_version_refusal};
 use crate::link::Delivery;
 use crate::packet::{PREFIX_LENGTH, PacketType, decode_prefix};
 
 const MAX_QUEUED_REPLY_COUNT: usize = 4096;
 
 impl Endpoint {
-    fn handle_initiation(&mut self, now: Instant, source: SocketAddr, body: &[u8]) -> Result<(), DropReason> {
+    fn handle_initiation(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        body: &[u8],
+        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
+    ) -> Result<(), DropReason> {
         let has_room = self.slots.len() < self.config.max_link_count.min(1 << (INDEX_BIT_COUNT - 1));
         let local_id = has_room.then(|| self.get_vacant_connection_id());
         let responder = self.responder.as_mut().ok_or(DropReason::UnexpectedHandshake)?;
         if self.replies.len() >= MAX_QUEUED_REPLY_COUNT {
             return Err(DropReason::SendQueueFull);
         }
-        let reply = match responder.handle_initiation(now, source, body, local_id, &mut self.entropy)? {
+        let reply = match responder.handle_initiation(now, source, body, local_id, answer_request, &mut self.entropy)? {
             Verdict::Reply(reply) => reply,
+            Verdict::RefuseVersion(reply) => {
+                self.counters.increment(DropReason::UnsupportedVersion);
+                reply
+            }
             Verdict::Accept(reply, link) => {
                 self.insert_link(State::Responded(link));
                 reply
@@ -32,17 +43,41 @@ impl Endpoint {
         Ok(())
     }
 
-    pub(super) fn dispatch_datagram(
+    /// Like `handle_datagram`. If `datagram` starts a handshake with a [request](Self::connect_with_request), the response
+    /// carries what `answer_request` returns for it, up to [`MAX_ANSWER_LENGTH`](crate::MAX_ANSWER_LENGTH) bytes.
+    ///
+    /// The initiator is anonymous, and has not proved its address.
+    pub fn handle_datagram_with_answer(
         &mut self,
         now: Instant,
         source: SocketAddr,
         datagram: &mut [u8],
+        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
+    ) {
+        self.output.now = now;
+        if let Err(reason) = self.dispatch_datagram(now, source, datagram, answer_request) {
+            self.counters.increment(reason);
+        }
+    }
+
+    /// Returns the protocol versions that a peer named when it refused this one, unless a link has connected since.
+    /// A refusal is not authenticated, so it ends no attempt.
+    pub fn get_peer_versions(&self) -> Option<RangeInclusive<u8>> {
+        self.peer_versions.clone()
+    }
+
+    fn dispatch_datagram(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        datagram: &mut [u8],
+        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
     ) -> Result<(), DropReason> {
         let (packet_type, connection_id) = decode_prefix(datagram)
             .filter(|_| datagram.len() <= MAX_DATAGRAM_LENGTH)
             .ok_or(DropReason::MalformedDatagram)?;
         if packet_type == PacketType::Initiation {
-            return self.handle_initiation(now, source, &datagram[PREFIX_LENGTH..]);
+            return self.handle_initiation(now, source, &datagram[PREFIX_LENGTH..], answer_request);
         }
         let index = LinkId(u32::from_be_bytes(connection_id.token).into()).index();
         let slot = self
@@ -56,8 +91,16 @@ impl Endpoint {
                 initiator.handle_cookie(now, &datagram[PREFIX_LENGTH..])?
             }
             (State::Connecting(initiator), PacketType::Response) => {
-                slot.state = State::Established(Box::new(initiator.handle_response(now, &datagram[PREFIX_LENGTH..])?));
+                let (link, answer) = initiator.handle_response(now, &datagram[PREFIX_LENGTH..])?;
+                slot.state = State::Established(Box::new(link));
+                self.peer_versions = None;
                 self.output.events.push_back(Event::Connected { link: id });
+                if !answer.is_empty() {
+                    self.output.deliver(id, Delivery::Datagram(answer.into()));
+                }
+            }
+            (State::Connecting(_), PacketType::VersionRefusal) => {
+                self.peer_versions = Some(decode_version_refusal(&datagram[PREFIX_LENGTH..])?);
             }
             (State::Responded(_) | State::Established(_), PacketType::Data) => {
                 return self.handle_data(now, source, id, datagram);

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
+use blindrelay_crypto::LinkCipher;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
-use super::{Cookie, Initiation, ResponsePayload, encode_prologue};
+use super::{
+    Cookie, Initiation, InitiationPayload, PADDED_INITIATION_LENGTH, ResponsePayload, encode_prologue, get_features,
+    select_cipher,
+};
 use crate::DropReason;
+use crate::cipher::LinkSecrets;
 use crate::link::Link;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
 
@@ -21,6 +26,7 @@ const MAX_INITIAL_RTT: Duration = Duration::from_millis(600);
 pub(crate) struct Initiator {
     handshake: Handshake,
     noise_message: Vec<u8>,
+    min_length: usize,
     contact: Contact,
     steering: u8,
     local_id: ConnectionId,
@@ -30,14 +36,23 @@ pub(crate) struct Initiator {
 }
 
 impl Initiator {
-    pub fn new(now: Instant, contact: Contact, steering: u8, local_id: ConnectionId, entropy: &mut Entropy) -> Self {
+    pub fn new(
+        now: Instant,
+        contact: Contact,
+        steering: u8,
+        local_id: ConnectionId,
+        request: &[u8],
+        entropy: &mut Entropy,
+    ) -> Self {
         let pattern = Pattern::NkInitiator { responder: &contact.key, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(local_id), entropy);
+        let payload = InitiationPayload { features: get_features(LinkCipher::detect_fastest()), request };
         // An invalid key in `contact` leaves the message empty, and the attempt times out.
-        let noise_message = handshake.write_message(&[]).unwrap_or_default();
+        let noise_message = handshake.write_message(&codec::encode(&payload)).unwrap_or_default();
         Self {
             handshake,
             noise_message,
+            min_length: if request.is_empty() { 0 } else { PADDED_INITIATION_LENGTH },
             contact,
             steering,
             local_id,
@@ -63,6 +78,7 @@ impl Initiator {
                 cookie: self.cookie,
                 noise_message: &self.noise_message,
             }));
+            datagram.resize(datagram.len().max(self.min_length), 0);
             (0..2).for_each(|_| outbox.push(self.contact.address, &datagram));
             self.next_send = now + (elapsed / 2).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
         }
@@ -77,12 +93,17 @@ impl Initiator {
         Ok(())
     }
 
-    pub fn handle_response(&mut self, now: Instant, body: &[u8]) -> Result<Link, DropReason> {
+    /// Returns the link, and the answer to the request.
+    pub fn handle_response(&mut self, now: Instant, body: &[u8]) -> Result<(Link, Vec<u8>), DropReason> {
         let payload = self.handshake.read_message(body).map_err(|_| DropReason::UnauthenticatedDatagram)?;
-        let payload: ResponsePayload = codec::decode(&payload).map_err(|_| DropReason::MalformedDatagram)?;
+        let payload: ResponsePayload<'_> = codec::decode(&payload).map_err(|_| DropReason::MalformedDatagram)?;
+        let cipher = LinkCipher::from_repr(payload.cipher)
+            .filter(|cipher| select_cipher(get_features(LinkCipher::detect_fastest()), *cipher) == *cipher)
+            .ok_or(DropReason::MalformedDatagram)?;
+        let secrets = LinkSecrets::new(cipher, self.handshake.split());
         let rtt = (now - self.started).min(MAX_INITIAL_RTT);
-        let mut link = Link::new(now, &self.handshake.split(), self.contact.address, payload.responder_id, rtt, true);
+        let mut link = Link::new(now, &secrets, self.contact.address, payload.responder_id, rtt, true);
         link.peer_load = payload.load;
-        Ok(link)
+        Ok((link, payload.answer.to_vec()))
     }
 }

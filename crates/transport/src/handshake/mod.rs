@@ -2,17 +2,34 @@
 
 mod initiator;
 mod responder;
+#[cfg(test)]
+mod tests;
 
+use std::ops::RangeInclusive;
+
+use blindrelay_crypto::LinkCipher;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use initiator::Initiator;
 pub(crate) use responder::{Responder, Verdict};
 
+use crate::DropReason;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION};
+
+/// The longest answer that a handshake response is certain to carry.
+pub const MAX_ANSWER_LENGTH: usize = 520;
+/// A response is at most this many times as long as its initiation, whose source address may be forged.
+const MAX_AMPLIFICATION: usize = 3;
+/// The most bytes of a response that are not its answer.
+const RESPONSE_OVERHEAD: usize = 68;
+/// An initiation with a request is padded to this length, which allows an answer of `MAX_ANSWER_LENGTH`.
+const PADDED_INITIATION_LENGTH: usize = (MAX_ANSWER_LENGTH + RESPONSE_OVERHEAD).div_ceil(MAX_AMPLIFICATION);
+/// The feature bit of an initiator that accepts every variant of AEGIS. A responder ignores bits that it does not know.
+const AEGIS_FEATURE: u32 = 1;
 
 type Cookie = [u8; 16];
 
-/// The body of an initiation packet.
+/// The body of an initiation packet, before its padding. Every version starts with the first two fields.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Initiation<'a> {
     pub version: u8,
@@ -22,11 +39,36 @@ pub(crate) struct Initiation<'a> {
     pub noise_message: &'a [u8],
 }
 
+/// The payload of the first Noise message. It has no forward secrecy, and can be replayed.
+#[derive(Serialize, Deserialize)]
+struct InitiationPayload<'a> {
+    features: u32,
+    request: &'a [u8],
+}
+
 /// The payload of the second Noise message.
 #[derive(Serialize, Deserialize)]
-struct ResponsePayload {
+struct ResponsePayload<'a> {
     responder_id: ConnectionId,
     load: u32,
+    cipher: u8,
+    answer: &'a [u8],
+}
+
+/// Returns the feature bits of an initiator whose fastest cipher is `fastest_cipher`.
+fn get_features(fastest_cipher: LinkCipher) -> u32 {
+    if fastest_cipher == LinkCipher::AesGcm { 0 } else { AEGIS_FEATURE }
+}
+
+/// Selects the responder's `fastest_cipher` if the initiator's `features` allow it, because responders have many links.
+fn select_cipher(features: u32, fastest_cipher: LinkCipher) -> LinkCipher {
+    if features & AEGIS_FEATURE == 0 { LinkCipher::AesGcm } else { fastest_cipher }
+}
+
+/// Returns the protocol versions that the `body` of a version refusal names.
+pub(crate) fn decode_version_refusal(body: &[u8]) -> Result<RangeInclusive<u8>, DropReason> {
+    let [lowest, highest] = *body.first_chunk().ok_or(DropReason::MalformedDatagram)?;
+    Ok(lowest..=highest)
 }
 
 /// Binds the cleartext fields of the initiation to the handshake.

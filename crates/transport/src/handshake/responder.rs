@@ -5,15 +5,19 @@ use std::collections::hash_map::{Entry, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use blindrelay_crypto::{HmacKey, is_equal_in_constant_time};
+use blindrelay_crypto::{HmacKey, LinkCipher, is_equal_in_constant_time};
 use blindrelay_proto::id::truncate;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{Entropy, Identity, Instant, codec};
 use zeroize::Zeroizing;
 
-use super::{Cookie, Initiation, ResponsePayload, encode_prologue};
+use super::{
+    Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, MAX_ANSWER_LENGTH, RESPONSE_OVERHEAD, ResponsePayload,
+    encode_prologue, select_cipher,
+};
+use crate::cipher::LinkSecrets;
 use crate::link::Link;
-use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
+use crate::packet::{ConnectionId, PREFIX_LENGTH, PROTOCOL_VERSION, PacketType, encode_prefix};
 use crate::{DropReason, RateLimit};
 
 /// Handshakes per second. After a burst of one second's worth, such as the viewers of a failed relay,
@@ -35,6 +39,8 @@ pub(crate) enum Verdict {
     Reply(Vec<u8>),
     /// Send this datagram and keep the link.
     Accept(Vec<u8>, Box<Link>),
+    /// Send this datagram, which names the supported versions.
+    RefuseVersion(Vec<u8>),
 }
 
 type InitiationKey = (SocketAddr, [u8; 32]);
@@ -71,19 +77,29 @@ impl Responder {
         source: SocketAddr,
         body: &[u8],
         local_id: Option<ConnectionId>,
+        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
         entropy: &mut Entropy,
     ) -> Result<Verdict, DropReason> {
-        if body.first().is_some_and(|version| *version != PROTOCOL_VERSION) {
-            return Err(DropReason::UnsupportedVersion);
+        let ((version, initiator_id), _): ((u8, _), _) =
+            codec::decode_prefix(body).map_err(|_| DropReason::MalformedDatagram)?;
+        if version == 1 {
+            return Err(DropReason::Version1Handshake);
         }
-        let initiation: Initiation<'_> = codec::decode(body).map_err(|_| DropReason::MalformedDatagram)?;
+        if version != PROTOCOL_VERSION {
+            let prefix = encode_prefix(PacketType::VersionRefusal, initiator_id);
+            return Ok(Verdict::RefuseVersion([&prefix[..], &[PROTOCOL_VERSION, PROTOCOL_VERSION]].concat()));
+        }
+        let (initiation, _padding): (Initiation<'_>, _) =
+            codec::decode_prefix(body).map_err(|_| DropReason::MalformedDatagram)?;
+        let max_response_length = (PREFIX_LENGTH + body.len()) * MAX_AMPLIFICATION;
         let ephemeral_key = initiation.noise_message.first_chunk().ok_or(DropReason::MalformedDatagram)?;
         while let Some((_, key)) = self.response_expiries.pop_front_if(|(expiry, _)| *expiry <= now) {
             self.responses.remove(&key);
         }
         let key = (source, *ephemeral_key);
         if let Entry::Occupied(response) = self.responses.entry(key) {
-            return Ok(Verdict::Reply(response.get().clone()));
+            let response = Some(response.get()).filter(|response| response.len() <= max_response_length);
+            return response.cloned().map(Verdict::Reply).ok_or(DropReason::MalformedDatagram);
         }
         let responder_id = local_id.ok_or(DropReason::LinkLimitReached)?;
         if self.rate_limit.get_usage(now) > 0.5 {
@@ -106,14 +122,23 @@ impl Responder {
 
         let pattern = Pattern::NkResponder { identity: &self.identity, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(initiation.initiator_id), entropy);
-        let noise_message = handshake
-            .read_message(initiation.noise_message)
-            .and_then(|_| handshake.write_message(&codec::encode(&ResponsePayload { responder_id, load: self.load })))
-            .map_err(|_| DropReason::UnauthenticatedDatagram)?;
+        let payload =
+            handshake.read_message(initiation.noise_message).map_err(|_| DropReason::UnauthenticatedDatagram)?;
+        let (payload, _): (InitiationPayload<'_>, _) =
+            codec::decode_prefix(&payload).map_err(|_| DropReason::MalformedDatagram)?;
+        let cipher = select_cipher(payload.features, LinkCipher::detect_fastest());
+        let mut answer = if payload.request.is_empty() { Vec::new() } else { answer_request(payload.request) };
+        if answer.len() > MAX_ANSWER_LENGTH || answer.len() + RESPONSE_OVERHEAD > max_response_length {
+            answer.clear();
+        }
+        let payload = ResponsePayload { responder_id, load: self.load, cipher: cipher as u8, answer: &answer };
+        let noise_message =
+            handshake.write_message(&codec::encode(&payload)).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let response = [&encode_prefix(PacketType::Response, initiation.initiator_id)[..], &noise_message].concat();
         self.responses.insert(key, response.clone());
         self.response_expiries.push_back((now + RESPONSE_LIFETIME, key));
-        let link = Link::new(now, &handshake.split(), source, initiation.initiator_id, INITIAL_RTT, false);
+        let secrets = LinkSecrets::new(cipher, handshake.split());
+        let link = Link::new(now, &secrets, source, initiation.initiator_id, INITIAL_RTT, false);
         Ok(Verdict::Accept(response, Box::new(link)))
     }
 
@@ -137,7 +162,14 @@ fn a_flood_from_few_addresses_leaves_handshakes_for_other_addresses() {
         let mut send_initiation = |cookie| {
             let initiation =
                 Initiation { version: PROTOCOL_VERSION, initiator_id: id, cookie, noise_message: &[0; 32] };
-            responder.handle_initiation(now, source, &codec::encode(&initiation), Some(id), &mut entropy)
+            responder.handle_initiation(
+                now,
+                source,
+                &codec::encode(&initiation),
+                Some(id),
+                &mut |_| Vec::new(),
+                &mut entropy,
+            )
         };
         let result = match send_initiation(Cookie::default()) {
             Ok(Verdict::Reply(reply)) => send_initiation(*reply.last_chunk().unwrap()),

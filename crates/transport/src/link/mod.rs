@@ -8,13 +8,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::noise::SessionSecrets;
 use bytes::Bytes;
 
 pub(crate) use receive::Delivery;
 
 use crate::arrivals::Arrivals;
-use crate::cipher::{PacketOpener, PacketSealer};
+use crate::cipher::{LinkSecrets, PacketOpener, PacketSealer};
 use crate::congestion::CongestionDetector;
 use crate::flow::{Batch, Flow, FlowReceiver, FlowSender, MediaProfile, ReceiveLimits, Urgency};
 use crate::packet::{BodyType, ConnectionId};
@@ -119,7 +118,7 @@ pub(crate) struct Link {
 impl Link {
     pub fn new(
         now: Instant,
-        secrets: &SessionSecrets,
+        secrets: &LinkSecrets,
         address: SocketAddr,
         peer_id: ConnectionId,
         rtt: Duration,

@@ -1,0 +1,65 @@
+use std::net::SocketAddr;
+
+use blindrelay_proto::{Contact, Entropy, Identity, Instant, Outbox};
+
+use super::*;
+use crate::DropReason;
+use crate::packet::PREFIX_LENGTH;
+
+const SOURCE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+
+fn start_handshake(request: &[u8]) -> (Initiator, Responder, Vec<u8>) {
+    let mut entropy = Entropy::from_seed(1);
+    let identity = Identity::generate(&mut entropy);
+    let contact = Contact { address: SOURCE, key: identity.public().exchange };
+    let mut initiator = Initiator::new(Instant::ZERO, contact, 0, ConnectionId::default(), request, &mut entropy);
+    let mut outbox = Outbox::default();
+    initiator.advance(Instant::ZERO, &mut outbox);
+    let initiation = outbox.iter().flat_map(|transmit| transmit.datagrams()).next().unwrap().to_vec();
+    (initiator, Responder::new(identity, &mut entropy), initiation)
+}
+
+fn respond(responder: &mut Responder, initiation: &[u8], answer: &[u8]) -> Result<Vec<u8>, DropReason> {
+    let (body, local_id) = (&initiation[PREFIX_LENGTH..], Some(ConnectionId::default()));
+    let mut answer_request = |request: &[u8]| [request, answer].concat();
+    let verdict = responder.handle_initiation(
+        Instant::ZERO,
+        SOURCE,
+        body,
+        local_id,
+        &mut answer_request,
+        &mut Entropy::from_seed(2),
+    )?;
+    let (Verdict::Reply(reply) | Verdict::Accept(reply, _) | Verdict::RefuseVersion(reply)) = verdict;
+    Ok(reply)
+}
+
+#[test]
+fn aegis_is_selected_only_if_both_ends_have_aes_instructions() {
+    for fastest in (0..).map_while(LinkCipher::from_repr) {
+        assert_eq!(select_cipher(get_features(LinkCipher::AesGcm), fastest), LinkCipher::AesGcm);
+        assert_eq!(select_cipher(get_features(LinkCipher::Aegis128L), fastest), fastest);
+    }
+}
+
+#[test]
+fn response_carries_the_answer_and_at_most_triples_the_initiation() {
+    for answer_length in 0..1000 {
+        let (mut initiator, mut responder, initiation) = start_handshake(b"stream");
+        let response = respond(&mut responder, &initiation, &vec![9; answer_length]).unwrap();
+        assert!(response.len() <= initiation.len() * 3, "answer_length = {answer_length}");
+        let (_, answer) = initiator.handle_response(Instant::ZERO, &response[PREFIX_LENGTH..]).unwrap();
+        let expected = [&b"stream"[..], &vec![9; answer_length]].concat();
+        assert!(answer == expected || (answer.is_empty() && expected.len() > MAX_ANSWER_LENGTH));
+    }
+}
+
+#[test]
+fn later_version_is_refused_with_the_supported_ones_and_version_1_is_counted() {
+    let (_, mut responder, mut initiation) = start_handshake(&[]);
+    initiation[PREFIX_LENGTH] = PROTOCOL_VERSION + 1;
+    let refusal = respond(&mut responder, &initiation, &[]).unwrap();
+    assert_eq!(decode_version_refusal(&refusal[PREFIX_LENGTH..]), Ok(PROTOCOL_VERSION..=PROTOCOL_VERSION));
+    initiation[PREFIX_LENGTH] = 1;
+    assert_eq!(respond(&mut responder, &initiation, &[]), Err(DropReason::Version1Handshake));
+}
