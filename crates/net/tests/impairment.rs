@@ -64,6 +64,15 @@ fn jitter_is_bounded_and_keeps_the_order() {
 }
 
 #[test]
+fn a_shorter_route_applies_at_once() {
+    let mut model = LinkModel::new(LinkProfile { rtt_ms: 3000.0, ..Default::default() }, 1);
+    model.decide_outcome(Instant::ZERO, 1000);
+    model.set_profile(LinkProfile { rtt_ms: 20.0, ..Default::default() });
+    let expected = Outcome::Delivered { arrival: Instant::from_micros(10_000), copy_count: 1 };
+    assert_eq!(model.decide_outcome(Instant::ZERO, 1000), expected);
+}
+
+#[test]
 fn reordering_and_duplication_have_the_configured_rates() {
     let outcomes =
         run_model(LinkProfile { reorder_percent: 5.0, duplicate_percent: 2.0, ..Default::default() }, 1, 1000);

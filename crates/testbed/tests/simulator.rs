@@ -1,5 +1,6 @@
 //! Fault cases that need the whole system, and the simulator's own guarantees.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use blindrelay_testbed::report::Report;
@@ -15,17 +16,26 @@ struct Case {
     audience: &'static str,
     /// Inline tables.
     events: Vec<String>,
+    /// The keys of the `[simulator]` table.
+    simulator: &'static str,
     fault_config: FaultConfig,
 }
 
 impl Case {
     fn new(duration_s: u32, events: &[&str]) -> Self {
         let events = events.iter().map(ToString::to_string).collect();
-        Self { duration_s, relay_count: 3, audience: "viewer_count = 8", events, fault_config: FaultConfig::default() }
+        Self {
+            duration_s,
+            relay_count: 3,
+            audience: "viewer_count = 8",
+            events,
+            simulator: "",
+            fault_config: FaultConfig::default(),
+        }
     }
 
     fn run_unchecked(&self) -> Report {
-        let Self { duration_s, relay_count, audience, .. } = self;
+        let Self { duration_s, relay_count, audience, simulator, .. } = self;
         let text = format!(
             "name = 'case'\nseed = 1\nduration_s = {duration_s}\n\
              cluster = {{ relay_count = {relay_count}, roster_count = 3 }}\n\
@@ -33,7 +43,7 @@ impl Case {
              link.l = {{ loss_percent = 15, rtt_ms = 60, jitter_ms = 10 }}\n\
              network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}\n\
              broadcast = [{{ name = 'b', media = 'm', ramp_s = 1, {audience} }}]\n\
-             event = [{}]",
+             simulator = {{ {simulator} }}\nevent = [{}]",
             self.events.iter().map(|event| format!("{{ {event} }}")).collect::<Vec<_>>().join(",\n"),
         );
         simulate(&Scenario::parse(&text).unwrap(), &self.fault_config).report
@@ -62,18 +72,21 @@ fn one_seed_gives_one_history() {
 
 #[test]
 fn schedules_that_exposed_defects_pass() {
-    // Stalls after one withheld control message, a removed ticket's admission, a reporter without a route,
-    // genuine bundles that were discarded behind an altered one, and a key update that expired before its frames.
-    for seed in [69, 431, 26, 3434, 4962, 1769, 1764] {
-        let report = simulate_random(seed).report;
-        assert!(report.is_passed, "{report}");
-    }
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/schedules");
+    let paths: Vec<_> = directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!paths.is_empty());
+    let list_failures = |path| {
+        let report = simulate(&Scenario::load(path).unwrap(), &FaultConfig::default()).report;
+        report.list_failures().into_iter().map(move |failure| (report.seed, failure))
+    };
+    let failures: Vec<_> = paths.iter().map(PathBuf::as_path).flat_map(list_failures).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
 fn random_fault_schedules_keep_every_promise_and_recover() {
     let failures = run_random_batch(0..24, &ProgressBar::hidden());
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
@@ -167,8 +180,7 @@ fn publisher_killed_at_any_point_repeats_no_nonce_although_wall_clocks_step() {
         case.events.push(format!("at_s = {at_s}, action = 'kill', target = 'publisher:b', duration_s = 0.15"));
         at_s += 0.15 + 0.07 * f64::from(index);
     }
-    case.fault_config =
-        FaultConfig { max_drift_ppm: 200, max_wall_step: Duration::from_secs(86_400), ..FaultConfig::default() };
+    case.simulator = "max_drift_ppm = 200, max_wall_step_s = 86400";
     let report = case.run();
     assert!(report.checks["nonce_reuse"] > 1500, "{report}");
 }

@@ -59,6 +59,10 @@ impl LinkModel {
     /// Applies `profile` to later datagrams.
     pub fn set_profile(&mut self, profile: LinkProfile) {
         if profile != self.profile {
+            // A datagram on a shorter route does not wait for those that are still on the longer one.
+            if profile.rtt_ms < self.profile.rtt_ms {
+                self.last_arrival = Instant::ZERO;
+            }
             self.profile = profile;
             self.last_decision = None;
             self.competing_flows.stop();

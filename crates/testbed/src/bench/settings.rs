@@ -77,6 +77,7 @@ impl Layout {
 
     /// Checks that the layout can run `scenario`.
     pub fn validate(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        ensure!(scenario.simulator == Default::default(), "only `sim` can apply the [simulator] table");
         for (name, link) in &scenario.links {
             ensure!(link.clock_rate_percent == 0.0, "link.{name}: only `sim` can apply clock_rate_percent");
         }

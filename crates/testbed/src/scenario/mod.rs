@@ -2,6 +2,7 @@
 
 mod event;
 mod number;
+mod simulator;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -15,6 +16,7 @@ pub use blindrelay_net::LinkProfile;
 pub use event::{Action, Disk, Effect, Event, Selector, Tamper, TamperMode, Target};
 use number::deserialize_integer;
 use serde::Deserialize;
+pub use simulator::{ControlFaultPeriod, Simulator};
 
 /// The most renditions of one video.
 pub const MAX_RENDITION_COUNT: usize = 7;
@@ -68,6 +70,9 @@ pub struct Scenario {
     /// Faults and surges, in the order of the file.
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
+    /// The faults that only `sim` can inject.
+    #[serde(default)]
+    pub simulator: Simulator,
     /// Bounds on report fields, by dotted path.
     #[serde(default)]
     pub expect: BTreeMap<String, Bound>,

@@ -4,7 +4,7 @@
 //! measures protocols and not CPU cost.
 
 mod bottleneck;
-mod fault_config;
+mod clocks;
 mod network;
 mod process;
 mod random;
@@ -13,15 +13,16 @@ mod world;
 
 use std::io::{self, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
+use anyhow::Context as _;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
 pub use self::bottleneck::{Bottleneck, BottleneckScope, OfferedLoad};
-pub use self::fault_config::{ControlFaultPeriod, FaultConfig};
-pub use self::random::RandomSchedule;
+pub use self::random::generate_schedule;
 pub use self::sweep::{BoundSummary, Sweep, sweep_seeds};
 use crate::bench::convert_result;
 use crate::record::RunTime;
@@ -61,6 +62,18 @@ pub struct SimArgs {
     /// Run this many small random fault schedules instead of a scenario file
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     random: Option<u32>,
+    /// With --random, write each failing schedule to this directory as the scenario file random-SEED.toml
+    #[arg(long, value_name = "DIRECTORY", requires = "random")]
+    save_failures: Option<PathBuf>,
+}
+
+/// Faults that tests can inject and that a scenario file cannot express. The default has none.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FaultConfig {
+    /// When a second copy of the first stream's publisher starts while the first copy still runs.
+    pub second_publisher_start: Option<Duration>,
+    /// A queue that many links share.
+    pub bottleneck: Option<Bottleneck>,
 }
 
 /// The result of one simulation.
@@ -79,8 +92,13 @@ pub struct Simulation {
 /// Runs the validated `scenario` with `fault_config`.
 pub fn simulate(scenario: &Scenario, fault_config: &FaultConfig) -> Simulation {
     let wire = world::World::new(scenario, fault_config).run();
+    let mut report = Report::new(scenario, &wire.record);
+    if scenario.simulator.requires_recovery {
+        report.errors.extend(random::list_stalls(&report));
+        report.is_passed &= report.errors.is_empty();
+    }
     Simulation {
-        report: Report::new(scenario, &wire.record),
+        report,
         history_digest: wire.get_digest(),
         offered_loads: wire.shared_queue.map(|queue| queue.offered_loads).unwrap_or_default(),
         call_bitrates: wire.record.call_bitrates.into_values().collect(),
@@ -89,32 +107,36 @@ pub fn simulate(scenario: &Scenario, fault_config: &FaultConfig) -> Simulation {
 
 /// Runs the random schedule of `seed`. It fails on a violation, or if a client has not recovered by its end.
 pub fn simulate_random(seed: u64) -> Simulation {
-    let schedule = RandomSchedule::generate(seed);
-    let scenario = Scenario::parse(&schedule.scenario_text).expect("a random scenario is valid");
-    let mut simulation = simulate(&scenario, &schedule.fault_config);
-    let report = &mut simulation.report;
-    report.errors.extend(random::list_stalls(report));
-    report.is_passed &= report.errors.is_empty();
-    simulation
+    let scenario = Scenario::parse(&generate_schedule(seed)).expect("a random scenario is valid");
+    simulate(&scenario, &FaultConfig::default())
 }
 
-/// Runs the random schedules of `seeds` on all cores. Returns one line for each failure, which starts with its seed.
-pub fn run_random_batch(seeds: std::ops::Range<u64>, progress: &ProgressBar) -> Vec<String> {
+/// Runs the random schedules of `seeds` on the current thread pool. Returns each failing seed with its failures.
+pub fn run_random_batch(seeds: std::ops::Range<u64>, progress: &ProgressBar) -> Vec<(u64, String)> {
     let describe_failure = |seed| {
         let failures = catch_unwind(AssertUnwindSafe(|| simulate_random(seed).report.list_failures()));
         let failures = failures.unwrap_or_else(|_| vec!["a node panicked".to_owned()]);
         progress.inc(1);
-        (!failures.is_empty()).then(|| format!("seed {seed}: {}", failures.join(" | ")))
+        (!failures.is_empty()).then(|| (seed, failures.join(" | ")))
     };
     seeds.into_par_iter().filter_map(describe_failure).collect()
 }
 
-fn run_batch(first_seed: u64, count: u64) -> io::Result<ExitCode> {
+fn save_schedule(seed: u64, directory: Option<&Path>) -> anyhow::Result<()> {
+    let Some(directory) = directory else { return Ok(()) };
+    let path = directory.join(format!("random-{seed}.toml"));
+    std::fs::write(&path, generate_schedule(seed)).with_context(|| format!("cannot write {path:?}"))
+}
+
+fn run_batch(first_seed: u64, count: u64, failure_directory: Option<&Path>) -> anyhow::Result<ExitCode> {
     let progress = ProgressBar::new(count);
     let failures = run_random_batch(first_seed..first_seed + count, &progress);
     progress.finish_and_clear();
     let mut output = io::stdout().lock();
-    failures.iter().try_for_each(|failure| writeln!(output, "{failure}"))?;
+    for (seed, failure) in &failures {
+        writeln!(output, "seed {seed}: {failure}")?;
+        save_schedule(*seed, failure_directory)?;
+    }
     if failures.is_empty() {
         writeln!(output, "PASSED: {count} random schedules from seed {first_seed}")?;
         return Ok(ExitCode::SUCCESS);
@@ -130,6 +152,10 @@ fn run_batch(first_seed: u64, count: u64) -> io::Result<ExitCode> {
 fn run_command(arguments: &SimArgs) -> anyhow::Result<ExitCode> {
     let (output, first_seed) = (&arguments.output, arguments.seed.unwrap_or(0));
     output.check_paths()?;
+    let failure_directory = arguments.save_failures.as_deref();
+    if let Some(directory) = failure_directory {
+        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+    }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.jobs.map_or(0, usize::from)).build()?;
     let mut details: Box<dyn Write> = if output.json { Box::new(io::stderr()) } else { Box::new(io::stdout()) };
     let simulation = match (&arguments.scenario, arguments.random) {
@@ -148,12 +174,13 @@ fn run_command(arguments: &SimArgs) -> anyhow::Result<ExitCode> {
                 output.report.is_none() && output.html.is_none() && !output.json,
                 "--report, --html and --json need --random 1"
             );
-            return Ok(pool.install(|| run_batch(first_seed, count.into()))?);
+            return pool.install(|| run_batch(first_seed, count.into(), failure_directory));
         }
         (None, _) => {
-            let schedule = RandomSchedule::generate(first_seed);
-            writeln!(details, "{}\n# {:?}\n", schedule.scenario_text, schedule.fault_config)?;
-            simulate_random(first_seed)
+            writeln!(details, "{}", generate_schedule(first_seed))?;
+            let simulation = simulate_random(first_seed);
+            save_schedule(first_seed, failure_directory.filter(|_| !simulation.report.is_passed))?;
+            simulation
         }
     };
     writeln!(details, "{:<22}{:016x}", "history digest", simulation.history_digest)?;

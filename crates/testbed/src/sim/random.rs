@@ -1,16 +1,13 @@
-//! Small random scenarios with dense faults. One seed gives one scenario file and one `FaultConfig`.
+//! Small random scenarios with dense faults. One seed gives one scenario file.
 
 use std::fmt::Write;
-use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::fault_config::{ControlFaultPeriod, FaultConfig};
 use crate::plan::create_generator;
 use crate::report::{Report, TimelineEntry};
-use crate::tamper::ControlFault;
 
 /// Faults start within this range of seconds. It is short, so that they overlap.
 const FAULT_START_RANGE: std::ops::Range<f64> = 2.0..14.0;
@@ -18,15 +15,8 @@ const FAULT_START_RANGE: std::ops::Range<f64> = 2.0..14.0;
 const RECOVERY_S: f64 = 10.0;
 /// The seconds in which recovery is checked, and the run's uncounted tail.
 const FINAL_S: f64 = 5.0;
-
-/// A scenario file, and the faults that such a file cannot express.
-#[derive(Clone, Debug, PartialEq)]
-pub struct RandomSchedule {
-    /// The text of the scenario.
-    pub scenario_text: String,
-    /// The other faults.
-    pub fault_config: FaultConfig,
-}
+/// The part of a bounded link that is meant for the audio, its repair and the control messages.
+const MIN_BOTTLENECK_KBPS: u32 = 250;
 
 struct Builder {
     generator: ChaCha8Rng,
@@ -85,7 +75,7 @@ impl Builder {
     fn add_fault(&mut self, damaged_disk_count: &mut u32) {
         let at_s = self.draw_seconds(FAULT_START_RANGE);
         let duration_s = Some(self.draw_duration());
-        let (action, keys) = match self.generator.random_range(0..12) {
+        let (action, keys) = match self.generator.random_range(0..13) {
             0 if *damaged_disk_count < self.roster_count / 2 => {
                 *damaged_disk_count += 1;
                 let stale = format!("\"stale\", disk_at_s = {}", self.draw_seconds(0.0..at_s - 0.1));
@@ -104,6 +94,11 @@ impl Builder {
                 ("partition", format!("{}{peer}, one_way = {}", self.draw_target(), self.choose(&[false, true])))
             }
             8 => ("set_link", format!("{}, link = \"bad\"", self.draw_target())),
+            12 => {
+                let target = self.choose(&["busiest", "ingest", "interior"]);
+                let link = self.choose(&["lossy", "slow", "narrow"]);
+                ("set_link", format!("target = \"relay:{target}\", link = \"{link}\""))
+            }
             9 if self.generator.random_bool(0.5) => ("drain", self.draw_relay_target()),
             9 => {
                 let target = self.draw_client_target();
@@ -141,63 +136,109 @@ impl Builder {
     fn draw_link(&mut self, name: &str) -> String {
         let (loss_percent, rtt_ms) = (self.choose(&[0, 5, 15, 20]), self.choose(&[2, 20, 80, 150]));
         let (burst_length, jitter_ms) = (self.choose(&[1, 1, 3]), self.choose(&[0, 10]));
-        let (reorder_percent, duplicate_percent) = (self.choose(&[0, 0, 10]), self.choose(&[0, 0, 10]));
+        let (reorder_percent, duplicate_percent) = (self.choose(&[0, 0, 0, 10, 70]), self.choose(&[0, 0, 10]));
         format!(
             "[link.{name}]\nloss_percent = {loss_percent}\nmean_burst_length = {burst_length}\nrtt_ms = {rtt_ms}\n\
              jitter_ms = {jitter_ms}\nreorder_percent = {reorder_percent}\nduplicate_percent = {duplicate_percent}\n"
         )
     }
 
-    fn draw_fault_config(&mut self) -> FaultConfig {
-        let mut control_faults = Vec::new();
+    /// Returns the keys of a bottleneck of `kbps`.
+    fn draw_bottleneck(&mut self, kbps: u32) -> String {
+        let queue = self.choose(&[
+            "queue_ms = 20",
+            "queue_ms = 200",
+            "queue_ms = 2000",
+            "queue = \"codel\"",
+            "queue = \"policer\"\nbucket_bytes = 16000",
+        ]);
+        format!("bandwidth_kbps = {kbps}\n{queue}\n")
+    }
+
+    /// Half of the clients' links are bounded. Each bound has room for the audio, and most have room for the video.
+    fn draw_client_link(&mut self, video_kbps: u32) -> String {
+        let mut link = self.draw_link("client");
+        link += &match self.generator.random_range(0..8) {
+            0 => self.draw_bottleneck(MIN_BOTTLENECK_KBPS + video_kbps / 2),
+            1 | 2 => self.draw_bottleneck(MIN_BOTTLENECK_KBPS + 3 * video_kbps),
+            3 => format!("bandwidth_kbps = {}\nqueue_ms = 100\ncompeting_flow_count = 2\n", 4000 + 5 * video_kbps),
+            _ => String::new(),
+        };
+        link + &format!(
+            "mtu = {}\nblocked_relay_percent = {}\nclock_rate_percent = {}\n",
+            self.choose(&[0, 0, 0, 1000, 1280]),
+            self.choose(&[0, 0, 0, 40]),
+            self.choose(&[0, 0, 0, 7]),
+        )
+    }
+
+    fn draw_uplink(&mut self, video_kbps: u32) -> String {
+        let mut link = self.draw_link("uplink");
+        if self.generator.random_bool(0.4) {
+            link += &self.draw_bottleneck(2 * MIN_BOTTLENECK_KBPS + 3 * video_kbps);
+        }
+        link
+    }
+
+    /// High rates are rare, because they take most of the CPU time.
+    fn draw_video_kbps(&mut self) -> u32 {
+        let rates: &[u32] =
+            if self.generator.random_bool(0.05) { &[5000, 20_000] } else { &[0, 60, 100, 100, 200, 1200] };
+        self.choose(rates)
+    }
+
+    fn draw_simulator_table(&mut self) -> String {
+        let mut control_faults = String::new();
         for _ in 0..self.choose(&[0, 0, 1, 2]) {
-            let start_s = self.draw_seconds(FAULT_START_RANGE);
-            let end_s = start_s + self.draw_duration();
-            self.last_end_s = self.last_end_s.max(end_s);
-            let [drop_percent, alter_percent, replay_percent] =
-                [(); 3].map(|()| self.choose(&[0.0, 10.0, 50.0, 100.0]));
-            control_faults.push(ControlFaultPeriod {
-                relay: self.generator.random_range(0..self.relay_count),
-                period: Duration::from_secs_f64(start_s)..Duration::from_secs_f64(end_s),
-                fault: ControlFault { drop_percent, alter_percent, replay_percent },
-            });
+            let at_s = self.draw_seconds(FAULT_START_RANGE);
+            let duration_s = self.draw_duration();
+            self.last_end_s = self.last_end_s.max(at_s + duration_s);
+            let [drop_percent, alter_percent, replay_percent] = [(); 3].map(|()| self.choose(&[0, 10, 50, 100]));
+            let relay = self.generator.random_range(0..self.relay_count);
+            control_faults += &format!(
+                "\n    {{ relay = {relay}, at_s = {at_s}, duration_s = {duration_s}, drop_percent = {drop_percent}, \
+                 alter_percent = {alter_percent}, replay_percent = {replay_percent} }},"
+            );
         }
-        FaultConfig {
-            bottleneck: None,
-            second_publisher_start: None,
-            max_drift_ppm: self.choose(&[0, 100, 500]),
-            max_wall_step: Duration::from_secs(self.choose(&[0, 3600, 30 * 86_400])),
-            is_kill_power_loss: self.choose(&[false, true, true]),
-            control_faults,
-        }
+        format!(
+            "[simulator]\nmax_drift_ppm = {}\nmax_wall_step_s = {}\nis_kill_power_loss = {}\n\
+             requires_recovery = true\ncontrol_faults = [{control_faults}]\n",
+            self.choose(&[0, 100, 500]),
+            self.choose(&[0, 3600, 30 * 86_400]),
+            self.choose(&[false, true, true]),
+        )
     }
 }
 
-impl RandomSchedule {
-    /// Draws the schedule of `seed`.
-    pub fn generate(seed: u64) -> Self {
-        let mut generator = create_generator(seed, "random schedule", 0);
-        let (relay_count, has_calls) = (generator.random_range(1..=4), generator.random_bool(0.5));
-        let roster_count = [1, 3, 3, 5][generator.random_range(0..4)];
-        let mut builder =
-            Builder { generator, relay_count, roster_count, has_calls, events: String::new(), last_end_s: 0.0 };
-        let mut damaged_disk_count = 0;
-        (0..builder.generator.random_range(1..=6)).for_each(|_| builder.add_fault(&mut damaged_disk_count));
-        (0..builder.generator.random_range(1..=4)).for_each(|_| builder.add_churn());
-        let fault_config = builder.draw_fault_config();
-        let duration_s = (builder.last_end_s + RECOVERY_S + FINAL_S).ceil();
-        let links = [builder.draw_link("server"), builder.draw_link("client")].join("\n");
-        let (relay_thread_count, video_kbps) = (builder.choose(&[1, 1, 2]), builder.choose(&[0, 60, 60, 200]));
-        let (bad_loss_percent, bad_rtt_ms) = (builder.choose(&[20, 50]), builder.choose(&[80, 600, 3000]));
-        let (bad_kbps, viewer_count) = (builder.choose(&[0, 0, 100]), builder.generator.random_range(4..=10));
-        let calls = if has_calls { "\n[calls]\ncount = 1\nmedia = \"m\"\nvideo_share = 0.5\nramp_s = 1\n" } else { "" };
-        let scenario_text = format!(
-            r#"name = "random"
+/// Returns the text of the scenario of `seed`.
+pub fn generate_schedule(seed: u64) -> String {
+    let mut generator = create_generator(seed, "random schedule", 0);
+    let (relay_count, has_calls) = (generator.random_range(1..=4), generator.random_bool(0.5));
+    let roster_count = [1, 3, 3, 5][generator.random_range(0..4)];
+    let mut builder =
+        Builder { generator, relay_count, roster_count, has_calls, events: String::new(), last_end_s: 0.0 };
+    let mut damaged_disk_count = 0;
+    (0..builder.generator.random_range(1..=6)).for_each(|_| builder.add_fault(&mut damaged_disk_count));
+    (0..builder.generator.random_range(1..=4)).for_each(|_| builder.add_churn());
+    let simulator = builder.draw_simulator_table();
+    let duration_s = (builder.last_end_s + RECOVERY_S + FINAL_S).ceil();
+    let video_kbps = builder.draw_video_kbps();
+    let narrow_kbps = 20 + video_kbps / 3;
+    let links =
+        [builder.draw_link("server"), builder.draw_uplink(video_kbps), builder.draw_client_link(video_kbps)].join("\n");
+    let relay_thread_count = builder.choose(&[1, 1, 2]);
+    let earlier_removal_count = builder.choose(&[0, 0, 0, 0, 100, 1000, 1000, 40_000]);
+    let (bad_loss_percent, bad_rtt_ms) = (builder.choose(&[20, 50]), builder.choose(&[80, 600, 3000]));
+    let (bad_kbps, viewer_count) = (builder.choose(&[0, 0, 100]), builder.generator.random_range(4..=10));
+    let calls = if has_calls { "\n[calls]\ncount = 1\nmedia = \"m\"\nvideo_share = 0.5\nramp_s = 1\n" } else { "" };
+    format!(
+        r#"name = "random"
 seed = {seed}
 duration_s = {duration_s}
 event = [
 {events}]
 
+{simulator}
 [cluster]
 relay_count = {relay_count}
 roster_count = {roster_count}
@@ -213,9 +254,20 @@ loss_percent = {bad_loss_percent}
 rtt_ms = {bad_rtt_ms}
 bandwidth_kbps = {bad_kbps}
 
+[link.lossy]
+loss_percent = 50
+rtt_ms = 60
+
+[link.slow]
+rtt_ms = 3000
+
+[link.narrow]
+rtt_ms = 60
+bandwidth_kbps = {narrow_kbps}
+
 [network]
 backbone = "server"
-publisher = "server"
+publisher = "uplink"
 clients = {{ client = 1 }}
 
 [[broadcast]]
@@ -223,11 +275,10 @@ name = "b"
 media = "m"
 viewer_count = {viewer_count}
 ramp_s = 1
+earlier_removal_count = {earlier_removal_count}
 {calls}"#,
-            events = builder.events,
-        );
-        Self { scenario_text, fault_config }
-    }
+        events = builder.events,
+    )
 }
 
 /// Returns what had not recovered by the end of a random schedule. Safety is trivial in a system that has stopped.

@@ -11,8 +11,9 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Now, Outbox, UnixTime};
 use blindrelay_roster::MemoryStorage;
 
+use super::FaultConfig;
 use super::bottleneck::SharedQueue;
-use super::fault_config::{ControlFaultPeriod, FaultConfig, SkewedClocks};
+use super::clocks::SkewedClocks;
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
 use super::process::{Process, Relay, Roster, Traffic};
 use crate::actor::{Clocks, Colluder, Context, Credentials, Generator, ServerActor, Share};
@@ -20,7 +21,7 @@ use crate::check::leak::Searcher;
 use crate::media::{MediaPool, MediaSource};
 use crate::plan::{Deployment, Fault, FaultScheduler, Member, Plan, Step, Topology, WARM_UP};
 use crate::record::{Record, RunTime, compute_marker, lock};
-use crate::scenario::{Disk, Scenario};
+use crate::scenario::{ControlFaultPeriod, Disk, Scenario};
 
 /// The true time at which the processes start.
 const START: Instant = Instant::from_micros(1_000_000_000);
@@ -74,17 +75,17 @@ impl<'a> World<'a> {
             rosters: (0..cluster.roster_count).map(|index| get_server_address(cluster.relay_count + index)).collect(),
             zone_count: cluster.zone_count,
         };
-        let FaultConfig { max_drift_ppm, max_wall_step, .. } = *fault_config;
         let plan = Plan::new(scenario.clone());
+        let simulator = &scenario.simulator;
         let has_clock_rates = scenario.links.values().any(|link| link.clock_rate_percent > 0.0);
-        let is_skewed = has_clock_rates || max_drift_ppm > 0 || !max_wall_step.is_zero();
-        let clocks = is_skewed.then(|| {
-            Arc::new(SkewedClocks { seed, max_drift_ppm, max_wall_step, plan: plan.clone() }) as Arc<dyn Clocks>
-        });
+        let is_skewed = has_clock_rates || simulator.max_drift_ppm > 0 || simulator.max_wall_step_s > 0;
+        let clocks = is_skewed.then(|| Arc::new(SkewedClocks(plan.clone())) as Arc<dyn Clocks>);
         // A control fault ends at the first tick after its period.
-        let get_hostile_period =
-            |fault: &ControlFaultPeriod| (Member::Relay(fault.relay), fault.period.start..fault.period.end + TICK);
-        let hostile_periods = fault_config.control_faults.iter().map(get_hostile_period).collect();
+        let get_hostile_period = |fault: &ControlFaultPeriod| {
+            let period = fault.get_period();
+            (Member::Relay(fault.relay), period.start..period.end + TICK)
+        };
+        let hostile_periods = simulator.control_faults.iter().map(get_hostile_period).collect();
         let mut wire = Wire::default();
         wire.shared_queue =
             fault_config.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
@@ -275,7 +276,7 @@ impl<'a> World<'a> {
             slot.process.finish(self.now, &mut self.wire.record);
         }
         self.colluders.remove(&id).into_iter().flatten().for_each(|id| self.slots[id] = None);
-        if let (Member::Roster(index), true) = (member, self.fault_config.is_kill_power_loss) {
+        if let (Member::Roster(index), true) = (member, self.context.plan.scenario.simulator.is_kill_power_loss) {
             self.disks[index as usize].borrow_mut().drop_unsynced();
         }
     }
@@ -336,7 +337,9 @@ impl<'a> World<'a> {
 
     /// Samples the load of each running relay, applies its control faults, and notices the end of its draining.
     fn observe_relays(&mut self) {
-        let (context, fault_config, now) = (self.context.clone(), self.fault_config, self.now);
+        let context = self.context.clone();
+        let control_faults = &context.plan.scenario.simulator.control_faults;
+        let now = self.now;
         let time = context.get_elapsed(now);
         for index in 0..self.viewer_counts.len() {
             let member = Member::Relay(index as u32);
@@ -344,11 +347,9 @@ impl<'a> World<'a> {
                 self.viewer_counts[index] = 0;
                 continue;
             };
-            let period =
-                fault_config.control_faults.iter().find(|it| it.relay == index as u32 && it.period.contains(&time));
-            let taps =
-                relay.workers.iter().filter_map(ServerActor::tap).filter(|_| !fault_config.control_faults.is_empty());
-            taps.for_each(|tap| tap.set_control_fault(period.map(|period| period.fault)));
+            let period = control_faults.iter().find(|it| it.relay == index as u32 && it.get_period().contains(&time));
+            let taps = relay.workers.iter().filter_map(ServerActor::tap).filter(|_| !control_faults.is_empty());
+            taps.for_each(|tap| tap.set_control_fault(period.map(ControlFaultPeriod::get_fault)));
             let (sample, has_exited) = (relay.take_sample(&context, now), relay.has_exited(now));
             self.viewer_counts[index] = sample.viewer_count;
             self.wire.record.relay_samples.extend((time.subsec_nanos() == 0).then_some(sample));

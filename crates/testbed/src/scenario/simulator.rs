@@ -1,0 +1,75 @@
+//! The `[simulator]` table: faults that only `sim` can inject.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::Deserialize;
+
+use super::number::deserialize_integer;
+use super::validate::{MAX_DURATION_S, check_range};
+use crate::tamper::ControlFault;
+
+/// The `[simulator]` table. The default has no faults.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Simulator {
+    /// Each node's monotonic clock has its own origin, and runs fast or slow by up to this rate.
+    #[serde(deserialize_with = "deserialize_integer")]
+    pub max_drift_ppm: u32,
+    /// Each node's wall clock repeatedly steps to a value that is wrong by up to this much, in either direction.
+    #[serde(deserialize_with = "deserialize_integer")]
+    pub max_wall_step_s: u32,
+    /// Whether a killed roster node also loses the writes that it has not synced.
+    pub is_kill_power_loss: bool,
+    /// Hostile relays.
+    pub control_faults: Vec<ControlFaultPeriod>,
+    /// Whether the run fails unless every client plays 5 s before its end.
+    pub requires_recovery: bool,
+}
+
+/// A period in which a relay manipulates the control messages and key updates that it sends.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ControlFaultPeriod {
+    /// The index of the relay.
+    #[serde(deserialize_with = "deserialize_integer")]
+    pub relay: u32,
+    /// When the period starts.
+    pub at_s: f64,
+    /// Its length.
+    pub duration_s: f64,
+    /// The share that the relay withholds.
+    pub drop_percent: f64,
+    /// The share that it alters.
+    pub alter_percent: f64,
+    /// The share that it replays.
+    pub replay_percent: f64,
+}
+
+impl ControlFaultPeriod {
+    /// Returns the period in run time.
+    pub fn get_period(&self) -> Range<Duration> {
+        Duration::from_secs_f64(self.at_s)..Duration::from_secs_f64(self.at_s + self.duration_s)
+    }
+
+    /// Returns what the relay does.
+    pub fn get_fault(&self) -> ControlFault {
+        let Self { drop_percent, alter_percent, replay_percent, .. } = *self;
+        ControlFault { drop_percent, alter_percent, replay_percent }
+    }
+}
+
+impl Simulator {
+    pub(super) fn validate(&self, relay_count: u32) -> Result<(), String> {
+        check_range("max_drift_ppm", self.max_drift_ppm, 0.0, 500_000.0)?;
+        for fault in &self.control_faults {
+            check_range("relay", fault.relay, 0.0, f64::from(relay_count - 1))?;
+            check_range("at_s", fault.at_s, 0.0, MAX_DURATION_S)?;
+            check_range("duration_s", fault.duration_s, 0.0, MAX_DURATION_S)?;
+            check_range("drop_percent", fault.drop_percent, 0.0, 100.0)?;
+            check_range("alter_percent", fault.alter_percent, 0.0, 100.0)?;
+            check_range("replay_percent", fault.replay_percent, 0.0, 100.0)?;
+        }
+        Ok(())
+    }
+}

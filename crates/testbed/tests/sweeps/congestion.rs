@@ -1,0 +1,207 @@
+//! Overload of a queue that many links share, and paths that only resemble it.
+
+use std::time::Duration;
+
+use blindrelay_testbed::report::ExpectationReport;
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, Sweep, simulate};
+
+use crate::{SEED_COUNT, assert_sweep_passes};
+
+const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";
+const MANY_VIEWERS: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 200 }]";
+/// The bounds of the busy night on its worst link.
+const QUALITY_BOUNDS: &str = "'viewers.steady.delivered_percent' = { min = 99.9 }
+    'viewers.steady.frozen_percent' = { max = 1 }
+    'viewers.steady.delay_ms.p99' = { max = 500 }";
+
+/// Returns a scenario of 24 s with `workload` on links that lose 10%.
+fn create_scenario_text(workload: &str, expectations: &str) -> String {
+    format!(
+        "name = 'congestion'\nseed = 1\nduration_s = 24\ncluster = {{ relay_count = 2, roster_count = 1 }}
+        media.video = {{ audio_kbps = 32, video_kbps = 400 }}\nmedia.audio = {{ audio_kbps = 32 }}
+        media.thin = {{ audio_kbps = 32, video_kbps = 100 }}
+        link.l = {{ loss_percent = 10, rtt_ms = 40 }}
+        network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}
+        {workload}\n[expect]\n{expectations}"
+    )
+}
+
+/// Returns a bottleneck from 6 s on, whose limits equal the mean load that the scenario `text` offers without one.
+fn measure_demand(text: &str, scope: BottleneckScope) -> Bottleneck {
+    let unlimited = Bottleneck {
+        scope,
+        period: Duration::from_secs(6)..Duration::MAX,
+        datagrams_per_s: f64::INFINITY,
+        bytes_per_s: f64::INFINITY,
+        max_queue_delay: Duration::from_secs(2),
+    };
+    let simulation = simulate(&Scenario::parse(text).unwrap(), &create_config(unlimited.clone()));
+    let loads = &simulation.offered_loads[6..16];
+    Bottleneck {
+        datagrams_per_s: loads.iter().map(|load| load.datagram_count as f64).sum::<f64>() / 10.0,
+        bytes_per_s: loads.iter().map(|load| load.byte_count as f64).sum::<f64>() / 10.0,
+        ..unlimited
+    }
+}
+
+fn create_config(bottleneck: Bottleneck) -> FaultConfig {
+    FaultConfig { bottleneck: Some(bottleneck), ..FaultConfig::default() }
+}
+
+fn limit_bytes(demand: Bottleneck, overload_ratio: f64) -> FaultConfig {
+    create_config(Bottleneck {
+        datagrams_per_s: f64::INFINITY,
+        bytes_per_s: demand.bytes_per_s / overload_ratio,
+        ..demand
+    })
+}
+
+fn limit_datagrams(demand: Bottleneck, overload_ratio: f64) -> FaultConfig {
+    create_config(Bottleneck {
+        datagrams_per_s: demand.datagrams_per_s / overload_ratio,
+        bytes_per_s: f64::INFINITY,
+        ..demand
+    })
+}
+
+#[test]
+fn viewers_omit_video_instead_of_falling_behind() {
+    let expectations = "'viewers.all.delay_ms.p99' = { max = 2000 }\n'viewers.all.frozen_percent' = { max = 50 }";
+    let text = create_scenario_text(VIEWERS, expectations);
+    assert_sweep_passes(&text, &limit_bytes(measure_demand(&text, BottleneckScope::Clients), 1.2));
+}
+
+#[test]
+fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
+    let workload = "calls = { count = 6, media = 'audio', ramp_s = 2, mean_duration_s = 1000 }
+        broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 80, joins_per_s = 1, removals_per_s = 1 }]
+        event = [{ at_s = 16, action = 'kill', target = 'relay:busiest' }]";
+    let text = create_scenario_text(workload, "'viewers.all.delivered_percent' = { min = 90 }");
+    assert_sweep_passes(&text, &limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.25));
+}
+
+#[test]
+fn repair_does_not_multiply_the_load_on_a_short_queue() {
+    const MAX_LOAD_RATIO: f64 = 1.1;
+    let text = create_scenario_text(MANY_VIEWERS, "");
+    let demand = measure_demand(&text, BottleneckScope::Clients);
+    let fault_config =
+        limit_datagrams(Bottleneck { max_queue_delay: Duration::from_millis(25), ..demand.clone() }, 1.1);
+    let sweep = Sweep::run(&Scenario::parse(&text).unwrap(), SEED_COUNT, |scenario| {
+        let mut simulation = simulate(scenario, &fault_config);
+        let offered_count: u64 = simulation.offered_loads[10..20].iter().map(|load| load.datagram_count).sum();
+        let load_ratio = offered_count as f64 / 10.0 / demand.datagrams_per_s;
+        simulation.report.expectations.push(ExpectationReport {
+            field: "offered datagrams / demand".to_owned(),
+            min: None,
+            max: Some(MAX_LOAD_RATIO),
+            value: Some(load_ratio),
+            is_met: load_ratio <= MAX_LOAD_RATIO,
+        });
+        simulation.report
+    });
+    assert!(sweep.is_passed, "{sweep}");
+}
+
+#[test]
+fn viewers_leave_a_congested_uplink() {
+    let text = create_scenario_text(VIEWERS, "'viewers.timeline.19.frozen_percent' = { max = 5 }");
+    assert_sweep_passes(&text, &limit_bytes(measure_demand(&text, BottleneckScope::RelayUplink(1)), 1.5));
+}
+
+#[test]
+fn calls_send_fewer_datagrams_instead_of_losing_audio() {
+    let workload = "calls = { count = 10, media = 'audio', ramp_s = 2, mean_duration_s = 1000 }";
+    let expectations =
+        "'calls.audio.all.delivered_percent' = { min = 99.5 }\n'calls.audio.all.delay_ms.p50' = { max = 150 }";
+    let text = create_scenario_text(workload, expectations);
+    assert_sweep_passes(&text, &limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.2));
+}
+
+/// Sweeps viewers with churn on links of `link_fields` at 20% loss. The profile `longer` has a round trip of 160 ms.
+#[track_caller]
+fn assert_unlimited_links_pass(video_kbps: u32, link_fields: &str, events: &str, expectations: &str) {
+    let text = format!(
+        "name = 'links'\nseed = 1\nduration_s = 20\ncluster = {{ relay_count = 1, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32, video_kbps = {video_kbps} }}\nlink.server = {{ rtt_ms = 20 }}
+        link.l = {{ loss_percent = 20, {link_fields} }}\nlink.longer = {{ loss_percent = 20, rtt_ms = 160 }}
+        network = {{ backbone = 'server', publisher = 'server', clients = {{ l = 1 }} }}\nevent = [{events}]
+        broadcast = [{{ name = 'b', media = 'm', viewer_count = 20, ramp_s = 2, joins_per_s = 3, leaves_per_s = 3 }}]
+        [expect]\n{expectations}"
+    );
+    assert_sweep_passes(&text, &FaultConfig::default());
+}
+
+#[test]
+fn jitter_is_no_bottleneck() {
+    assert_unlimited_links_pass(
+        1200,
+        "rtt_ms = 150, jitter_ms = 100",
+        "",
+        "'viewers.all.frozen_percent' = { max = 1 }",
+    );
+}
+
+#[test]
+fn a_longer_route_is_no_congestion() {
+    let event = "{ at_s = 5, action = 'set_link', target = 'viewer:random', count = 20, link = 'longer' }";
+    let expectations = "'viewers.all.delivered_percent' = { min = 99.99 }\n'viewers.all.delay_ms.p99' = { max = 500 }";
+    assert_unlimited_links_pass(100, "rtt_ms = 40, jitter_ms = 10", event, expectations);
+}
+
+/// Sweeps 120 viewers whose links all change to `link_fields` at 10 s. A relay is killed 3 s later.
+#[track_caller]
+fn assert_link_change_passes(link_fields: &str, expectations: &str) {
+    let text = format!(
+        "name = 'change'\nseed = 1\nduration_s = 22\ncluster = {{ relay_count = 3, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32, video_kbps = 300 }}\nlink.server = {{ rtt_ms = 20 }}
+        link.l = {{ rtt_ms = 40, loss_percent = 5 }}\nlink.worse = {{ {link_fields} }}
+        network = {{ backbone = 'server', publisher = 'server', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', viewer_count = 120, ramp_s = 2 }}]
+        event = [
+            {{ at_s = 10, action = 'set_link', target = 'viewer:random', count = 120, link = 'worse' }},
+            {{ at_s = 13, action = 'kill', target = 'relay:busiest' }},
+        ]
+        [expect]\n{expectations}"
+    );
+    assert_sweep_passes(&text, &FaultConfig::default());
+}
+
+#[test]
+fn a_longer_route_with_jitter_delays_no_failover() {
+    let expectations = "'viewers.all.delivered_percent' = { min = 99.5 }";
+    assert_link_change_passes("rtt_ms = 200, loss_percent = 20, jitter_ms = 30", expectations);
+}
+
+#[test]
+fn loss_of_20_percent_on_all_links_is_no_overflow() {
+    // `steady` leaves out the seconds after the change, in which a wrong reaction to the loss is most likely.
+    let format_bound = |second| format!("\n'viewers.timeline.{second}.frozen_percent' = {{ max = 1 }}");
+    let expectations = QUALITY_BOUNDS.to_owned() + &[10, 11].map(format_bound).concat();
+    assert_link_change_passes("rtt_ms = 40, loss_percent = 20", &expectations);
+}
+
+#[test]
+fn an_address_change_of_many_viewers_causes_no_lasting_delay() {
+    let event = "event = [{ at_s = 10, action = 'rebind', target = 'viewer:random', count = 100 }]";
+    let text =
+        create_scenario_text(&format!("{MANY_VIEWERS}\n{event}"), "'viewers.timeline.13.delay_ms.p50' = { max = 179 }");
+    assert_sweep_passes(&text, &FaultConfig::default());
+}
+
+#[test]
+fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
+    let format_bound = |second| format!("'calls.audio.timeline.{second}.delivered_percent' = {{ min = 99 }}\n");
+    let text = format!(
+        "name = 'dip'\nseed = 1\nduration_s = 30\ncluster = {{ relay_count = 2, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32, video_kbps = 1000 }}\nlink.l = {{ rtt_ms = 40 }}
+        link.thin = {{ rtt_ms = 40, bandwidth_kbps = 60 }}
+        network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}
+        calls = {{ count = 3, media = 'm', video_share = 1, ramp_s = 2 }}
+        event = [{{ at_s = 8, action = 'set_link', target = 'caller:random', count = 6, link = 'thin', duration_s = 5 }}]
+        [expect]\n{}",
+        (19..24).map(format_bound).collect::<String>()
+    );
+    assert_sweep_passes(&text, &FaultConfig::default());
+}

@@ -1,0 +1,64 @@
+//! Failover after faults whose effect depends on an earlier fault or on a second relay.
+
+use blindrelay_testbed::sim::FaultConfig;
+
+use crate::assert_sweep_passes;
+
+const ALTER_ALL_FRAMES: &str = "action = 'tamper', mode = 'alter', percent = 100, replace = true";
+
+#[track_caller]
+fn assert_viewers_resume(relay_count: u32, events: &str) {
+    let text = format!(
+        "name = 'failover'\nseed = 1\nduration_s = 22\ncluster = {{ relay_count = {relay_count}, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32 }}\nlink.l = {{ loss_percent = 5, rtt_ms = 40 }}
+        network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 8 }}]\nevent = [{events}]
+        expect = {{ 'viewers.resume_ms.max' = {{ max = 3000 }} }}"
+    );
+    assert_sweep_passes(&text, &FaultConfig::default());
+}
+
+#[test]
+fn publisher_regains_a_standby_after_its_ingest_relay_was_silent() {
+    for fault in ["action = 'pause'", "action = 'partition', one_way = true"] {
+        let events = format!(
+            "{{ at_s = 3, {fault}, target = 'relay:ingest', duration_s = 3 }},
+             {{ at_s = 13, {ALTER_ALL_FRAMES}, target = 'relay:ingest', duration_s = 6 }}"
+        );
+        assert_viewers_resume(2, &events);
+    }
+}
+
+#[test]
+fn rejected_relays_are_retried_early_when_no_other_delivers() {
+    let events = format!("{{ at_s = 5, {ALTER_ALL_FRAMES}, target = 'relay:ingest', count = 2, duration_s = 0.4 }}");
+    assert_viewers_resume(4, &events);
+}
+
+/// The median leaves no room for a probe within the 800 ms of `busy-night-faults.toml`. The tail is that of
+/// `relay-faults.toml`.
+#[test]
+fn relays_fetch_the_backlog_from_a_new_parent_without_probing_the_rate() {
+    let text = "name = 'failover'\nseed = 1\nduration_s = 12\ncluster = { relay_count = 6, roster_count = 1 }
+        media.m = { audio_kbps = 32, video_kbps = 3000 }\nlink.l = { rtt_ms = 60 }
+        network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 12 }]
+        event = [{ at_s = 6, action = 'kill', target = 'relay:ingest' }]
+        expect = { 'viewers.resume_ms.p50' = { max = 780 }, 'viewers.resume_ms.p99' = { max = 1500 } }";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
+
+#[test]
+fn a_rolling_restart_leaves_the_load_balanced() {
+    let create_event =
+        |index| format!("{{ at_s = {}, action = 'drain', target = 'relay:random', duration_s = 1 }},", 3 + 3 * index);
+    let text = format!(
+        "name = 'failover'\nseed = 1\nduration_s = 28\ncluster = {{ relay_count = 12, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32 }}\nlink.l = {{ rtt_ms = 20 }}
+        network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 2, viewer_count = 480 }}]\nevent = [{}]
+        expect = {{ 'relay.max_to_mean_load' = {{ max = 1.3 }} }}",
+        (0..8).map(create_event).collect::<String>()
+    );
+    assert_sweep_passes(&text, &FaultConfig::default());
+}

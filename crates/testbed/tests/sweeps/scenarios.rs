@@ -1,0 +1,58 @@
+//! The small scenarios of `scenarios/`, unchanged. The seed count of each follows from its CPU cost.
+
+use std::path::Path;
+
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::sweep_seeds;
+
+#[track_caller]
+fn assert_scenario_passes(name: &str, seed_count: usize) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    let sweep = sweep_seeds(&Scenario::load(&path).unwrap(), seed_count);
+    assert!(sweep.is_passed, "{sweep}");
+}
+
+#[test]
+fn thin_uplink_passes() {
+    assert_scenario_passes("thin-uplink", 10);
+}
+
+#[test]
+fn reordering_passes() {
+    assert_scenario_passes("reordering", 10);
+}
+
+#[test]
+fn bandwidth_dip_passes() {
+    assert_scenario_passes("bandwidth-dip", 10);
+}
+
+#[test]
+fn smoke_passes() {
+    assert_scenario_passes("smoke", 3);
+}
+
+#[test]
+fn tight_links_passes() {
+    assert_scenario_passes("tight-links", 3);
+}
+
+#[test]
+fn audio_fallback_passes() {
+    assert_scenario_passes("audio-fallback", 3);
+}
+
+#[test]
+fn layers_passes() {
+    assert_scenario_passes("layers", 3);
+}
+
+#[test]
+fn real_networks_passes() {
+    assert_scenario_passes("real-networks", 2);
+}
+
+#[test]
+fn fixed_keyframes_passes() {
+    assert_scenario_passes("fixed-keyframes", 2);
+}
