@@ -12,7 +12,10 @@ mod sending;
 mod viewer;
 
 pub use call::{CallEnd, CallEvent, CallNode, CallState};
-pub use publisher::{PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState};
+pub use publisher::{
+    InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState, PublisherStatus,
+    UplinkStatus,
+};
 pub use viewer::{Rendition, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 
 use blindrelay_e2ee::Position;

@@ -22,8 +22,8 @@ pub use blindrelay_proto::{
 };
 pub use bytes::Bytes;
 pub use node::{
-    CallEnd, CallEvent, CallState, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, Rendition,
-    ViewerConfig, ViewerEnd, ViewerEvent, ViewerState,
+    CallEnd, CallEvent, CallState, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState,
+    PublisherStatus, Rendition, UplinkStatus, ViewerConfig, ViewerEnd, ViewerEvent, ViewerState,
 };
 pub use sdk::{Call, Error, NetworkOptions, Publisher, Viewer};
 pub use zeroize::Zeroizing;

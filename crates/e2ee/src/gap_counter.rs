@@ -17,9 +17,27 @@ pub struct Gap {
 pub struct GapCounter {
     /// For each layer, the index of the frame that would follow without a gap.
     expected_indexes: [Option<u64>; MAX_LAYER_COUNT],
+    /// The rendition of the last accepted video frame, or 0.
+    rendition: u8,
 }
 
 impl GapCounter {
+    /// Returns a counter for a viewer that was present at the start of the incarnation, and so expects all frames.
+    pub fn from_start() -> Self {
+        Self { expected_indexes: [Some(0); MAX_LAYER_COUNT], rendition: 0 }
+    }
+
+    /// Returns the frames that are missing at the end of a broadcast, once. `bundle` holds the final frame counts.
+    pub fn record_end(&mut self, bundle: &Bundle<'_>) -> Option<Gap> {
+        let frame_counts = bundle.get_frame_counts();
+        let expected_indexes = std::mem::take(&mut self.expected_indexes);
+        let count_missing =
+            |layer: usize| expected_indexes[layer].map_or(0, |expected| frame_counts[layer].saturating_sub(expected));
+        let base_count = count_missing(0);
+        let frame_count = base_count.saturating_add(count_missing(self.rendition.max(1).into()));
+        (frame_count > 0).then_some(Gap { frame_count, is_video_only: base_count == 0 })
+    }
+
     /// Records that the frame at `frame_index` of `bundle` was accepted, and returns the gap before it.
     pub fn record_frame(&mut self, bundle: &Bundle<'_>, frame_index: usize) -> Option<Gap> {
         let header = bundle.frames[frame_index].header;
@@ -38,6 +56,9 @@ impl GapCounter {
         let updated_count = if header.layer > 0 { MAX_LAYER_COUNT } else { 1 };
         for (expected, next_index) in self.expected_indexes.iter_mut().zip(next_indexes).take(updated_count) {
             *expected = Some(next_index);
+        }
+        if header.layer > 0 {
+            self.rendition = header.layer;
         }
         let frame_count = base_count.saturating_add(video_count);
         (frame_count > 0).then_some(Gap { frame_count, is_video_only: base_count == 0 && header.is_keyframe })

@@ -23,8 +23,8 @@ mod wrap;
 
 pub use audit::KeyLog;
 pub use broadcast::{
-    Announcement, BroadcastReceiver, BroadcastSender, HandshakeJob, HandshakeResult, ReceiverEvent, Refusal,
-    SenderEvent, SenderStats, SignatureCache, SliceError, split_hello,
+    Announcement, BroadcastReceiver, BroadcastSender, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult, ReceiverEvent,
+    Refusal, SenderEvent, SenderStats, SignatureCache, SliceError, split_hello,
 };
 pub use call::{CallEnd, CallEvent, CallSession, SafetyCode};
 pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};

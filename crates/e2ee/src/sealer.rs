@@ -144,9 +144,9 @@ impl FrameSealer {
     }
 
     /// Encodes the open bundle, signed by `signer` if there is one, and opens the next.
-    /// The bundle carries `heartbeat` if it has no frames.
+    /// The bundle carries `heartbeat` if it has no frames, or if that reports an admission delay.
     pub fn finish_bundle(&mut self, signer: Option<&Identity>, heartbeat: Option<Heartbeat>) -> Bytes {
-        let heartbeat = heartbeat.filter(|_| self.frames.is_empty());
+        let heartbeat = heartbeat.filter(|heartbeat| self.frames.is_empty() || heartbeat.admission_delay_ms > 0);
         self.bundle_count += 1;
         let generation = self.get_generation();
         let frames =

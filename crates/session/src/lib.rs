@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod fanout;
+pub mod join;
 mod link_monitor;
 pub mod message;
 mod relay_selector;

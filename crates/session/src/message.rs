@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 
+use crate::join::JoinMessage;
+
 /// The signature context of [`Hello::proof`].
 pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
 
@@ -66,6 +68,10 @@ pub enum Message {
     Status(RelayStatus),
     /// A viewer that changes relays states the bytes per second that its previous link carried at least.
     ReceiveRate(u32),
+    /// A viewer's hello on its way to the publisher. The answer is a `Reply`.
+    Join(JoinMessage),
+    /// The receiver may send joins until it has sent `limit` on this link.
+    JoinCredit { limit: u64 },
 }
 
 /// Names the link's stream and proves the initiator's right to it.

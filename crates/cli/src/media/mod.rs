@@ -3,6 +3,7 @@
 pub(crate) mod call;
 mod endpoint;
 pub mod framing;
+mod position;
 pub(crate) mod publish;
 mod session;
 mod sink;

@@ -46,6 +46,7 @@ impl Client for Publisher {
             PublisherEvent::State(state) => Update::State(describe_state(state)),
             PublisherEvent::KeyframeRequested => Update::KeyframeRequested,
             PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
+            _ => Update::Unknown,
         })
     }
 
@@ -69,14 +70,18 @@ fn describe_state(state: PublisherState) -> State {
             "paused",
             "the roster does not answer, so removals cannot be checked; sending resumes when it does",
         ),
+        PublisherState::Unreachable => {
+            State::new("unreachable", "no relay takes the stream, so nobody can watch; trying all relays")
+        }
         PublisherState::Ended(reason) => {
             let failure_kind = match reason {
                 PublisherEnd::Stopped => None,
                 PublisherEnd::Superseded => Some(FailureKind::Superseded),
                 PublisherEnd::Refused(error) => Some(classify_refusal(error)),
-                PublisherEnd::NotRegistered(_) => Some(FailureKind::Denied),
+                _ => Some(FailureKind::Denied),
             };
             State::ended(reason, failure_kind)
         }
+        _ => State::new("unknown", format!("{state:?}")),
     }
 }

@@ -85,10 +85,18 @@ impl State {
 pub enum Update {
     State(State),
     Frame(Frame),
-    Gap { frame_count: u64 },
+    Gap {
+        frame_count: u64,
+    },
     KeyframeRequested,
-    Bitrate { bits_per_second: u64 },
-    RelayChanged { address: SocketAddr },
+    Bitrate {
+        bits_per_second: u64,
+    },
+    RelayChanged {
+        address: SocketAddr,
+    },
+    /// An event of the SDK that no command shows.
+    Unknown,
 }
 
 /// A publisher, viewer or call party.
@@ -298,6 +306,7 @@ impl<C: Client> Session<'_, C> {
                 Update::Bitrate { bits_per_second } => {
                     self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
                 }
+                Update::Unknown => {}
                 Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),
             }
         }

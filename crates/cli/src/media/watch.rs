@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use blindrelay_client::Viewer;
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerState};
 use blindrelay_client::store::{PrivateKey, Record, TicketFile};
+use blindrelay_client::{Viewer, get_now};
 use blindrelay_proto::ViewerAccess;
 use clap::Args;
 
+use super::position::{PositionFile, create_directory};
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use crate::context::{Context, load_access_envelope};
@@ -35,9 +36,14 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
     let access = load_access(context, &options.ticket, options.key.as_deref())?;
     context.check_access("the ticket", access.organization, &access.ticket)?;
     let sink = Sink::open(&options.sink).await?;
-    let config = ViewerConfig { access, trust: None, zone: options.zone, last_position: None };
+    // Where no file can be written, a restart may repeat the frames of the last seconds.
+    let (position_file, last_position) = create_directory()
+        .and_then(|directory| PositionFile::open(&directory, &access.ticket.record, get_now().instant))
+        .ok()
+        .unzip();
+    let config = ViewerConfig { access, trust: None, zone: options.zone, last_position: last_position.flatten() };
     let viewer = Viewer::start(config, &options.session.get_network_options())?;
-    run_session(context.output, &options.session, &viewer, None, sink).await
+    run_session(context.output, &options.session, &WatchClient { viewer, position_file }, None, sink).await
 }
 
 fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Result<ViewerAccess> {
@@ -49,22 +55,34 @@ fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Resul
     })
 }
 
-impl Client for Viewer {
+struct WatchClient {
+    viewer: Viewer,
+    position_file: Option<PositionFile>,
+}
+
+impl Client for WatchClient {
     fn get_unreached_message(&self) -> Option<&'static str> {
         Some("no frame arrived")
     }
 
     async fn next_update(&self) -> Option<Update> {
-        Some(match self.next_event().await? {
+        Some(match self.viewer.next_event().await? {
             ViewerEvent::State(state) => Update::State(describe_state(state)),
-            ViewerEvent::Frame(received) => Update::Frame(received.frame),
+            ViewerEvent::Frame(received) => {
+                if let Some(file) = &self.position_file {
+                    // A full disk must not stop playback.
+                    let _ = file.save(received.position, get_now().instant);
+                }
+                Update::Frame(received.frame)
+            }
             ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => Update::Gap { frame_count },
             ViewerEvent::RelayChanged { address } => Update::RelayChanged { address },
+            _ => Update::Unknown,
         })
     }
 
     async fn close(&self) {
-        self.close().await;
+        self.viewer.close().await;
     }
 }
 
@@ -74,15 +92,19 @@ fn describe_state(state: ViewerState) -> State {
         ViewerState::Playing => State::established("playing", "the broadcast is arriving"),
         ViewerState::AudioOnly => State::established("audio-only", "the connection is too slow for video"),
         ViewerState::Paused => State::new("paused", "the publisher is not sending; playback resumes when it does"),
+        ViewerState::BroadcastEnded => {
+            State::new("broadcast-ended", "the publisher has ended the broadcast; playback resumes with the next one")
+        }
         ViewerState::Reconnecting => State::new("reconnecting", "no relay answers; trying others"),
         ViewerState::Ended(reason) => {
             let failure_kind = match reason {
                 ViewerEnd::Left => None,
-                ViewerEnd::Removed | ViewerEnd::Replaced => Some(FailureKind::Denied),
                 ViewerEnd::Expired => Some(FailureKind::Expired),
                 ViewerEnd::Refused(error) => Some(classify_refusal(error)),
+                _ => Some(FailureKind::Denied),
             };
             State::ended(reason, failure_kind)
         }
+        _ => State::new("unknown", format!("{state:?}")),
     }
 }

@@ -10,14 +10,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_e2ee::{
-    Announcement, BroadcastReceiver, BundleError, Gap, Position, ReceivedFrame, ReceiverEvent, Refusal,
+    Announcement, BroadcastReceiver, BundleError, Gap, Position, ReceivedFrame, ReceiverEvent, Refusal, split_hello,
 };
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Bundle, Contact, Counters, Delegated, Entropy, Instant, Node, Now, Outbox, Route, StreamHeader, Trust, TrustError,
-    ViewerAccess,
+    Bundle, Contact, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Trust,
+    TrustError, ViewerAccess,
 };
 use blindrelay_session::MessageEndpoint;
+use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, Message, Start};
 use blindrelay_session::{Candidate, FailoverReason, SelectorPolicy};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
@@ -50,6 +51,7 @@ pub struct ViewerConfig {
 
 /// Why a viewer has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum ViewerEnd {
     /// The application left.
     #[error("you left the broadcast")]
@@ -76,6 +78,7 @@ impl From<TrustError> for ViewerEnd {
 
 /// What a viewer is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum ViewerState {
     /// No frame has arrived yet.
     Connecting,
@@ -85,6 +88,8 @@ pub enum ViewerState {
     AudioOnly,
     /// A relay answers, but the publisher is absent, idle or paused.
     Paused,
+    /// The publisher has signed the end of its broadcast. Playback resumes with the channel's next publisher.
+    BroadcastEnded,
     /// No relay answers.
     Reconnecting,
     /// The final state.
@@ -93,6 +98,7 @@ pub enum ViewerState {
 
 /// What a viewer reports.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub enum ViewerEvent {
     /// The next frame, authentic and in sender order.
     Frame(ReceivedFrame),
@@ -100,7 +106,8 @@ pub enum ViewerEvent {
     State(ViewerState),
     /// Frames before the next one are missing.
     Gap {
-        /// How many, over all tracks of the rendition that is playing.
+        /// How many, over all tracks of the rendition that is playing. After a change of publisher it is a lower
+        /// bound and may be 0, because nobody knows how many frames a crashed publisher had sealed.
         frame_count: u64,
     },
     /// Only video is missing before the next frame, which is a keyframe. A decoder needs no action.
@@ -129,6 +136,10 @@ pub struct ViewerNode {
     relay: Option<SocketAddr>,
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
+    /// The last accepted frame, which may be that of an earlier run.
+    last_position: Option<Position>,
+    /// The newest incarnation that has signed its end.
+    ended_incarnation: Option<Incarnation>,
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
     state: ViewerState,
@@ -167,6 +178,8 @@ impl ViewerNode {
             relay: None,
             first_admission: None,
             last_frame: None,
+            last_position: config.last_position,
+            ended_incarnation: None,
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
             state: ViewerState::Connecting,
@@ -417,6 +430,9 @@ impl ViewerNode {
             return;
         }
         self.renditions.record_bundle(&bundle);
+        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended) {
+            self.ended_incarnation = Some(current_incarnation);
+        }
         self.follow_best_link(now, link);
     }
 
@@ -437,9 +453,29 @@ impl ViewerNode {
 
     fn send_signals(&mut self) {
         while let Some(payload) = self.receiver.poll_signal() {
+            let message = match split_hello(&payload) {
+                Some((prefix, suffix)) => Message::Join(JoinMessage::from_viewer(prefix, suffix)),
+                None => Message::Request { route: Route::default(), payload },
+            };
             if let Some(link) = self.signal_link {
-                self.connection.endpoint.send(link, &Message::Request { route: Route::default(), payload });
+                self.connection.endpoint.send(link, &message);
             }
+        }
+    }
+
+    /// Reports the gap before the frame at `position` that the frame counts of one run and incarnation cannot show.
+    fn record_position(&mut self, position: Position) {
+        let Some(previous) = self.last_position.replace(position) else { return };
+        let skipped_count = position.counter.saturating_sub(previous.counter.saturating_add(1));
+        if previous.incarnation != position.incarnation {
+            let is_reported = matches!(self.events.back(), Some(ViewerEvent::Gap { .. }));
+            if !is_reported && self.ended_incarnation < Some(previous.incarnation) {
+                self.events.push_back(ViewerEvent::Gap { frame_count: 0 });
+            }
+        } else if self.last_frame.is_none() && skipped_count > 0 {
+            // Counters also count the renditions that were never meant to arrive.
+            let frame_count = if self.renditions.renditions().len() > 1 { 0 } else { skipped_count };
+            self.events.push_back(ViewerEvent::Gap { frame_count });
         }
     }
 
@@ -449,6 +485,7 @@ impl ViewerNode {
             match event {
                 _ if self.has_ended() => {}
                 ReceiverEvent::Frame(frame) => {
+                    self.record_position(frame.position);
                     self.last_frame = Some(now);
                     self.set_state(if self.renditions.is_video_omitted() {
                         ViewerState::AudioOnly
@@ -494,6 +531,9 @@ impl ViewerNode {
 
     /// Chooses among the states without frames.
     fn update_idle_state(&mut self, now: Instant) {
+        if self.ended_incarnation.is_some() && self.ended_incarnation == self.receiver.get_incarnation() {
+            return self.set_state(ViewerState::BroadcastEnded);
+        }
         if self.get_playing_deadline().is_some_and(|deadline| now < deadline) {
             return;
         }

@@ -252,6 +252,10 @@ impl Network {
                     self.last_start = Some(start);
                     relay.fanout.subscribe(now.instant, link, Start::Recent(0));
                 }
+                Message::Join(message) if relay.forwards_signals => {
+                    let join = message.into_viewer_join(LinkId(index as u64)).unwrap();
+                    self.sender.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
+                }
                 Message::Request { payload, .. } if relay.forwards_signals => {
                     let mut route = Route::default();
                     route.0.push(index as _);

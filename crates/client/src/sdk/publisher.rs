@@ -7,7 +7,7 @@ use blindrelay_proto::{Counters, Now};
 
 use super::driver::{Driven, Driver, Job, QueuedEvent};
 use super::{Error, NetworkOptions};
-use crate::node::{PublisherConfig, PublisherEvent, PublisherNode};
+use crate::node::{PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus};
 
 /// Publishes one channel. Dropping it ends the broadcast in the background; [`close`](Self::close) also waits.
 ///
@@ -64,6 +64,11 @@ impl Publisher {
     /// Returns gauges and totals of the audience and its keys.
     pub async fn get_stats(&self) -> Result<SenderStats, Error> {
         self.0.call(|node, _| node.get_stats()).await
+    }
+
+    /// Returns the state, and gauges and totals of the input, the uplink, the audience and the roster.
+    pub async fn get_status(&self) -> Result<PublisherStatus, Error> {
+        self.0.call(|node, now| node.get_status(now)).await
     }
 
     /// Returns the counts of dropped input by reason.

@@ -21,3 +21,4 @@ pub use receiver::{Announcement, BroadcastReceiver, ReceiverEvent};
 pub use sender::{BroadcastSender, SenderEvent, SenderStats};
 pub use signal::{Refusal, split_hello};
 pub use signature_cache::SignatureCache;
+pub use subscription::FRESHNESS_WINDOW;

@@ -146,7 +146,9 @@ impl BroadcastReceiver {
         // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
         self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
         self.context.erase_subscription(self.announced.take());
-        self.announced = Some(Box::new(Subscription::new(signed.clone(), &self.context)));
+        let is_successor = self.highest_adopted.is_some()
+            || self.context.initial_position.is_some_and(|position| position.incarnation < header.incarnation);
+        self.announced = Some(Box::new(Subscription::new(signed.clone(), is_successor, &self.context)));
         self.advance(now);
         Ok(Announcement::New)
     }

@@ -99,6 +99,7 @@ pub struct BroadcastSender {
     /// Whether that generation is frozen.
     is_frozen: bool,
     has_admission_queue: bool,
+    has_ended: bool,
     updates: VecDeque<KeyUpdate>,
     admission_count: u64,
     key_update_bytes: u64,
@@ -130,6 +131,7 @@ impl BroadcastSender {
             last_rotation_at: None,
             is_frozen: false,
             has_admission_queue: false,
+            has_ended: false,
             updates: VecDeque::new(),
             admission_count: 0,
             key_update_bytes: 0,
@@ -230,9 +232,9 @@ impl BroadcastSender {
         self.schedule.handle_update_stored(now.instant, generation);
     }
 
-    /// Returns whether an update exists that no relay has acknowledged.
-    pub fn has_unstored_update(&self) -> bool {
-        self.stored_generation < self.generation
+    /// Returns the oldest generation whose update no relay has acknowledged.
+    pub fn get_unstored_generation(&self) -> Option<u64> {
+        (self.stored_generation < self.generation).then_some(self.stored_generation + 1)
     }
 
     /// Seals `frame` into the open bundle and returns its counter. Read `now` after receiving the payload.
@@ -255,13 +257,18 @@ impl BroadcastSender {
         self.schedule.sealer.is_bundle_full()
     }
 
-    /// Signs and returns the open bundle. Without frames it is a heartbeat.
+    /// Makes all later heartbeats say that the broadcast has ended. Seal no frame afterwards.
+    pub fn end_broadcast(&mut self) {
+        self.has_ended = true;
+    }
+
+    /// Signs and returns the open bundle. It carries a heartbeat if it has no frames, or while hellos are queued.
     pub fn finish_bundle(&mut self, now: Now) -> Bytes {
         let heartbeat = Heartbeat {
             timestamp_ms: self.schedule.sealer.get_timestamp_ms(now.instant),
             is_paused: !self.schedule.is_view_fresh(now.instant),
             admission_delay_ms: self.get_admission_delay(now).as_millis().try_into().unwrap_or(u32::MAX),
-            ..Heartbeat::default()
+            has_ended: self.has_ended,
         };
         self.schedule.sealer.finish_bundle(Some(&self.identity), Some(heartbeat))
     }

@@ -27,9 +27,11 @@ use crate::audit::{Auditor, KeyLog, Scope};
 use crate::channel::SignalChannel;
 use crate::epoch::Epoch;
 use crate::frame::{BundleError, Position};
+use crate::gap_counter::GapCounter;
 use crate::opener::FrameOpener;
 use crate::output::{Output, SignalError};
 
+/// A viewer rejects a frame that may be older than this (I7).
 pub const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
 /// After this long a hello anchors frame ages too loosely, so a retry replaces it.
 const HELLO_LIFETIME: Duration = Duration::from_secs(5);
@@ -101,13 +103,15 @@ pub struct Subscription {
     challenge_retry: Option<Retry>,
     membership: Option<Membership>,
     was_confirmed: bool,
+    /// Whether the viewer followed an earlier incarnation, so that frames before its first one count as missing.
+    is_successor: bool,
     slice_deadline: Option<Instant>,
     backlog: Backlog,
 }
 
 impl Subscription {
     /// `signed_header` must have been verified.
-    pub fn new(signed_header: Delegated<StreamHeader>, context: &Context) -> Self {
+    pub fn new(signed_header: Delegated<StreamHeader>, is_successor: bool, context: &Context) -> Self {
         let header = signed_header.get_unverified().clone();
         let scope = Scope { stream: header.channel, incarnation: header.incarnation.number };
         Self {
@@ -119,6 +123,7 @@ impl Subscription {
             challenge_retry: None,
             membership: None,
             was_confirmed: false,
+            is_successor,
             slice_deadline: None,
             backlog: Backlog::default(),
         }
@@ -210,7 +215,12 @@ impl Subscription {
         let mut opener = self.membership.take().map(|membership| membership.opener).unwrap_or_else(|| {
             let anchor = Anchor::new(now, FRESHNESS_WINDOW, hello.first_sent_at, timestamp_ms);
             let position = context.initial_position.filter(|position| position.incarnation == incarnation);
-            FrameOpener::new(self.auditor.clone(), anchor, incarnation, position.map(|position| position.counter))
+            let last_counter = position.map(|position| position.counter);
+            let mut opener = FrameOpener::new(self.auditor.clone(), anchor, incarnation, last_counter);
+            if self.is_successor {
+                opener.gaps = GapCounter::from_start();
+            }
+            opener
         });
         opener.anchor.tighten(now, hello.first_sent_at, timestamp_ms);
         for (key_id, base_key) in epochs {
@@ -277,7 +287,8 @@ impl Subscription {
         match keys {
             Some(keys) if self.backlog.get_first_arrival().is_none() => {
                 match release_frames(now, bundle, 0, keys, &mut context.output) {
-                    Progress::Finished { is_stale } => return if is_stale { Err(BundleError::Stale) } else { Ok(()) },
+                    Progress::Finished { is_stale: true } => return Err(BundleError::Stale),
+                    Progress::Finished { is_stale: false } => {}
                     Progress::Blocked { frame_index } => self.backlog.insert(now, bundle, bytes.clone(), frame_index),
                 }
             }
@@ -289,6 +300,12 @@ impl Subscription {
             }
         }
         self.backlog.enforce_limits(now, &mut context.output.counters);
+        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended)
+            && self.backlog.get_first_arrival().is_none()
+            && let Some(gap) = self.membership.as_mut().and_then(|member| member.opener.gaps.record_end(bundle))
+        {
+            context.output.push_event(ReceiverEvent::Gap(gap));
+        }
         Ok(())
     }
 

@@ -263,9 +263,6 @@ impl Broadcast {
                 self.paused_frame_count += usize::from(self.sender.seal_frame(now, &frame).is_err());
             }
             self.bundles.push(self.sender.finish_bundle(now));
-            if time_ms.is_multiple_of(200) && !self.sends_replies {
-                self.bundles.push(self.sender.finish_bundle(now));
-            }
         }
     }
 

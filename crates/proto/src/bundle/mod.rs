@@ -25,7 +25,7 @@ pub const MAX_BUNDLE_FRAME_COUNT: usize = 256;
 
 const SIGNATURE_CONTEXT: &str = "blindrelay bundle";
 
-/// The publisher's state, in a broadcast bundle that it closed without frames.
+/// The publisher's state, in a broadcast bundle that it closed without frames or while hellos were queued.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// When the bundle was signed, on the clock of [`FrameHeader::timestamp_ms`].
@@ -49,7 +49,7 @@ pub struct Bundle<'a> {
     pub merged_count: u32,
     /// The key generation that was active when the bundle was closed.
     pub generation: u64,
-    /// The publisher's state, if it closed the bundle without frames.
+    /// The publisher's state, if it closed the bundle without frames or while hellos were queued.
     pub heartbeat: Option<Heartbeat>,
     /// Signed bytes for later versions. Relays forward them, and receivers ignore them.
     #[serde(with = "serde_bytes")]

@@ -5,6 +5,7 @@
 
 mod audience;
 mod content;
+mod joins;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use bytes::Bytes;
 
 use self::audience::Audience;
 use self::content::{Content, Rejection};
+use self::joins::JoinQueue;
 use crate::admission::PeerRole;
 use crate::{Context, RelayConfig, signal, tree};
 
@@ -82,6 +84,7 @@ pub struct Broadcast {
     indexed_parents: Vec<LinkId>,
     neighbors: BTreeMap<LinkId, Neighbor>,
     audience: Audience,
+    joins: JoinQueue,
     content: Option<Content>,
     /// The link of the newest bundle, which leads to the publisher.
     source: Option<LinkId>,
@@ -103,6 +106,7 @@ impl Broadcast {
             indexed_parents: Vec::new(),
             neighbors: BTreeMap::new(),
             audience: Audience::default(),
+            joins: JoinQueue::default(),
             content: None,
             source: None,
             last_progress: now,
@@ -165,6 +169,7 @@ impl Broadcast {
 
     pub fn remove_peer(&mut self, link: LinkId) {
         self.audience.remove_viewer(link);
+        self.joins.remove_link(link);
         self.has_topology_changed |= self.neighbors.remove(&link).is_some();
         self.source.take_if(|source| *source == link);
         if let Some(content) = &mut self.content {
@@ -200,10 +205,15 @@ impl Broadcast {
             (Parent | Child, Message::Subscribe { incarnation, start, next_generation }) => {
                 self.handle_subscription(context, link, incarnation, start, next_generation);
             }
+            (Viewer, Message::Join(join)) => {
+                self.joins.push_from_viewer(context.now.instant, context.endpoint, link, join)
+            }
+            (Parent | Child, Message::Join(join)) => {
+                self.joins.push_from_relay(context.now.instant, context.endpoint, link, join)
+            }
+            (Publisher | Parent | Child, Message::JoinCredit { limit }) => self.joins.handle_credit(link, limit),
             (Viewer | Parent | Child, Message::Request { route, payload }) => {
-                let next_hop = self
-                    .source
-                    .or_else(|| self.neighbors.iter().find(|(_, neighbor)| neighbor.is_source).map(|(link, _)| *link));
+                let next_hop = self.get_next_hop();
                 if let Some(neighbor) =
                     next_hop.filter(|next_hop| *next_hop != link).and_then(|next_hop| self.neighbors.get_mut(&next_hop))
                 {
@@ -236,6 +246,21 @@ impl Broadcast {
             }
             _ => context.count_drop("unexpected_message"),
         }
+    }
+
+    /// Returns the link that leads to the publisher.
+    fn get_next_hop(&self) -> Option<LinkId> {
+        self.source.or_else(|| self.neighbors.iter().find(|(_, neighbor)| neighbor.is_source).map(|(link, _)| *link))
+    }
+
+    /// Forwards the queued hellos, and returns when to try again if some remain.
+    fn forward_joins(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        if let Some(next_hop) = self.get_next_hop()
+            && self.joins.forward(context.now.instant, context.endpoint, next_hop)
+        {
+            self.neighbors.entry(next_hop).and_modify(|neighbor| neighbor.has_received_request = true);
+        }
+        self.joins.poll_timeout(context.now.instant)
     }
 
     pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
@@ -294,6 +319,7 @@ impl Broadcast {
             let content = self.content.insert(Content::new(signed));
             self.audience.send_to_all(context.endpoint, &content.create_announcement());
             self.reset_neighbors();
+            self.joins.clear(context.endpoint);
             (self.source, self.last_progress) = (Some(link), context.now.instant);
         }
     }
@@ -370,6 +396,7 @@ impl Broadcast {
         let unused_time = self.unused_since.map(|since| since + LINGER_DURATION);
         find_earliest([
             fanout_time,
+            self.forward_joins(context),
             self.parents.poll_timeout(),
             standby_time,
             unused_time,

@@ -73,7 +73,7 @@ impl Client for Publisher {
                         .errors
                         .push(format!("the publisher of stream {} ended: {reason}", self.stream));
                 }
-                PublisherEvent::State(_) | PublisherEvent::Bitrate { .. } => {}
+                _ => {}
             }
         }
         shared.jobs.extend(std::iter::from_fn(|| node.poll_job()).map(|job| (self.stream, job)));

@@ -104,6 +104,7 @@ impl Client for Viewer {
                 ViewerEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
                 ViewerEvent::State(state) => self.state = state,
                 ViewerEvent::Gap { .. } | ViewerEvent::VideoGap { .. } => self.sink.recorder.record_gap_event(),
+                _ => {}
             }
         }
         let is_finished = self.host.node().is_finished() && !self.host.is_sending();

@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_e2ee::BroadcastReceiver;
+use blindrelay_e2ee::{BroadcastReceiver, split_hello};
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-use blindrelay_proto::{Contact, Delegated, Entropy, Now, Outbox, Route, StreamHeader, Trust, ViewerAccess};
+use blindrelay_proto::{Contact, Delegated, Entropy, Now, Outbox, StreamHeader, Trust, ViewerAccess};
 use blindrelay_session::MessageEndpoint;
+use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, Message};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
@@ -109,7 +110,8 @@ impl Source {
         );
         receiver.handle_announcement(now, header).unwrap();
         let payload = receiver.poll_signal().expect("a header starts a handshake");
-        self.endpoint.send(*link, &Message::Request { route: Route::default(), payload });
+        let (prefix, suffix) = split_hello(&payload).expect("the first signal is a hello");
+        self.endpoint.send(*link, &Message::Join(JoinMessage::from_viewer(prefix, suffix)));
     }
 
     fn process_events(&mut self) {

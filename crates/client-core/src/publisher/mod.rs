@@ -1,5 +1,9 @@
 //! A publisher: registers with the roster, seals frames while its view is fresh, and feeds its relays.
 
+mod broadcast;
+mod event;
+mod ingest;
+
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,25 +14,22 @@ use blindrelay_e2ee::{
 };
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Delegated, Entropy, Identity, Instant, Node, Now, Outbox, Role, Route, Signer, StreamHeader, StreamId,
-    Trust, TrustError, UpdateCache,
+    Counters, Delegated, Entropy, Identity, Instant, Node, Now, Outbox, Role, Signer, StreamHeader, StreamId, Trust,
+    TrustError,
 };
 use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, WatcherEvent};
+use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message};
-use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
 
+use self::broadcast::{Broadcast, JoinReceivers};
+pub use self::event::{InputStats, PublisherEnd, PublisherEvent, PublisherState, PublisherStatus, UplinkStatus};
+use self::ingest::Ingest;
 use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayConnection};
-use crate::sending::{FLUSH_DURATION, Outgoing};
+use crate::sending::FLUSH_DURATION;
 
-/// One signature covers the frames of this period.
-const BUNDLE_INTERVAL: Duration = Duration::from_millis(40);
-/// An idle or paused publisher sends an empty bundle at this interval.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// An ingest relay that has not subscribed after this long is replaced.
-const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// Replies are dropped while this much waits on their link. Viewers retry.
-const MAX_QUEUED_LENGTH: usize = 8 * 1024 * 1024;
+/// The state names a missing relay, or a roster that has never answered, after this long.
+const STATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The settings of a [`PublisherNode`].
 pub struct PublisherConfig {
@@ -38,58 +39,6 @@ pub struct PublisherConfig {
     pub trust: Trust,
     /// Receives every key. Only the testbed's promise checker sets it.
     pub audit: Option<Arc<dyn KeyLog>>,
-}
-
-/// Why a publisher has stopped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PublisherEnd {
-    /// The application stopped it.
-    #[error("the broadcast was stopped")]
-    Stopped,
-    /// A newer incarnation exists.
-    #[error("another publisher has taken over the channel")]
-    Superseded,
-    /// The credential is not accepted.
-    #[error("the publisher's credential was refused: {0}")]
-    Refused(TrustError),
-    /// The roster does not register the incarnation.
-    #[error("the roster refused the publisher: {0}")]
-    NotRegistered(RosterRefusal),
-}
-
-/// What a publisher is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PublisherState {
-    /// It waits for the roster and a relay.
-    Starting,
-    /// It seals frames.
-    Live,
-    /// It has no fresh view of the roster, so it refuses frames.
-    Paused,
-    /// The final state.
-    Ended(PublisherEnd),
-}
-
-/// What a publisher reports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PublisherEvent {
-    /// The state has changed.
-    State(PublisherState),
-    /// A joiner needs a keyframe.
-    KeyframeRequested,
-    /// The link to the relay carries at least this much media.
-    Bitrate {
-        /// The estimate, after headers and repair.
-        bits_per_second: u64,
-    },
-}
-
-/// The state that exists once the roster has registered the incarnation.
-struct Broadcast {
-    sender: BroadcastSender,
-    header: Box<Delegated<StreamHeader>>,
-    /// Recent key updates, for a relay that subscribes.
-    updates: UpdateCache,
 }
 
 /// The state machine of a publisher.
@@ -102,10 +51,10 @@ pub struct PublisherNode {
     connection: RelayConnection,
     watcher: RosterWatcher,
     broadcast: Option<Broadcast>,
-    outgoing: Outgoing,
-    primary_link: Option<LinkId>,
-    /// Since when the ingest relay has not been taking the stream.
-    unsubscribed_since: Option<Instant>,
+    ingest: Ingest,
+    joins: JoinReceivers,
+    started_at: Instant,
+    input: InputStats,
     state: PublisherState,
     /// Set by `stop`: the links close at this time, after the last bundles.
     close_time: Option<Instant>,
@@ -140,9 +89,10 @@ impl PublisherNode {
             audit,
             entropy,
             broadcast: None,
-            outgoing: Outgoing::new(stream, BUNDLE_INTERVAL),
-            primary_link: None,
-            unsubscribed_since: None,
+            ingest: Ingest::default(),
+            joins: JoinReceivers::default(),
+            started_at: now.instant,
+            input: InputStats::default(),
             state: PublisherState::Starting,
             close_time: None,
             events: VecDeque::from([PublisherEvent::State(PublisherState::Starting)]),
@@ -161,28 +111,26 @@ impl PublisherNode {
 
     /// Seals the renditions of one picture into one bundle, and returns the counter of the last.
     pub fn send_renditions(&mut self, now: Now, frames: Vec<OutgoingFrame>) -> Result<u64, SealError> {
+        let frame_count = frames.len() as u64;
+        let byte_count: usize = frames.iter().map(|frame| frame.frame.payload.len()).sum();
         let has_ended = self.has_ended();
-        let sender = &mut self.broadcast.as_mut().filter(|_| !has_ended).ok_or(SealError::Paused)?.sender;
-        // A keyframe starts a bundle, so that a viewer can start there without earlier frames.
-        let has_keyframe = frames.iter().any(|frame| frame.get_layer() > 0 && frame.frame.is_keyframe);
-        if has_keyframe && self.outgoing.get_bundle_time().is_some() {
-            self.outgoing.append_bundle(now.instant, sender.finish_bundle(now));
+        let result = match &mut self.broadcast {
+            Some(broadcast) if !has_ended => broadcast.seal_frames(now, frames),
+            _ => Err(SealError::Paused),
+        };
+        if result.is_ok() {
+            self.input.frame_count += frame_count;
+            self.input.byte_count += byte_count as u64;
+        } else {
+            self.input.refused_frame_count += frame_count;
         }
-        let mut counter = Err(SealError::InvalidRendition);
-        for frame in frames {
-            let length = frame.frame.payload.len();
-            counter = Ok(sender.seal_frame(now, frame)?);
-            self.outgoing.record_frame(length);
-            if sender.is_bundle_full() {
-                self.outgoing.append_bundle(now.instant, sender.finish_bundle(now));
-            }
-        }
-        counter
+        result
     }
 
     /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.
     pub fn get_backlog(&self, now: Instant) -> Duration {
-        self.outgoing.get_backlog(now, self.primary_link, &self.connection)
+        let Some(broadcast) = &self.broadcast else { return Duration::ZERO };
+        broadcast.outgoing.get_backlog(now, self.ingest.link(), &self.connection)
     }
 
     /// Returns a viewer's handshake, for the driver to run on another thread.
@@ -198,8 +146,13 @@ impl PublisherNode {
         self.process_sender_output(now);
     }
 
-    /// Sends the remaining frames and closes the links.
+    /// Sends the remaining frames, tells the viewers that the broadcast has ended, and closes the links.
     pub fn stop(&mut self, now: Now) {
+        if !self.has_ended()
+            && let Some(broadcast) = &mut self.broadcast
+        {
+            broadcast.end(now);
+        }
         self.end(now.instant, PublisherEnd::Stopped);
     }
 
@@ -213,9 +166,31 @@ impl PublisherNode {
         self.broadcast.as_ref().map(|broadcast| broadcast.sender.get_stats()).unwrap_or_default()
     }
 
+    /// Returns the gauges and totals of the input, the uplink, the audience and the roster.
+    pub fn get_status(&self, now: Now) -> PublisherStatus {
+        let endpoint = &self.connection.endpoint;
+        let sender = self.broadcast.as_ref().map(|broadcast| &broadcast.sender);
+        let uplink = self.ingest.link().and_then(|link| endpoint.get_status(link)).map(|status| UplinkStatus {
+            relay: status.address,
+            capacity_bits_per_second: (status.rate * 8.0) as u64,
+            loss: status.loss,
+            round_trip: status.rtt,
+            backlog: self.get_backlog(now.instant),
+        });
+        PublisherStatus {
+            state: self.state,
+            input: self.input,
+            sent_byte_count: endpoint.get_sent_length(MediaProfile::Backbone),
+            uplink,
+            audience: self.get_stats(),
+            admission_delay: sender.map_or(Duration::ZERO, |sender| sender.get_admission_delay(now)),
+            roster_view_age: sender.and_then(|sender| sender.get_view_age(now)),
+        }
+    }
+
     /// Returns the ingest relay.
     pub fn get_relay(&self) -> Option<SocketAddr> {
-        self.connection.get_address(self.primary_link)
+        self.connection.get_address(self.ingest.link())
     }
 
     /// Installs `tap` beneath link encryption.
@@ -260,9 +235,16 @@ impl PublisherNode {
             match event {
                 ConnectionEvent::Activated(link) => {
                     self.connection.endpoint.send(link, &Message::SetPrimary(false));
-                    self.send_announcement(link);
+                    if let Some(broadcast) = &self.broadcast {
+                        broadcast.send_announcement(&mut self.connection.endpoint, link);
+                    }
                 }
-                ConnectionEvent::Released(link) => self.outgoing.fanout.unsubscribe(link),
+                ConnectionEvent::Released(link) => {
+                    self.joins.remove_link(link);
+                    if let Some(broadcast) = &mut self.broadcast {
+                        broadcast.outgoing.fanout.unsubscribe(link);
+                    }
+                }
                 ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
                 ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
                 ConnectionEvent::Refused(error) => self.end(now.instant, PublisherEnd::Refused(error)),
@@ -286,50 +268,29 @@ impl PublisherNode {
         {
             self.connection.endpoint.counters_mut().increment("invalid_manifest");
         }
-        self.revoke_issuers(now);
-    }
-
-    fn revoke_issuers(&mut self, now: Now) {
         if let Some(broadcast) = &mut self.broadcast {
             broadcast.sender.revoke_issuers(now, self.connection.trust.list_revoked_keys());
         }
     }
 
-    fn send_announcement(&mut self, link: LinkId) {
-        if let Some(broadcast) = &self.broadcast {
-            self.connection.endpoint.send(link, &Message::Announce(broadcast.header.clone()));
+    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
+        let endpoint = &mut self.connection.endpoint;
+        match (message, &mut self.broadcast) {
+            (Message::Welcome { .. }, _) => self.connection.report_progress(now.instant, link),
+            (Message::Join(join), broadcast) => self.joins.handle_join(now, endpoint, link, join, broadcast.as_mut()),
+            (Message::Announce(header), _) => self.handle_announcement(now, &header),
+            (message, Some(broadcast)) => broadcast.handle_message(now, endpoint, link, message),
+            (_, None) => endpoint.counters_mut().increment("unexpected_message"),
         }
     }
 
-    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
-        if let Message::Welcome { .. } = message {
-            return self.connection.report_progress(now.instant, link);
-        }
-        let Some(broadcast) = &mut self.broadcast else { return };
-        let own_header = broadcast.header.get_unverified();
-        match message {
-            Message::Subscribe { incarnation, start, next_generation } if incarnation == own_header.incarnation => {
-                self.outgoing.fanout.subscribe(now.instant, link, start);
-                broadcast.sender.handle_update_stored(now, next_generation.unwrap_or(0).saturating_sub(1));
-                for update in broadcast.updates.iterate_updates(next_generation.unwrap_or(0)) {
-                    self.connection.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
-                }
-            }
-            Message::Unsubscribe => self.outgoing.fanout.unsubscribe(link),
-            Message::KeyUpdateStored { generation } => broadcast.sender.handle_update_stored(now, generation),
-            Message::Request { mut route, payload } if route.0.len() < Route::MAX_LENGTH => {
-                route.0.push(link.0);
-                broadcast.sender.handle_signal(now, route, &payload);
-            }
-            Message::Announce(signed) => {
-                let is_newer = |header: &StreamHeader| {
-                    header.channel == own_header.channel && header.incarnation > own_header.incarnation
-                };
-                if self.connection.trust.verify(&signed, now.wall).is_ok_and(is_newer) {
-                    self.end(now.instant, PublisherEnd::Superseded);
-                }
-            }
-            _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
+    fn handle_announcement(&mut self, now: Now, signed: &Delegated<StreamHeader>) {
+        let Some(broadcast) = &self.broadcast else { return };
+        let is_newer = |header: &StreamHeader| {
+            header.channel == self.connection.stream() && header.incarnation > broadcast.incarnation()
+        };
+        if self.connection.trust.verify(signed, now.wall).is_ok_and(is_newer) {
+            self.end(now.instant, PublisherEnd::Superseded);
         }
     }
 
@@ -365,79 +326,47 @@ impl PublisherNode {
         if let Some(key_log) = self.audit.take() {
             sender.set_key_log(key_log);
         }
-        let header = Box::new(self.signer.sign(sender.header()));
-        self.broadcast = Some(Broadcast { sender, header, updates: UpdateCache::default() });
-        for link in self.connection.selector.active_links().collect::<Vec<_>>() {
-            self.send_announcement(link);
+        let broadcast = self.broadcast.insert(Broadcast::new(sender, &self.signer));
+        for link in self.connection.selector.active_links() {
+            broadcast.send_announcement(&mut self.connection.endpoint, link);
         }
     }
 
     fn process_sender_output(&mut self, now: Now) {
-        let Some(broadcast) = &mut self.broadcast else { return };
-        let endpoint = &mut self.connection.endpoint;
-        while let Some(update) = broadcast.sender.poll_key_update() {
-            for link in self.connection.selector.active_links().filter(|link| self.outgoing.fanout.is_subscribed(*link))
-            {
-                endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
+        if let Some(broadcast) = &mut self.broadcast {
+            if let Some(link) = self.ingest.link() {
+                broadcast.send_replies(now, &mut self.connection.endpoint, link, |_, _| true);
             }
-            broadcast.updates.insert_update(now.instant, update);
-        }
-        while let Some((mut route, payload)) =
-            broadcast.sender.poll_signal().or_else(|| broadcast.sender.poll_reply(now, |_, _| true))
-        {
-            match route.0.pop().map(LinkId).filter(|link| endpoint.get_queued_length(*link) < MAX_QUEUED_LENGTH) {
-                Some(link) => endpoint.send(link, &Message::Reply { route, payload }),
-                None => endpoint.counters_mut().increment("signal_queue_full"),
+            broadcast.send_output(now.instant, &mut self.connection);
+            while let Some(SenderEvent::KeyframeRequested) = broadcast.sender.poll_event() {
+                self.events.push_back(PublisherEvent::KeyframeRequested);
             }
         }
-        while let Some(SenderEvent::KeyframeRequested) = broadcast.sender.poll_event() {
-            self.events.push_back(PublisherEvent::KeyframeRequested);
-        }
-    }
-
-    /// Makes the best healthy relay the ingest relay.
-    fn update_primary_link(&mut self, now: Instant) {
-        let Some(best_link) = self.connection.get_healthy_links(now).first().copied() else { return };
-        if self.primary_link != Some(best_link) || self.outgoing.fanout.is_subscribed(best_link) {
-            self.unsubscribed_since = None;
-        } else if self.broadcast.is_some() && now >= *self.unsubscribed_since.get_or_insert(now) + SUBSCRIPTION_TIMEOUT
-        {
-            return self.connection.reject(now, best_link, FailoverReason::Stall);
-        }
-        if self.primary_link != Some(best_link) {
-            if let Some(link) = self.primary_link.replace(best_link) {
-                self.connection.endpoint.send(link, &Message::SetPrimary(false));
-            }
-            self.connection.endpoint.send(best_link, &Message::SetPrimary(true));
-        }
-        let estimate = self
-            .connection
-            .endpoint
-            .get_status(best_link)
-            .and_then(|status| self.outgoing.update_bitrate(now, status.get_media_rate()));
-        self.events.extend(estimate.map(|bits_per_second| PublisherEvent::Bitrate { bits_per_second }));
-    }
-
-    fn get_bundle_time(&self) -> Option<Instant> {
-        self.broadcast
-            .as_ref()
-            .map(|_| self.outgoing.get_bundle_time().unwrap_or(self.outgoing.last_bundle() + HEARTBEAT_INTERVAL))
+        let queued_count = self.get_stats().pending_handshake_count;
+        self.joins.grant_credit(&mut self.connection.endpoint, queued_count);
     }
 
     fn advance_broadcast(&mut self, now: Now) {
-        let is_bundle_due = self.get_bundle_time().is_some_and(|bundle_time| bundle_time <= now.instant);
         let Some(broadcast) = &mut self.broadcast else { return };
-        broadcast.sender.advance(now);
-        if is_bundle_due {
-            self.outgoing.append_bundle(now.instant, broadcast.sender.finish_bundle(now));
+        let link_status = self.ingest.link().and_then(|link| self.connection.endpoint.get_status(link));
+        if let Some(status) = link_status
+            && let Some(bits_per_second) = broadcast.outgoing.update_bitrate(now.instant, status.get_media_rate())
+        {
+            self.events.push_back(PublisherEvent::Bitrate { bits_per_second });
         }
-        match (!broadcast.sender.is_paused(now), self.state) {
-            (true, _) if self.primary_link.is_some() => self.set_state(PublisherState::Live),
-            (false, PublisherState::Live) => self.set_state(PublisherState::Paused),
-            _ => {}
+        broadcast.advance(now, &mut self.connection);
+    }
+
+    fn update_state(&mut self, now: Now) {
+        let last_served_at = self.ingest.last_served_at();
+        let can_seal = self.broadcast.as_ref().is_some_and(|broadcast| !broadcast.sender.is_paused(now));
+        if now.instant >= last_served_at.unwrap_or(self.started_at) + STATE_TIMEOUT {
+            self.set_state(PublisherState::Unreachable);
+        } else if can_seal && last_served_at.is_some() {
+            self.set_state(PublisherState::Live);
+        } else if self.state == PublisherState::Live || now.instant >= self.started_at + STATE_TIMEOUT {
+            self.set_state(PublisherState::Paused);
         }
-        self.process_sender_output(now);
-        self.outgoing.fanout.advance(now.instant, &mut self.connection.endpoint);
     }
 
     fn is_running(&self) -> bool {
@@ -461,8 +390,9 @@ impl Node for PublisherNode {
             self.watcher.advance(now, &mut self.connection.endpoint);
             self.connection.advance_selector(now.instant);
             self.process_events(now);
-            self.update_primary_link(now.instant);
+            self.ingest.update(now.instant, &mut self.connection, self.broadcast.as_ref());
             self.advance_broadcast(now);
+            self.update_state(now);
         }
         self.connection.endpoint.advance(now, outbox);
         self.process_events(now);
@@ -472,10 +402,7 @@ impl Node for PublisherNode {
         if !self.is_running() {
             return self.connection.poll_timeout();
         }
-        let sender_time = self.broadcast.as_ref().and_then(|broadcast| broadcast.sender.poll_timeout());
-        let own_times = [self.get_bundle_time(), self.outgoing.fanout.poll_timeout(), self.close_time];
-        find_earliest(
-            [self.connection.poll_timeout(), self.watcher.poll_timeout(), sender_time].into_iter().chain(own_times),
-        )
+        let broadcast_time = self.broadcast.as_ref().and_then(Broadcast::poll_timeout);
+        find_earliest([self.connection.poll_timeout(), self.watcher.poll_timeout(), broadcast_time, self.close_time])
     }
 }

@@ -1,0 +1,213 @@
+//! One registered incarnation of a publisher: its bundles, key updates and admissions on the links to relays.
+
+use std::collections::BTreeMap;
+
+use blindrelay_e2ee::{BroadcastSender, OutgoingFrame, SealError, split_hello};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, HEARTBEAT_INTERVAL};
+use blindrelay_proto::{
+    Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId, UpdateCache,
+};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::join::{JoinMessage, JoinReceiver, has_room_for_admissions};
+use blindrelay_session::message::Message;
+use blindrelay_transport::{Endpoint, LinkId};
+use bytes::Bytes;
+
+use crate::relay_connection::RelayConnection;
+use crate::sending::Outgoing;
+
+/// Signals are dropped while this much waits on their link. Viewers retry.
+const MAX_QUEUED_LENGTH: usize = 8 * 1024 * 1024;
+
+/// What a publisher waits for from its ingest relay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Obligation {
+    Subscription,
+    /// The acknowledgement of the key update of this generation, which has been sent.
+    KeyUpdate(u64),
+}
+
+pub struct Broadcast {
+    pub sender: BroadcastSender,
+    pub outgoing: Outgoing,
+    header: Box<Delegated<StreamHeader>>,
+    /// Recent key updates, for a relay that subscribes.
+    updates: UpdateCache,
+}
+
+/// The credit of each link to a relay. It outlasts an incarnation, like the link.
+#[derive(Default)]
+pub struct JoinReceivers(BTreeMap<LinkId, JoinReceiver>);
+
+impl JoinReceivers {
+    /// Passes a viewer's hello to `broadcast`, if there is one.
+    pub fn handle_join(
+        &mut self,
+        now: Now,
+        endpoint: &mut Endpoint,
+        link: LinkId,
+        message: JoinMessage,
+        broadcast: Option<&mut Broadcast>,
+    ) {
+        match (self.0.entry(link).or_default().decode(link, message), broadcast) {
+            (Some(join), Some(broadcast)) => {
+                broadcast.sender.record_relay_wait(now, join.wait);
+                broadcast.sender.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
+            }
+            _ => endpoint.counters_mut().increment("invalid_join"),
+        }
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.0.remove(&link);
+    }
+
+    /// Renews the credit of the links that keep up with their replies, while `queued_count` hellos are unanswered.
+    pub fn grant_credit(&mut self, endpoint: &mut Endpoint, queued_count: usize) {
+        for (link, receiver) in &mut self.0 {
+            if endpoint.get_queued_length(*link) < MAX_QUEUED_LENGTH / 2 {
+                receiver.grant_credit(endpoint, *link, queued_count);
+            }
+        }
+    }
+}
+
+impl Broadcast {
+    pub fn new(sender: BroadcastSender, signer: &Signer) -> Self {
+        let header = sender.header();
+        Self {
+            sender,
+            outgoing: Outgoing::new(header.channel, BUNDLE_INTERVAL),
+            header: Box::new(signer.sign(header)),
+            updates: UpdateCache::default(),
+        }
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.header.get_unverified().incarnation
+    }
+
+    pub fn send_announcement(&self, endpoint: &mut Endpoint, link: LinkId) {
+        endpoint.send(link, &Message::Announce(self.header.clone()));
+    }
+
+    /// Seals the renditions of one picture into one bundle, and returns the counter of the last.
+    pub fn seal_frames(&mut self, now: Now, frames: Vec<OutgoingFrame>) -> Result<u64, SealError> {
+        // A keyframe starts a bundle, so that a viewer can start there without earlier frames.
+        if frames.iter().any(|frame| frame.get_layer() > 0 && frame.frame.is_keyframe) {
+            self.flush_frames(now);
+        }
+        let mut counter = Err(SealError::InvalidRendition);
+        for frame in frames {
+            let length = frame.frame.payload.len();
+            counter = Ok(self.sender.seal_frame(now, frame)?);
+            self.outgoing.record_frame(length);
+            if self.sender.is_bundle_full() {
+                self.finish_bundle(now);
+            }
+        }
+        counter
+    }
+
+    /// Sends the remaining frames, and then the signed notice that no more follow.
+    pub fn end(&mut self, now: Now) {
+        self.flush_frames(now);
+        self.sender.end_broadcast();
+        self.finish_bundle(now);
+    }
+
+    fn flush_frames(&mut self, now: Now) {
+        if self.outgoing.get_bundle_time().is_some() {
+            self.finish_bundle(now);
+        }
+    }
+
+    fn finish_bundle(&mut self, now: Now) {
+        self.outgoing.append_bundle(now.instant, self.sender.finish_bundle(now));
+    }
+
+    pub fn handle_message(&mut self, now: Now, endpoint: &mut Endpoint, link: LinkId, message: Message) {
+        match message {
+            Message::Subscribe { incarnation, start, next_generation } if incarnation == self.incarnation() => {
+                let next_generation = next_generation.unwrap_or(0);
+                self.outgoing.fanout.subscribe(now.instant, link, start);
+                self.sender.handle_update_stored(now, next_generation.saturating_sub(1));
+                for update in self.updates.iterate_updates(next_generation) {
+                    endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
+                }
+            }
+            Message::Unsubscribe => self.outgoing.fanout.unsubscribe(link),
+            Message::KeyUpdateStored { generation } => self.sender.handle_update_stored(now, generation),
+            // A hello needs credit, so it arrives as a join.
+            Message::Request { mut route, payload } if split_hello(&payload).is_none() => {
+                route.0.push(link.0);
+                self.sender.handle_signal(now, route, &payload);
+            }
+            _ => endpoint.counters_mut().increment("unexpected_message"),
+        }
+    }
+
+    /// Returns what the relay at `link` has to do before the broadcast can go on.
+    pub fn get_obligation(&self, endpoint: &Endpoint, link: LinkId) -> Option<Obligation> {
+        if !self.outgoing.fanout.is_subscribed(link) {
+            return Some(Obligation::Subscription);
+        }
+        self.sender
+            .get_unstored_generation()
+            .filter(|_| endpoint.get_queued_length(link) == 0)
+            .map(Obligation::KeyUpdate)
+    }
+
+    /// Sends the new key updates and signals.
+    pub fn send_output(&mut self, now: Instant, connection: &mut RelayConnection) {
+        while let Some(update) = self.sender.poll_key_update() {
+            for link in connection.selector.active_links().filter(|link| self.outgoing.fanout.is_subscribed(*link)) {
+                connection.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
+            }
+            self.updates.insert_update(now, update);
+        }
+        while let Some((route, payload)) = self.sender.poll_signal() {
+            send_signal(&mut connection.endpoint, route, payload);
+        }
+    }
+
+    /// Answers hellos while `ingest_link` has room. `is_covered` is that of [`BroadcastSender::poll_reply`].
+    pub fn send_replies(
+        &mut self,
+        now: Now,
+        endpoint: &mut Endpoint,
+        ingest_link: LinkId,
+        mut is_covered: impl FnMut(SubscriberId, Serial) -> bool,
+    ) {
+        while has_room_for_admissions(endpoint, ingest_link)
+            && let Some((route, payload)) = self.sender.poll_reply(now, &mut is_covered)
+        {
+            send_signal(endpoint, route, payload);
+        }
+    }
+
+    fn get_bundle_time(&self) -> Instant {
+        self.outgoing.get_bundle_time().unwrap_or(self.outgoing.last_bundle() + HEARTBEAT_INTERVAL)
+    }
+
+    pub fn advance(&mut self, now: Now, connection: &mut RelayConnection) {
+        self.sender.advance(now);
+        if self.get_bundle_time() <= now.instant {
+            self.finish_bundle(now);
+        }
+        self.send_output(now.instant, connection);
+        self.outgoing.fanout.advance(now.instant, &mut connection.endpoint);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        find_earliest([self.sender.poll_timeout(), Some(self.get_bundle_time()), self.outgoing.fanout.poll_timeout()])
+    }
+}
+
+fn send_signal(endpoint: &mut Endpoint, mut route: Route, payload: Bytes) {
+    match route.0.pop().map(LinkId).filter(|link| endpoint.get_queued_length(*link) < MAX_QUEUED_LENGTH) {
+        Some(link) => endpoint.send(link, &Message::Reply { route, payload }),
+        None => endpoint.counters_mut().increment("signal_queue_full"),
+    }
+}

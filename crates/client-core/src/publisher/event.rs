@@ -1,0 +1,105 @@
+//! What a publisher reports to its application.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_e2ee::SenderStats;
+use blindrelay_proto::TrustError;
+use blindrelay_roster::Refusal as RosterRefusal;
+
+/// Why a publisher has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum PublisherEnd {
+    /// The application stopped it.
+    #[error("the broadcast was stopped")]
+    Stopped,
+    /// A newer incarnation exists.
+    #[error("another publisher has taken over the channel")]
+    Superseded,
+    /// The credential is not accepted.
+    #[error("the publisher's credential was refused: {0}")]
+    Refused(TrustError),
+    /// The roster does not register the incarnation.
+    #[error("the roster refused the publisher: {0}")]
+    NotRegistered(RosterRefusal),
+}
+
+/// What a publisher is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum PublisherState {
+    /// It waits for the roster and a relay.
+    Starting,
+    /// It seals frames.
+    Live,
+    /// It has no fresh view of the roster, so it refuses frames.
+    Paused,
+    /// No relay has taken the stream for 2 s, so its frames reach nobody.
+    Unreachable,
+    /// The final state.
+    Ended(PublisherEnd),
+}
+
+/// What a publisher reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum PublisherEvent {
+    /// The state has changed.
+    State(PublisherState),
+    /// A joiner needs a keyframe.
+    KeyframeRequested,
+    /// The link to the relay carries at least this much media.
+    Bitrate {
+        /// The estimate, after headers and repair.
+        bits_per_second: u64,
+    },
+}
+
+/// The frames that the application has passed to a publisher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct InputStats {
+    /// Frames that were sealed.
+    pub frame_count: u64,
+    /// The total length of their payloads.
+    pub byte_count: u64,
+    /// Frames that were refused, for example during a pause.
+    pub refused_frame_count: u64,
+}
+
+/// A publisher's link to its ingest relay.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[non_exhaustive]
+pub struct UplinkStatus {
+    /// The relay's address.
+    pub relay: SocketAddr,
+    /// The link carries at least this much, including headers and repair.
+    pub capacity_bits_per_second: u64,
+    /// The share of sent packets that the path loses, from 0 to 1.
+    pub loss: f64,
+    /// The smoothed round trip.
+    pub round_trip: Duration,
+    /// How long the link needs for the frames that it has not sent.
+    pub backlog: Duration,
+}
+
+/// A publisher's gauges and totals, for monitoring.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[non_exhaustive]
+pub struct PublisherStatus {
+    /// The newest state.
+    pub state: PublisherState,
+    /// Totals since the publisher's start.
+    pub input: InputStats,
+    /// The UDP payload bytes that were sent to relays since the publisher's start.
+    pub sent_byte_count: u64,
+    /// `None` without an ingest relay.
+    pub uplink: Option<UplinkStatus>,
+    /// The sessions, queued hellos and keys of the current incarnation.
+    pub audience: SenderStats,
+    /// How long the oldest unanswered hellos have waited, here and at relays.
+    pub admission_delay: Duration,
+    /// The age of the newest answer of a roster majority. The publisher pauses at 2.5 s.
+    pub roster_view_age: Option<Duration>,
+}

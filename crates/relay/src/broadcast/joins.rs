@@ -1,0 +1,136 @@
+//! The hellos of one broadcast that wait for credit, or for a link towards the publisher.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use blindrelay_proto::Instant;
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::join::{
+    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, has_room_for_admissions,
+};
+use blindrelay_transport::{Endpoint, LinkId};
+use rustc_hash::FxHashMap;
+
+struct QueuedJoin {
+    join: Join,
+    arrived_at: Instant,
+}
+
+/// Both directions of the link to a publisher or another relay.
+#[derive(Default)]
+struct Neighbor {
+    sender: JoinSender,
+    receiver: JoinReceiver,
+    queue: VecDeque<QueuedJoin>,
+}
+
+/// Serves the neighbors and the relay's own audience in turn, so that none of them can starve the others.
+#[derive(Default)]
+pub struct JoinQueue {
+    /// At most one hello for each viewer's link. A ticket has few links, which bounds its share.
+    viewer_joins: FxHashMap<LinkId, QueuedJoin>,
+    /// The keys of `viewer_joins`, oldest first, and links that have closed since.
+    viewer_order: VecDeque<LinkId>,
+    neighbors: BTreeMap<LinkId, Neighbor>,
+    /// The sources that may have a hello, in the order of their turns. `None` stands for the audience.
+    turns: VecDeque<Option<LinkId>>,
+}
+
+impl JoinQueue {
+    /// Queues a viewer's hello. It replaces an earlier one of `link`, and keeps that one's position.
+    pub fn push_from_viewer(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, message: JoinMessage) {
+        let Some(join) = message.into_viewer_join(link) else {
+            return endpoint.counters_mut().increment("invalid_join");
+        };
+        if let Some(queued) = self.viewer_joins.get_mut(&link) {
+            queued.join = join;
+            return endpoint.counters_mut().increment("join_replaced");
+        }
+        self.viewer_joins.insert(link, QueuedJoin { join, arrived_at: now });
+        self.viewer_order.push_back(link);
+        self.add_turn(None);
+    }
+
+    /// Queues a hello from another relay, whose credit bounds the queue.
+    pub fn push_from_relay(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, message: JoinMessage) {
+        let neighbor = self.neighbors.entry(link).or_default();
+        let Some(join) = neighbor.receiver.decode(link, message) else {
+            neighbor.receiver.grant_credit(endpoint, link, neighbor.queue.len());
+            return endpoint.counters_mut().increment("invalid_join");
+        };
+        neighbor.queue.push_back(QueuedJoin { join, arrived_at: now });
+        self.add_turn(Some(link));
+    }
+
+    fn add_turn(&mut self, source: Option<LinkId>) {
+        if !self.turns.contains(&source) {
+            self.turns.push_back(source);
+        }
+    }
+
+    pub fn handle_credit(&mut self, link: LinkId, limit: u64) {
+        self.neighbors.entry(link).or_default().sender.handle_credit(limit);
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.neighbors.remove(&link);
+        if self.viewer_joins.remove(&link).is_some() && self.viewer_order.len() > 2 * self.viewer_joins.len() {
+            self.viewer_order.retain(|link| self.viewer_joins.contains_key(link));
+        }
+    }
+
+    /// Discards all hellos, because the incarnation that they address has been replaced.
+    pub fn clear(&mut self, endpoint: &mut Endpoint) {
+        while self.pop_join(endpoint).is_some() {
+            endpoint.counters_mut().increment("join_obsolete");
+        }
+    }
+
+    /// Returns when to call `forward` again. No event tells that a link's queue has drained.
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        (!self.turns.is_empty()).then(|| now + MAX_ADMISSION_BACKLOG / 4)
+    }
+
+    /// Sends hellos to `next_hop` as far as its credit and its link allow. Returns whether it sent any.
+    pub fn forward(&mut self, now: Instant, endpoint: &mut Endpoint, next_hop: LinkId) -> bool {
+        let mut has_sent = false;
+        while !self.turns.is_empty()
+            && self.neighbors.entry(next_hop).or_default().sender.has_credit()
+            && has_room_for_admissions(endpoint, next_hop)
+            && let Some(QueuedJoin { mut join, arrived_at }) = self.pop_join(endpoint)
+        {
+            if join.route.0.last() == Some(&next_hop.0) {
+                endpoint.counters_mut().increment("signal_without_route");
+                continue;
+            }
+            join.wait += now - arrived_at;
+            endpoint.send(next_hop, &self.neighbors.entry(next_hop).or_default().sender.encode(join));
+            has_sent = true;
+        }
+        has_sent
+    }
+
+    fn pop_join(&mut self, endpoint: &mut Endpoint) -> Option<QueuedJoin> {
+        loop {
+            let source = self.turns.pop_front()?;
+            let join = match source {
+                Some(link) => self.pop_relay_join(endpoint, link),
+                None => self.pop_viewer_join(),
+            };
+            if join.is_some() {
+                self.turns.push_back(source);
+                return join;
+            }
+        }
+    }
+
+    fn pop_viewer_join(&mut self) -> Option<QueuedJoin> {
+        std::iter::from_fn(|| self.viewer_order.pop_front()).find_map(|link| self.viewer_joins.remove(&link))
+    }
+
+    fn pop_relay_join(&mut self, endpoint: &mut Endpoint, link: LinkId) -> Option<QueuedJoin> {
+        let neighbor = self.neighbors.get_mut(&link)?;
+        let join = neighbor.queue.pop_front()?;
+        neighbor.receiver.grant_credit(endpoint, link, neighbor.queue.len());
+        Some(join)
+    }
+}

@@ -1,0 +1,208 @@
+//! Viewers' hellos on their way to a publisher, under credit from each next hop.
+//!
+//! The receiver of a link grants credit as hellos leave its own queue. So the backlog of a crowd waits at the edge of
+//! the relay tree, where a repeated hello replaces the earlier one, and no link's queue grows with the audience.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::Route;
+use blindrelay_transport::{Endpoint, LinkId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Message, MessageEndpoint};
+
+/// The credit that a link starts with, and the most hellos of one link that its receiver holds.
+/// It sustains 40,000 admissions a second over a round trip of 100 ms.
+pub const JOIN_WINDOW: u64 = 4096;
+/// Exceeds the length of a hello with any ticket.
+pub const MAX_HELLO_LENGTH: usize = 1024;
+/// Credit is granted in steps of at least this size.
+const MIN_CREDIT_INCREMENT: u64 = JOIN_WINDOW / 8;
+/// How many of the prefixes that were last sent in full both ends of a link remember.
+const PREFIX_TABLE_LENGTH: usize = 32;
+/// Admission traffic is added to a link only while less than this much of it waits there.
+pub const MAX_ADMISSION_BACKLOG: Duration = Duration::from_millis(50);
+const MIN_BACKLOG_LENGTH: f64 = 8192.0;
+
+/// A viewer's end-to-end hello, which relays do not parse.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Join {
+    /// The return path.
+    pub route: Route,
+    /// The time that the hello has spent in the queues of relays.
+    pub wait: Duration,
+    /// The start of the hello, which many hellos share.
+    pub prefix: Bytes,
+    /// The remainder of the hello.
+    pub suffix: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Prefix {
+    /// Both ends put it at the front of their table.
+    Literal(Bytes),
+    Index(u8),
+}
+
+/// A [`Join`] as one link carries it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinMessage {
+    route: Route,
+    wait_ms: u32,
+    prefix: Prefix,
+    suffix: Bytes,
+}
+
+impl JoinMessage {
+    /// Returns a viewer's message for its hello, which needs no credit and no table.
+    pub fn from_viewer(prefix: Bytes, suffix: Bytes) -> Self {
+        Self { route: Route::default(), wait_ms: 0, prefix: Prefix::Literal(prefix), suffix }
+    }
+
+    /// Returns the hello that the viewer at `link` sent, unless it is malformed.
+    pub fn into_viewer_join(self, link: LinkId) -> Option<Join> {
+        JoinReceiver::default().decode(link, Self { route: Route::default(), wait_ms: 0, ..self })
+    }
+}
+
+/// Returns whether `link` will soon have sent the admission traffic that it has accepted.
+pub fn has_room_for_admissions(endpoint: &Endpoint, link: LinkId) -> bool {
+    endpoint.get_status(link).is_some_and(|status| {
+        let max_length = (status.rate * MAX_ADMISSION_BACKLOG.as_secs_f64()).max(MIN_BACKLOG_LENGTH);
+        (endpoint.get_queued_length(link) as f64) < max_length
+    })
+}
+
+fn insert_prefix(table: &mut VecDeque<Bytes>, prefix: &[u8]) {
+    table.truncate(PREFIX_TABLE_LENGTH - 1);
+    table.push_front(Bytes::copy_from_slice(prefix));
+}
+
+/// A relay's end of a link towards the publisher.
+pub struct JoinSender {
+    prefixes: VecDeque<Bytes>,
+    sent_count: u64,
+    limit: u64,
+}
+
+impl Default for JoinSender {
+    fn default() -> Self {
+        Self { prefixes: VecDeque::new(), sent_count: 0, limit: JOIN_WINDOW }
+    }
+}
+
+impl JoinSender {
+    /// Applies a [`Message::JoinCredit`].
+    pub fn handle_credit(&mut self, limit: u64) {
+        self.limit = self.limit.max(limit);
+    }
+
+    /// Returns whether the receiver has granted credit for another hello.
+    pub fn has_credit(&self) -> bool {
+        self.sent_count < self.limit
+    }
+
+    /// Uses one credit, and returns the message for `join`. The link must deliver all such messages in order.
+    pub fn encode(&mut self, join: Join) -> Message {
+        self.sent_count += 1;
+        let prefix = match self.prefixes.iter().position(|prefix| *prefix == join.prefix) {
+            Some(index) => Prefix::Index(index as u8),
+            None => {
+                insert_prefix(&mut self.prefixes, &join.prefix);
+                Prefix::Literal(join.prefix)
+            }
+        };
+        let wait_ms = join.wait.as_millis().try_into().unwrap_or(u32::MAX);
+        Message::Join(JoinMessage { route: join.route, wait_ms, prefix, suffix: join.suffix })
+    }
+}
+
+/// The end of a link at which hellos arrive.
+pub struct JoinReceiver {
+    prefixes: VecDeque<Bytes>,
+    received_count: u64,
+    limit: u64,
+}
+
+impl Default for JoinReceiver {
+    fn default() -> Self {
+        Self { prefixes: VecDeque::new(), received_count: 0, limit: JOIN_WINDOW }
+    }
+}
+
+impl JoinReceiver {
+    /// Returns the hello in `message` with `link` added to its route, unless it is malformed or exceeds the credit.
+    pub fn decode(&mut self, link: LinkId, message: JoinMessage) -> Option<Join> {
+        let JoinMessage { mut route, wait_ms, prefix, suffix } = message;
+        if self.received_count == self.limit {
+            return None;
+        }
+        self.received_count += 1;
+        let prefix = match prefix {
+            Prefix::Literal(prefix) if prefix.len() > MAX_HELLO_LENGTH => return None,
+            Prefix::Literal(prefix) => {
+                insert_prefix(&mut self.prefixes, &prefix);
+                prefix
+            }
+            Prefix::Index(index) => self.prefixes.get(usize::from(index))?.clone(),
+        };
+        if route.0.len() >= Route::MAX_LENGTH || prefix.len() + suffix.len() > MAX_HELLO_LENGTH {
+            return None;
+        }
+        route.0.push(link.0);
+        Some(Join { route, wait: Duration::from_millis(wait_ms.into()), prefix, suffix })
+    }
+
+    /// Grants `link` the credit that keeps the `queued_count` hellos that are held for it within [`JOIN_WINDOW`].
+    pub fn grant_credit(&mut self, endpoint: &mut Endpoint, link: LinkId, queued_count: usize) {
+        let limit = self.received_count + JOIN_WINDOW.saturating_sub(queued_count as u64);
+        if limit >= self.limit + MIN_CREDIT_INCREMENT {
+            self.limit = limit;
+            endpoint.send(link, &Message::JoinCredit { limit });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK: LinkId = LinkId(9);
+
+    fn create_join(prefix_byte: u8) -> Join {
+        let prefix = vec![prefix_byte; 100].into();
+        Join { route: Route::default(), wait: Duration::from_millis(5), prefix, suffix: vec![1; 10].into() }
+    }
+
+    fn decode(receiver: &mut JoinReceiver, message: Message) -> Option<Join> {
+        let Message::Join(message) = message else { panic!("{message:?} is no join") };
+        receiver.decode(LINK, message)
+    }
+
+    #[test]
+    fn prefix_is_sent_again_only_after_it_has_left_the_table() {
+        let (mut sender, mut receiver) = (JoinSender::default(), JoinReceiver::default());
+        let mut is_sent_in_full = |prefix_byte| {
+            let message = sender.encode(create_join(prefix_byte));
+            let length = message.encode().len();
+            let expected = Join { route: Route(vec![LINK.0]), ..create_join(prefix_byte) };
+            assert_eq!(decode(&mut receiver, message), Some(expected));
+            length > 100
+        };
+        assert!((0..32).all(&mut is_sent_in_full));
+        assert!(!(0..32).any(&mut is_sent_in_full));
+        assert_eq!([32, 1, 0].map(is_sent_in_full), [true, false, true]);
+    }
+
+    #[test]
+    fn hellos_beyond_the_credit_are_rejected() {
+        let (mut sender, mut receiver) = (JoinSender::default(), JoinReceiver::default());
+        while sender.has_credit() {
+            assert!(decode(&mut receiver, sender.encode(create_join(0))).is_some());
+        }
+        assert_eq!(sender.sent_count, JOIN_WINDOW);
+        assert_eq!(decode(&mut receiver, sender.encode(create_join(0))), None);
+    }
+}
