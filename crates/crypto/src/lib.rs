@@ -2,23 +2,54 @@
 //!
 //! This crate holds no keys and defines no protocol, so relays and roster nodes may depend on it.
 
-mod aes_gcm;
-mod ed25519;
-mod hash;
-mod key_wrap;
+#[cfg(not(target_family = "wasm"))]
+mod aegis_key;
+#[cfg(test)]
+mod backend_tests;
 mod link_cipher;
+#[cfg(not(target_family = "wasm"))]
+mod native;
 #[cfg(feature = "passphrase")]
 mod passphrase;
-mod x25519;
+#[cfg(any(target_family = "wasm", test))]
+mod portable;
 
-pub use aes_gcm::{AesGcmKey, NONCE_LENGTH, Nonce, TAG_LENGTH, Tag};
-pub use ed25519::{SigningKey, verify_signature};
-pub use hash::{HashAlgorithm, HmacKey, Sha256, derive_hkdf, is_equal_in_constant_time};
-pub use key_wrap::{unwrap_key, wrap_key};
 pub use link_cipher::{LinkCipher, LinkKey};
+#[cfg(not(target_family = "wasm"))]
+pub use native::*;
 #[cfg(feature = "passphrase")]
 pub use passphrase::derive_passphrase_key;
-pub use x25519::AgreementKey;
+#[cfg(target_family = "wasm")]
+pub use portable::*;
+
+/// The length of a [`Nonce`].
+pub const NONCE_LENGTH: usize = 12;
+/// The length of a [`Tag`].
+pub const TAG_LENGTH: usize = 16;
+
+/// A nonce. The caller uses it at most once for sealing with one key.
+pub type Nonce = [u8; NONCE_LENGTH];
+/// An authentication tag.
+pub type Tag = [u8; TAG_LENGTH];
+
+/// The hash function of [`derive_hkdf`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HashAlgorithm {
+    /// SHA-256.
+    Sha256,
+    /// SHA-512.
+    Sha512,
+}
+
+impl HashAlgorithm {
+    /// Returns the length of a hash in bytes.
+    pub fn output_length(self) -> usize {
+        match self {
+            Self::Sha256 => 32,
+            Self::Sha512 => 64,
+        }
+    }
+}
 
 /// A ciphertext, tag or public key is not valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,11 +1,8 @@
 //! The ciphers that a link can negotiate: AES-128-GCM, and three variants of AEGIS-128.
 
-use aegis::aegis128l::Aegis128L;
-use aegis::aegis128x2::Aegis128X2;
-use aegis::aegis128x4::Aegis128X4;
 use zeroize::Zeroizing;
 
-use crate::{AesGcmKey, Nonce, TAG_LENGTH, Tag, Unauthentic};
+use crate::{AesGcmKey, Nonce, Tag, Unauthentic};
 
 /// A cipher with 128-bit keys and tags. The discriminants are wire values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -43,9 +40,8 @@ impl LinkCipher {
 
 enum Key {
     AesGcm(Box<AesGcmKey>),
-    Aegis128L(Zeroizing<[u8; 16]>),
-    Aegis128X2(Zeroizing<[u8; 16]>),
-    Aegis128X4(Zeroizing<[u8; 16]>),
+    #[cfg(not(target_family = "wasm"))]
+    Aegis(crate::aegis_key::AegisKey),
 }
 
 /// A key of a [`LinkCipher`], which is erased on drop.
@@ -58,9 +54,10 @@ impl LinkKey {
     pub fn new(cipher: LinkCipher, key: Zeroizing<[u8; 16]>) -> Self {
         Self(match cipher {
             LinkCipher::AesGcm => Key::AesGcm(Box::new(AesGcmKey::new(&*key))),
-            LinkCipher::Aegis128L => Key::Aegis128L(key),
-            LinkCipher::Aegis128X2 => Key::Aegis128X2(key),
-            LinkCipher::Aegis128X4 => Key::Aegis128X4(key),
+            #[cfg(not(target_family = "wasm"))]
+            _ => Key::Aegis(crate::aegis_key::AegisKey::new(cipher, key)),
+            #[cfg(target_family = "wasm")]
+            _ => unreachable!("a peer without AES instructions negotiates AES-GCM"),
         })
     }
 
@@ -68,35 +65,19 @@ impl LinkKey {
     pub fn seal_in_place(&self, nonce: Nonce, buffer: &mut [u8]) -> Tag {
         match &self.0 {
             Key::AesGcm(key) => key.seal_in_place(nonce, &[], buffer),
-            Key::Aegis128L(key) => Aegis128L::new(key, &extend_nonce(nonce)).encrypt_in_place(buffer, &[]),
-            Key::Aegis128X2(key) => Aegis128X2::new(key, &extend_nonce(nonce)).encrypt_in_place(buffer, &[]),
-            Key::Aegis128X4(key) => Aegis128X4::new(key, &extend_nonce(nonce)).encrypt_in_place(buffer, &[]),
+            #[cfg(not(target_family = "wasm"))]
+            Key::Aegis(key) => key.seal_in_place(nonce, buffer),
         }
     }
 
     /// Decrypts `buffer`, a ciphertext and its tag, and returns the plaintext at its start.
     pub fn open_in_place<'a>(&self, nonce: Nonce, buffer: &'a mut [u8]) -> Result<&'a mut [u8], Unauthentic> {
-        let open_aegis = |key, buffer: &'a mut [u8]| {
-            let (body, tag) = buffer.split_last_chunk_mut::<TAG_LENGTH>().ok_or(Unauthentic)?;
-            let result = match &self.0 {
-                Key::Aegis128L(_) => Aegis128L::new(key, &extend_nonce(nonce)).decrypt_in_place(body, tag, &[]),
-                Key::Aegis128X2(_) => Aegis128X2::new(key, &extend_nonce(nonce)).decrypt_in_place(body, tag, &[]),
-                _ => Aegis128X4::new(key, &extend_nonce(nonce)).decrypt_in_place(body, tag, &[]),
-            };
-            result.map(|()| body).map_err(|_| Unauthentic)
-        };
         match &self.0 {
             Key::AesGcm(key) => key.open_in_place(nonce, &[], buffer),
-            Key::Aegis128L(key) | Key::Aegis128X2(key) | Key::Aegis128X4(key) => open_aegis(key, buffer),
+            #[cfg(not(target_family = "wasm"))]
+            Key::Aegis(key) => key.open_in_place(nonce, buffer),
         }
     }
-}
-
-/// Appends zeros, because AEGIS-128 has nonces of 16 bytes.
-fn extend_nonce(nonce: Nonce) -> [u8; 16] {
-    let mut extended = [0; 16];
-    extended[..nonce.len()].copy_from_slice(&nonce);
-    extended
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use aws_lc_rs::{constant_time, digest, hkdf, hmac};
 
-use crate::copy_array;
+use crate::{HashAlgorithm, copy_array};
 
 /// An incremental SHA-256 computation.
 pub struct Sha256(digest::Context);
@@ -37,25 +37,6 @@ impl HmacKey {
     /// Returns the tag of `message`.
     pub fn compute_tag(&self, message: &[u8]) -> [u8; 32] {
         copy_array(hmac::sign(&self.0, message).as_ref())
-    }
-}
-
-/// The hash function of [`derive_hkdf`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HashAlgorithm {
-    /// SHA-256.
-    Sha256,
-    /// SHA-512.
-    Sha512,
-}
-
-impl HashAlgorithm {
-    /// Returns the length of a hash in bytes.
-    pub fn output_length(self) -> usize {
-        match self {
-            Self::Sha256 => 32,
-            Self::Sha512 => 64,
-        }
     }
 }
 

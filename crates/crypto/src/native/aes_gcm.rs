@@ -2,17 +2,7 @@
 
 use aws_lc_rs::aead::{self, AES_128_GCM, AES_256_GCM, Aad, LessSafeKey, UnboundKey};
 
-use crate::{Unauthentic, copy_array};
-
-/// The length of a [`Nonce`].
-pub const NONCE_LENGTH: usize = 12;
-/// The length of a [`Tag`].
-pub const TAG_LENGTH: usize = 16;
-
-/// A nonce. The caller uses it at most once for sealing with one key.
-pub type Nonce = [u8; NONCE_LENGTH];
-/// An authentication tag.
-pub type Tag = [u8; TAG_LENGTH];
+use crate::{Nonce, TAG_LENGTH, Tag, Unauthentic, copy_array};
 
 /// An expanded key, which is erased on drop.
 pub struct AesGcmKey(LessSafeKey);
