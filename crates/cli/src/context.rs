@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use blindrelay_client::admin::Admin;
+use blindrelay_client::discovery::{ManifestSources, fetch_trust};
 use blindrelay_client::store::{CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text};
 use blindrelay_net::get_now;
 use blindrelay_proto::credential::Delegable;
@@ -14,7 +15,7 @@ use clap::Args;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use zeroize::Zeroizing;
 
-use crate::expiry::{describe_expiry, format_time, parse_duration};
+use crate::expiry::{describe_expiry, format_time, is_expired, parse_duration};
 use crate::failure::failure;
 use crate::output::Output;
 
@@ -110,7 +111,7 @@ impl Context {
         manifest_path: &Path,
         role_name: &str,
     ) -> Result<(CredentialFile, Trust)> {
-        let trust = load_trust(manifest_path)?;
+        let trust = load_trust(manifest_path, ExpiryPolicy::Refuse)?;
         let file: CredentialFile = self.load_secret(path)?;
         let found_role = get_role_name(file.credential().role);
         if found_role != role_name {
@@ -131,9 +132,40 @@ impl Context {
     }
 }
 
-/// Reads and verifies the manifest at `path`.
-pub fn load_trust(path: &Path) -> Result<Trust> {
-    ManifestFile::load(path)?.to_trust(get_now().wall).with_context(|| format!("the manifest {path:?} is not valid"))
+/// What a command does if the newest manifest that it can find has expired.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ExpiryPolicy {
+    Refuse,
+    /// For removals and diagnosis, which must work for as long as any node serves.
+    Accept,
+}
+
+/// Reads the manifest at `path` and verifies its signature. It may have expired.
+pub fn read_trust(path: &Path) -> Result<Trust> {
+    let file = ManifestFile::load(path)?;
+    file.to_trust_ignoring_expiry().with_context(|| format!("the manifest {path:?} is not valid"))
+}
+
+/// Returns `trust` with the manifests of its relays, if any of them answers.
+pub fn refresh_trust(trust: Trust) -> Result<Trust> {
+    Ok(fetch_trust(&trust, &ManifestSources::from_trust(&trust))?.unwrap_or(trust))
+}
+
+/// Reads and verifies the manifest at `path`. If it has expired, the relays are asked for its successor.
+pub fn load_trust(path: &Path, policy: ExpiryPolicy) -> Result<Trust> {
+    let has_expired = |trust: &Trust| trust.manifest().is_some_and(|manifest| is_expired(manifest.expiry));
+    let stored = read_trust(path)?;
+    if !has_expired(&stored) || policy == ExpiryPolicy::Accept {
+        return Ok(stored);
+    }
+    let trust = refresh_trust(stored)?;
+    if has_expired(&trust) {
+        return Err(failure!(
+            Expired,
+            "the manifest {path:?} has expired, and no relay has a newer one; sign and push one"
+        ));
+    }
+    Ok(trust)
 }
 
 /// The options of commands that write a new secret.

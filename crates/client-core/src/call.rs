@@ -468,6 +468,16 @@ impl CallNode {
     }
 }
 
+impl crate::TrustHolder for CallNode {
+    fn trust(&self) -> &Trust {
+        &self.connection.trust
+    }
+
+    fn merge_trust(&mut self, trust: &Trust) {
+        self.connection.merge_trust(trust);
+    }
+}
+
 impl Node for CallNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         self.connection.endpoint.handle_datagram(now, source, datagram);

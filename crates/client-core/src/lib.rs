@@ -31,3 +31,12 @@ impl GapDetector {
         position.counter.checked_sub(previous.counter + 1).filter(|frame_count| *frame_count > 0)
     }
 }
+
+/// A client whose driver stores its manifests, or finds newer ones when none of its relays answers.
+pub trait TrustHolder {
+    /// Returns the organization's key and the manifests that the client has learned.
+    fn trust(&self) -> &blindrelay_proto::Trust;
+
+    /// Adopts what is new in `trust`. It takes effect with the next call of `advance`.
+    fn merge_trust(&mut self, trust: &blindrelay_proto::Trust);
+}

@@ -45,6 +45,7 @@ pub struct RelayConnection {
     pub endpoint: Endpoint,
     pub selector: RelaySelector,
     pub trust: Trust,
+    has_merged_trust: bool,
     membership: Membership,
     refusing_relays: BTreeSet<SocketAddr>,
 }
@@ -53,7 +54,19 @@ impl RelayConnection {
     /// Returns a connection without candidates.
     pub fn new(membership: Membership, trust: Trust, policy: SelectorPolicy, entropy: Entropy) -> Self {
         let endpoint = Endpoint::new(EndpointConfig::default(), entropy);
-        Self { endpoint, selector: RelaySelector::new(policy, []), trust, membership, refusing_relays: BTreeSet::new() }
+        Self {
+            endpoint,
+            selector: RelaySelector::new(policy, []),
+            trust,
+            has_merged_trust: false,
+            membership,
+            refusing_relays: BTreeSet::new(),
+        }
+    }
+
+    /// Adopts manifests that were learned elsewhere. A change is reported as if a relay had sent them.
+    pub fn merge_trust(&mut self, trust: &Trust) {
+        self.has_merged_trust |= self.trust.merge(trust);
     }
 
     pub fn stream(&self) -> StreamId {
@@ -107,6 +120,9 @@ impl RelayConnection {
     }
 
     pub fn poll_event(&mut self, now: Now) -> Option<ConnectionEvent> {
+        if std::mem::take(&mut self.has_merged_trust) {
+            return Some(ConnectionEvent::ManifestChanged);
+        }
         loop {
             match self.selector.poll_event() {
                 Some(SelectorEvent::Activated(link)) => {
@@ -154,11 +170,11 @@ impl RelayConnection {
                 let is_final = self.refusing_relays.len() >= REFUSAL_QUORUM.min(self.selector.get_candidate_count());
                 (is_final && self.get_healthy_links(now.instant).is_empty()).then_some(ConnectionEvent::Refused(error))
             }
-            Message::Welcome { manifest_version } => {
+            Message::Welcome { manifest } => {
                 self.refusing_relays.clear();
                 // Relays accept only small messages from viewers.
                 if self.membership.profile != MediaProfile::Viewer {
-                    self.endpoint.send_newer_manifest(link, &self.trust, manifest_version);
+                    self.endpoint.send_missing_manifests(link, &self.trust, manifest);
                 }
                 Some(ConnectionEvent::Message(link, message))
             }

@@ -4,6 +4,7 @@
 //! tickets and invites. [`node`] holds the same clients as state machines without I/O.
 
 pub mod admin;
+pub mod discovery;
 pub mod sdk;
 pub mod store;
 

@@ -15,6 +15,7 @@ pub mod id;
 pub mod identity;
 pub mod key_update;
 pub mod manifest;
+pub mod manifest_fetch;
 pub mod node;
 pub mod noise;
 pub mod signed;

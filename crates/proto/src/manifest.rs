@@ -73,6 +73,15 @@ pub struct ManifestId {
     pub digest: [u8; 16],
 }
 
+impl ManifestId {
+    /// Returns whether the holder of `self` may have a manifest or revocation that the holder of `other` lacks.
+    ///
+    /// The holder of a lower version may too, but it first adopts the higher one, and then differs in its digest.
+    pub fn has_news_for(self, other: Self) -> bool {
+        self != other && self.version >= other.version
+    }
+}
+
 /// An organization's nodes and revoked credentials.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {

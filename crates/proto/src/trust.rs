@@ -1,8 +1,9 @@
 //! The checks that start from the organization's key, and the manifests that they depend on.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, OnceLock, RwLock};
 
+use crate::codec::encode;
 use crate::credential::{Credential, Delegable, Delegated, TrustError};
 use crate::id::{hash_parts, truncate};
 use crate::identity::VerifyingKey;
@@ -31,6 +32,8 @@ struct ManifestSet {
     entries: Vec<Signed<Manifest>>,
     revoked: BTreeSet<VerifyingKey>,
     id: ManifestId,
+    /// The encoding of `entries`, computed on first use.
+    encoded: OnceLock<Vec<u8>>,
 }
 
 impl ManifestSet {
@@ -49,7 +52,7 @@ impl ManifestSet {
         let revoked_bytes: Vec<u8> = revoked.iter().flat_map(|key: &VerifyingKey| key.0).collect();
         let digest = hash_parts("blindrelay manifest id", &[&entries[0].compute_hash(), &revoked_bytes]);
         let id = ManifestId { version: entries[0].get_unverified().version, digest: truncate(&digest) };
-        Self { entries, revoked, id }
+        Self { entries, revoked, id, encoded: OnceLock::new() }
     }
 }
 
@@ -90,6 +93,11 @@ impl Trust {
         self.manifests.as_ref().map_or(&[], |manifests| &manifests.entries)
     }
 
+    /// Returns the encoding of [`signed_manifests`](Self::signed_manifests), or no bytes without a manifest.
+    pub fn encoded_manifests(&self) -> &[u8] {
+        self.manifests.as_ref().map_or(&[], |manifests| manifests.encoded.get_or_init(|| encode(&manifests.entries)))
+    }
+
     /// Returns the newest manifest's version, or 0 without a manifest.
     pub fn manifest_version(&self) -> u64 {
         self.manifest_id().version
@@ -102,8 +110,7 @@ impl Trust {
 
     /// Returns the manifests to send to a peer that has `peer_id`: none if it is up to date or ahead.
     pub fn list_missing_manifests(&self, peer_id: ManifestId) -> &[Signed<Manifest>] {
-        let own_id = self.manifest_id();
-        if own_id != peer_id && own_id.version >= peer_id.version { self.signed_manifests() } else { &[] }
+        if self.manifest_id().has_news_for(peer_id) { self.signed_manifests() } else { &[] }
     }
 
     /// Adopts the revocations of `manifest`, and its nodes if it is the newest. Returns whether anything changed.

@@ -8,6 +8,7 @@ mod admission;
 mod broadcast;
 mod line;
 mod load;
+mod manifest;
 mod node;
 mod redirect;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the driver does the I/O")]

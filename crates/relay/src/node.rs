@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_proto::manifest_fetch::ManifestResponder;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Entropy, Identity, Instant, Manifest, Node, Now, Outbox, Signed, StreamId, Trust, TrustError, VerifyingKey,
+    Entropy, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
+    VerifyingKey,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal, RelayStatus};
@@ -17,6 +19,7 @@ use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
 use crate::line::Line;
 use crate::load::LoadMeter;
+use crate::manifest::ManifestSchedule;
 use crate::redirect::Redirector;
 use crate::{Context, RelayStats};
 
@@ -84,6 +87,9 @@ pub struct RelayNode {
     timers: BTreeSet<(Instant, StreamKey)>,
     /// The stream of each link to a parent.
     parent_streams: BTreeMap<LinkId, StreamId>,
+    manifest_schedule: ManifestSchedule,
+    manifest_responder: ManifestResponder,
+    stored_manifest: ManifestId,
     load_meter: LoadMeter,
     redirector: Redirector,
     next_grant_check: Instant,
@@ -100,6 +106,9 @@ impl RelayNode {
             steering: config.worker_index,
         };
         Self {
+            manifest_schedule: ManifestSchedule::default(),
+            manifest_responder: ManifestResponder::new(config.trust.organization()),
+            stored_manifest: ManifestId::default(),
             config,
             endpoint: Endpoint::new(endpoint_config, entropy),
             peers: BTreeMap::new(),
@@ -129,14 +138,36 @@ impl RelayNode {
         self.is_drained
     }
 
-    /// Adopts `manifest` if it is newer, passes it on, and returns whether it did.
+    /// Adopts what is new in `manifest`, passes that on, and returns whether there was anything.
     pub fn update_manifest(&mut self, now: Now, manifest: Signed<Manifest>) -> Result<bool, TrustError> {
-        if !self.config.trust.update_manifest(manifest.clone(), now.wall)? {
-            return Ok(false);
+        let has_changed = self.config.trust.update_manifest(manifest, now.wall)?;
+        if has_changed {
+            self.handle_manifest_change(now);
         }
-        let payload = Message::Manifest(manifest).encode();
-        for link in self.peers.keys().chain(self.parent_streams.keys()) {
-            self.endpoint.send_message(*link, Flow::Bulk, payload.clone());
+        Ok(has_changed)
+    }
+
+    /// Like [`update_manifest`](Self::update_manifest), for all manifests of `trust`.
+    pub fn merge_trust(&mut self, now: Now, trust: &Trust) -> bool {
+        let has_changed = self.config.trust.merge(trust);
+        if has_changed {
+            self.handle_manifest_change(now);
+        }
+        has_changed
+    }
+
+    /// Sets the manifest that status replies report as being on disk.
+    pub fn set_stored_manifest(&mut self, manifest: ManifestId) {
+        self.stored_manifest = manifest;
+    }
+
+    fn handle_manifest_change(&mut self, now: Now) {
+        // An administrator that pushes a manifest has it already.
+        let peers = self.peers.iter().filter(|(_, peer)| peer.grant.role != PeerRole::Administrator);
+        let links: Vec<_> = peers.map(|(link, _)| link).chain(self.parent_streams.keys()).collect();
+        for manifest in self.config.trust.signed_manifests() {
+            let payload = Message::Manifest(manifest.clone()).encode();
+            links.iter().for_each(|link| self.endpoint.send_message(**link, Flow::Bulk, payload.clone()));
         }
         for stream in self.streams.keys().copied().collect::<Vec<_>>() {
             self.update_stream(now, stream, |service, context| {
@@ -146,7 +177,6 @@ impl RelayNode {
             });
         }
         self.next_grant_check = now.instant;
-        Ok(true)
     }
 
     /// Returns the organization's key and the newest manifest.
@@ -294,13 +324,13 @@ impl RelayNode {
         self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
         *self.link_counts.entry(grant.key).or_default() += 1;
         self.viewer_count += usize::from(role == PeerRole::Viewer);
-        self.endpoint.send(link, &Message::Welcome { manifest_version: self.config.trust.manifest_version() });
+        self.endpoint.send(link, &Message::Welcome { manifest: self.config.trust.manifest_id() });
         self.update_stream(now, stream, |service, context| match service {
             _ if role == PeerRole::Administrator => {}
             Service::Broadcast(broadcast) => broadcast.add_peer(context, link, role),
             Service::Line(line) => line.add_peer(context, link, role),
         });
-        self.endpoint.send_newer_manifest(link, &self.config.trust, hello.manifest_version);
+        self.manifest_schedule.add_peer(now.instant, &self.config.trust, link, role, hello.manifest);
         Ok(())
     }
 
@@ -385,7 +415,8 @@ impl RelayNode {
 
     fn get_status(&self, now: Instant, stream: &StreamKey) -> RelayStatus {
         let mut status = RelayStatus {
-            manifest_version: self.config.trust.manifest_version(),
+            manifest: self.config.trust.manifest_id(),
+            stored_manifest: self.stored_manifest,
             worker_count: self.config.worker_count,
             is_draining: self.drain_deadline.is_some(),
             viewer_count: self.viewer_count as u64,
@@ -431,6 +462,10 @@ impl RelayNode {
 
 impl Node for RelayNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        if ManifestResponder::is_request(datagram) {
+            let counters = self.endpoint.counters_mut();
+            return self.manifest_responder.handle_request(&self.config.trust, source, datagram, counters);
+        }
         self.endpoint.handle_datagram(now, source, datagram);
         self.process_events(now);
     }
@@ -443,6 +478,8 @@ impl Node for RelayNode {
         let due_timers: Vec<_> =
             self.timers.extract_if(..=(now.instant, StreamKey::Line(StreamId([u8::MAX; 16]))), |_| true).collect();
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
+        self.manifest_schedule.send_due_manifests(now.instant, &self.config.trust, &mut self.endpoint);
+        self.manifest_responder.flush_responses(outbox);
         self.endpoint.advance(now, outbox);
         self.process_events(now);
         self.load_meter.record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));
@@ -459,6 +496,8 @@ impl Node for RelayNode {
         find_earliest([
             self.endpoint.poll_timeout(),
             stream_time,
+            self.manifest_schedule.poll_timeout(),
+            self.manifest_responder.has_responses().then_some(Instant::ZERO),
             Some(self.next_grant_check),
             drain_time.filter(|_| !self.is_drained),
         ])

@@ -8,16 +8,13 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use blindrelay_net::{EventLoop, Socket, Waker, get_now};
-use blindrelay_proto::{Entropy, Identity, Manifest, Node, Now, Signed, Trust, TrustError};
+use blindrelay_proto::{Entropy, Identity, ManifestId, Node, Now, Trust};
 
 use crate::{RelayConfig, RelayNode, RelayStats};
 
 /// Under load a worker wakes once in this interval, not once for each datagram. See `journal/udp-io.md`.
 const COALESCING_QUANTUM: Duration = Duration::from_millis(2);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Receives each newer manifest that the relay adopts, in order of version, for example to store it.
-pub type ManifestCallback = Box<dyn FnMut(&Signed<Manifest>) + Send>;
 
 /// The settings of a relay process.
 pub struct ServerConfig {
@@ -31,8 +28,6 @@ pub struct ServerConfig {
     pub worker_count: u8,
     /// The most viewers of the process. Each worker gets an equal share.
     pub max_viewer_count: usize,
-    /// Runs on a thread of its own, so it may block.
-    pub on_manifest: Option<ManifestCallback>,
 }
 
 impl AsMut<RelayNode> for RelayNode {
@@ -43,34 +38,26 @@ impl AsMut<RelayNode> for RelayNode {
 
 type Command<W> = Box<dyn FnOnce(&mut W, Now, &Socket) + Send>;
 
-/// The newest manifest that any worker has learned.
+/// The manifests that any worker has learned.
 struct ManifestExchange {
     trust: Trust,
-    /// Leads to the thread of the [`ManifestCallback`].
-    callback_sender: Option<mpsc::Sender<Signed<Manifest>>>,
     /// One for each worker.
     wakers: Vec<Waker>,
 }
 
 impl ManifestExchange {
-    fn publish_manifest(&mut self, now: Now, manifest: &Signed<Manifest>) -> Result<bool, TrustError> {
-        let is_newer = self.trust.update_manifest(manifest.clone(), now.wall)?;
-        if is_newer {
-            self.callback_sender.take_if(|sender| sender.send(manifest.clone()).is_err());
+    fn publish_trust(&mut self, trust: &Trust) -> bool {
+        let has_changed = self.trust.merge(trust);
+        if has_changed {
             self.wakers.iter().for_each(Waker::wake);
         }
-        Ok(is_newer)
+        has_changed
     }
 
-    /// Gives the newer manifest to whichever of `self` and `relay` lacks it. Returns whether `relay` changed.
+    /// Gives each of `self` and `relay` the manifests of the other. Returns whether `relay` changed.
     fn synchronize_relay(&mut self, now: Now, relay: &mut RelayNode) -> bool {
-        // Both have verified their manifest, so an update fails only if it has expired since.
-        let (own_version, relay_version) = (self.trust.manifest_version(), relay.trust().manifest_version());
-        if let Some(manifest) = relay.trust().signed_manifest().filter(|_| relay_version > own_version) {
-            let _ = self.publish_manifest(now, manifest);
-        }
-        let newer_manifest = self.trust.signed_manifest().filter(|_| own_version > relay_version);
-        newer_manifest.is_some_and(|manifest| relay.update_manifest(now, manifest.clone()).unwrap_or(false))
+        self.publish_trust(relay.trust());
+        relay.merge_trust(now, &self.trust)
     }
 }
 
@@ -101,16 +88,9 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
         let local_address = sockets[0].local_address();
         let event_loops = sockets.into_iter().map(EventLoop::new).collect::<io::Result<Vec<_>>>()?;
         let wakers = event_loops.iter().map(EventLoop::create_waker).collect();
-        let exchange =
-            Arc::new(Mutex::new(ManifestExchange { trust: config.trust.clone(), callback_sender: None, wakers }));
+        let exchange = Arc::new(Mutex::new(ManifestExchange { trust: config.trust.clone(), wakers }));
         let mut server = Self { local_address, workers: Vec::new(), threads: Vec::new(), exchange };
 
-        if let Some(mut on_manifest) = config.on_manifest {
-            let (sender, receiver) = mpsc::channel();
-            lock_exchange(&server.exchange).callback_sender = Some(sender);
-            let run_callbacks = move || receiver.iter().for_each(|manifest| on_manifest(&manifest));
-            server.threads.push(thread::Builder::new().name("relay-manifest".into()).spawn(run_callbacks)?);
-        }
         for (event_loop, worker_index) in event_loops.into_iter().zip(0..config.worker_count) {
             let relay_config = RelayConfig {
                 identity: config.identity.clone(),
@@ -159,9 +139,19 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
         total
     }
 
-    /// Makes all workers adopt `manifest` if its version is higher, and returns whether it is.
-    pub fn update_manifest(&self, manifest: Signed<Manifest>) -> Result<bool, TrustError> {
-        lock_exchange(&self.exchange).publish_manifest(get_now(), &manifest)
+    /// Returns the manifests that any worker has learned.
+    pub fn get_trust(&self) -> Trust {
+        lock_exchange(&self.exchange).trust.clone()
+    }
+
+    /// Makes all workers adopt what is new in `trust`, and returns whether there was anything.
+    pub fn merge_trust(&self, trust: &Trust) -> bool {
+        lock_exchange(&self.exchange).publish_trust(trust)
+    }
+
+    /// Sets the manifest that status replies report as being on disk.
+    pub fn set_stored_manifest(&self, manifest: ManifestId) {
+        self.call_workers(move |node, _| node.as_mut().set_stored_manifest(manifest));
     }
 
     /// Starts to redirect all clients to other relays.
@@ -216,7 +206,6 @@ impl<W> Server<W> {
             drop(commands);
             waker.wake();
         }
-        lock_exchange(&self.exchange).callback_sender = None;
         match self.threads.drain(..).filter_map(|thread| thread.join().err()).count() {
             0 => Ok(()),
             panic_count => Err(io::Error::other(format!("{panic_count} relay threads panicked"))),

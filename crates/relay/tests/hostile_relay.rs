@@ -106,7 +106,8 @@ impl Network {
         self.run_for(5);
         self.peers.send_hello(link, stream, self.relay.trust(), admission, identity);
         self.run_for(5);
-        assert!(self.messages.contains(&(link, Message::Welcome { manifest_version: 1 })), "{:?}", self.messages);
+        let welcome = Message::Welcome { manifest: self.relay.trust().manifest_id() };
+        assert!(self.messages.contains(&(link, welcome)), "{:?}", self.messages);
         link
     }
 

@@ -3,34 +3,31 @@
 #![cfg(target_os = "linux")]
 
 use std::net::UdpSocket;
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use blindrelay_proto::{Entropy, Identity, Manifest, Signed, Trust, TrustError, UnixTime};
+use blindrelay_proto::{Entropy, Identity, Manifest, Signed, Trust, UnixTime};
 use blindrelay_relay::server::{Server, ServerConfig};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
-fn sign_manifest(organization: &Identity, version: u64) -> Signed<Manifest> {
-    let expiry = UnixTime(u64::MAX / 2);
-    Signed::new(Manifest { version, expiry, ..Manifest::default() }, organization)
+fn create_trust(organization: &Identity, version: u64) -> Trust {
+    let manifest =
+        Signed::new(Manifest { version, expiry: UnixTime(u64::MAX / 2), ..Manifest::default() }, organization);
+    Trust::with_manifest(organization.public().signing, manifest, UnixTime(0)).unwrap()
 }
 
-/// Starts three workers. Returns the organization's key and the versions that reach the manifest callback.
-fn start_server() -> (Server, Identity, mpsc::Receiver<u64>) {
+/// Starts three workers, and returns the organization's key too.
+fn start_server() -> (Server, Identity) {
     let mut entropy = Entropy::from_seed(1);
     let organization = Identity::generate(&mut entropy);
-    let (sender, versions) = mpsc::channel();
     let config = ServerConfig {
         identity: Identity::generate(&mut entropy),
-        trust: Trust::with_manifest(organization.public().signing, sign_manifest(&organization, 1), UnixTime(0))
-            .unwrap(),
+        trust: create_trust(&organization, 1),
         bind_address: ([127, 0, 0, 1], 0).into(),
         worker_count: 3,
         max_viewer_count: 100,
-        on_manifest: Some(Box::new(move |manifest| sender.send(manifest.get_unverified().version).unwrap())),
     };
-    (Server::start(config).unwrap(), organization, versions)
+    (Server::start(config).unwrap(), organization)
 }
 
 #[track_caller]
@@ -43,29 +40,28 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
 }
 
 #[test]
-fn newer_manifest_reaches_all_workers_and_the_callback_once() {
-    let (server, organization, versions) = start_server();
+fn newer_manifest_reaches_all_workers_and_the_owner() {
+    let (server, organization) = start_server();
     let get_versions = || server.call_workers(|relay, _| relay.trust().manifest_version());
-    let manifest = sign_manifest(&organization, 2);
+    let trust = create_trust(&organization, 2);
     server.call_workers(move |relay, now| {
         if std::thread::current().name() == Some("relay-1") {
-            relay.update_manifest(now, manifest.clone()).unwrap();
+            assert!(relay.merge_trust(now, &trust));
         }
     });
     wait_until(|| get_versions() == [2; 3]);
+    assert_eq!(server.get_trust().manifest_version(), 2);
 
-    assert_eq!(server.update_manifest(sign_manifest(&organization, 3)), Ok(true));
-    assert_eq!(server.update_manifest(sign_manifest(&organization, 2)), Ok(false));
-    let foreign_manifest = sign_manifest(&Identity::generate(&mut Entropy::from_seed(2)), 4);
-    assert_eq!(server.update_manifest(foreign_manifest), Err(TrustError::InvalidSignature));
+    assert!(server.merge_trust(&create_trust(&organization, 3)));
+    assert!(!server.merge_trust(&create_trust(&organization, 2)));
+    assert!(!server.merge_trust(&create_trust(&Identity::generate(&mut Entropy::from_seed(2)), 4)));
     wait_until(|| get_versions() == [3; 3]);
     server.stop().unwrap();
-    assert_eq!(versions.iter().collect::<Vec<_>>(), [2, 3]);
 }
 
 #[test]
 fn stats_sum_the_drops_of_all_workers_and_sockets() {
-    let (server, _, _) = start_server();
+    let (server, _) = start_server();
     let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
     for steering in 0..3 {
         for length in [100, 2000] {
@@ -78,7 +74,7 @@ fn stats_sum_the_drops_of_all_workers_and_sockets() {
 
 #[test]
 fn drained_server_stops_and_frees_its_port() {
-    let (server, _, _) = start_server();
+    let (server, _) = start_server();
     let address = server.local_address();
     assert!(!server.is_drained());
     assert!(server.drain(TIMEOUT) && server.is_running());
@@ -88,7 +84,7 @@ fn drained_server_stops_and_frees_its_port() {
 
 #[test]
 fn panic_of_a_worker_is_reported() {
-    let (server, _, _) = start_server();
+    let (server, _) = start_server();
     let results = server.call_workers(|_, _| assert_ne!(std::thread::current().name(), Some("relay-2")));
     assert_eq!(results.len(), 2);
     wait_until(|| !server.is_running());

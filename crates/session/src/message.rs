@@ -2,8 +2,8 @@
 
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_proto::{
-    Credential, Delegated, Identity, Incarnation, Manifest, Pass, Route, Signature, Signed, StreamHeader, StreamId,
-    Ticket, Trust, TrustError, VerifyingKey, codec,
+    Credential, Delegated, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature, Signed, StreamHeader,
+    StreamId, Ticket, Trust, TrustError, VerifyingKey, codec,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,8 @@ pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
 pub enum Message {
     /// The initiator's first message.
     Hello(Box<Hello>),
-    /// The relay's answer to an acceptable hello, with the version of its manifest.
-    Welcome { manifest_version: u64 },
+    /// The relay's answer to an acceptable hello, with the identifier of its manifest.
+    Welcome { manifest: ManifestId },
     /// The relay does not serve this link, or will soon stop serving it.
     Refusal(Refusal),
     /// Sent to a peer that has an older manifest.
@@ -79,8 +79,8 @@ pub enum Message {
 pub struct Hello {
     /// The channel or line.
     pub stream: StreamId,
-    /// The version of the initiator's manifest, or 0.
-    pub manifest_version: u64,
+    /// The initiator's manifest.
+    pub manifest: ManifestId,
     /// Who the initiator is.
     pub admission: Admission,
     /// A signature over the link's channel binding, by the key that `admission` names.
@@ -130,8 +130,10 @@ pub enum Start {
 /// A relay worker's view of itself and of one stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayStatus {
-    /// The version of the relay's manifest.
-    pub manifest_version: u64,
+    /// The manifest that the worker applies.
+    pub manifest: ManifestId,
+    /// The manifest with which the relay would start again.
+    pub stored_manifest: ManifestId,
     /// The number of workers. A link with steering byte `i` reaches worker `i` modulo this count.
     pub worker_count: u8,
     /// Whether the relay is draining.
@@ -172,8 +174,8 @@ pub trait MessageEndpoint {
     /// Sends the hello of the connected `link`, signed with `identity`.
     fn send_hello(&mut self, link: LinkId, stream: StreamId, trust: &Trust, admission: Admission, identity: &Identity);
 
-    /// Sends the manifest of `trust` if the peer's `manifest_version` is lower.
-    fn send_newer_manifest(&mut self, link: LinkId, trust: &Trust, manifest_version: u64);
+    /// Sends the manifests of `trust` that a peer with `peer_manifest` may lack.
+    fn send_missing_manifests(&mut self, link: LinkId, trust: &Trust, peer_manifest: ManifestId);
 
     /// Decodes a received message, and counts one that is malformed.
     fn decode_message(&mut self, payload: &[u8]) -> Option<Message>;
@@ -191,18 +193,13 @@ impl MessageEndpoint for Endpoint {
             let proof = identity.sign(PROOF_CONTEXT, &[&binding]);
             self.send(
                 link,
-                &Message::Hello(Box::new(Hello {
-                    stream,
-                    manifest_version: trust.manifest_version(),
-                    admission,
-                    proof,
-                })),
+                &Message::Hello(Box::new(Hello { stream, manifest: trust.manifest_id(), admission, proof })),
             );
         }
     }
 
-    fn send_newer_manifest(&mut self, link: LinkId, trust: &Trust, manifest_version: u64) {
-        if let Some(manifest) = trust.signed_manifest().filter(|_| trust.manifest_version() > manifest_version) {
+    fn send_missing_manifests(&mut self, link: LinkId, trust: &Trust, peer_manifest: ManifestId) {
+        for manifest in trust.list_missing_manifests(peer_manifest) {
             self.send(link, &Message::Manifest(manifest.clone()));
         }
     }

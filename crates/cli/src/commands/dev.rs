@@ -24,7 +24,7 @@ use super::subscriber::{ChannelOptions, TicketOptions};
 use super::tickets::Issuer;
 use crate::context::{
     AdminOptions, Context, EncryptionOptions, MANIFEST_PATH, ORGANIZATION_KEY_PATH, StopSignals, get_role_name,
-    load_trust,
+    read_trust,
 };
 use crate::daemon::relay::DEFAULT_VIEWERS_PER_THREAD;
 use crate::daemon::roster::{DATABASE_PATH, RosterService};
@@ -56,8 +56,7 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
         let identity = Identity::generate(&mut entropy);
         let keys = *identity.public();
         let (trust, max_viewer_count) = (Trust::new(organization), DEFAULT_VIEWERS_PER_THREAD);
-        let config =
-            ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count, on_manifest: None };
+        let config = ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count };
         let relay = Server::start(config)?;
         let contact = Contact { address: relay.local_address(), key: keys.exchange };
         hosts.relays.push(RelayEntry::new(contact, keys.signing, String::new()));
@@ -68,8 +67,8 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     hosts.roster.push(RosterEntry::new(contact, identity.public().signing));
 
     let trust = create_credentials(context, hosts)?;
-    for (relay, manifest) in relays.iter().zip(trust.signed_manifest().into_iter().cycle()) {
-        relay.update_manifest(manifest.clone())?;
+    for relay in &relays {
+        relay.merge_trust(&trust);
     }
     let roster = RosterService::start(identity, trust, socket, Path::new(DATABASE_PATH))?;
     create_ticket_and_invite(context).await?;
@@ -89,7 +88,7 @@ fn create_credentials(context: &Context, hosts: Hosts) -> Result<Trust> {
         let request = CredentialRequest { name: get_role_name(role), role, channel_name, validity: 2 * VALIDITY };
         create_credential(&mut authority, request, &EncryptionOptions::default())?;
     }
-    load_trust(&options.manifest)
+    read_trust(&options.manifest)
 }
 
 async fn create_ticket_and_invite(context: &Context) -> Result<()> {

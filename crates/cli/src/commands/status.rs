@@ -114,7 +114,7 @@ pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
             None if relay.refusal.is_some() => "refused",
             None => "unreachable",
         },
-        manifest_version: relay.status.map(|status| status.manifest_version),
+        manifest_version: relay.status.map(|status| status.manifest.version),
         viewer_count: relay.status.map(|status| status.viewer_count),
         call_count: relay.status.map(|status| status.call_count),
     };

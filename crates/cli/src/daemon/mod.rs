@@ -1,6 +1,7 @@
 //! `relay` and `roster`: the process around a node, with its signals, logs, metrics and stored manifest.
 
 mod http;
+mod manifest;
 pub mod metrics;
 pub mod relay;
 pub mod roster;
@@ -12,16 +13,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use blindrelay_client::store::{ManifestFile, PrivateKey, Record};
+use blindrelay_client::store::{PrivateKey, Record};
 use blindrelay_net::get_now;
-use blindrelay_proto::{Contact, Identity, Trust};
+use blindrelay_proto::{Contact, Identity, ManifestId, Trust};
 use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use tracing::{error, info, warn};
+use tracing::{info, warn};
 
+use self::manifest::{ManifestKeeper, load_node_trust};
 use self::metrics::{Health, MetricsServer, Sample};
 use crate::commands::key::NODE_KEY_PATH;
-use crate::context::{Context, MANIFEST_PATH, load_trust};
+use crate::context::{Context, MANIFEST_PATH};
 use crate::expiry::{format_time, is_expiring};
 use crate::failure::failure;
 use crate::standard_error::{self, LogWriter};
@@ -35,7 +37,7 @@ pub struct NodeOptions {
     /// This node's key
     #[arg(long, value_name = "FILE", default_value = NODE_KEY_PATH)]
     key: PathBuf,
-    /// The signed manifest; the node replaces the file when it receives a newer one
+    /// The signed manifest; the node follows changes of the file, and replaces it when it receives a newer one
     #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
     manifest: PathBuf,
     /// The UDP address to listen on, if it differs from the one that the manifest advertises
@@ -49,8 +51,17 @@ pub struct NodeOptions {
 
 /// A running node.
 trait Service {
-    /// Returns the node's state and its newest manifest, or an error if it has failed.
-    fn get_sample(&self) -> Result<(Sample, Trust)>;
+    /// Returns the node's state, or an error if it has failed.
+    fn get_sample(&self) -> Result<Sample>;
+
+    /// Returns the manifests that the node applies.
+    fn get_trust(&self) -> Trust;
+
+    /// Makes the node apply what is new in `trust`.
+    fn merge_trust(&self, trust: &Trust);
+
+    /// Tells the node which manifest is on its disk.
+    fn set_stored_manifest(&self, manifest: ManifestId);
 }
 
 /// What a node needs to start.
@@ -61,16 +72,17 @@ struct NodeSetup {
 }
 
 impl NodeOptions {
-    /// Reads the node's files. `find_contacts` lists the manifest's nodes of the role `role_name`.
+    /// Reads the node's files. `find_contacts` lists all addresses of the manifest's nodes of the role `role_name`.
     fn load_setup(
         &self,
         role_name: &str,
         find_contacts: impl Fn(&blindrelay_proto::Manifest) -> Vec<Contact>,
     ) -> Result<NodeSetup> {
         let PrivateKey(identity) = PrivateKey::load(&self.key)?;
-        let trust = load_trust(&self.manifest)?;
-        let contacts = trust.manifest().map(find_contacts).unwrap_or_default();
-        let Some(contact) = contacts.into_iter().find(|contact| contact.key == identity.public().exchange) else {
+        let trust = load_node_trust(&self.manifest)?;
+        let mut contacts = trust.manifest().map(find_contacts).unwrap_or_default();
+        contacts.retain(|contact| contact.key == identity.public().exchange);
+        let Some(contact) = contacts.first() else {
             return Err(failure!(
                 InvalidInput,
                 "the manifest {:?} lists no {role_name} with the key {:?}",
@@ -78,14 +90,14 @@ impl NodeOptions {
                 self.key
             ));
         };
-        let bind_address = self.listen.unwrap_or_else(|| select_bind_address(contact.address));
+        let bind_address = self.listen.unwrap_or_else(|| select_bind_address(contact.address, contacts.len()));
         Ok(NodeSetup { identity, trust, bind_address })
     }
 }
 
 /// Prefers a dual-stack socket, since the node's peers may have either address family.
-fn select_bind_address(advertised: SocketAddr) -> SocketAddr {
-    if advertised.ip().is_loopback() {
+fn select_bind_address(advertised: SocketAddr, address_count: usize) -> SocketAddr {
+    if advertised.ip().is_loopback() && address_count == 1 {
         advertised
     } else if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() {
         (Ipv6Addr::UNSPECIFIED, advertised.port()).into()
@@ -97,9 +109,7 @@ fn select_bind_address(advertised: SocketAddr) -> SocketAddr {
 /// Publishes a node's metrics, logs its changes and stores its manifest.
 struct Monitor {
     metrics: MetricsServer,
-    manifest_path: PathBuf,
-    manifest_version: u64,
-    is_manifest_stored: bool,
+    manifests: ManifestKeeper,
     health: Health,
     next_expiry_warning: Instant,
     is_stop_requested: Arc<AtomicBool>,
@@ -123,9 +133,7 @@ impl Monitor {
         let default_address = (Ipv4Addr::LOCALHOST, setup.bind_address.port()).into();
         Ok(Self {
             metrics: MetricsServer::start(options.metrics.unwrap_or(default_address))?,
-            manifest_path: options.manifest.clone(),
-            manifest_version: setup.trust.manifest_version(),
-            is_manifest_stored: true,
+            manifests: ManifestKeeper::new(options.manifest.clone(), setup.trust.clone())?,
             health: Health::Starting,
             next_expiry_warning: Instant::now(),
             is_stop_requested,
@@ -142,16 +150,15 @@ impl Monitor {
     fn run_until(&mut self, service: &impl Service, is_finished: impl Fn() -> bool) -> Result<()> {
         while !is_finished() {
             self.update_state(service)?;
-            std::thread::sleep(SAMPLE_INTERVAL);
+            self.manifests.poll_relays(SAMPLE_INTERVAL);
         }
         self.update_state(service)
     }
 
     fn update_state(&mut self, service: &impl Service) -> Result<()> {
-        let (mut sample, trust) = service.get_sample()?;
-        let file = ManifestFile::from_trust(&trust).expect("a node starts with a manifest");
-        self.store_manifest(&file);
-        let manifest = file.manifest.get_unverified();
+        let mut sample = service.get_sample()?;
+        self.manifests.synchronize(service);
+        let manifest = self.manifests.trust().manifest().expect("a node starts with a manifest");
         if is_expiring(manifest.expiry) && Instant::now() >= self.next_expiry_warning {
             warn!(expiry = format_time(manifest.expiry), "the manifest expires; sign and push a new one");
             self.next_expiry_warning = Instant::now() + EXPIRY_WARNING_INTERVAL;
@@ -164,30 +171,12 @@ impl Monitor {
         sample.gauges.extend([
             ("manifest_version", "The version of the node's manifest", manifest.version),
             ("manifest_expiry_timestamp_seconds", "When the manifest expires", manifest.expiry.0),
-            ("manifest_stored", "1 if the node's manifest is on its disk", self.is_manifest_stored.into()),
+            ("manifest_stored", "1 if the node's manifest is on its disk", self.manifests.is_stored().into()),
         ]);
         self.metrics.set_sample(sample);
         if std::mem::replace(&mut self.health, health) != health {
             info!(state = <&str>::from(health), manifest_version = manifest.version, "the state changed");
         }
         Ok(())
-    }
-
-    /// Writes a newer manifest. A failed write is logged once and retried with every sample.
-    fn store_manifest(&mut self, file: &ManifestFile) {
-        let manifest_version = file.manifest.get_unverified().version;
-        let is_newer = std::mem::replace(&mut self.manifest_version, manifest_version) < manifest_version;
-        if is_newer || !self.is_manifest_stored {
-            // The operator may have copied a still newer manifest to the path.
-            let is_current =
-                load_trust(&self.manifest_path).is_ok_and(|stored| stored.manifest_version() >= manifest_version);
-            let result = if is_current { Ok(()) } else { file.save(&self.manifest_path) };
-            self.is_manifest_stored = result.is_ok();
-            match result {
-                Ok(()) => info!(manifest_version, "stored a newer manifest"),
-                Err(cause) if is_newer => error!(manifest_version, %cause, "cannot store the manifest"),
-                Err(_) => {}
-            }
-        }
     }
 }

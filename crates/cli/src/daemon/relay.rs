@@ -1,7 +1,7 @@
 //! `relay`.
 
 use anyhow::{Context as _, Result, ensure};
-use blindrelay_proto::Trust;
+use blindrelay_proto::{ManifestId, Reachable, Trust};
 use blindrelay_relay::server::{Server, ServerConfig};
 use clap::Args;
 use tracing::info;
@@ -31,8 +31,7 @@ struct RelayService {
 }
 
 impl Service for RelayService {
-    fn get_sample(&self) -> Result<(Sample, Trust)> {
-        let trust = self.server.call_workers(|relay, _| relay.trust().clone()).into_iter().next();
+    fn get_sample(&self) -> Result<Sample> {
         let stats = self.server.get_stats();
         ensure!(self.server.is_running(), "a worker thread panicked");
         let sample = Sample {
@@ -51,13 +50,26 @@ impl Service for RelayService {
             ],
             events: stats.counters,
         };
-        Ok((sample, trust.context("no worker thread is running")?))
+        Ok(sample)
+    }
+
+    fn get_trust(&self) -> Trust {
+        self.server.get_trust()
+    }
+
+    fn merge_trust(&self, trust: &Trust) {
+        self.server.merge_trust(trust);
+    }
+
+    fn set_stored_manifest(&self, manifest: ManifestId) {
+        self.server.set_stored_manifest(manifest);
     }
 }
 
 pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
-    let setup =
-        options.node.load_setup("relay", |manifest| manifest.relays.iter().map(|relay| relay.contact).collect())?;
+    let setup = options
+        .node
+        .load_setup("relay", |manifest| manifest.relays.iter().flat_map(Reachable::list_contacts).collect())?;
     let default_viewer_count = DEFAULT_VIEWERS_PER_THREAD * usize::from(options.threads);
     let server = Server::start(ServerConfig {
         identity: setup.identity.clone(),
@@ -65,7 +77,6 @@ pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
         bind_address: setup.bind_address,
         worker_count: options.threads,
         max_viewer_count: options.max_viewers.map_or(default_viewer_count, |count| count as usize),
-        on_manifest: None,
     })
     .with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;

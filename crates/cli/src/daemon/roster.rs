@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use blindrelay_net::{Socket, get_now};
-use blindrelay_proto::{Identity, Manifest, Signed, Trust};
+use blindrelay_proto::{Identity, Manifest, ManifestId, Reachable, Signed, Trust};
 use blindrelay_roster::RosterConfig;
 use blindrelay_roster::server::{self, ServerConfig, ServerError, ServerHandle};
 use clap::Args;
@@ -71,7 +71,7 @@ impl RosterService {
 }
 
 impl Service for RosterService {
-    fn get_sample(&self) -> Result<(Sample, Trust)> {
+    fn get_sample(&self) -> Result<Sample> {
         ensure!(!self.thread.is_finished(), "the roster thread has exited");
         let stats = self.handle.get_stats();
         let sample = Sample {
@@ -96,13 +96,24 @@ impl Service for RosterService {
             ],
             events: stats.counters,
         };
-        Ok((sample, self.trust.lock().unwrap_or_else(PoisonError::into_inner).clone()))
+        Ok(sample)
     }
+
+    fn get_trust(&self) -> Trust {
+        self.trust.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn merge_trust(&self, trust: &Trust) {
+        self.trust.lock().unwrap_or_else(PoisonError::into_inner).merge(trust);
+    }
+
+    fn set_stored_manifest(&self, _manifest: ManifestId) {}
 }
 
 pub fn run_roster(context: &Context, options: RosterOptions) -> Result<()> {
-    let setup =
-        options.node.load_setup("roster node", |manifest| manifest.roster.iter().map(|node| node.contact).collect())?;
+    let setup = options
+        .node
+        .load_setup("roster node", |manifest| manifest.roster.iter().flat_map(Reachable::list_contacts).collect())?;
     let socket =
         Socket::bind(setup.bind_address).with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;

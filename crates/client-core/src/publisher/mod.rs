@@ -374,6 +374,16 @@ impl PublisherNode {
     }
 }
 
+impl crate::TrustHolder for PublisherNode {
+    fn trust(&self) -> &Trust {
+        &self.connection.trust
+    }
+
+    fn merge_trust(&mut self, trust: &Trust) {
+        self.connection.merge_trust(trust);
+    }
+}
+
 impl Node for PublisherNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         self.connection.endpoint.handle_datagram(now, source, datagram);

@@ -555,6 +555,16 @@ impl ViewerNode {
     }
 }
 
+impl crate::TrustHolder for ViewerNode {
+    fn trust(&self) -> &Trust {
+        &self.connection.trust
+    }
+
+    fn merge_trust(&mut self, trust: &Trust) {
+        self.connection.merge_trust(trust);
+    }
+}
+
 impl Node for ViewerNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         self.connection.endpoint.handle_datagram(now, source, datagram);

@@ -15,8 +15,8 @@ pub use blindrelay_roster::{
 pub use blindrelay_session::message::{Refusal as RelayRefusal, RelayStatus};
 use zeroize::Zeroizing;
 
-use self::relay_probe::RelayProbe;
 pub use self::relay_probe::RelayReport;
+use self::relay_probe::{ProbeConfig, RelayProbe};
 use self::roster::RosterClient;
 pub use self::tickets::Subscriber;
 use crate::sdk::driver::Driver;
@@ -161,16 +161,19 @@ impl Admin {
     }
 
     async fn survey_nodes(&self, channel: Option<StreamId>, is_pushing: bool) -> Result<ClusterStatus, AdminError> {
-        let (trust, signer, stream) = (self.trust.clone(), self.signer.clone(), channel.unwrap_or(StreamId([0; 16])));
-        let create_probe = |now, entropy| RelayProbe::new(trust, signer, stream, is_pushing, now, entropy);
-        let probe = Driver::spawn(&NetworkOptions::default(), create_probe)?;
+        let config = ProbeConfig {
+            trust: if is_pushing { self.trust.clone() } else { self.roster.get_trust().await? },
+            signer: self.signer.clone(),
+            stream: channel.unwrap_or(StreamId([0; 16])),
+            is_pushing,
+            timeout: self.timeout.min(MAX_PROBE_DURATION),
+        };
+        let probe = Driver::spawn(&NetworkOptions::default(), |now, entropy| RelayProbe::new(config, now, entropy))?;
         // A roster link passes a newer manifest on when it connects, so a push is a status request there.
-        let (roster_event, _) = tokio::join!(
-            self.roster.submit_request(self.timeout, AdminNode::start_status),
-            tokio::time::timeout(self.timeout.min(MAX_PROBE_DURATION), probe.next_event()),
-        );
+        let (roster_event, _) =
+            tokio::join!(self.roster.submit_request(self.timeout, AdminNode::start_status), probe.next_event(),);
         let AdminEvent::Status { nodes, .. } = roster_event? else { unreachable!("a survey ends with its reports") };
-        let relays = probe.call(|probe, _| probe.reports().to_vec()).await?;
+        let relays = probe.call(|probe, _| probe.list_reports()).await?;
         probe.close().await;
         Ok(ClusterStatus { relays, roster: nodes })
     }

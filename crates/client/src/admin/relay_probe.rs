@@ -1,19 +1,32 @@
 //! Asks every worker of every relay for its status, and optionally gives relays a newer manifest.
+//!
+//! Relays fetch manifests from each other, so a push sends a long manifest to only a few of them at a time. Most
+//! have it before their turn comes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, RelayEntry, Signer, StreamId, Trust};
+use blindrelay_proto::{
+    Entropy, ExchangeKey, Instant, ManifestId, Node, Now, Outbox, Reachable, RelayEntry, Signer, StreamId, Trust,
+};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal, RelayStatus};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
 use crate::sdk::driver::{Driven, QueuedEvent};
 
-/// How often a worker is asked again until it reports the pushed manifest.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The time between two new links. It keeps the handshakes of a large cluster below about 10 Mbit/s.
+const CONNECT_INTERVAL: Duration = Duration::from_millis(2);
+/// The shortest time after which a relay is asked again until it has stored the pushed manifest.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// What each waiting relay adds to the poll interval, so that all together get at most 2,000 requests a second.
+const POLL_INTERVAL_PER_QUERY: Duration = Duration::from_micros(500);
+/// The most bytes of manifests that are on their way. One transfer is always allowed.
+const MAX_TRANSFER_LENGTH: usize = 256 * 1024;
+/// After this long, a transfer no longer counts towards `MAX_TRANSFER_LENGTH`.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LINK_COUNT: usize = 1 << 18;
 
 /// What one relay answered. Relays are not trusted, so this is for monitoring only.
@@ -32,111 +45,210 @@ pub(super) struct ProbeFinished;
 
 impl QueuedEvent for ProbeFinished {}
 
-struct Query {
-    relay_index: usize,
+/// What a [`RelayProbe`] does.
+pub(super) struct ProbeConfig {
+    pub trust: Trust,
+    pub signer: Signer,
+    /// The stream that relays report on.
+    pub stream: StreamId,
+    pub is_pushing: bool,
+    /// The probe finishes after this long without progress.
+    pub timeout: Duration,
+}
+
+/// One worker of a relay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Target {
+    relay: ExchangeKey,
     worker_index: u8,
+}
+
+struct Query {
+    target: Target,
+    is_connected: bool,
     next_request: Option<Instant>,
+    has_sent_manifest: bool,
 }
 
 pub(super) struct RelayProbe {
+    config: ProbeConfig,
     endpoint: Endpoint,
-    trust: Trust,
-    signer: Signer,
-    stream: StreamId,
-    is_pushing: bool,
+    waiting_targets: VecDeque<Target>,
+    next_connect: Instant,
     queries: BTreeMap<LinkId, Query>,
-    reports: Vec<RelayReport>,
-    has_reported_finish: bool,
+    /// The start of each transfer of the manifest that is under way.
+    transfers: BTreeMap<LinkId, Instant>,
+    reports: BTreeMap<ExchangeKey, RelayReport>,
+    /// When the probe finishes without further progress, or `None` once it has finished.
+    deadline: Option<Instant>,
+    event: Option<ProbeFinished>,
     is_stopping: bool,
 }
 
 impl RelayProbe {
-    pub fn new(trust: Trust, signer: Signer, stream: StreamId, is_pushing: bool, now: Now, entropy: Entropy) -> Self {
-        let entries = trust.manifest().into_iter().flat_map(|manifest| manifest.relays.iter().cloned());
-        let reports: Vec<_> = entries.map(|entry| RelayReport { entry, status: None, refusal: None }).collect();
-        let config = EndpointConfig { max_link_count: MAX_LINK_COUNT, ..EndpointConfig::default() };
-        let endpoint = Endpoint::new(config, entropy);
-        let queries = BTreeMap::new();
+    pub fn new(config: ProbeConfig, now: Now, mut entropy: Entropy) -> Self {
+        let endpoint_config = EndpointConfig { max_link_count: MAX_LINK_COUNT, ..EndpointConfig::default() };
         let mut probe = Self {
-            endpoint,
-            trust,
-            signer,
-            stream,
-            is_pushing,
-            queries,
-            reports,
-            has_reported_finish: false,
+            endpoint: Endpoint::new(endpoint_config, entropy.fork()),
+            waiting_targets: VecDeque::new(),
+            next_connect: now.instant,
+            queries: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            deadline: Some(now.instant + config.timeout),
+            event: None,
             is_stopping: false,
+            config,
         };
-        (0..probe.reports.len()).for_each(|relay_index| probe.start_query(now, relay_index, 0));
+        probe.update_targets();
+        entropy.shuffle(probe.waiting_targets.make_contiguous());
         probe
     }
 
-    /// Returns the answers so far, in the order of the manifest.
-    pub fn reports(&self) -> &[RelayReport] {
-        &self.reports
+    /// Returns the manifests that the probe started with or, unless it pushes, has learned.
+    pub fn trust(&self) -> &Trust {
+        &self.config.trust
     }
 
-    fn start_query(&mut self, now: Now, relay_index: usize, worker_index: u8) {
-        let link = self.endpoint.connect(now.instant, self.reports[relay_index].entry.contact, worker_index);
-        self.queries.insert(link, Query { relay_index, worker_index, next_request: None });
+    /// Returns the answers so far, in the order of the manifest.
+    pub fn list_reports(&self) -> Vec<RelayReport> {
+        let relays = self.config.trust.manifest().into_iter().flat_map(|manifest| &manifest.relays);
+        relays.filter_map(|relay| self.reports.get(&relay.contact.key).cloned()).collect()
+    }
+
+    /// Makes the reports and queries match the relays of the manifest.
+    fn update_targets(&mut self) {
+        let mut previous_reports = std::mem::take(&mut self.reports);
+        for entry in self.config.trust.manifest().into_iter().flat_map(|manifest| &manifest.relays) {
+            let relay = entry.contact.key;
+            let report = previous_reports.remove(&relay).filter(|report| report.entry == *entry).unwrap_or_else(|| {
+                self.waiting_targets.push_back(Target { relay, worker_index: 0 });
+                RelayReport { entry: entry.clone(), status: None, refusal: None }
+            });
+            self.reports.insert(relay, report);
+        }
+        self.close_queries(|query| previous_reports.contains_key(&query.target.relay));
+    }
+
+    fn close_queries(&mut self, is_closed: impl Fn(&Query) -> bool) {
+        for (link, _) in self.queries.extract_if(.., |_, query| is_closed(query)) {
+            self.transfers.remove(&link);
+            self.endpoint.close(link);
+        }
+    }
+
+    /// Connects to every address of the target. The first link that answers is kept.
+    fn start_query(&mut self, now: Instant, target: Target) {
+        self.record_progress(now);
+        for contact in self.reports.get(&target.relay).into_iter().flat_map(|report| report.entry.list_contacts()) {
+            let link = self.endpoint.connect(now, contact, target.worker_index);
+            let query = Query { target, is_connected: false, next_request: None, has_sent_manifest: false };
+            self.queries.insert(link, query);
+        }
+    }
+
+    fn record_progress(&mut self, now: Instant) {
+        self.deadline = self.deadline.map(|_| now + self.config.timeout);
     }
 
     fn handle_event(&mut self, now: Now, event: Event) {
+        let link = event.link();
+        let Some(query) = self.queries.get_mut(&link) else { return };
+        let target = query.target;
         match event {
-            Event::Connected { link } => {
-                let admission = Admission::Credential(self.signer.credential.clone());
-                self.endpoint.send_hello(link, self.stream, &self.trust, admission, &self.signer.identity);
+            Event::Connected { .. } => {
+                query.is_connected = true;
+                self.close_queries(|other| other.target == target && !other.is_connected);
+                let ProbeConfig { trust, signer, stream, .. } = &self.config;
+                let admission = Admission::Credential(signer.credential.clone());
+                self.endpoint.send_hello(link, *stream, trust, admission, &signer.identity);
             }
-            Event::Message { link, payload, .. } => {
+            Event::Message { payload, .. } => {
                 if let Some(message) = self.endpoint.decode_message(&payload) {
-                    self.handle_message(now, link, message);
+                    self.handle_message(now, link, target, message);
                 }
             }
-            Event::Closed { link } => {
-                if let Some(query) = self.queries.remove(&link) {
-                    self.start_query(now, query.relay_index, query.worker_index);
-                }
+            Event::Closed { .. } => {
+                self.close_queries(|other| other.target == target);
+                // A new attempt is no progress, so a relay that closes every link cannot extend the probe.
+                let deadline = self.deadline;
+                self.start_query(now.instant, target);
+                self.deadline = deadline;
             }
-            Event::Accepted { .. } | Event::Datagram { .. } => {}
+            _ => {}
         }
     }
 
-    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
-        let Some(query) = self.queries.get_mut(&link) else { return };
-        let (relay_index, worker_index) = (query.relay_index, query.worker_index);
+    fn handle_message(&mut self, now: Now, link: LinkId, target: Target, message: Message) {
         match message {
-            Message::Welcome { manifest_version } => {
-                if self.is_pushing {
-                    self.endpoint.send_newer_manifest(link, &self.trust, manifest_version);
-                }
-                query.next_request = Some(now.instant);
-                return;
+            // A relay's newer manifest follows its welcome, and may list relays that must be asked too.
+            Message::Welcome { manifest }
+                if self.config.is_pushing || manifest.version <= self.trust().manifest_version() =>
+            {
+                self.endpoint.send(link, &Message::StatusRequest);
             }
-            Message::Status(status) if self.is_pushing && status.manifest_version < self.trust.manifest_version() => {
-                query.next_request = Some(now.instant + POLL_INTERVAL);
-                return;
+            Message::Manifest(manifest) if !self.config.is_pushing => {
+                if self.config.trust.update_manifest(manifest, now.wall) == Ok(true) {
+                    self.update_targets();
+                }
+                self.endpoint.send(link, &Message::StatusRequest);
+            }
+            Message::Status(status) if self.config.is_pushing => {
+                self.handle_push_status(now.instant, link, target, status)
             }
             Message::Status(status) => {
-                let total = &mut self.reports[relay_index].status;
-                *total = Some(total.map_or(status, |total| merge_status(total, status)));
-                // The workers of one relay share a manifest, so a push needs only the first.
-                if worker_index == 0 && !self.is_pushing {
-                    (1..status.worker_count).for_each(|worker_index| self.start_query(now, relay_index, worker_index));
+                let Some(report) = self.reports.get_mut(&target.relay) else { return };
+                report.status = Some(report.status.map_or(status, |total| merge_status(total, status)));
+                if target.worker_index == 0 {
+                    let workers = (1..status.worker_count).map(|worker_index| Target { worker_index, ..target });
+                    self.waiting_targets.extend(workers);
                 }
+                self.finish_query(now.instant, target);
             }
-            Message::Refusal(refusal) => self.reports[relay_index].refusal = Some(refusal),
-            _ => return,
+            Message::Refusal(refusal) => {
+                self.reports.entry(target.relay).and_modify(|report| report.refusal = Some(refusal));
+                self.finish_query(now.instant, target);
+            }
+            _ => {}
         }
-        self.queries.remove(&link);
-        self.endpoint.close(link);
+    }
+
+    /// The workers of one relay share a manifest, so a push asks only the first.
+    fn handle_push_status(&mut self, now: Instant, link: LinkId, target: Target, status: RelayStatus) {
+        self.reports.entry(target.relay).and_modify(|report| report.status = Some(status));
+        let own_id = self.trust().manifest_id();
+        if status.stored_manifest == own_id || status.manifest.version > own_id.version {
+            return self.finish_query(now, target);
+        }
+        if status.manifest == own_id {
+            self.transfers.remove(&link);
+        } else {
+            self.start_transfer(now, link, status.manifest);
+        }
+        let interval = MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_QUERY * self.queries.len() as u32);
+        self.queries.entry(link).and_modify(|query| query.next_request = Some(now + interval));
+    }
+
+    fn start_transfer(&mut self, now: Instant, link: LinkId, peer_manifest: ManifestId) {
+        self.transfers.retain(|_, start| now < *start + TRANSFER_TIMEOUT);
+        let has_room = self.transfers.len() * self.trust().encoded_manifests().len() < MAX_TRANSFER_LENGTH;
+        if let Some(query) = self.queries.get_mut(&link).filter(|query| has_room && !query.has_sent_manifest) {
+            query.has_sent_manifest = true;
+            self.transfers.insert(link, now);
+            self.endpoint.send_missing_manifests(link, &self.config.trust, peer_manifest);
+            self.record_progress(now);
+        }
+    }
+
+    fn finish_query(&mut self, now: Instant, target: Target) {
+        self.close_queries(|query| query.target == target);
+        self.record_progress(now);
     }
 }
 
 fn merge_status(first: RelayStatus, second: RelayStatus) -> RelayStatus {
     RelayStatus {
-        manifest_version: first.manifest_version.min(second.manifest_version),
-        worker_count: first.worker_count,
+        manifest: std::cmp::min_by_key(first.manifest, second.manifest, |id| id.version),
         is_draining: first.is_draining || second.is_draining,
         viewer_count: first.viewer_count.saturating_add(second.viewer_count),
         call_count: first.call_count.saturating_add(second.call_count),
@@ -144,6 +256,7 @@ fn merge_status(first: RelayStatus, second: RelayStatus) -> RelayStatus {
         has_publisher: first.has_publisher || second.has_publisher,
         bundle_age_ms: first.bundle_age_ms.into_iter().chain(second.bundle_age_ms).min(),
         frame_age_ms: first.frame_age_ms.into_iter().chain(second.frame_age_ms).min(),
+        ..first
     }
 }
 
@@ -156,16 +269,29 @@ impl Node for RelayProbe {
         while let Some(event) = self.endpoint.poll_event() {
             self.handle_event(now, event);
         }
+        if now.instant >= self.next_connect
+            && let Some(target) = self.waiting_targets.pop_front()
+        {
+            self.next_connect = self.next_connect.max(now.instant - CONNECT_INTERVAL) + CONNECT_INTERVAL;
+            self.start_query(now.instant, target);
+        }
         for (link, query) in &mut self.queries {
             if query.next_request.take_if(|deadline| *deadline <= now.instant).is_some() {
                 self.endpoint.send(*link, &Message::StatusRequest);
             }
         }
+        let is_complete = self.queries.is_empty() && self.waiting_targets.is_empty();
+        if self.deadline.is_some_and(|deadline| is_complete || now.instant >= deadline) {
+            self.deadline = None;
+            self.event = Some(ProbeFinished);
+        }
         self.endpoint.advance(now, outbox);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest(self.queries.values().map(|query| query.next_request).chain([self.endpoint.poll_timeout()]))
+        let next_connect = (!self.waiting_targets.is_empty()).then_some(self.next_connect);
+        let next_requests = self.queries.values().map(|query| query.next_request);
+        find_earliest(next_requests.chain([next_connect, self.deadline, self.endpoint.poll_timeout()]))
     }
 }
 
@@ -173,12 +299,13 @@ impl Driven for RelayProbe {
     type Event = ProbeFinished;
 
     fn take_event(&mut self) -> Option<ProbeFinished> {
-        (self.queries.is_empty() && !std::mem::replace(&mut self.has_reported_finish, true)).then_some(ProbeFinished)
+        self.event.take()
     }
 
     fn start_shutdown(&mut self, _now: Now) {
         self.is_stopping = true;
-        std::mem::take(&mut self.queries).into_keys().for_each(|link| self.endpoint.close(link));
+        self.waiting_targets.clear();
+        self.close_queries(|_| true);
     }
 
     fn has_ended(&self) -> bool {

@@ -1,13 +1,13 @@
-//! Keys, credentials and the manifest, as they are stored.
+//! Keys and credentials, as they are stored.
 
 use blindrelay_proto::{
-    Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signed, Signer, StreamId, Trust, TrustError,
-    UnixTime, VerifyingKey, codec,
+    Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signed, Signer, StreamId, UnixTime, VerifyingKey,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{FormatError, Kind, ListKey, Record};
+use super::{Kind, ListKey, ManifestFile, Record};
 
 /// The secrets of an organization.
 #[derive(Clone, Serialize, Deserialize)]
@@ -98,46 +98,5 @@ impl CredentialFile {
             Some(name_key) => ListKey::derive(&**name_key),
             None => ListKey::derive(&Zeroizing::new(codec::encode(&self.signer.identity))),
         }
-    }
-}
-
-/// A signed manifest with the key of its organization. It holds no secret, but it is the trust anchor of whoever
-/// loads it, so it must come from the operator.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ManifestFile {
-    /// The organization's key.
-    pub organization: VerifyingKey,
-    /// The manifest.
-    pub manifest: Signed<Manifest>,
-    /// Manifests that were signed from another copy of the operator's files. Their revocations apply too.
-    pub forks: Vec<Signed<Manifest>>,
-}
-
-impl Record for ManifestFile {
-    const KIND: Kind = Kind::Manifest;
-
-    fn decode_body(_kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
-        if version > 1 {
-            return Ok(codec::decode(body)?);
-        }
-        let (organization, manifest) = codec::decode(body)?;
-        Ok(Self { organization, manifest, forks: Vec::new() })
-    }
-}
-
-impl ManifestFile {
-    /// Returns the manifests of `trust`, if it has any.
-    pub fn from_trust(trust: &Trust) -> Option<Self> {
-        let (manifest, forks) = trust.signed_manifests().split_first()?;
-        Some(Self { organization: *trust.organization(), manifest: manifest.clone(), forks: forks.to_vec() })
-    }
-
-    /// Verifies the signatures, and the manifest's expiry at `wall`.
-    pub fn to_trust(&self, wall: UnixTime) -> Result<Trust, TrustError> {
-        let mut trust = Trust::with_manifest(self.organization, self.manifest.clone(), wall)?;
-        for fork in &self.forks {
-            trust.update_manifest(fork.clone(), wall)?;
-        }
-        Ok(trust)
     }
 }

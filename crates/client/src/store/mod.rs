@@ -18,6 +18,8 @@ mod envelope;
 mod file;
 mod keys;
 mod lists;
+mod manifest;
+mod staging;
 
 use std::path::Path;
 
@@ -30,9 +32,11 @@ pub use access::create_invite;
 pub use blindrelay_proto::TicketFile;
 pub use blindrelay_proto::text::{FormatError, Kind};
 pub use envelope::{Envelope, ListKey};
-pub use file::{DirectoryLock, FileError, StagedFile, read_text};
-pub use keys::{CredentialFile, ManifestFile, OrganizationKey, PrivateKey};
+pub use file::{FileError, read_text};
+pub use keys::{CredentialFile, OrganizationKey, PrivateKey};
 pub use lists::{CredentialEntry, CredentialList, InviteEntry, InviteList, SubscriberEntry, SubscriberList};
+pub use manifest::{ManifestFile, save_trust};
+pub use staging::{DirectoryLock, StagedFile, resolve_link};
 
 use self::envelope::{Secret, encode_record};
 
@@ -72,7 +76,7 @@ pub trait Record: Serialize + DeserializeOwned {
         Envelope::load(path.as_ref())?.open(None).map_err(|cause| FileError::format(path.as_ref(), cause))
     }
 
-    /// Atomically creates or replaces the file at `path`, with mode 0600.
+    /// Atomically replaces the file at `path`, or creates it with mode 0600.
     fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
         StagedFile::with_line(path.as_ref(), &self.to_text())?.replace()
     }

@@ -49,8 +49,7 @@ impl Cluster {
         let relays = worker_counts.iter().map(|&worker_count| {
             let (identity, trust) = (generate_identity(), Trust::new(organization.public_key()));
             let keys = *identity.public();
-            let config =
-                ServerConfig { identity, trust, bind_address, worker_count, max_viewer_count, on_manifest: None };
+            let config = ServerConfig { identity, trust, bind_address, worker_count, max_viewer_count };
             let relay = Server::start(config).unwrap();
             let contact = Contact { address: relay.local_address(), key: keys.exchange };
             manifest.relays.push(RelayEntry::new(contact, keys.signing, String::new()));
@@ -65,7 +64,7 @@ impl Cluster {
         });
         let manifest_file = organization.sign_manifest(manifest);
         let trust = manifest_file.to_trust(get_now().wall).unwrap();
-        relays.iter().for_each(|relay| assert_eq!(relay.update_manifest(manifest_file.manifest.clone()), Ok(true)));
+        relays.iter().for_each(|relay| assert!(relay.merge_trust(&trust)));
 
         let directory = tempfile::tempdir().unwrap();
         let roster = roster_nodes.map(|(identity, socket)| {

@@ -241,8 +241,8 @@ impl Broadcast {
             (Parent, Message::Refusal(refusal)) => {
                 self.parents.handle_refusal(context.now.instant, link, refusal, context.endpoint)
             }
-            (Parent, Message::Welcome { manifest_version }) => {
-                context.endpoint.send_newer_manifest(link, &context.config.trust, manifest_version)
+            (Parent, Message::Welcome { manifest }) => {
+                context.endpoint.send_missing_manifests(link, &context.config.trust, manifest)
             }
             _ => context.count_drop("unexpected_message"),
         }

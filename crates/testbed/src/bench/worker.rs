@@ -143,7 +143,6 @@ impl Worker {
             bind_address,
             worker_count: scenario.cluster.relay_thread_count,
             max_viewer_count: scenario.cluster.get_max_viewer_count(),
-            on_manifest: None,
         };
         let traffic =
             Arc::new(File::options().create(true).append(true).open(get_traffic_path(&self.config.directory))?);

@@ -1,0 +1,96 @@
+//! Finding an organization's newest manifest through DNS names and relays' addresses, trusting only its key.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use blindrelay_net::{EventLoop, Socket, get_now};
+use blindrelay_proto::manifest_fetch::ManifestFetcher;
+use blindrelay_proto::{Bootstrap, Entropy, HostName, Reachable, Trust};
+
+/// The most addresses of one name that are asked.
+const MAX_ADDRESS_COUNT_PER_NAME: usize = 8;
+/// The most names of single relays that are looked up, in addition to the bootstrap names.
+const MAX_RELAY_NAME_COUNT: usize = 4;
+/// Once a relay has answered, the others get this long, and a download that is under way gets until it ends.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
+/// The longest that [`fetch_trust`] takes.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Where to ask for manifests.
+#[derive(Clone, Debug, Default)]
+pub struct ManifestSources {
+    /// The UDP addresses of relays.
+    pub addresses: Vec<SocketAddr>,
+    /// Names that resolve to relays.
+    pub names: Vec<HostName>,
+}
+
+impl ManifestSources {
+    /// Returns the sources that a ticket for the manifest of `trust` would have.
+    pub fn from_trust(trust: &Trust) -> Self {
+        let sample_relays = |manifest| Bootstrap::for_ticket(manifest, &mut Entropy::from_system());
+        Self::from_bootstrap(&trust.manifest().map(sample_relays).unwrap_or_default())
+    }
+
+    /// Returns the sources in a ticket or invite.
+    pub fn from_bootstrap(bootstrap: &Bootstrap) -> Self {
+        let mut relay_names: Vec<_> = bootstrap.relays.iter().flat_map(Reachable::list_names).collect();
+        Entropy::from_system().shuffle(&mut relay_names);
+        Self {
+            addresses: bootstrap.list_contacts().iter().map(|contact| contact.address).collect(),
+            names: bootstrap.names.iter().chain(relay_names.into_iter().take(MAX_RELAY_NAME_COUNT)).cloned().collect(),
+        }
+    }
+}
+
+/// Asks `sources` for their manifests, and returns `trust` with all that they add, or `None` if none answered.
+///
+/// It blocks for at most 10 s. The result's manifest may have expired.
+pub fn fetch_trust(trust: &Trust, sources: &ManifestSources) -> io::Result<Option<Trust>> {
+    let mut event_loop = EventLoop::new(Socket::bind_ephemeral()?)?;
+    let mut fetcher = ManifestFetcher::new(trust.clone(), Entropy::from_system());
+    let start = get_now().instant;
+    sources.addresses.iter().for_each(|address| fetcher.add_source(start, *address));
+
+    // Each lookup has a thread, since the resolver blocks and one name may take many seconds to fail.
+    let (sender, lookups) = mpsc::channel();
+    for name in sources.names.clone() {
+        let sender = sender.clone();
+        let waker = event_loop.create_waker();
+        std::thread::Builder::new().name("blindrelay-lookup".into()).spawn(move || {
+            // The fetch may have ended already.
+            let _ = sender.send(resolve_name(&name).unwrap_or_default());
+            waker.wake();
+        })?;
+    }
+
+    let mut pending_lookup_count = sources.names.len();
+    let mut straggler_deadline = None;
+    let mut wake_time = start;
+    while wake_time <= start + FETCH_TIMEOUT {
+        let now = event_loop.run_once(&mut fetcher, Some(wake_time)).instant;
+        for addresses in lookups.try_iter() {
+            pending_lookup_count -= 1;
+            addresses.into_iter().for_each(|address| fetcher.add_source(now, address));
+        }
+        if fetcher.answer_count() > 0 {
+            straggler_deadline.get_or_insert(now + STRAGGLER_TIMEOUT);
+        }
+        let is_settled = straggler_deadline.is_some_and(|deadline| now >= deadline) && !fetcher.is_downloading();
+        if is_settled || (fetcher.is_idle() && pending_lookup_count == 0) {
+            break;
+        }
+        wake_time = now + STRAGGLER_TIMEOUT / 4;
+    }
+    Ok((fetcher.answer_count() > 0).then(|| fetcher.trust().clone()))
+}
+
+/// Looks `name` up with the system's resolver, and returns a random sample of its addresses.
+pub fn resolve_name(name: &HostName) -> io::Result<Vec<SocketAddr>> {
+    let mut addresses: Vec<_> = (name.host.as_str(), name.port).to_socket_addrs()?.collect();
+    Entropy::from_system().shuffle(&mut addresses);
+    addresses.truncate(MAX_ADDRESS_COUNT_PER_NAME);
+    Ok(addresses)
+}

@@ -1,0 +1,241 @@
+//! The requesting side of a manifest fetch.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::{Cipher, PROBE_LENGTH, REQUEST_TYPE, RESPONSE_TYPE, Request, Response, Token};
+use crate::node::MAX_DATAGRAM_LENGTH;
+use crate::time::find_earliest;
+use crate::{Counters, Entropy, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, Trust, UnixTime, codec};
+
+/// The time after which an unanswered request is repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A source is dropped after this long without a useful response.
+const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The most unanswered requests for chunks at one source.
+const WINDOW_CHUNK_COUNT: usize = 32;
+/// The longest download, about 4.6 MB: several manifests of 10,000 relays.
+const MAX_CHUNK_COUNT: u16 = 4096;
+const MAX_SOURCE_COUNT: usize = 64;
+
+/// Asks relays which manifests they have, and downloads and verifies those that its [`Trust`] lacks.
+///
+/// It accepts expired manifests too, so the caller decides what an expiry means.
+pub struct ManifestFetcher {
+    trust: Trust,
+    cipher: Cipher,
+    entropy: Entropy,
+    sources: BTreeMap<Token, Source>,
+    answer_count: usize,
+    counters: Counters,
+}
+
+struct Source {
+    address: SocketAddr,
+    /// When the source is dropped unless it makes progress.
+    deadline: Instant,
+    state: SourceState,
+}
+
+enum SourceState {
+    Probing {
+        next_request: Instant,
+    },
+    /// Another source is delivering the same manifests.
+    Queued(Download),
+    Downloading(Download),
+}
+
+struct Download {
+    id: ManifestId,
+    chunk_count: u16,
+    chunks: BTreeMap<u16, Vec<u8>>,
+    /// When each unanswered request is repeated.
+    retry_times: BTreeMap<u16, Instant>,
+    next_index: u16,
+}
+
+impl Download {
+    fn can_open_window(&self) -> bool {
+        self.next_index < self.chunk_count && self.retry_times.len() < WINDOW_CHUNK_COUNT
+    }
+
+    /// Returns the chunks to request at `now`.
+    fn take_due_indexes(&mut self, now: Instant) -> Vec<u16> {
+        while self.can_open_window() {
+            self.retry_times.insert(self.next_index, now);
+            self.next_index += 1;
+        }
+        let mut indexes = Vec::new();
+        for (index, retry_time) in self.retry_times.iter_mut().filter(|(_, retry_time)| **retry_time <= now) {
+            *retry_time = now + RETRY_INTERVAL;
+            indexes.push(*index);
+        }
+        indexes
+    }
+}
+
+impl ManifestFetcher {
+    /// Returns an idle fetcher that starts from `trust`.
+    pub fn new(trust: Trust, entropy: Entropy) -> Self {
+        let cipher = Cipher::new(trust.organization());
+        Self { trust, cipher, entropy, sources: BTreeMap::new(), answer_count: 0, counters: Counters::default() }
+    }
+
+    /// Starts to ask the relay at `address`, unless that is under way.
+    pub fn add_source(&mut self, now: Instant, address: SocketAddr) {
+        if self.sources.len() == MAX_SOURCE_COUNT {
+            self.counters.increment("manifest_source_limit");
+        } else if self.sources.values().all(|source| source.address != address) {
+            let state = SourceState::Probing { next_request: now };
+            self.sources
+                .insert(self.entropy.generate_array(), Source { address, deadline: now + SOURCE_TIMEOUT, state });
+        }
+    }
+
+    /// Returns the starting point with everything that was fetched.
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// Adds manifests that were learned in another way, so that they are not fetched.
+    pub fn merge_trust(&mut self, trust: &Trust) {
+        self.trust.merge(trust);
+    }
+
+    /// Returns whether every source has answered or timed out.
+    pub fn is_idle(&self) -> bool {
+        self.sources.is_empty()
+    }
+
+    /// Returns whether a source has something new and is delivering it.
+    pub fn is_downloading(&self) -> bool {
+        self.sources.values().any(|source| matches!(source.state, SourceState::Downloading(_)))
+    }
+
+    /// Returns the number of sources that have delivered their manifests or had nothing new.
+    pub fn answer_count(&self) -> usize {
+        self.answer_count
+    }
+
+    /// Returns the counts of dropped input by reason.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    fn handle_response(&mut self, now: Instant, response: Response<'_>) {
+        let Some(source) = self.sources.get_mut(&response.token) else { return };
+        match (&mut source.state, response.chunk_index) {
+            (SourceState::Probing { .. }, None) if response.chunk_count > MAX_CHUNK_COUNT => {
+                self.counters.increment("manifest_too_long");
+                self.sources.remove(&response.token);
+            }
+            (SourceState::Probing { .. }, None) => {
+                source.state = SourceState::Queued(Download {
+                    id: response.id,
+                    chunk_count: response.chunk_count,
+                    chunks: BTreeMap::new(),
+                    retry_times: BTreeMap::new(),
+                    next_index: 0,
+                });
+            }
+            (SourceState::Downloading(download), Some(_)) if download.id != response.id => {
+                source.state = SourceState::Probing { next_request: now };
+            }
+            (SourceState::Downloading(download), Some(index)) if download.retry_times.contains_key(&index) => {
+                download.retry_times.remove(&index);
+                download.chunks.insert(index, response.chunk.to_vec());
+                source.deadline = now + SOURCE_TIMEOUT;
+                if download.chunks.len() == usize::from(download.chunk_count) {
+                    let bytes: Vec<u8> = download.chunks.values().flatten().copied().collect();
+                    self.sources.remove(&response.token);
+                    match self.adopt_manifests(&bytes) {
+                        Some(()) => self.answer_count += 1,
+                        None => self.counters.increment("invalid_manifest"),
+                    }
+                }
+            }
+            // The response to a request that was repeated.
+            _ => {}
+        }
+    }
+
+    fn adopt_manifests(&mut self, bytes: &[u8]) -> Option<()> {
+        for manifest in codec::decode::<Vec<Signed<Manifest>>>(bytes).ok()? {
+            self.trust.update_manifest(manifest, UnixTime(0)).ok()?;
+        }
+        Some(())
+    }
+
+    /// Drops the sources that have timed out or have nothing new, and starts one download for each distinct identifier.
+    fn update_sources(&mut self, now: Instant) {
+        let mut active_ids = Vec::new();
+        for (token, source) in std::mem::take(&mut self.sources) {
+            match &source.state {
+                SourceState::Queued(download) | SourceState::Downloading(download)
+                    if !download.id.has_news_for(self.trust.manifest_id()) =>
+                {
+                    self.answer_count += 1;
+                    continue;
+                }
+                SourceState::Probing { .. } | SourceState::Downloading(_) if now >= source.deadline => continue,
+                SourceState::Downloading(download) => active_ids.push(download.id),
+                _ => {}
+            }
+            self.sources.insert(token, source);
+        }
+        for source in self.sources.values_mut() {
+            source.state = match std::mem::replace(&mut source.state, SourceState::Probing { next_request: now }) {
+                SourceState::Queued(download) if !active_ids.contains(&download.id) => {
+                    active_ids.push(download.id);
+                    source.deadline = now + SOURCE_TIMEOUT;
+                    SourceState::Downloading(download)
+                }
+                state => state,
+            };
+        }
+    }
+}
+
+impl Node for ManifestFetcher {
+    fn handle_datagram(&mut self, now: Now, _source: SocketAddr, datagram: &mut [u8]) {
+        match self.cipher.open(RESPONSE_TYPE, datagram) {
+            Some(response) => self.handle_response(now.instant, response),
+            None => self.counters.increment("invalid_manifest_response"),
+        }
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.update_sources(now.instant);
+        for (token, source) in &mut self.sources {
+            let mut send_request = |chunk_index, length| {
+                let request = Request { token: *token, chunk_index };
+                outbox.push(source.address, &self.cipher.seal(REQUEST_TYPE, &request, length));
+            };
+            match &mut source.state {
+                SourceState::Probing { next_request } if *next_request <= now.instant => {
+                    *next_request = now.instant + RETRY_INTERVAL;
+                    send_request(None, PROBE_LENGTH);
+                }
+                SourceState::Downloading(download) => {
+                    for index in download.take_due_indexes(now.instant) {
+                        send_request(Some(index), MAX_DATAGRAM_LENGTH);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        find_earliest(self.sources.values().map(|source| {
+            let next_request = match &source.state {
+                SourceState::Probing { next_request } => Some(*next_request),
+                SourceState::Queued(_) => return None,
+                SourceState::Downloading(download) => download.retry_times.values().min().copied(),
+            };
+            find_earliest([next_request, Some(source.deadline)])
+        }))
+    }
+}

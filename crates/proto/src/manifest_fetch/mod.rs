@@ -1,0 +1,127 @@
+//! Fetching the newest manifests from a relay whose key is not known, without a link.
+//!
+//! Clients use this when none of their relays answers, and nodes use it to pass manifests among themselves. The
+//! organization's signatures authenticate the result. A relay keeps no state for a request, and never sends more bytes
+//! than it received, so a forged source address amplifies nothing.
+//!
+//! A datagram is a type byte, a zero byte, a nonce and an AES-256-GCM ciphertext. The key is derived from the
+//! organization's public key, which hides the list of nodes from scanners and observers who hold no ticket.
+
+mod fetcher;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+
+use blindrelay_crypto::{AesGcmKey, NONCE_LENGTH, Nonce, TAG_LENGTH};
+use serde::{Deserialize, Serialize};
+
+pub use self::fetcher::ManifestFetcher;
+use crate::id::{hash_parts, truncate};
+use crate::identity::derive_secret;
+use crate::node::MAX_DATAGRAM_LENGTH;
+use crate::{Counters, ManifestId, Outbox, Trust, VerifyingKey, codec};
+
+/// The first byte of a request. No packet of a link starts with it.
+const REQUEST_TYPE: u8 = 0x20;
+/// The first byte of a response.
+const RESPONSE_TYPE: u8 = 0x21;
+/// The length of a request for the identifier alone. It is at least the length of the response.
+const PROBE_LENGTH: usize = 80;
+const CHUNK_LENGTH: usize = MAX_DATAGRAM_LENGTH - PROBE_LENGTH;
+/// The type, the steering byte and the nonce.
+const HEADER_LENGTH: usize = 2 + NONCE_LENGTH;
+/// The most responses that wait for [`ManifestResponder::flush_responses`].
+const MAX_QUEUED_RESPONSE_COUNT: usize = 256;
+
+/// Random for each source, so that only the addressee of a request can answer it.
+type Token = [u8; 8];
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    token: Token,
+    /// The part of the encoded manifests to return, or `None` for no part.
+    chunk_index: Option<u16>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Response<'a> {
+    token: Token,
+    id: ManifestId,
+    chunk_count: u16,
+    chunk_index: Option<u16>,
+    #[serde(with = "serde_bytes")]
+    chunk: &'a [u8],
+}
+
+/// Encrypts and decrypts the datagrams of one organization.
+struct Cipher(AesGcmKey);
+
+impl Cipher {
+    fn new(organization: &VerifyingKey) -> Self {
+        Self(AesGcmKey::new(&*derive_secret::<32>(&organization.0, "blindrelay manifest fetch")))
+    }
+
+    /// Returns a datagram of at least `min_length` bytes. The nonce is a hash of the plaintext, so no state is needed.
+    fn seal(&self, datagram_type: u8, message: &impl Serialize, min_length: usize) -> Vec<u8> {
+        let mut body = codec::encode(message);
+        body.resize(body.len().max(min_length.saturating_sub(HEADER_LENGTH + TAG_LENGTH)), 0);
+        let nonce: Nonce = truncate(&hash_parts("blindrelay manifest fetch nonce", &[&[datagram_type], &body]));
+        let tag = self.0.seal_in_place(nonce, &[datagram_type], &mut body);
+        [&[datagram_type, 0], &nonce[..], &body, &tag].concat()
+    }
+
+    fn open<'a, T: Deserialize<'a>>(&self, datagram_type: u8, datagram: &'a mut [u8]) -> Option<T> {
+        let (header, body) = datagram.split_first_chunk_mut::<HEADER_LENGTH>()?;
+        let plaintext = self.0.open_in_place(*header.last_chunk()?, &[datagram_type], body).ok()?;
+        codec::decode_prefix(plaintext).ok().map(|(message, _padding)| message)
+    }
+}
+
+/// Answers the requests of [`ManifestFetcher`]s on a relay's socket.
+pub struct ManifestResponder {
+    cipher: Cipher,
+    responses: Vec<(SocketAddr, Vec<u8>)>,
+}
+
+impl ManifestResponder {
+    /// Returns a responder for the members of `organization`.
+    pub fn new(organization: &VerifyingKey) -> Self {
+        Self { cipher: Cipher::new(organization), responses: Vec::new() }
+    }
+
+    /// Returns whether `datagram` is for [`handle_request`](Self::handle_request) and not for a link.
+    pub fn is_request(datagram: &[u8]) -> bool {
+        datagram.first() == Some(&REQUEST_TYPE)
+    }
+
+    /// Queues the response to `datagram`, or counts in `counters` why there is none.
+    pub fn handle_request(&mut self, trust: &Trust, source: SocketAddr, datagram: &mut [u8], counters: &mut Counters) {
+        if self.responses.len() == MAX_QUEUED_RESPONSE_COUNT {
+            return counters.increment("manifest_response_queue_full");
+        }
+        match self.create_response(trust, datagram) {
+            Some(response) => self.responses.push((source, response)),
+            None => counters.increment("invalid_manifest_request"),
+        }
+    }
+
+    fn create_response(&self, trust: &Trust, datagram: &mut [u8]) -> Option<Vec<u8>> {
+        let Request { token, chunk_index } = self.cipher.open(REQUEST_TYPE, datagram)?;
+        let mut chunks = trust.encoded_manifests().chunks(CHUNK_LENGTH);
+        let chunk_count = chunks.len().try_into().ok()?;
+        let chunk = chunk_index.and_then(|index| chunks.nth(index.into())).unwrap_or_default();
+        let response = Response { token, id: trust.manifest_id(), chunk_count, chunk_index, chunk };
+        Some(self.cipher.seal(RESPONSE_TYPE, &response, 0)).filter(|response| response.len() <= datagram.len())
+    }
+
+    /// Returns whether [`flush_responses`](Self::flush_responses) has something to send.
+    pub fn has_responses(&self) -> bool {
+        !self.responses.is_empty()
+    }
+
+    /// Moves the queued responses to `outbox`.
+    pub fn flush_responses(&mut self, outbox: &mut Outbox) {
+        self.responses.drain(..).for_each(|(destination, response)| outbox.push(destination, &response));
+    }
+}

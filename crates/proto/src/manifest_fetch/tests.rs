@@ -1,0 +1,105 @@
+use std::time::Duration;
+
+use super::*;
+use crate::{Contact, Entropy, ExchangeKey, Identity, Manifest, Node, Now, RelayEntry, Signed, UnixTime};
+
+const STEP: Duration = Duration::from_millis(20);
+
+fn create_trust(organization_seed: u64, version: u64, relay_count: u16) -> Trust {
+    let organization = Identity::generate(&mut Entropy::from_seed(organization_seed));
+    let create_relay = |port| {
+        let contact = Contact { address: get_address(port), key: ExchangeKey([7; 32]) };
+        RelayEntry::new(contact, VerifyingKey([8; 32]), "west".to_owned())
+    };
+    let relays = (0..relay_count).map(create_relay).collect();
+    let manifest = Manifest { version, expiry: UnixTime(1), relays, ..Manifest::default() };
+    Trust::with_manifest(organization.public().signing, Signed::new(manifest, &organization), UnixTime(0)).unwrap()
+}
+
+fn get_address(port: u16) -> SocketAddr {
+    ([192, 0, 2, 1], port).into()
+}
+
+/// Runs a fetcher against `relays`, by port, until it is idle. Returns it, and the number of responses that arrived.
+///
+/// `transform` may change each response, and returns whether it arrives.
+fn run_fetch(
+    start: Trust,
+    relays: &[Trust],
+    mut transform: impl FnMut(u16, &mut Vec<u8>) -> bool,
+) -> (ManifestFetcher, usize) {
+    let mut fetcher = ManifestFetcher::new(start, Entropy::from_seed(1));
+    let mut now = Now { wall: UnixTime(2), ..Now::default() };
+    (0..relays.len()).for_each(|port| fetcher.add_source(now.instant, get_address(port as u16)));
+    let mut response_count = 0;
+    while !fetcher.is_idle() {
+        let mut requests = Outbox::default();
+        fetcher.advance(now, &mut requests);
+        now.instant += STEP;
+        for transmit in requests.iter() {
+            let port = transmit.destination.port();
+            let trust = &relays[usize::from(port)];
+            for request in transmit.datagrams() {
+                assert!(ManifestResponder::is_request(request));
+                let responder = ManifestResponder::new(trust.organization());
+                let Some(mut response) = responder.create_response(trust, &mut request.to_vec()) else { continue };
+                assert!(response.len() <= request.len() && !response.windows(32).any(|window| window == [7; 32]));
+                if transform(port, &mut response) {
+                    response_count += 1;
+                    fetcher.handle_datagram(now, transmit.destination, &mut response);
+                }
+            }
+        }
+        assert!(now.instant.as_micros() < 30_000_000, "the fetcher does not become idle");
+    }
+    (fetcher, response_count)
+}
+
+#[test]
+fn newest_manifest_is_downloaded_once_over_a_lossy_path() {
+    let [old, new] = [1, 2].map(|version| create_trust(1, version, 1000));
+    let relays = [old.clone(), new.clone(), new.clone(), new.clone()];
+    let mut entropy = Entropy::from_seed(2);
+    let (fetcher, response_count) = run_fetch(old, &relays, |_, _| entropy.generate_u64() % 100 >= 36);
+    assert_eq!(fetcher.trust().manifest_id(), new.manifest_id());
+    assert_eq!(response_count, relays.len() + new.encoded_manifests().len().div_ceil(CHUNK_LENGTH));
+    assert_eq!(fetcher.answer_count(), relays.len());
+}
+
+#[test]
+fn source_that_stalls_or_delivers_other_bytes_is_replaced() {
+    let trust = create_trust(1, 2, 100);
+    let cipher = Cipher::new(trust.organization());
+    let transform = |port, datagram: &mut Vec<u8>| {
+        let mut copy = datagram.clone();
+        let response: Response<'_> = cipher.open(RESPONSE_TYPE, &mut copy).unwrap();
+        let is_chunk = response.chunk_index.is_some();
+        if port % 2 == 1 && response.chunk_index == Some(1) {
+            *datagram = cipher.seal(RESPONSE_TYPE, &Response { chunk: &[7; 77], ..response }, 0);
+        }
+        port == 6 || port % 2 == 1 || !is_chunk
+    };
+    let (fetcher, _) = run_fetch(Trust::new(*trust.organization()), &vec![trust.clone(); 7], transform);
+    assert_eq!(fetcher.trust().manifest_id(), trust.manifest_id());
+}
+
+#[test]
+fn relay_of_another_organization_does_not_answer() {
+    let (fetcher, response_count) = run_fetch(create_trust(1, 1, 1), &[create_trust(2, 2, 1)], |_, _| true);
+    assert_eq!((fetcher.trust().manifest_version(), fetcher.answer_count(), response_count), (1, 0, 0));
+}
+
+#[test]
+fn short_request_for_a_chunk_gets_no_response() {
+    let trust = create_trust(1, u64::MAX, 100);
+    let mut responder = ManifestResponder::new(trust.organization());
+    let mut counters = Counters::default();
+    for (chunk_index, length, is_answered) in
+        [(Some(0), PROBE_LENGTH, false), (None, 0, false), (None, PROBE_LENGTH, true)]
+    {
+        let mut request = responder.cipher.seal(REQUEST_TYPE, &Request { token: [1; 8], chunk_index }, length);
+        responder.handle_request(&trust, get_address(1), &mut request, &mut counters);
+        assert_eq!(responder.has_responses(), is_answered);
+    }
+    assert_eq!(counters.get("invalid_manifest_request"), 2);
+}
