@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindrelay_e2ee::Frame;
+use blindrelay_e2ee::{Frame, OutgoingFrame};
 use blindrelay_proto::Track;
 use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use rand::{Rng, RngExt};
@@ -116,6 +116,16 @@ pub fn create_grid(source_id: u32, profile: &MediaProfile) -> CaptureGrid {
         mean_audio_length: (profile.audio_kbps * 125.0 / AUDIO_FRAMES_PER_S).round() as u32,
         mean_video_length: (video_kbps * 125.0 / VIDEO_FRAMES_PER_S).round() as u32,
     }
+}
+
+/// Returns the result of [`MediaSource::poll_renditions`] as a sender takes it.
+pub fn number_renditions(frames: &[Frame]) -> Vec<OutgoingFrame> {
+    let number_frame = |(rendition, frame)| {
+        let mut outgoing = OutgoingFrame::from(frame);
+        outgoing.rendition = rendition;
+        outgoing
+    };
+    (1..).zip(frames).map(number_frame).collect()
 }
 
 /// Models the frame sizes of a video encoder with rate control.

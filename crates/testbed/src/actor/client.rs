@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_e2ee::{HandshakeJob, HandshakeResult, ReceivedFrame, SignatureCache};
-use blindrelay_proto::{Counters, Entropy, Instant, Now, Outbox};
+use blindrelay_proto::{Counters, Entropy, Instant, Now, Outbox, Track};
 
 use super::emulated_host::Links;
 use super::exemptions::{ExemptionCache, Route};
@@ -14,7 +14,9 @@ use super::faults::FaultTable;
 use super::{Context, Credentials, Progress};
 use crate::media::{MediaPool, MediaSource, create_grid};
 use crate::plan::{Member, Plan};
-use crate::record::{CaptureGrid, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, ViewerKeys};
+use crate::record::{
+    CaptureGrid, Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, ViewerKeys,
+};
 use crate::scenario::MediaProfile;
 
 /// A client that has sent `Leave` is dropped after this time even if its links have not closed.
@@ -155,7 +157,12 @@ impl Sink {
     }
 
     pub fn record_frame(&mut self, shared: &mut Shared, time: RunTime, received: &ReceivedFrame) {
-        let payload = shared.pool.verify_frame(self.source_id, &self.grid, &received.frame);
+        let mut payload = shared.pool.verify_frame(self.source_id, &self.grid, &received.frame);
+        // A call party sends only its highest rendition, under the number 1.
+        let has_rendition = received.frame.track == Track::Video && self.route.is_broadcast();
+        if matches!(payload, Payload::Genuine(stamp) if has_rendition && received.rendition != stamp.rendition + 1) {
+            payload = Payload::Corrupt;
+        }
         self.recorder.record_frame(&mut shared.recorder, time, received, payload);
         shared.progress.frame_count += 1;
     }

@@ -38,7 +38,7 @@ impl Route {
         Self { receiver, sender, min_kbps, video_kbps }
     }
 
-    fn is_broadcast(&self) -> bool {
+    pub fn is_broadcast(&self) -> bool {
         matches!(self.sender, Member::Publisher(_))
     }
 }

@@ -8,7 +8,7 @@ use blindrelay_proto::{Instant, Node, Now, Outbox};
 use super::Context;
 use super::client::{Client, Exit, Shared};
 use super::emulated_host::{EmulatedHost, Links};
-use crate::media::MediaSource;
+use crate::media::{MediaSource, number_renditions};
 use crate::plan::Member;
 use crate::record::{SenderInfo, SenderRecorder};
 
@@ -53,10 +53,10 @@ impl Client for Publisher {
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
         let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
         let is_capturing = now.instant >= shared.context.origin;
-        while is_capturing && let Some(frame) = self.source.poll_frame(time) {
-            let is_refused = self.host.node_mut().send_frame(local_now, &frame).is_err();
+        while is_capturing && let Some(frames) = self.source.poll_renditions(time) {
+            let is_refused = self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err();
             if is_refused {
-                self.source.handle_refusal(&frame);
+                self.source.handle_refusal(&frames[0]);
             }
             self.has_started |= !is_refused;
             self.recorder.record_pause(&mut shared.recorder, time, is_refused && self.has_started);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Node, Now, Outbox};
+use blindrelay_session::FailoverReason;
 
 use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
@@ -126,8 +127,12 @@ impl Client for Viewer {
         }
     }
 
-    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
+    fn finish(mut self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         let mut counters = self.host.node().counters();
+        let planned_reasons = [FailoverReason::Rebalance, FailoverReason::Preference];
+        self.sink
+            .recorder
+            .record_planned_moves(planned_reasons.into_iter().map(|reason| counters.get(reason.into())).sum());
         match (self.phase, self.state) {
             (Phase::Removed, ViewerState::Ended(ViewerEnd::Removed)) => counters.increment("ended_by_removal"),
             (Phase::Watching(_), ViewerState::Ended(_)) => counters.increment("ended_unexpectedly"),

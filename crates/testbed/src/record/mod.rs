@@ -10,6 +10,7 @@ mod exemptions;
 mod histogram;
 mod keys;
 mod ledger;
+mod moves;
 mod receiver;
 mod schedule;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub use self::delivery::{Delivery, FrameCounts, Group, GroupId, PARTS_PER_MILLIO
 pub use self::exemptions::{ClientExemptions, Exemption, ExemptionReason};
 pub use self::histogram::{Histogram, round_up_to_ms};
 pub use self::keys::*;
+pub use self::moves::{Move, ViewerMoves};
 pub use self::receiver::{Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Stamp};
 pub use self::schedule::*;
 pub use self::violations::{Check, Outcome, Outcomes};
@@ -190,8 +192,8 @@ pub struct Record {
     pub timeline: Timeline,
     /// One entry for each playing receiver and interruption.
     pub resumptions: Vec<Resumption>,
-    /// The number of viewers that moved away from a relay, by its index and the time in tenths of a second.
-    pub failovers: BTreeMap<(u16, u32), u32>,
+    /// One entry for each viewer that moved away from a relay.
+    pub moves: Vec<ViewerMoves>,
     /// What senders sealed and what removed viewers knew.
     pub keys: KeyRecord,
     /// Removal requests.
@@ -244,7 +246,7 @@ impl Record {
         other.groups.iter().for_each(|(id, group)| self.groups.entry(*id).or_default().merge(group));
         self.timeline.merge(&other.timeline);
         self.resumptions.extend(other.resumptions);
-        add_counts(&mut self.failovers, other.failovers);
+        self.moves.extend(other.moves);
         self.keys.merge(other.keys);
         self.removals.extend(other.removals);
         self.roster_reads.extend(other.roster_reads);

@@ -14,8 +14,8 @@ use super::ledger::{AcceptedFrame, Ledger};
 use super::schedule::{FAULT_TOLERANCE, get_second, get_second_start};
 use super::waits::MIN_RECORDED_DURATION;
 use super::{
-    CaptureGrid, Check, ClientExemptions, GroupId, Interruption, Recorder, Resumption, RunTime, Series, WaitKind, lock,
-    round_up_to_ms,
+    CaptureGrid, Check, ClientExemptions, GroupId, Interruption, Recorder, Resumption, RunTime, Series, ViewerMoves,
+    WaitKind, lock, round_up_to_ms,
 };
 use crate::plan::Member;
 
@@ -169,6 +169,7 @@ pub struct ReceiverRecorder {
     ledger: Ledger,
     arrivals: ArrivalQueue,
     relay: Option<u16>,
+    moves: ViewerMoves,
     next_interruption_index: usize,
     attempts: Vec<Attempt>,
     /// The last second in which a frame was accepted.
@@ -198,6 +199,7 @@ impl ReceiverRecorder {
             ledger: Ledger::new(info, start),
             arrivals: ArrivalQueue::default(),
             relay: None,
+            moves: ViewerMoves::default(),
             next_interruption_index: 0,
             attempts: Vec::new(),
             playing_second: None,
@@ -334,6 +336,9 @@ impl ReceiverRecorder {
             return None;
         }
         self.newest = position;
+        if expected_index > 0 && stamp.index > expected_index {
+            self.moves.add_loss(now);
+        }
         self.is_video_decodable &= track != Track::Video || stamp.index == expected_index;
         Some(stamp)
     }
@@ -364,8 +369,13 @@ impl ReceiverRecorder {
         let previous = self.relay.replace(relay_index).filter(|previous| *previous != relay_index);
         let is_watching = self.is_joined && self.close_time.is_none() && now < recorder.schedule.get_counted_end();
         if let (Some(previous), ReceiverRole::Viewer { .. }, true) = (previous, self.info.role, is_watching) {
-            *recorder.record.failovers.entry((previous, (now.as_micros() / 100_000) as u32)).or_default() += 1;
+            self.moves.add_move(now, previous);
         }
+    }
+
+    /// Records how many moves the viewer says it made for its zone or for rebalancing.
+    pub fn record_planned_moves(&mut self, count: u64) {
+        self.moves.claimed_planned_count = count;
     }
 
     /// Records that the receiver's source port changed.
@@ -419,6 +429,9 @@ impl ReceiverRecorder {
         let group = recorder.record.groups.entry(self.info.get_main_group()).or_default();
         group.wire_bytes += self.wire_bytes;
         group.media_bytes += self.media_bytes + self.ledger.missing_bytes;
+        if !self.moves.moves.is_empty() {
+            recorder.record.moves.push(self.moves);
+        }
         let frame_checks = [
             Check::ForgedAccepted,
             Check::WrongPayload,

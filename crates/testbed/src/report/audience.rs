@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use super::availability::Readmissions;
 use super::fields::*;
-use crate::record::{
-    Group, GroupId, Interruption, Record, Resumption, RunTime, Second, Series, WaitKind, round_up_to_ms,
-};
+use crate::record::{Group, GroupId, Interruption, Move, Record, Resumption, Second, Series, WaitKind, round_up_to_ms};
 use crate::scenario::Scenario;
 
 /// A relay fault also cut off a receiver on another relay, through the tree, if it got nothing new for this long.
@@ -15,8 +13,6 @@ const INDIRECT_CUT_OFF_MS: u32 = 1000;
 /// A move away from a relay is justified until this long after the relay's fault ends.
 const FAILOVER_GRACE: Duration = Duration::from_secs(3);
 const PICTURES_PER_MINUTE: f64 = 1800.0;
-/// The resolution of the times in [`Record::failovers`].
-const FAILOVER_RESOLUTION: Duration = Duration::from_millis(100);
 
 fn merge_groups(record: &Record, is_selected: impl Fn(&GroupId) -> bool) -> Group {
     let mut total = Group::default();
@@ -109,17 +105,28 @@ fn split_by_link<T>(
         .collect()
 }
 
-fn count_false_failovers(record: &Record) -> u64 {
-    let is_justified = |relay: u16, time: RunTime| {
-        record.faults.iter().filter(|fault| fault.relays.contains(&relay)).any(|fault| {
-            time + FAILOVER_RESOLUTION > fault.time && fault.end_time.is_none_or(|end| time < end + FAILOVER_GRACE)
+/// Returns the numbers of planned moves and of false failovers. A viewer's claim counts only for a lossless move.
+fn classify_moves(record: &Record) -> (u64, u64) {
+    let is_justified = |viewer_move: &&Move| {
+        record.faults.iter().filter(|fault| fault.relays.contains(&viewer_move.relay)).any(|fault| {
+            viewer_move.time >= fault.time && fault.end_time.is_none_or(|end| viewer_move.time < end + FAILOVER_GRACE)
         })
     };
-    let false_failovers = record
-        .failovers
-        .iter()
-        .filter(|((relay, tenths), _)| !is_justified(*relay, RunTime::ZERO + FAILOVER_RESOLUTION * *tenths));
-    false_failovers.map(|(_, count)| u64::from(*count)).sum()
+    let mut planned_count = 0;
+    let mut false_count = 0;
+    for viewer in &record.moves {
+        let unjustified = viewer.moves.iter().filter(|viewer_move| !is_justified(viewer_move));
+        let lossless_count = unjustified.clone().filter(|viewer_move| viewer_move.is_lossless).count() as u64;
+        let confirmed_count = viewer.claimed_planned_count.min(lossless_count);
+        planned_count += confirmed_count;
+        false_count += unjustified.count() as u64 - confirmed_count;
+    }
+    (planned_count, false_count)
+}
+
+fn count_failover_reasons(record: &Record) -> BTreeMap<String, u64> {
+    let counters = record.counters.get("viewer").into_iter().flatten();
+    counters.filter_map(|(name, count)| Some((name.strip_prefix("failover_")?.to_owned(), *count))).collect()
 }
 
 pub(super) fn summarize_viewers(scenario: &Scenario, record: &Record) -> ViewersReport {
@@ -140,6 +147,7 @@ pub(super) fn summarize_viewers(scenario: &Scenario, record: &Record) -> Viewers
             summarize_audience(scenario, record, series, |id| streams.contains(&id.stream)),
         );
     }
+    let (planned_move_count, false_failover_count) = classify_moves(record);
     ViewersReport {
         total: summarize_audience(scenario, record, series, |_| true),
         by_link: split_by_link(scenario, record, series, |link| {
@@ -147,7 +155,9 @@ pub(super) fn summarize_viewers(scenario: &Scenario, record: &Record) -> Viewers
         }),
         by_stream,
         timeline: summarize_timeline(scenario, record, series),
-        false_failover_count: count_false_failovers(record),
+        false_failover_count,
+        planned_move_count,
+        failover_reasons: count_failover_reasons(record),
     }
 }
 

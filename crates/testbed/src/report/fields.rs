@@ -138,8 +138,12 @@ pub struct ViewersReport {
     pub by_stream: BTreeMap<String, AudienceReport>,
     /// One entry for each second.
     pub timeline: Vec<TimelineEntry>,
-    /// Moves away from a relay that no event had hit.
+    /// Moves away from a relay that no event had hit, apart from the planned ones.
     pub false_failover_count: u64,
+    /// Moves to the viewer's own zone, or for rebalancing, that lost no frame.
+    pub planned_move_count: u64,
+    /// The reasons that viewers gave for leaving relays, with their counts.
+    pub failover_reasons: BTreeMap<String, u64>,
 }
 
 /// One track of a set of calls.
