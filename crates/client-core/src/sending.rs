@@ -56,6 +56,11 @@ impl Outgoing {
         self.open_length.map(|_| self.last_bundle + self.bundle_interval)
     }
 
+    /// Forgets the open bundle, whose session has ended.
+    pub fn discard_open_bundle(&mut self) {
+        self.open_length = None;
+    }
+
     pub fn append_bundle(&mut self, now: Instant, bytes: Bytes) {
         let bundle = Bundle::decode(&bytes).expect("the sender encodes valid bundles");
         self.fanout.append(now, bytes.clone(), &bundle, None);

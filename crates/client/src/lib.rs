@@ -11,7 +11,8 @@ pub mod store;
 pub use admin::Admin;
 pub use blindrelay_client_core as node;
 pub use blindrelay_e2ee::{
-    Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SafetyCode, SealError, SenderStats,
+    AnswerMode, CallEnd as SessionEnd, CallId, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame,
+    SafetyCode, SealError, SenderStats,
 };
 pub use blindrelay_net::impairment::ProfileError;
 pub use blindrelay_net::{LinkProfile, get_now};
@@ -26,5 +27,5 @@ pub use node::{
     CallEnd, CallEvent, CallState, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState,
     PublisherStatus, Rendition, UplinkStatus, ViewerConfig, ViewerEnd, ViewerEvent, ViewerState,
 };
-pub use sdk::{Call, Error, NetworkOptions, Publisher, Viewer};
+pub use sdk::{Call, CallHandle, CallOptions, Error, NetworkOptions, Publisher, Viewer};
 pub use zeroize::Zeroizing;

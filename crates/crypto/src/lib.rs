@@ -6,6 +6,7 @@
 mod aegis_key;
 #[cfg(test)]
 mod backend_tests;
+mod kem;
 mod link_cipher;
 #[cfg(not(target_family = "wasm"))]
 mod native;
@@ -14,6 +15,7 @@ mod passphrase;
 #[cfg(any(target_family = "wasm", test))]
 mod portable;
 
+pub use kem::{DecapsulationKey, encapsulate};
 pub use link_cipher::{LinkCipher, LinkKey};
 #[cfg(not(target_family = "wasm"))]
 pub use native::*;

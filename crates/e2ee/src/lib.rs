@@ -26,6 +26,9 @@ pub use broadcast::{
     Announcement, BroadcastReceiver, BroadcastSender, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult, ReceiverEvent,
     Refusal, SenderEvent, SenderStats, SignatureCache, SliceError, split_hello,
 };
-pub use call::{CallEnd, CallEvent, CallSession, SafetyCode};
+pub use call::{
+    AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, PathProposal, STREAMING_INTERVAL,
+    SafetyCode,
+};
 pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};
 pub use gap_counter::Gap;

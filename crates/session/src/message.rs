@@ -53,8 +53,10 @@ pub enum Message {
     Bridge(Route),
     /// Tells both parties that the relay now exchanges their media.
     Bridged,
-    /// The other party of the call is not, or no longer, at this relay.
-    PeerAbsent,
+    /// The relay does not, or no longer, exchange this party's media.
+    Unbridged,
+    /// Relay to source, after its admission and at each change: whether the relay reaches the reporter.
+    Presence(Presence),
     /// Relay to call party, once a second.
     CallStatus {
         /// The media bytes per second that the other party's link carries, or 0 while that link is congested.
@@ -112,6 +114,17 @@ pub enum Refusal {
     /// The admission is not valid.
     #[error(transparent)]
     Untrusted(#[from] TrustError),
+}
+
+/// How a relay reaches the reporter of a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    /// It does not.
+    Absent,
+    /// The reporter has a link to this relay.
+    Direct,
+    /// The reporter has a link to another relay, at which this one acts as a source.
+    Transit,
 }
 
 /// Where a subscription starts in the sender's cache.

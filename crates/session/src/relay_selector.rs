@@ -161,6 +161,11 @@ impl RelaySelector {
         self.candidates.len()
     }
 
+    /// Returns the relay of `link`.
+    pub fn get_contact(&self, link: LinkId) -> Option<Contact> {
+        self.attempts.iter().find(|attempt| attempt.link == link).map(|attempt| attempt.candidate.contact)
+    }
+
     /// Returns whether progress has been reported on `link`.
     pub fn is_proven(&self, link: LinkId) -> bool {
         self.attempts.iter().any(|attempt| attempt.link == link && attempt.phase == Phase::Proven)

@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex};
 use blindrelay_crypto::AesGcmKey;
 use blindrelay_e2ee::audit::{Scope, SecretName};
 use blindrelay_e2ee::{
-    BroadcastReceiver, BroadcastSender, CallEvent, CallSession, KeyLog, ReceivedFrame, ReceiverEvent,
+    AnswerMode, BroadcastReceiver, BroadcastSender, CallEvent, CallSession, KeyLog, PathProposal, ReceivedFrame,
+    ReceiverEvent,
 };
 use blindrelay_proto::noise::encode_nonce;
 use blindrelay_proto::{Entropy, KeyUpdate, Now, Route, codec};
@@ -155,7 +156,12 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
 pub fn run_call(mutator: &Mutator) -> bool {
     const STEP_COUNT: u64 = 48;
     let (keys, mut entropy) = (Arc::new(SignalKeys::default()), Entropy::from_seed(5));
-    let mut listener = CallSession::new_listener(FIXTURE.reporter.identity.clone(), entropy.fork());
+    let mut listener = CallSession::new_listener(
+        get_time(0),
+        FIXTURE.reporter.identity.clone(),
+        AnswerMode::Automatic,
+        entropy.fork(),
+    );
     let entry = FIXTURE.invite_entry.clone();
     listener.set_invites(vec![(entry.id, entry.psk, entry.expiry)]);
     let mut parties = [CallSession::new_caller(&FIXTURE.invite, entropy), listener];
@@ -164,7 +170,7 @@ pub fn run_call(mutator: &Mutator) -> bool {
     for step in 0..STEP_COUNT {
         let now = get_time(step * 800);
         match step {
-            4 => parties[0].handle_path_change(now),
+            4 => parties[0].propose_path(now, Route::default(), PathProposal { relay: None, is_selected: true }),
             6 => parties[1].request_keyframe(now),
             46 => parties[0].hang_up(now),
             _ => {}
@@ -179,8 +185,10 @@ pub fn run_call(mutator: &Mutator) -> bool {
             }
         }
         let sender_index = step as usize % 2;
-        if parties[sender_index].seal_frame(now, &create_frame(step)).is_ok() {
-            for bundle in mutator.edit_message(&parties[sender_index].finish_bundle(now)) {
+        if parties[sender_index].seal_frame(now, &create_frame(step)).is_ok()
+            && let Some(bundle) = parties[sender_index].finish_bundle()
+        {
+            for bundle in mutator.edit_message(&bundle) {
                 let _ = parties[1 - sender_index].handle_bundle(now, Bytes::from(bundle));
             }
         }

@@ -1,26 +1,28 @@
 //! `call listen` and `call dial`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::future::pending;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindrelay_client::node::{CallEnd, CallEvent, CallState};
 use blindrelay_client::store::InviteList;
-use blindrelay_client::{Call, Error, Frame};
-use blindrelay_e2ee::CallEnd as SessionEnd;
-use blindrelay_proto::Invite;
+use blindrelay_client::{AnswerMode, Call, CallId, Error, Frame, SessionEnd};
+use blindrelay_proto::{Invite, InviteId};
 use clap::{Args, Subcommand};
 use serde_json::json;
+use tokio::sync::mpsc;
 
 use super::MEDIA_HELP;
+use super::answer::{AnswerChoice, read_answers};
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{Source, SourceOptions};
 use crate::commands::invite::{ReporterOptions, load_invites};
 use crate::context::{Context, MANIFEST_PATH, load_access_envelope};
-use crate::failure::{FailureKind, classify_refusal};
-use crate::output::format_count;
+use crate::failure::{FailureKind, classify_refusal, failure};
+use crate::output::{Output, format_count};
 
 /// How often a listener reads its invites again.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +39,9 @@ Examples:
         /// The signed manifest
         #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
         manifest: PathBuf,
+        /// How to answer calls [default: ask in the foreground of a terminal, otherwise automatic]
+        #[arg(long, value_name = "MODE")]
+        answer: Option<AnswerChoice>,
         #[command(flatten)]
         reporter: ReporterOptions,
         #[command(flatten)]
@@ -58,6 +63,12 @@ Examples:
 
 #[derive(Args)]
 pub struct CallOptions {
+    /// Send and receive only through this network interface, such as a VPN's, and fail when it is gone
+    #[arg(long, value_name = "NAME")]
+    interface: Option<String>,
+    /// The longest audio frame of the input; every audio frame is padded to it [default: 160]
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(1..))]
+    max_audio_bytes: Option<u16>,
     #[command(flatten)]
     source: SourceOptions,
     #[command(flatten)]
@@ -66,40 +77,103 @@ pub struct CallOptions {
     session: SessionOptions,
 }
 
+impl CallOptions {
+    fn get_client_options(&self, answer_mode: AnswerMode) -> blindrelay_client::CallOptions {
+        let mut options = blindrelay_client::CallOptions::from(&self.session.get_network_options());
+        options.interface = self.interface.clone();
+        options.max_audio_length = self.max_audio_bytes.map(usize::from);
+        options.answer_mode = answer_mode;
+        options
+    }
+
+    /// Opens the input and the output, which precedes any traffic because either may be refused.
+    async fn open_media(&self) -> Result<(Source, Sink)> {
+        Ok((Source::open(&self.source).await?, Sink::open(&self.sink).await?))
+    }
+}
+
 struct Party {
     call: Call,
+    output: Output,
     /// A listener's invites, or `None` for a source.
     invites: Option<RefCell<InviteList>>,
+    /// The call of the last `Incoming` event.
+    incoming_call: Cell<Option<CallId>>,
+    /// The call about which the reporter has been asked.
+    ringing_call: Cell<Option<CallId>>,
+    unconfirmed_frame_count: Cell<u64>,
 }
 
 impl CallCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Listen { manifest, reporter, media } => {
+            Self::Listen { manifest, answer, reporter, media } => {
                 let (credential, trust) = context.load_credential(&reporter.credential, &manifest, "reporter")?;
                 let invites = load_invites(&reporter.credential)?;
+                if invites.entries.is_empty() {
+                    context.output.print_warning(format_args!(
+                        "no invite is listed beside {}, so no source can call",
+                        reporter.credential.display()
+                    ));
+                }
+                let (answer_mode, answers) =
+                    match answer.unwrap_or_else(|| AnswerChoice::detect(context.output.is_json)) {
+                        AnswerChoice::Ask => (AnswerMode::Manual, Some(read_answers()?)),
+                        AnswerChoice::Automatic => (AnswerMode::Automatic, None),
+                    };
+                let (source, sink) = media.open_media().await?;
                 let entries = invites.entries.values().cloned();
-                let call = Call::listen(credential.signer, trust, entries, &media.session.get_network_options())?;
-                let party = Party { call, invites: Some(invites.into()) };
+                let options = media.get_client_options(answer_mode);
+                let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
+                let party = Party::new(call, context.output, Some(invites));
                 tokio::select! {
-                    result = party.run_call(context, &media) => result,
+                    result = run_session(context.output, &media.session, &party, Some(source), sink) => result,
                     result = party.follow_invites(context, &reporter.credential) => result,
+                    result = party.follow_answers(answers) => result,
                 }
             }
             Self::Dial { invite: path, media } => {
                 let invite: Invite = context.open_envelope(&load_access_envelope(&path)?, &path)?;
                 context.check_access("the invite", invite.organization, &invite.pass)?;
-                let call = Call::dial(invite, &media.session.get_network_options())?;
-                Party { call, invites: None }.run_call(context, &media).await
+                let (source, sink) = media.open_media().await?;
+                let is_input_finite = source.supports_backpressure();
+                let call = Call::dial_with_options(invite, &media.get_client_options(AnswerMode::Automatic))?;
+                let party = Party::new(call, context.output, None);
+                run_session(context.output, &media.session, &party, Some(source), sink).await?;
+                match party.unconfirmed_frame_count.get() {
+                    frame_count @ 1.. if is_input_finite => {
+                        Err(failure!(Unavailable, "{}", describe_unconfirmed_frames(frame_count)))
+                    }
+                    _ => Ok(()),
+                }
             }
         }
     }
 }
 
 impl Party {
-    async fn run_call(&self, context: &Context, options: &CallOptions) -> Result<()> {
-        let (source, sink) = (Source::open(&options.source).await?, Sink::open(&options.sink).await?);
-        run_session(context.output, &options.session, self, Some(source), sink).await
+    fn new(call: Call, output: Output, invites: Option<InviteList>) -> Self {
+        Self {
+            call,
+            output,
+            invites: invites.map(RefCell::new),
+            incoming_call: Cell::new(None),
+            ringing_call: Cell::new(None),
+            unconfirmed_frame_count: Cell::new(0),
+        }
+    }
+
+    /// Applies each answer to the call that rings. An answer that was typed earlier applies to no later call.
+    async fn follow_answers(&self, answers: Option<mpsc::Receiver<bool>>) -> Result<()> {
+        let Some(mut answers) = answers else { return pending().await };
+        while let Some(is_accepted) = answers.recv().await {
+            if let Some(handle) = self.ringing_call.take().map(|call| self.call.get_handle(call)) {
+                // This fails only if the client has ended, which the session reports.
+                let _ = if is_accepted { handle.accept().await } else { handle.hang_up().await };
+            }
+        }
+        self.call.close().await;
+        Err(failure!(InvalidInput, "the terminal's input has ended, so no call can be accepted"))
     }
 
     /// Applies each change of the stored invites. An unreadable list is an error, since it could hide a revocation.
@@ -119,32 +193,72 @@ impl Party {
         }
     }
 
+    /// Returns the name that a listener has given to `invite`.
+    fn find_invite_name(&self, invite: InviteId) -> Option<String> {
+        let invites = self.invites.as_ref()?.borrow();
+        invites.entries.iter().find(|(_, entry)| entry.id == invite).map(|(name, _)| name.clone())
+    }
+
+    fn describe_party(&self, invite: InviteId) -> String {
+        self.find_invite_name(invite).unwrap_or_else(|| "the other party".to_owned())
+    }
+
     fn describe_state(&self, state: CallState) -> State {
         let is_listener = self.invites.is_some();
         match state {
+            CallState::Connecting => State::new("connecting", "looking for a relay"),
+            CallState::NoRelay => State::new("unreachable", "no relay answers; is UDP blocked? Still trying"),
             CallState::Waiting if is_listener => State::new("waiting", "listening for calls"),
             CallState::Waiting => State::new("waiting", "calling the reporter"),
+            CallState::ReporterAbsent => {
+                State::new("absent", "the relays answer, but the reporter is not listening; still trying")
+            }
+            CallState::Ringing { invite, .. } if is_listener => {
+                self.ringing_call.set(self.incoming_call.get());
+                let party = self.describe_party(invite);
+                State::new("ringing", format!("{party} is calling; accept? Type y or n, and Enter"))
+            }
+            CallState::Ringing { .. } => State::new("ringing", "waiting for the reporter to accept the call"),
             CallState::Connected { invite, safety_code } => {
-                let invites = self.invites.as_ref().map(RefCell::borrow);
-                let name = invites.iter().flat_map(|list| &list.entries).find(|(_, entry)| entry.id == invite);
-                let party = name.map_or("the other party", |(name, _)| name);
+                let party = self.describe_party(invite);
                 let message = format!("the safety code is {safety_code}; check that {party} sees the same");
                 State { safety_code: Some(safety_code.to_string()), ..State::established("connected", message) }
             }
             CallState::Reconnecting => State::new("reconnecting", "the other party does not answer; still trying"),
-            CallState::Ended(reason) => {
-                let failure_kind = match reason {
-                    CallEnd::Refused(error) => Some(classify_refusal(error)),
-                    CallEnd::Stopped | CallEnd::Session(SessionEnd::HungUp) => None,
-                    CallEnd::Session(_) if is_listener => None,
-                    CallEnd::Session(SessionEnd::Busy | SessionEnd::TimedOut) => Some(FailureKind::Unavailable),
-                    CallEnd::Session(SessionEnd::Revoked | SessionEnd::Replaced) => Some(FailureKind::Denied),
-                    CallEnd::Session(SessionEnd::Expired) => Some(FailureKind::Expired),
-                };
-                State::ended(reason, failure_kind)
-            }
+            CallState::Ended(reason) => State::ended(reason, classify_end(reason, is_listener)),
+            state => State::new("unknown", format!("{state:?}")),
         }
     }
+
+    fn report_busy_caller(&self, invite: InviteId) {
+        let value = json!({ "event": "busy_caller", "invite": self.find_invite_name(invite) });
+        let party = self.describe_party(invite);
+        self.output.print_notice(value, format_args!("busy: {party} dialed while the line was in use"));
+    }
+
+    fn report_unconfirmed_frames(&self, frame_count: u64) {
+        self.unconfirmed_frame_count.set(self.unconfirmed_frame_count.get() + frame_count);
+        let value = json!({ "event": "unconfirmed", "frame_count": frame_count });
+        self.output.print_notice(value, format_args!("unconfirmed: {}", describe_unconfirmed_frames(frame_count)));
+    }
+}
+
+/// Returns the command's failure if `reason` is its last state.
+fn classify_end(reason: CallEnd, is_listener: bool) -> Option<FailureKind> {
+    match reason {
+        CallEnd::Refused(error) => Some(classify_refusal(error)),
+        CallEnd::Stopped | CallEnd::Session(SessionEnd::HungUp) => None,
+        CallEnd::Session(_) if is_listener => None,
+        CallEnd::Session(SessionEnd::Revoked | SessionEnd::UnknownInvite | SessionEnd::Declined) => {
+            Some(FailureKind::Denied)
+        }
+        CallEnd::Session(SessionEnd::Expired) => Some(FailureKind::Expired),
+        _ => Some(FailureKind::Unavailable),
+    }
+}
+
+fn describe_unconfirmed_frames(frame_count: u64) -> String {
+    format!("the other party did not confirm the last {}", format_count(frame_count as usize, "frame"))
 }
 
 fn describe_invites(invite_count: usize) -> String {
@@ -156,18 +270,24 @@ fn describe_invites(invite_count: usize) -> String {
 
 impl Client for Party {
     fn get_unreached_message(&self) -> Option<&'static str> {
-        self.invites.is_none().then_some("the reporter did not answer")
+        self.invites.is_none().then_some("the call was not connected")
     }
 
     async fn next_update(&self) -> Option<Update> {
-        Some(match self.call.next_event().await? {
-            CallEvent::State(state) => Update::State(self.describe_state(state)),
-            CallEvent::Frame(received) => Update::Frame(received.frame),
-            CallEvent::Gap { frame_count } => Update::Gap { frame_count },
-            CallEvent::KeyframeRequested => Update::KeyframeRequested,
-            CallEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
-            CallEvent::RelayChanged { address } => Update::RelayChanged { address },
-        })
+        loop {
+            match self.call.next_event().await? {
+                CallEvent::State(state) => return Some(Update::State(self.describe_state(state))),
+                CallEvent::Frame(received) => return Some(Update::Frame(received.frame)),
+                CallEvent::Gap { frame_count } => return Some(Update::Gap { frame_count }),
+                CallEvent::KeyframeRequested => return Some(Update::KeyframeRequested),
+                CallEvent::Bitrate { bits_per_second } => return Some(Update::Bitrate { bits_per_second }),
+                CallEvent::RelayChanged { address } => return Some(Update::RelayChanged { address }),
+                CallEvent::Incoming { call, .. } => self.incoming_call.set(Some(call)),
+                CallEvent::BusyCaller { invite } => self.report_busy_caller(invite),
+                CallEvent::Unconfirmed { frame_count } => self.report_unconfirmed_frames(frame_count),
+                _ => {}
+            }
+        }
     }
 
     async fn close(&self) {

@@ -1,5 +1,6 @@
 //! `publish`, `watch` and `call`: a client of the SDK between a source and a sink of frames.
 
+mod answer;
 pub(crate) mod call;
 mod endpoint;
 pub mod framing;

@@ -52,3 +52,60 @@ fn revoking_an_invite_ends_its_call_and_refuses_the_next() {
     assert_ne!(refused_caller.wait_for_exit(), 0);
     assert_eq!(refused_caller.get_events("summary")[0]["received_frame_count"], 0);
 }
+
+#[test]
+fn second_listener_and_second_holder_of_the_invite_do_not_disturb_a_call() {
+    let cluster = Cluster::start(2, 1);
+    let (listener, caller) = cluster.start_call("", "");
+    caller.wait_for_frames();
+    let mut intruder = cluster.spawn_process("call dial source.invite");
+    intruder.assert_exit(3);
+    assert_eq!(intruder.get_events("summary")[0]["received_frame_count"], 0);
+    assert_eq!(listener.get_events("busy_caller")[0]["invite"], "source");
+
+    // An idle call exchanges signals, which the relay must keep delivering to the first listener.
+    let mut second_listener = cluster.spawn_process("call listen --duration 3s");
+    second_listener.assert_exit(0);
+    assert!(second_listener.get_events("state").iter().all(|event| event["state"] != "connected"));
+    assert!(listener.get_events("state").iter().all(|event| event["state"] != "ended"));
+    assert_eq!(get_safety_code(&listener), get_safety_code(&caller));
+}
+
+#[test]
+fn states_tell_unreachable_relays_from_an_absent_reporter() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let caller = cluster.spawn_process("call dial source.invite");
+    caller.wait_for_state("absent");
+    cluster.relays[0].process().terminate();
+    caller.wait_for_state("unreachable");
+    let listener = cluster.spawn_process("call listen");
+    listener.wait_for_state("unreachable");
+    assert!(listener.get_events("state").iter().all(|event| event["state"] != "waiting"));
+}
+
+#[test]
+fn dial_writes_nothing_to_disk() {
+    let cluster = Cluster::start(2, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let _listener = cluster.spawn_process("call listen");
+    let home = tempfile::tempdir().unwrap();
+    let mut command = cluster.create_command(BINARY, "--json call dial source.invite");
+    std::fs::copy(command.get_current_dir().unwrap().join("source.invite"), home.path().join("source.invite")).unwrap();
+    for name in ["HOME", "TMPDIR", "XDG_CACHE_HOME", "XDG_DATA_HOME", "XDG_RUNTIME_DIR", "XDG_STATE_HOME"] {
+        command.env(name, home.path());
+    }
+    let mut caller = Process::spawn(command.current_dir(home.path()));
+    caller.wait_for_frames();
+    caller.terminate();
+    assert_eq!(std::fs::read_dir(home.path()).unwrap().count(), 1);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn call_uses_the_named_interface_and_refuses_a_missing_one() {
+    let cluster = Cluster::start(1, 1);
+    let (_listener, caller) = cluster.start_call("--interface lo", "--interface lo");
+    caller.wait_for_frames();
+    cluster.assert_failure("call dial source.invite --interface vpn-missing", 1, "does not exist or is down");
+}

@@ -1,27 +1,67 @@
 //! One-to-one calls.
 
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-use blindrelay_e2ee::OutgoingFrame;
-use blindrelay_proto::{Counters, Invite, Now, Signer, Trust};
+use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, SealError};
+use blindrelay_net::Interface;
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{self as proto, Counters, Entropy, Invite, Node, Now, Outbox, Signer, Trust};
 
 use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
-use crate::node::{CallEvent, CallNode};
+use crate::node::{CallEnd, CallEvent, CallNode, PolledCalls};
 use crate::store::InviteEntry;
 
-/// One party of a call. Dropping it hangs up in the background; [`close`](Self::close) also waits.
+/// How often a bound party checks its interface. The kernel confines the traffic in between too.
+const INTERFACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The settings of a [`Call`]. Start from the default and set fields.
+#[derive(Clone, Debug, Default)]
+#[non_exhaustive]
+pub struct CallOptions {
+    /// How the party reaches the network.
+    pub network: NetworkOptions,
+    /// The name of a network interface, such as a VPN's, to which all traffic is confined. The party ends with
+    /// [`CallEnd::InterfaceLost`] when it is down or gone. It needs Linux.
+    pub interface: Option<String>,
+    /// Whether a reporter's calls ring until [`CallHandle::accept`]. By default they connect at once.
+    pub answer_mode: AnswerMode,
+    /// The longest audio payload that the encoder produces, 160 bytes by default. Every audio frame is padded to it.
+    /// A longer frame doubles it from then on, which relays can see.
+    pub max_audio_length: Option<usize>,
+}
+
+impl From<&NetworkOptions> for CallOptions {
+    fn from(network: &NetworkOptions) -> Self {
+        Self { network: network.clone(), ..Self::default() }
+    }
+}
+
+/// A source, or a reporter's line. Dropping it hangs up in the background; [`close`](Self::close) also waits.
+///
+/// A reporter's methods act on the call that the application last learned of from [`next_event`](Self::next_event),
+/// and never on a later one. [`get_handle`](Self::get_handle) names a call explicitly.
 ///
 /// ```no_run
 #[doc = include_str!("../../examples/call.rs")]
 /// ```
-pub struct Call(Driver<CallNode>);
+pub struct Call {
+    driver: Arc<Driver<Party>>,
+    polled_calls: Mutex<PolledCalls>,
+}
 
 impl Call {
     /// Starts to dial the reporter who made `invite`, and returns at once.
     pub fn dial(invite: Invite, options: &NetworkOptions) -> Result<Self, Error> {
-        Driver::spawn(options, |now, entropy| CallNode::new_caller(invite, now, entropy)).map(Self)
+        Self::dial_with_options(invite, &options.into())
+    }
+
+    /// Like [`dial`](Self::dial), with all settings.
+    pub fn dial_with_options(invite: Invite, options: &CallOptions) -> Result<Self, Error> {
+        Self::spawn(options, |now, entropy| CallNode::new_caller(invite, now, entropy))
     }
 
     /// Starts to listen as the reporter `signer` for the holders of `invites`, one call at a time.
@@ -31,61 +71,162 @@ impl Call {
         invites: impl IntoIterator<Item = InviteEntry>,
         options: &NetworkOptions,
     ) -> Result<Self, Error> {
-        let create_listener = |now, entropy| {
-            let mut node = CallNode::new_listener(signer, trust, now, entropy);
+        Self::listen_with_options(signer, trust, invites, &options.into())
+    }
+
+    /// Like [`listen`](Self::listen), with all settings.
+    pub fn listen_with_options(
+        signer: Signer,
+        trust: Trust,
+        invites: impl IntoIterator<Item = InviteEntry>,
+        options: &CallOptions,
+    ) -> Result<Self, Error> {
+        Self::spawn(options, |now, entropy| {
+            let mut node = CallNode::new_listener_with_mode(signer, trust, options.answer_mode, now, entropy);
             apply_invites(&mut node, invites);
             node
+        })
+    }
+
+    fn spawn(options: &CallOptions, create_node: impl FnOnce(Now, Entropy) -> CallNode) -> Result<Self, Error> {
+        let interface = options.interface.as_deref().map(Interface::find).transpose()?;
+        let create_party = |now: Now, entropy| {
+            let mut node = create_node(now, entropy);
+            if let Some(payload_length) = options.max_audio_length {
+                node.session_mut().set_max_audio_length(payload_length);
+            }
+            Party { node, interface: interface.clone(), next_interface_check: now.instant }
         };
-        Driver::spawn(options, create_listener).map(Self)
+        let driver = Driver::spawn_on_interface(&options.network, interface.as_ref(), create_party)?;
+        Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default() })
+    }
+
+    /// Returns the handle of the `call` of a [`CallEvent::Incoming`].
+    pub fn get_handle(&self, call: CallId) -> CallHandle {
+        self.create_handle(Some(call))
+    }
+
+    fn create_handle(&self, call: Option<CallId>) -> CallHandle {
+        CallHandle { driver: Arc::downgrade(&self.driver), call }
+    }
+
+    fn lock_polled_calls(&self) -> MutexGuard<'_, PolledCalls> {
+        self.polled_calls.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the handle of the call whose `Connected` the application read last.
+    fn get_connected_handle(&self) -> CallHandle {
+        self.create_handle(self.lock_polled_calls().connected)
     }
 
     /// Replaces the invites that a reporter accepts. An invite that is missing is revoked, and a call under it ends.
     pub async fn set_invites(&self, invites: impl IntoIterator<Item = InviteEntry>) -> Result<(), Error> {
         let invites = Vec::from_iter(invites);
-        self.0.call(move |node, _| apply_invites(node, invites)).await
+        self.driver.call(move |party, _| apply_invites(&mut party.node, invites)).await
     }
 
     /// Encrypts `frame`, queues it for the other party, and returns its counter. It first waits while the link
     /// to the relay is more than 0.5 s behind.
     ///
-    /// Without a connected call, this fails with [`SealError::Paused`](crate::SealError::Paused).
+    /// It fails with [`SealError::Paused`] without a connected call, and until a reporter has read that call's `Connected`.
     pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
-        let frame = frame.into();
-        Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, frame)).await??)
+        self.get_connected_handle().send_frame(frame).await
     }
 
     /// Like [`send_frame`](Self::send_frame), for a source that cannot be slowed. A frame that is not encrypted within
     /// 0.3 s of `capture_time` is dropped with [`Error::Late`], so the delay stays bounded on a slow link.
     pub async fn send_live_frame(&self, frame: impl Into<OutgoingFrame>, capture_time: Instant) -> Result<u64, Error> {
-        let frame = frame.into();
-        Ok(self.0.call_for_live_frame(capture_time, move |node, now| node.send_frame(now, frame)).await??)
+        self.get_connected_handle().send_live_frame(frame, capture_time).await
     }
 
     /// Asks the other party for a keyframe, for example after a gap.
     pub async fn request_keyframe(&self) -> Result<(), Error> {
-        self.0.call(CallNode::request_keyframe).await
+        self.get_connected_handle().request_keyframe().await
     }
 
-    /// Ends the current call. A reporter goes on listening, and a source ends.
+    /// Ends the call once its last frames have arrived, or declines it. A reporter goes on listening, and a source ends.
     pub async fn hang_up(&self) -> Result<(), Error> {
-        self.0.call(CallNode::hang_up).await
+        let call = self.lock_polled_calls().incoming;
+        self.create_handle(call).hang_up().await
     }
 
     /// Returns the next event, or `None` after the last. It is cancel safe.
     ///
-    /// If the application falls 1,024 events or 16 MiB behind, [`CallEvent::Gap`] replaces the oldest frames.
+    /// If the application falls far behind, [`CallEvent::Gap`] replaces the oldest frames.
     pub async fn next_event(&self) -> Option<CallEvent> {
-        self.0.next_event().await
+        let event = self.driver.next_event().await?;
+        self.lock_polled_calls().record_event(&event);
+        Some(event)
     }
 
     /// Returns the counts of dropped input by reason.
     pub async fn get_counters(&self) -> Result<Counters, Error> {
-        self.0.get_counters(CallNode::counters).await
+        self.driver.get_counters(|party| party.node.counters()).await
     }
 
     /// Hangs up and stops listening. Takes at most 3 s.
     pub async fn close(&self) {
-        self.0.close().await;
+        self.driver.close().await;
+    }
+}
+
+/// One call of a reporter. Once that call has ended, frames fail with [`SealError::Paused`] and the other methods do
+/// nothing. Dropping the handle does not end the call, and holding it does not keep the [`Call`] running.
+#[derive(Clone)]
+pub struct CallHandle {
+    driver: Weak<Driver<Party>>,
+    /// `None` for the only call of a source.
+    call: Option<CallId>,
+}
+
+impl CallHandle {
+    /// Connects the call if it is ringing.
+    pub async fn accept(&self) -> Result<(), Error> {
+        self.run_command(CallNode::accept_call).await
+    }
+
+    /// Declines the call if it is ringing. Otherwise ends it once its last frames have arrived.
+    pub async fn hang_up(&self) -> Result<(), Error> {
+        self.run_command(CallNode::hang_up).await
+    }
+
+    /// See [`Call::request_keyframe`].
+    pub async fn request_keyframe(&self) -> Result<(), Error> {
+        self.run_command(CallNode::request_keyframe).await
+    }
+
+    /// See [`Call::send_frame`].
+    pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
+        let command = self.create_send_command(frame.into());
+        Ok(self.get_driver()?.call_with_backpressure(command).await??)
+    }
+
+    /// See [`Call::send_live_frame`].
+    pub async fn send_live_frame(&self, frame: impl Into<OutgoingFrame>, capture_time: Instant) -> Result<u64, Error> {
+        let command = self.create_send_command(frame.into());
+        Ok(self.get_driver()?.call_for_live_frame(capture_time, command).await??)
+    }
+
+    fn get_driver(&self) -> Result<Arc<Driver<Party>>, Error> {
+        self.driver.upgrade().ok_or(Error::Closed)
+    }
+
+    fn create_send_command(
+        &self,
+        frame: OutgoingFrame,
+    ) -> impl FnOnce(&mut Party, Now) -> Result<u64, SealError> + use<> {
+        let call = self.call;
+        move |party, now| party.get_node_in_call(call).ok_or(SealError::Paused)?.send_frame(now, frame)
+    }
+
+    async fn run_command(&self, command: fn(&mut CallNode, Now)) -> Result<(), Error> {
+        let call = self.call;
+        let run_in_call = move |party: &mut Party, now| {
+            if let Some(node) = party.get_node_in_call(call) {
+                command(node, now);
+            }
+        };
+        self.get_driver()?.call(run_in_call).await
     }
 }
 
@@ -95,22 +236,55 @@ fn apply_invites(node: &mut CallNode, invites: impl IntoIterator<Item = InviteEn
 
 implement_media_event!(CallEvent);
 
-impl Driven for CallNode {
+/// A node, and the interface whose loss ends it.
+struct Party {
+    node: CallNode,
+    interface: Option<Interface>,
+    next_interface_check: proto::Instant,
+}
+
+impl Party {
+    fn get_node_in_call(&mut self, call: Option<CallId>) -> Option<&mut CallNode> {
+        (self.node.get_call() == call).then_some(&mut self.node)
+    }
+}
+
+impl Node for Party {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.node.handle_datagram(now, source, datagram);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        if now.instant >= self.next_interface_check {
+            self.next_interface_check = now.instant + INTERFACE_CHECK_INTERVAL;
+            if self.interface.as_ref().is_some_and(|interface| !interface.is_up()) {
+                self.node.abort(CallEnd::InterfaceLost);
+            }
+        }
+        self.node.advance(now, outbox);
+    }
+
+    fn poll_timeout(&self) -> Option<proto::Instant> {
+        find_earliest([self.node.poll_timeout(), self.interface.as_ref().map(|_| self.next_interface_check)])
+    }
+}
+
+impl Driven for Party {
     type Event = CallEvent;
 
     fn take_event(&mut self) -> Option<CallEvent> {
-        self.poll_event()
+        self.node.poll_event()
     }
 
     fn get_send_backlog(&self, now: Now) -> Duration {
-        self.get_backlog(now.instant)
+        self.node.get_backlog(now.instant)
     }
 
     fn start_shutdown(&mut self, now: Now) {
-        self.stop(now);
+        self.node.stop(now);
     }
 
     fn has_ended(&self) -> bool {
-        self.is_finished()
+        self.node.is_finished()
     }
 }

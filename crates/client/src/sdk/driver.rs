@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use blindrelay_net::{EventLoop, JobPool, Socket, Waker, get_now};
+use blindrelay_net::{EventLoop, Interface, JobPool, Socket, Waker, get_now};
 use blindrelay_proto::{Counters, Entropy, Instant, Node, Now};
 use tokio::sync::{mpsc, oneshot};
 
@@ -79,8 +79,21 @@ pub struct Driver<N: Driven> {
 impl<N: Driven> Driver<N> {
     /// Binds a socket and starts a thread for the node that `create_node` returns.
     pub fn spawn(options: &NetworkOptions, create_node: impl FnOnce(Now, Entropy) -> N) -> Result<Self, Error> {
+        Self::spawn_on_interface(options, None, create_node)
+    }
+
+    /// Like [`spawn`](Self::spawn), with all traffic confined to `interface` if there is one.
+    pub fn spawn_on_interface(
+        options: &NetworkOptions,
+        interface: Option<&Interface>,
+        create_node: impl FnOnce(Now, Entropy) -> N,
+    ) -> Result<Self, Error> {
         options.link.validate()?;
-        let event_loop = EventLoop::new(options.bind_address.map_or_else(Socket::bind_ephemeral, Socket::bind)?)?;
+        let socket = options.bind_address.map_or_else(Socket::bind_ephemeral, Socket::bind)?;
+        if let Some(interface) = interface {
+            interface.bind_socket(&socket)?;
+        }
+        let event_loop = EventLoop::new(socket)?;
         let mut entropy = Entropy::from_system();
         let node = create_node(get_now(), entropy.fork());
         let node = LinkedNode::new(node, options.link, entropy.generate_u64());

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 
 use blindrelay_e2ee::SealError;
 use blindrelay_net::LinkProfile;
-pub use call::Call;
+pub use call::{Call, CallHandle, CallOptions};
 pub use publisher::Publisher;
 pub use viewer::Viewer;
 

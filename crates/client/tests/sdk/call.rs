@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use blindrelay_client::store::{InviteEntry, create_invite};
-use blindrelay_client::{Call, CallEnd, CallEvent, CallState, Error, Invite, SafetyCode, SealError};
+use blindrelay_client::{
+    AnswerMode, Call, CallEnd, CallEvent, CallOptions, CallState, Error, Invite, SafetyCode, SealError, SessionEnd,
+};
 use blindrelay_proto::{Entropy, Role};
 
 use crate::cluster::{Cluster, get_expiry, get_loopback_options};
@@ -57,4 +59,63 @@ async fn revoking_the_invite_ends_the_call() {
     reporter.set_invites([]).await.unwrap();
     wait_for_event!(source, CallEvent::State(CallState::Ended(CallEnd::Session(_))));
     assert!(source.next_event().await.is_none());
+}
+
+#[tokio::test]
+async fn reply_to_a_source_that_hung_up_does_not_reach_the_next_one() {
+    let cluster = Cluster::start();
+    let (reporter, invite, entry) = start_reporter(&cluster);
+    reporter.set_invites([entry]).await.unwrap();
+    let first_source = Call::dial(invite.clone(), &get_loopback_options()).unwrap();
+    let first_handle = reporter.get_handle(wait_for_event!(reporter, CallEvent::Incoming { call, .. } => call));
+    tokio::join!(wait_for_safety_code(&first_source), wait_for_safety_code(&reporter));
+    first_source.close().await;
+    let second_source = Call::dial(invite, &get_loopback_options()).unwrap();
+    wait_for_safety_code(&second_source).await;
+
+    assert!(matches!(reporter.send_frame(build_frame(0)).await, Err(Error::Seal(SealError::Paused))));
+    reporter.hang_up().await.unwrap();
+    wait_for_safety_code(&reporter).await;
+    assert!(matches!(first_handle.send_frame(build_frame(1)).await, Err(Error::Seal(SealError::Paused))));
+    first_handle.hang_up().await.unwrap();
+    reporter.send_frame(build_frame(2)).await.unwrap();
+    assert_eq!(wait_for_event!(second_source, CallEvent::Frame(received) => verify_frame(&received.frame)), 2);
+}
+
+#[tokio::test]
+async fn reporter_declines_one_ringing_call_and_accepts_the_next() {
+    let cluster = Cluster::start();
+    let signer = cluster.issue_signer(Role::Reporter);
+    let (invite, entry) = create_invite(&signer, &cluster.trust, get_expiry(), &mut Entropy::from_system());
+    let mut options = CallOptions::from(&get_loopback_options());
+    options.answer_mode = AnswerMode::Manual;
+    let reporter = Call::listen_with_options(signer, cluster.trust.clone(), [entry.clone()], &options).unwrap();
+    for is_accepted in [false, true] {
+        let source = Call::dial(invite.clone(), &get_loopback_options()).unwrap();
+        let (call, invite_id) = wait_for_event!(reporter, CallEvent::Incoming { call, invite } => (call, invite));
+        assert_eq!(invite_id, entry.id);
+        wait_for_event!(source, CallEvent::State(CallState::Ringing { .. }));
+        let handle = reporter.get_handle(call);
+        assert!(source.send_frame(build_frame(0)).await.is_err() && handle.send_frame(build_frame(0)).await.is_err());
+        if is_accepted {
+            handle.accept().await.unwrap();
+            assert_eq!(wait_for_safety_code(&source).await, wait_for_safety_code(&reporter).await);
+            transfer_frames(&source, &reporter).await;
+        } else {
+            handle.hang_up().await.unwrap();
+            wait_for_event!(source, CallEvent::State(CallState::Ended(CallEnd::Session(SessionEnd::Declined))));
+        }
+    }
+}
+
+#[tokio::test]
+async fn frame_that_directly_precedes_the_close_arrives() {
+    let cluster = Cluster::start();
+    let (reporter, invite, entry) = start_reporter(&cluster);
+    reporter.set_invites([entry]).await.unwrap();
+    let source = Call::dial(invite, &get_lossy_options()).unwrap();
+    wait_for_safety_code(&source).await;
+    source.send_frame(build_frame(7)).await.unwrap();
+    source.close().await;
+    assert_eq!(wait_for_event!(reporter, CallEvent::Frame(received) => verify_frame(&received.frame)), 7);
 }

@@ -1,14 +1,16 @@
-//! The caller's handshakes.
+//! The caller's handshakes, up to the listener's answer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::noise::{Handshake, Pattern};
-use blindrelay_proto::{Instant, Invite, InviteId, PublicIdentity, Route, Signature};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Bundle, Entropy, Instant, Invite, InviteId, PublicIdentity, Route, Signature};
 use zeroize::Zeroizing;
 
-use super::session::{Context, Session};
-use super::signal::{CallEnd, CallSignal, HelloId, REFUSAL_CONTEXT, compute_hello_id, encode_prologue, encode_refusal};
+use super::handshake::{CallRequest, CallerToken, Initiation};
+use super::session::{Context, LAPSE_TIMEOUT, Session};
+use super::signal::{Answer, Body, CallEnd, CallSignal, HelloId, REFUSAL_CONTEXT, compute_hello_id, encode_refusal};
+use super::slot::CallSlot;
 use crate::output::SignalError;
 
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(400);
@@ -17,86 +19,218 @@ const LATER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_HELLO_COUNT: usize = 8;
 /// After this much silence, plus the handshake's round trip, the listener may have restarted.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A busy line or an unknown invite is retried for this long. It outlasts the listener's `BUSY_TIMEOUT`, so the
+/// redial of a crashed caller succeeds, and it lets a listener load an invite that was just created.
+const REFUSAL_RETRY_DURATION: Duration = Duration::from_secs(3);
+/// A busy listener is challenged again after this time.
+const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(150);
+
+struct Hello {
+    id: HelloId,
+    initiation: Initiation,
+    sent_at: Instant,
+}
 
 pub struct Caller {
     invite: InviteId,
     listener: PublicIdentity,
     psk: Zeroizing<[u8; 32]>,
-    /// Unanswered handshakes with their send times. Each retry is a new handshake, which keeps the anchor tight.
-    hellos: VecDeque<(HelloId, Handshake, Instant)>,
+    token: CallerToken,
+    /// Each retry is a new handshake, which keeps the anchor tight.
+    hellos: VecDeque<Hello>,
+    unanswered_count: usize,
     next_hello: Instant,
     round_trip: Duration,
+    /// A finished handshake that the listener has not taken as its call.
+    pending: Option<Session>,
+    /// When the listener first refused for a reason that is retried.
+    refused_since: Option<Instant>,
 }
 
 impl Caller {
-    pub fn new(invite: &Invite) -> Self {
+    pub fn new(invite: &Invite, entropy: &mut Entropy) -> Self {
         Self {
             invite: invite.pass.get_unverified().invite,
             listener: invite.pass.credential.get_unverified().identity,
             psk: invite.psk.clone(),
+            token: CallerToken::generate(entropy),
             hellos: VecDeque::new(),
+            unanswered_count: 0,
             next_hello: Instant::ZERO,
             round_trip: Duration::ZERO,
+            pending: None,
+            refused_since: None,
         }
     }
 
-    /// Returns when to start the next handshake, given the current `session`.
-    pub fn get_deadline(&self, session: Option<&Session>) -> Instant {
-        let silence_deadline = session.map(|session| session.last_heard + SILENCE_TIMEOUT + self.round_trip);
-        self.next_hello.max(silence_deadline.unwrap_or_default())
-    }
-
-    /// Makes the next handshake due as soon as the session is silent.
-    pub fn reset_retry(&mut self) {
+    /// Repeats the pending step at once, because the previous path has failed.
+    pub fn handle_path_change(&mut self, now: Instant, context: &mut Context) {
         self.next_hello = Instant::ZERO;
-    }
-
-    /// Abandons the pending handshakes, because the current session works.
-    pub fn cancel_hellos(&mut self) {
-        self.hellos.clear();
-    }
-
-    pub fn send_hello(&mut self, now: Instant, context: &mut Context) {
-        let is_full = self.hellos.len() == MAX_HELLO_COUNT;
-        self.next_hello = now + if is_full { LATER_RETRY_INTERVAL } else { FIRST_RETRY_INTERVAL };
-        let pattern = Pattern::NkInitiator { responder: &self.listener.exchange, psk: Some(&self.psk) };
-        let mut handshake = Handshake::new(pattern, &encode_prologue(&self.invite), &mut context.entropy);
-        let Ok(message) = handshake.write_message(&[]) else {
-            return context.output.counters.increment("invite_exchange_key_invalid");
-        };
-        if is_full {
-            self.hellos.pop_front();
+        if let Some(session) = &mut self.pending {
+            session.send_challenge(now, context);
         }
-        self.hellos.push_back((compute_hello_id(&self.invite, &message), handshake, now));
-        context.output.push_signal(Route::default(), &CallSignal::Hello { invite: self.invite, handshake: &message });
     }
 
-    /// Returns the session that the listener's `message` completes.
+    /// Drops lapsed handshakes and sessions, and the handshakes that the listener's last message made unnecessary.
+    pub fn expire_handshakes(&mut self, now: Instant, slot: &CallSlot) {
+        let last_heard = slot.get_last_heard().unwrap_or_default();
+        if slot.is_closing() || self.hellos.back().is_some_and(|hello| hello.sent_at < last_heard) {
+            self.cancel_hellos();
+            self.refused_since = None;
+        }
+        self.hellos.retain(|hello| now < hello.sent_at + LAPSE_TIMEOUT);
+        self.pending.take_if(|session| session.is_lapsed(now));
+    }
+
+    pub fn has_pending_session(&self) -> bool {
+        self.pending.is_some()
+    }
+
+    fn cancel_hellos(&mut self) {
+        self.hellos.clear();
+        self.unanswered_count = 0;
+    }
+
+    /// Starts the pending session that the listener's `message` completes.
     pub fn handle_reply(
         &mut self,
         now: Instant,
         hello_id: &HelloId,
         message: &[u8],
-        context: &Context,
-    ) -> Result<Session, SignalError> {
-        let (_, handshake, sent_at) =
-            self.hellos.iter_mut().find(|(id, ..)| id == hello_id).ok_or(SignalError::Duplicate)?;
-        handshake.read_message(message).map_err(|_| SignalError::Unauthentic)?;
-        let session = Session::new(now, *sent_at, true, (self.invite, Route::default()), &handshake.split(), context);
-        self.round_trip = (now - *sent_at).min(SILENCE_TIMEOUT);
+        context: &mut Context,
+    ) -> Result<(), SignalError> {
+        let hello = self.hellos.iter_mut().find(|hello| hello.id == *hello_id).ok_or(SignalError::Duplicate)?;
+        let secrets = hello.initiation.finish(message)?;
+        let mut session = Session::new(now, hello.sent_at, true, self.invite, &secrets, context);
+        self.round_trip = (now - hello.sent_at).min(SILENCE_TIMEOUT);
         self.cancel_hellos();
-        Ok(session)
+        session.send_challenge(now, context);
+        self.pending = Some(session);
+        Ok(())
     }
 
-    /// Checks that the listener refused a pending handshake for `reason`.
-    pub fn verify_refusal(
-        &self,
+    /// Acts on the listener's signed refusal of an unanswered handshake.
+    pub fn handle_refusal(
+        &mut self,
+        now: Instant,
         hello_id: &HelloId,
         reason: CallEnd,
         signature: &Signature,
+        slot: &mut CallSlot,
+        context: &mut Context,
     ) -> Result<(), SignalError> {
-        let is_authentic = self.hellos.iter().any(|(id, ..)| id == hello_id)
+        let is_authentic = self.hellos.iter().any(|hello| hello.id == *hello_id)
             && self.listener.signing.verify(REFUSAL_CONTEXT, &[&encode_refusal(hello_id, reason)], signature);
-        is_authentic.then_some(()).ok_or(SignalError::Unauthentic)
+        if !is_authentic {
+            return Err(SignalError::Unauthentic);
+        }
+        if reason != CallEnd::UnknownInvite || self.record_refusal(now) {
+            self.end_call(now, reason, slot, context);
+        }
+        Ok(())
+    }
+
+    /// Returns whether refusals have lasted for `REFUSAL_RETRY_DURATION`.
+    fn record_refusal(&mut self, now: Instant) -> bool {
+        now >= *self.refused_since.get_or_insert(now) + REFUSAL_RETRY_DURATION
+    }
+
+    /// Processes a message of the pending session.
+    pub fn handle_sealed(
+        &mut self,
+        now: Instant,
+        sealed: &[u8],
+        slot: &mut CallSlot,
+        context: &mut Context,
+    ) -> Result<(), SignalError> {
+        let session = self.pending.as_mut().ok_or(SignalError::Unauthentic)?;
+        let (message, is_fresh) = session.open_message(now, sealed)?;
+        match (&message.body, message.answer) {
+            (Body::End { reason, .. }, Answer::Busy) => self.end_call(now, *reason, slot, context),
+            _ if !is_fresh => return Err(SignalError::Stale),
+            (_, Answer::Busy) => {
+                session.schedule_challenge(now, BUSY_RETRY_INTERVAL);
+                if self.record_refusal(now) {
+                    self.end_call(now, CallEnd::Busy, slot, context);
+                }
+            }
+            (_, answer) => {
+                self.adopt_pending(now, answer, slot, context);
+                slot.handle_message(now, Route::default(), message, is_fresh, context);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes an authentic frame of the pending session as the listener's acceptance, which it may overtake.
+    pub fn handle_bundle(&mut self, now: Instant, bundle: &Bundle<'_>, slot: &mut CallSlot, context: &mut Context) {
+        let Some(session) = self.pending.as_mut().filter(|session| session.get_incarnation() == bundle.incarnation)
+        else {
+            return;
+        };
+        let Some((header, ciphertext)) = bundle.frames().next() else { return };
+        if let Ok(frame) = session.opener.open_frame(now, header, ciphertext) {
+            self.adopt_pending(now, Answer::Accepted, slot, context);
+            slot.release_frame(now, frame, context);
+        }
+    }
+
+    fn adopt_pending(&mut self, now: Instant, answer: Answer, slot: &mut CallSlot, context: &mut Context) {
+        if let Some(mut session) = self.pending.take() {
+            self.cancel_hellos();
+            self.refused_since = None;
+            session.answer = answer;
+            slot.set_session(now, session, self.token.clone(), context);
+        }
+    }
+
+    /// Ends the call, or the attempt to connect, without waiting for frames.
+    pub fn end_call(&mut self, now: Instant, reason: CallEnd, slot: &mut CallSlot, context: &mut Context) {
+        // The listener may have taken the pending session as its call already.
+        if let Some(mut session) = self.pending.take() {
+            session.send_close(now, reason, context);
+        }
+        self.cancel_hellos();
+        slot.end_call(now, reason, context);
+    }
+
+    /// Returns when to start the next handshake, or `None` once the call is ending.
+    fn get_hello_time(&self, slot: &CallSlot) -> Option<Instant> {
+        let last_heard = slot.get_last_heard().max(self.pending.as_ref().map(|session| session.last_heard));
+        let silence_deadline = last_heard.map(|last_heard| last_heard + SILENCE_TIMEOUT + self.round_trip);
+        (!slot.is_closing()).then(|| self.next_hello.max(silence_deadline.unwrap_or_default()))
+    }
+
+    pub fn advance(&mut self, now: Instant, slot: &mut CallSlot, context: &mut Context) {
+        if self.get_hello_time(slot).is_some_and(|hello_time| hello_time <= now) {
+            // The challenge goes first: a listener that still has the session answers it before the handshake.
+            slot.send_challenge(now, context);
+            self.send_hello(now, slot.get_last_heard(), context);
+        }
+        if let Some(session) = &mut self.pending {
+            session.advance(now, context);
+        }
+    }
+
+    pub fn poll_timeout(&self, slot: &CallSlot) -> Option<Instant> {
+        find_earliest([self.get_hello_time(slot), self.pending.as_ref().and_then(Session::poll_timeout)])
+    }
+
+    fn send_hello(&mut self, now: Instant, last_heard: Option<Instant>, context: &mut Context) {
+        let is_early = self.unanswered_count < MAX_HELLO_COUNT;
+        self.next_hello = now + if is_early { FIRST_RETRY_INTERVAL } else { LATER_RETRY_INTERVAL };
+        self.unanswered_count += 1;
+        let silence_ms = last_heard.map(|last_heard| (now - last_heard).as_millis().try_into().unwrap_or(u32::MAX));
+        let request = CallRequest { token: self.token.clone(), silence_ms };
+        let Some((initiation, message)) =
+            Initiation::new(&self.invite, &self.listener.exchange, &self.psk, &request, &mut context.entropy)
+        else {
+            return context.output.counters.increment("invite_exchange_key_invalid");
+        };
+        if self.hellos.len() == MAX_HELLO_COUNT {
+            self.hellos.pop_front();
+        }
+        self.hellos.push_back(Hello { id: compute_hello_id(&self.invite, &message), initiation, sent_at: now });
+        context.output.push_signal(Route::default(), &CallSignal::Hello { invite: self.invite, handshake: &message });
     }
 }

@@ -1,43 +1,63 @@
-//! The listener's invites and handshakes.
+//! The listener's invites and handshakes, and its decision on each caller.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use blindrelay_proto::noise::{Handshake, Pattern};
+use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Identity, Instant, InviteId, Now, Route, UnixTime, codec};
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
+use super::handshake::{CallRequest, CallerToken, Response};
 use super::session::{Context, Session};
-use super::signal::{CallEnd, CallSignal, HelloId, REFUSAL_CONTEXT, compute_hello_id, encode_prologue, encode_refusal};
+use super::signal::{
+    Answer, Body, CallEnd, CallSignal, HelloId, PathProposal, REFUSAL_CONTEXT, compute_hello_id, encode_refusal,
+};
+use super::slot::{CALLER_TIMEOUT, CallSlot};
+use super::{AnswerMode, CallEvent, CallId};
 use crate::output::SignalError;
 
+/// The line is busy while its caller was heard within this time.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
+const RING_TIMEOUT: Duration = Duration::from_secs(60);
+/// The call of another running listener with the same credential is taken only after this much silence.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Allows for the delay of the messages from which a caller measures its listener's silence.
+const SILENCE_MARGIN: Duration = Duration::from_millis(500);
 const MAX_CANDIDATE_COUNT: usize = 64;
 /// The limit for one link, so that replays through one relay displace no candidate of another.
 const MAX_LINK_CANDIDATE_COUNT: usize = 16;
-const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most first messages of one link that are processed in a second, for each known invite and for all others
 /// together. They are counted before authentication, so a limit over all links would let one relay block the invite.
 const MAX_HELLO_RATE: u32 = 20;
+/// Invites that were revoked before the newest this many are refused as unknown.
+const MAX_REVOKED_COUNT: usize = 4096;
 
-/// A session that waits for key confirmation. It affects nothing until then.
-pub struct Candidate {
-    pub session: Session,
+/// A session that is not the listener's call. It affects nothing until the caller confirms its keys.
+struct Candidate {
+    session: Session,
+    token: CallerToken,
     hello_id: HelloId,
     reply: Bytes,
-    expiry: Instant,
+    has_found_busy: bool,
 }
 
 type InviteTable = BTreeMap<InviteId, (Zeroizing<[u8; 32]>, UnixTime)>;
 
 pub struct Listener {
-    pub candidates: VecDeque<Candidate>,
     identity: Identity,
-    /// `None` until the application has supplied them, so that no valid invite is refused as revoked.
+    answer_mode: AnswerMode,
+    /// `None` until the application has supplied them, so that no valid invite is refused.
     invites: Option<InviteTable>,
+    revoked_invites: VecDeque<InviteId>,
+    candidates: VecDeque<Candidate>,
     /// The first messages since `rate_window_start`, by link and invite. `None` stands for all unknown invites.
     hello_counts: BTreeMap<(Option<u64>, Option<InviteId>), u32>,
     rate_window_start: Instant,
+    start_time: Instant,
+    /// The newest call, and when it stops ringing.
+    call: CallId,
+    ring_deadline: Instant,
 }
 
 /// Returns the last token of `route`, which names the listener's own link. No relay can choose it.
@@ -46,24 +66,45 @@ fn get_link(route: &Route) -> Option<u64> {
 }
 
 impl Listener {
-    pub fn new(identity: Identity) -> Self {
-        let (candidates, hello_counts) = Default::default();
-        Self { candidates, identity, invites: None, hello_counts, rate_window_start: Instant::ZERO }
+    pub fn new(now: Instant, identity: Identity, answer_mode: AnswerMode) -> Self {
+        Self {
+            identity,
+            answer_mode,
+            invites: None,
+            revoked_invites: VecDeque::new(),
+            candidates: VecDeque::new(),
+            hello_counts: BTreeMap::new(),
+            rate_window_start: Instant::ZERO,
+            start_time: now,
+            call: CallId(0),
+            ring_deadline: Instant::ZERO,
+        }
     }
 
     pub fn set_invites(&mut self, invites: InviteTable) {
+        let previous_ids = self.invites.iter().flat_map(BTreeMap::keys);
+        self.revoked_invites.extend(previous_ids.filter(|id| !invites.contains_key(id)));
+        self.revoked_invites.drain(..self.revoked_invites.len().saturating_sub(MAX_REVOKED_COUNT));
         self.candidates.retain(|candidate| invites.contains_key(&candidate.session.invite));
         self.invites = Some(invites);
     }
 
     /// Returns the pre-shared key of `invite`, or why it is not valid at `wall`.
-    pub fn check_invite(&self, invite: &InviteId, wall: UnixTime) -> Result<&[u8; 32], CallEnd> {
-        let (psk, expiry) = self.invites.as_ref().and_then(|invites| invites.get(invite)).ok_or(CallEnd::Revoked)?;
-        if wall < *expiry { Ok(psk) } else { Err(CallEnd::Expired) }
+    fn check_invite(&self, invite: &InviteId, wall: UnixTime) -> Result<&[u8; 32], CallEnd> {
+        match self.invites.as_ref().and_then(|invites| invites.get(invite)) {
+            Some((psk, expiry)) if wall < *expiry => Ok(psk),
+            Some(_) => Err(CallEnd::Expired),
+            None if self.revoked_invites.contains(invite) => Err(CallEnd::Revoked),
+            None => Err(CallEnd::UnknownInvite),
+        }
     }
 
-    pub fn expire_candidates(&mut self, now: Instant) {
-        while self.candidates.pop_front_if(|candidate| candidate.expiry <= now).is_some() {}
+    /// Drops lapsed candidates, and ends the call if its invite is no longer valid.
+    pub fn expire_sessions(&mut self, now: Now, slot: &mut CallSlot, context: &mut Context) {
+        self.candidates.retain(|candidate| !candidate.session.is_lapsed(now.instant));
+        if let Some(Err(reason)) = slot.get_session().map(|session| self.check_invite(&session.invite, now.wall)) {
+            slot.end_call(now.instant, reason, context);
+        }
     }
 
     fn check_rate(&mut self, now: Instant, link: Option<u64>, invite: InviteId) -> Result<(), SignalError> {
@@ -77,13 +118,14 @@ impl Listener {
         if *count <= MAX_HELLO_RATE { Ok(()) } else { Err(SignalError::OverLimit) }
     }
 
-    /// Answers or refuses a first message. `active_invite` is the invite of the current call.
+    /// Answers or refuses a first message.
     pub fn handle_hello(
         &mut self,
         now: Now,
-        (invite, route): (InviteId, Route),
+        route: Route,
+        invite: InviteId,
         message: &[u8],
-        active_invite: Option<InviteId>,
+        slot: &CallSlot,
         context: &mut Context,
     ) -> Result<(), SignalError> {
         let link = get_link(&route);
@@ -100,23 +142,40 @@ impl Listener {
                 return Ok(());
             }
         };
-        let pattern = Pattern::NkResponder { identity: &self.identity, psk: Some(psk) };
-        let mut handshake = Handshake::new(pattern, &encode_prologue(&invite), &mut context.entropy);
-        handshake.read_message(message).map_err(|_| SignalError::Unauthentic)?;
-        if active_invite.is_some_and(|active_invite| active_invite != invite) {
-            self.send_refusal(hello_id, route, CallEnd::Busy, context);
+        let Response { request, reply, secrets } =
+            Response::new(&invite, &self.identity, psk, message, &mut context.entropy)?;
+        if self.is_call_of_another_listener(now.instant, invite, &request, slot) {
+            context.output.counters.increment("call_of_another_listener");
             return Ok(());
         }
-        let message = handshake.write_message(&[]).map_err(|_| SignalError::Unauthentic)?;
-        let reply = Bytes::from(codec::encode(&CallSignal::Reply { hello_id, handshake: &message }));
+        let reply = Bytes::from(codec::encode(&CallSignal::Reply { hello_id, handshake: &reply }));
         context.output.push_encoded_signal(route.clone(), reply.clone());
         if let Some(index) = self.find_excess_candidate(link) {
             self.candidates.remove(index);
             context.output.counters.increment("unconfirmed_sessions_full");
         }
-        let session = Session::new(now.instant, now.instant, false, (invite, route), &handshake.split(), context);
-        self.candidates.push_back(Candidate { session, hello_id, reply, expiry: now.instant + CANDIDATE_TIMEOUT });
+        let mut session = Session::new(now.instant, now.instant, false, invite, &secrets, context);
+        session.route = route;
+        self.candidates.push_back(Candidate { session, token: request.token, hello_id, reply, has_found_busy: false });
         Ok(())
+    }
+
+    /// Returns whether the caller heard another listener after this one had started. This one is then not the restart
+    /// of that listener, which may be interrupted only briefly.
+    fn is_call_of_another_listener(
+        &self,
+        now: Instant,
+        invite: InviteId,
+        request: &CallRequest,
+        slot: &CallSlot,
+    ) -> bool {
+        let Some(silence) = request.silence_ms.map(|silence_ms| Duration::from_millis(silence_ms.into())) else {
+            return false;
+        };
+        silence < TAKEOVER_TIMEOUT
+            && now - self.start_time > silence + SILENCE_MARGIN
+            && !slot.is_current_caller(invite, &request.token)
+            && slot.find_end_reason(&request.token).is_none()
     }
 
     /// Returns the index of the candidate that a new one from `link` displaces.
@@ -135,8 +194,92 @@ impl Listener {
         context.output.push_signal(route, &CallSignal::Refusal { hello_id, reason, signature });
     }
 
-    /// Returns the candidate `index`, and discards the others so that a delayed confirmation cannot undo the switch.
-    pub fn take_candidate(&mut self, index: usize) -> Option<Session> {
-        std::mem::take(&mut self.candidates).remove(index).map(|candidate| candidate.session)
+    /// Processes a message of a candidate. It resumes the call, starts one, or finds the line busy.
+    pub fn handle_sealed(
+        &mut self,
+        now: Instant,
+        route: Route,
+        sealed: &[u8],
+        slot: &mut CallSlot,
+        context: &mut Context,
+    ) -> Result<(), SignalError> {
+        let (index, (message, is_fresh)) = (self.candidates.iter_mut().enumerate())
+            .find_map(|(index, candidate)| Some((index, candidate.session.open_message(now, sealed).ok()?)))
+            .ok_or(SignalError::Unauthentic)?;
+        if !is_fresh {
+            return Err(SignalError::Stale);
+        }
+        if matches!(message.body, Body::End { .. }) {
+            self.candidates.remove(index);
+            return Ok(());
+        }
+        let candidate = &mut self.candidates[index];
+        let invite = candidate.session.invite;
+        candidate.session.route = route.clone();
+        if let Some(reason) = slot.find_end_reason(&candidate.token) {
+            candidate.session.send_close(now, reason, context);
+            return Ok(());
+        }
+        let is_resumption = slot.is_current_caller(invite, &candidate.token);
+        let is_busy = slot.is_closing() || slot.get_last_heard().is_some_and(|time| now < time + BUSY_TIMEOUT);
+        if is_busy && (!is_resumption || slot.is_closing()) {
+            candidate.session.send(now, Body::Response { challenge_timestamp_ms: message.timestamp_ms }, context);
+            if !is_resumption && !candidate.has_found_busy {
+                candidate.has_found_busy = true;
+                context.output.push_event(CallEvent::BusyCaller { invite });
+            }
+            return Ok(());
+        }
+
+        let Candidate { mut session, token, .. } = self.take_candidate(index);
+        session.answer = match slot.get_session() {
+            Some(previous) if is_resumption => previous.answer,
+            _ => self.start_call(now, invite, slot, context),
+        };
+        let proposal = PathProposal { relay: None, is_selected: true };
+        context.output.push_event(CallEvent::PathProposed { route: route.clone(), proposal });
+        slot.set_session(now, session, token, context);
+        slot.handle_message(now, route, message, is_fresh, context);
+        Ok(())
+    }
+
+    /// Removes the candidate `index` and the caller's older ones, whose delayed confirmations would undo the switch.
+    fn take_candidate(&mut self, index: usize) -> Candidate {
+        let newer_candidates = self.candidates.split_off(index + 1);
+        let candidate = self.candidates.pop_back().expect("index names a candidate");
+        self.candidates.retain(|older| older.token != candidate.token);
+        self.candidates.extend(newer_candidates);
+        candidate
+    }
+
+    /// Ends the call of a silent caller, reports a new call, and returns the answer to it.
+    fn start_call(&mut self, now: Instant, invite: InviteId, slot: &mut CallSlot, context: &mut Context) -> Answer {
+        if slot.get_session().is_some() {
+            slot.end_call(now, CallEnd::Replaced, context);
+        }
+        self.call.0 += 1;
+        self.ring_deadline = now + RING_TIMEOUT;
+        context.output.push_event(CallEvent::Incoming { call: self.call, invite });
+        match self.answer_mode {
+            AnswerMode::Automatic => Answer::Accepted,
+            AnswerMode::Manual => Answer::Ringing,
+        }
+    }
+
+    fn get_ring_deadline(&self, slot: &CallSlot) -> Option<Instant> {
+        slot.get_session().filter(|session| session.answer == Answer::Ringing).map(|_| self.ring_deadline)
+    }
+
+    pub fn advance(&mut self, now: Instant, slot: &mut CallSlot, context: &mut Context) {
+        if slot.get_last_heard().is_some_and(|last_heard| last_heard + CALLER_TIMEOUT <= now) {
+            slot.end_call(now, CallEnd::TimedOut, context);
+        } else if self.get_ring_deadline(slot).is_some_and(|deadline| deadline <= now) {
+            slot.end_call(now, CallEnd::Unanswered, context);
+        }
+    }
+
+    pub fn poll_timeout(&self, slot: &CallSlot) -> Option<Instant> {
+        let silence_deadline = slot.get_last_heard().map(|last_heard| last_heard + CALLER_TIMEOUT);
+        find_earliest([silence_deadline, self.get_ring_deadline(slot)])
     }
 }

@@ -12,12 +12,12 @@ use blindrelay_proto::{Entropy, ExchangeKey, Incarnation, Instant, InviteId, Rou
 use zeroize::Zeroizing;
 
 use super::CallEvent;
-use super::signal::{Body, CallSignal, Message};
+use super::signal::{Answer, Body, CallEnd, CallSignal, EndStage, Message};
 use crate::anchor::Anchor;
 use crate::audit::{Auditor, KeyLog, Scope, SecretName};
 use crate::channel::SignalChannel;
 use crate::epoch::Epoch;
-use crate::frame::{OutgoingFrame, SealError};
+use crate::frame::{OutgoingFrame, ReceivedFrame, SealError};
 use crate::opener::FrameOpener;
 use crate::output::{Output, SignalError};
 use crate::sealer::FrameSealer;
@@ -27,8 +27,13 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 /// A generation seals frames for this long after its exchange began.
 const VALIDITY: Duration = Duration::from_secs(60);
 /// A party that has sent neither a frame nor a signal for this long sends a keep-alive.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(450);
-const RETRY_INTERVAL: Duration = Duration::from_millis(400);
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(450);
+/// A party sends its first keep-alive this long after its last frame, so that its peer tells a pause from a failure.
+pub const STREAMING_INTERVAL: Duration = Duration::from_millis(100);
+/// A session or handshake that has sent nothing for this long has lapsed. Its process was suspended, and may be one
+/// of several copies of a snapshot, which would repeat each other's nonces (I2).
+pub const LAPSE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Twenty digits that both parties see if nobody is between them. It changes with every session.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -77,6 +82,19 @@ pub struct Session {
     pub opener: FrameOpener,
     /// When the newest fresh, authentic frame or signal arrived.
     pub last_heard: Instant,
+    pub answer: Answer,
+    /// The frames that this side has sealed, and how many of the first ones the peer has accepted or skipped.
+    pub sent_count: u64,
+    pub confirmed_count: u64,
+    /// The peer's frames that this side has accepted or skipped.
+    pub received_count: u64,
+    /// What the peer's frame or message with the latest timestamp implies.
+    pub is_peer_streaming: bool,
+    peer_timestamp_ms: u64,
+    /// Whether a frame was sealed since the last keep-alive.
+    is_streaming: bool,
+    /// Whether `advance` has found the session lapsed, which stops its timers.
+    has_lapsed: bool,
     channel: SignalChannel,
     /// The listener's channel of the newest generation, until the caller has used it.
     next_channel: Option<SignalChannel>,
@@ -96,7 +114,7 @@ impl Session {
         now: Instant,
         first_sent_at: Instant,
         is_caller: bool,
-        (invite, route): (InviteId, Route),
+        invite: InviteId,
         secrets: &SessionSecrets,
         context: &Context,
     ) -> Self {
@@ -114,11 +132,19 @@ impl Session {
         let unnumbered = Incarnation { number: 0, signing_key: VerifyingKey([0; 32]) };
         let mut session = Self {
             invite,
-            route,
+            route: Route::default(),
             safety_code: SafetyCode(code_groups.map(|group| group as u32)),
             sealer: FrameSealer::new(now, create_auditor(is_caller)),
             opener: FrameOpener::new(create_auditor(!is_caller), anchor, unnumbered, None),
             last_heard: now,
+            answer: Answer::Busy,
+            sent_count: 0,
+            confirmed_count: 0,
+            received_count: 0,
+            is_peer_streaming: false,
+            peer_timestamp_ms: 0,
+            is_streaming: false,
+            has_lapsed: false,
             channel: SignalChannel::new(secrets),
             next_channel: None,
             chain_key: derive_secret(&**caller_secret, "blindrelay call chain"),
@@ -169,9 +195,56 @@ impl Session {
         self.start_generation()
     }
 
+    pub fn is_caller(&self) -> bool {
+        matches!(self.renewal, Renewal::Caller { .. })
+    }
+
+    /// Returns the incarnation number of the bundles of both directions.
+    pub fn get_incarnation(&self) -> u64 {
+        self.opener.auditor.scope.incarnation
+    }
+
+    /// Returns whether no key of this session may be used. That is final, since only a use postpones it.
+    pub fn is_lapsed(&self, now: Instant) -> bool {
+        now >= self.sealer.valid_until.min(self.last_sent + LAPSE_TIMEOUT)
+    }
+
+    /// Returns whether frames are accepted. A caller takes a frame as the listener's acceptance of a ringing call.
+    pub fn can_receive_frames(&self, now: Instant) -> bool {
+        !self.is_lapsed(now) && (self.is_caller() || self.answer == Answer::Accepted)
+    }
+
     pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame) -> Result<u64, SealError> {
+        if self.is_lapsed(now) {
+            return Err(SealError::Paused);
+        }
         self.sealer.ratchet_if_due(now);
-        self.sealer.seal_frame(now, frame).inspect(|_| self.last_sent = now)
+        let counter = self.sealer.seal_frame(now, frame)?;
+        self.sent_count = counter + 1;
+        self.last_sent = now;
+        self.is_streaming = true;
+        Ok(counter)
+    }
+
+    /// Records an accepted `frame`, and returns how many frames are missing before it.
+    pub fn record_received_frame(&mut self, now: Instant, frame: &ReceivedFrame) -> u64 {
+        let missing_count = frame.position.counter.saturating_sub(self.received_count);
+        self.received_count = frame.position.counter.saturating_add(1);
+        self.last_heard = now;
+        self.record_peer_streaming(frame.timestamp_ms, true);
+        missing_count
+    }
+
+    fn record_peer_streaming(&mut self, timestamp_ms: u64, is_streaming: bool) {
+        if timestamp_ms >= self.peer_timestamp_ms {
+            self.peer_timestamp_ms = timestamp_ms;
+            self.is_peer_streaming = is_streaming;
+        }
+    }
+
+    /// Tells the peer that this side has ended the call and waits for nothing.
+    pub fn send_close(&mut self, now: Instant, reason: CallEnd, context: &mut Context) {
+        self.send(now, Body::End { reason, sent_count: self.sent_count, stage: EndStage::Closed }, context);
     }
 
     pub fn send(&mut self, now: Instant, body: Body, context: &mut Context) {
@@ -179,20 +252,38 @@ impl Session {
     }
 
     pub fn send_on_route(&mut self, now: Instant, route: Route, body: Body, context: &mut Context) {
-        let (timestamp_ms, generation) = (self.sealer.get_timestamp_ms(now), self.sealer.get_generation());
-        let sealed = self.channel.seal(timestamp_ms, &Message { timestamp_ms, generation, body }, &self.sealer.auditor);
+        if self.is_lapsed(now) {
+            return;
+        }
+        let message = Message {
+            timestamp_ms: self.sealer.get_timestamp_ms(now),
+            generation: self.sealer.get_generation(),
+            answer: self.answer,
+            received_count: self.received_count,
+            is_streaming: self.is_streaming,
+            body,
+        };
+        let sealed = self.channel.seal(message.timestamp_ms, &message, &self.sealer.auditor);
         context.output.push_signal(route, &CallSignal::Session(&sealed));
         self.last_sent = now;
     }
 
     /// Sends a challenge now, and again until one that was sent from now on is answered.
     pub fn send_challenge(&mut self, now: Instant, context: &mut Context) {
-        self.challenge = Some((now, now + RETRY_INTERVAL));
+        self.schedule_challenge(now, RETRY_INTERVAL);
         self.send(now, Body::Challenge, context);
+    }
+
+    /// Like [`send_challenge`](Self::send_challenge), but the first one is sent after `delay`.
+    pub fn schedule_challenge(&mut self, now: Instant, delay: Duration) {
+        self.challenge = Some((now, now + delay));
     }
 
     /// Authenticates a signal, and returns it with whether it is fresh.
     pub fn open_message(&mut self, now: Instant, sealed: &[u8]) -> Result<(Message, bool), SignalError> {
+        if self.is_lapsed(now) {
+            return Err(SignalError::Stale);
+        }
         let message: Message = match self.next_channel.as_mut().map(|channel| channel.open(sealed)) {
             Some(Ok(message)) => {
                 self.channel = self.next_channel.take().expect("next_channel has just opened a message");
@@ -204,6 +295,8 @@ impl Session {
             self.opener.anchor.tighten(now, self.sealer.get_instant(challenge_timestamp_ms), message.timestamp_ms);
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
+        self.confirmed_count = message.received_count;
+        self.record_peer_streaming(message.timestamp_ms, message.is_streaming);
         let is_fresh = self.opener.anchor.check_freshness(now, message.timestamp_ms);
         if is_fresh {
             self.last_heard = now;
@@ -247,6 +340,10 @@ impl Session {
     }
 
     pub fn advance(&mut self, now: Instant, context: &mut Context) {
+        self.has_lapsed = self.is_lapsed(now);
+        if self.has_lapsed {
+            return;
+        }
         if self.challenge.is_none() && self.opener.anchor.poll_challenge(now) {
             self.send_challenge(now, context);
         }
@@ -263,9 +360,14 @@ impl Session {
             let key = offer.get_or_insert_with(|| (ExchangeSecret::generate(&mut context.entropy), now)).0.public_key();
             self.send(now, Body::Renewal { generation: self.generation + 1, key }, context);
         }
-        if self.last_sent + KEEP_ALIVE_INTERVAL <= now {
+        if self.get_keep_alive_time() <= now {
+            self.is_streaming = false;
             self.send(now, Body::KeepAlive, context);
         }
+    }
+
+    fn get_keep_alive_time(&self) -> Instant {
+        self.last_sent + if self.is_streaming { STREAMING_INTERVAL } else { KEEP_ALIVE_INTERVAL }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -275,6 +377,7 @@ impl Session {
         };
         let challenge_deadline =
             self.challenge.map(|(_, deadline)| deadline).or(self.opener.anchor.get_challenge_deadline());
-        find_earliest([renewal_deadline, challenge_deadline, Some(self.last_sent + KEEP_ALIVE_INTERVAL)])
+        find_earliest([renewal_deadline, challenge_deadline, Some(self.get_keep_alive_time())])
+            .filter(|_| !self.has_lapsed)
     }
 }

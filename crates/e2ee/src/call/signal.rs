@@ -9,25 +9,36 @@ pub const REFUSAL_CONTEXT: &str = "blindrelay call refusal";
 
 /// Why a call ended or was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[non_exhaustive]
 pub enum CallEnd {
     /// Either party hung up.
     #[error("the call was hung up")]
     HungUp,
-    /// The listener is in a call on another invite.
+    /// The listener was in another call for 3 s.
     #[error("the line is busy")]
     Busy,
-    /// The listener does not know the invite.
+    /// The listener has removed the invite.
     #[error("the invite was revoked")]
     Revoked,
     /// The invite has expired.
     #[error("the invite has expired")]
     Expired,
-    /// Another caller connected with the same invite.
-    #[error("the invite is in use on another device")]
+    /// The caller was silent for 2 s, and another one connected.
+    #[error("the connection was interrupted, and another call took the line")]
     Replaced,
     /// The listener has not heard the caller for 15 s.
     #[error("the caller stopped responding")]
     TimedOut,
+    /// The listener has no record of the invite. It was removed before the listener started, or the listener has
+    /// another list of invites.
+    #[error("the reporter's device does not list this invite")]
+    UnknownInvite,
+    /// The listener declined the call.
+    #[error("the call was declined")]
+    Declined,
+    /// The call rang for 60 s.
+    #[error("the call was not answered")]
+    Unanswered,
 }
 
 /// A truncated hash of an invite ID and a first handshake message.
@@ -53,18 +64,33 @@ pub enum CallSignal<'a> {
     Session(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
+/// The listener's decision on a session. Every message repeats it, so it needs no acknowledgement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The session is not the listener's call: it is unconfirmed, or another call holds the line.
+    Busy,
+    Ringing,
+    Accepted,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Message {
     /// The sender's clock, as in its frames.
     pub timestamp_ms: u64,
     /// The generation with which the sender seals frames.
     pub generation: u64,
+    /// The listener's decision, as the sender knows it.
+    pub answer: Answer,
+    /// The successor of the last counter that the sender accepted.
+    pub received_count: u64,
+    /// Whether the sender will send a frame or a keep-alive within 100 ms.
+    pub is_streaming: bool,
     pub body: Body,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Body {
-    /// Confirms the session, its path and the sender's generation, and asks for the peer's clock.
+    /// Confirms the session and the sender's generation, and asks for the peer's clock.
     Challenge,
     Response {
         challenge_timestamp_ms: u64,
@@ -76,16 +102,38 @@ pub enum Body {
         generation: u64,
         key: ExchangeKey,
     },
-    End(CallEnd),
+    /// The sender has sealed its last frame, and `sent_count` frames in all.
+    End {
+        reason: CallEnd,
+        sent_count: u64,
+        stage: EndStage,
+    },
+    Path(PathProposal),
+}
+
+/// How far the sender of [`Body::End`] has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EndStage {
+    /// It waits for the peer's last frames.
+    Draining,
+    /// It has the peer's last frame.
+    Drained,
+    /// It accepts no more frames and expects no answer.
+    Closed,
+}
+
+/// Proves that the sender is at the end of the route on which this message travels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PathProposal {
+    /// The relay at which the sender expects to meet the peer, so that no other relay can redirect the proposal.
+    /// `None` if the route may cross two relays.
+    pub relay: Option<ExchangeKey>,
+    /// Whether the sender now uses this path and asks the peer to follow. Otherwise the path is a standby.
+    pub is_selected: bool,
 }
 
 pub fn compute_hello_id(invite: &InviteId, message: &[u8]) -> HelloId {
     truncate(&hash_parts("blindrelay call hello", &[&invite.0, message]))
-}
-
-/// Returns the Noise prologue, which binds a handshake to the protocol version and to `invite`.
-pub fn encode_prologue(invite: &InviteId) -> Vec<u8> {
-    [&b"blindrelay call 1"[..], &invite.0].concat()
 }
 
 /// Returns the bytes that a refusal signs.

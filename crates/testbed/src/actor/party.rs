@@ -101,7 +101,7 @@ impl Client for Party {
                     let member = if self.is_caller { Member::Caller(self.call) } else { Member::Listener(self.call) };
                     shared.recorder.record.call_bitrates.entry(member).or_default().push((time, bits_per_second));
                 }
-                CallEvent::Gap { .. } => {}
+                _ => {}
             }
         }
         !self.host.node().is_finished() || self.host.is_sending() || self.source.is_some()

@@ -1,185 +1,28 @@
 //! Calls between one listener and its callers.
 
-use std::collections::{HashSet, VecDeque};
-use std::sync::Arc;
+mod answers;
+mod line;
+
+use std::collections::HashSet;
 
 use blindrelay_crypto::AesGcmKey;
 use blindrelay_e2ee::audit::{SecretName, split_key_id};
-use blindrelay_e2ee::{BundleError, CallEnd, CallEvent, CallSession, SafetyCode};
-use blindrelay_proto::{Bundle, Entropy, Identity, Invite, InviteId, Pass, Role, Route, Signer, Track, UnixTime};
+use blindrelay_e2ee::{BundleError, CallEnd, CallEvent, Frame, SealError};
+use blindrelay_proto::{Bundle, Route, Track, UnixTime};
 use blindrelay_proto::{codec, noise::encode_nonce};
-use bytes::Bytes;
 
+use self::line::{DELAY_MS, LISTENER, Line, PROPOSAL, Packet, create_invites};
 use crate::harness::{STEP_MS, create_frame};
 use crate::organization::{DISTANT_EXPIRY, get_now};
-use crate::recorder::Recorder;
-
-const LISTENER: usize = 0;
-const DELAY_MS: u64 = 50;
-
-struct Party {
-    session: CallSession,
-    events: Vec<CallEvent>,
-}
-
-impl Party {
-    fn get_safety_codes(&self) -> Vec<SafetyCode> {
-        let get_code = |event: &CallEvent| match event {
-            CallEvent::Connected { safety_code, .. } => Some(*safety_code),
-            _ => None,
-        };
-        self.events.iter().filter_map(get_code).collect()
-    }
-
-    /// Returns the number of frames, and checks their order.
-    fn count_frames(&self) -> usize {
-        let get_position =
-            |event: &CallEvent| if let CallEvent::Frame(frame) = event { Some(frame.position) } else { None };
-        let positions: Vec<_> = self.events.iter().filter_map(get_position).collect();
-        assert!(positions.is_sorted_by(|earlier, later| earlier < later));
-        positions.len()
-    }
-
-    fn get_end(&self) -> Option<CallEnd> {
-        self.events.iter().find_map(|event| if let CallEvent::Ended(reason) = event { Some(*reason) } else { None })
-    }
-}
-
-#[derive(Clone)]
-struct Packet {
-    arrival_ms: u64,
-    source: usize,
-    destination: usize,
-    is_bundle: bool,
-    bytes: Bytes,
-}
-
-struct Line {
-    time_ms: u64,
-    entropy: Entropy,
-    reporter: Signer,
-    recorder: Arc<Recorder>,
-    /// The listener, then the callers.
-    parties: Vec<Party>,
-    /// Where the listener's media goes.
-    confirmed_caller: usize,
-    sends_media: bool,
-    signal_loss_percent: u64,
-    in_flight: VecDeque<Packet>,
-    history: Vec<Packet>,
-}
-
-impl Line {
-    /// Returns a line that accepts invites 1 and 2, and whose invite 3 has expired.
-    fn new() -> Self {
-        let mut entropy = Entropy::from_seed(1);
-        let organization = Identity::generate(&mut entropy);
-        let reporter = Signer::issue(&organization, Identity::generate(&mut entropy), Role::Reporter, DISTANT_EXPIRY);
-        let (recorder, parties, in_flight, history) = Default::default();
-        let mut line = Self {
-            time_ms: 100_000,
-            entropy,
-            reporter,
-            recorder,
-            parties,
-            confirmed_caller: 1,
-            sends_media: true,
-            signal_loss_percent: 0,
-            in_flight,
-            history,
-        };
-        let listener = line.create_listener();
-        line.parties.push(listener);
-        line
-    }
-
-    /// Returns a line on which caller 1 has been connected for most of a second.
-    fn connect() -> Self {
-        let mut line = Self::new();
-        line.add_caller(1, 1);
-        line.run(1000);
-        line
-    }
-
-    fn create_party(&self, mut session: CallSession) -> Party {
-        session.set_key_log(self.recorder.clone());
-        Party { session, events: Vec::new() }
-    }
-
-    fn create_listener(&mut self) -> Party {
-        let mut session = CallSession::new_listener(self.reporter.identity.clone(), self.entropy.fork());
-        let invites = [(1, DISTANT_EXPIRY), (2, DISTANT_EXPIRY), (3, UnixTime(5))];
-        session.set_invites(invites.map(|(id, expiry)| (InviteId([id; 16]), [id; 32].into(), expiry)).into());
-        self.create_party(session)
-    }
-
-    fn add_caller(&mut self, invite_id: u8, psk: u8) -> usize {
-        let identity = Identity::generate(&mut self.entropy);
-        let pass = Pass { invite: InviteId([invite_id; 16]), expiry: DISTANT_EXPIRY, identity: *identity.public() };
-        let (organization, pass) = (identity.public().signing, self.reporter.sign(pass));
-        let invite = Invite { organization, bootstrap: Default::default(), pass, identity, psk: [psk; 32].into() };
-        let session = CallSession::new_caller(&invite, self.entropy.fork());
-        self.parties.push(self.create_party(session));
-        self.parties.len() - 1
-    }
-
-    fn deliver(&mut self, packet: &Packet) -> Result<(), BundleError> {
-        let (now, session) = (get_now(self.time_ms), &mut self.parties[packet.destination].session);
-        if packet.is_bundle {
-            return session.handle_bundle(now, packet.bytes.clone());
-        }
-        session.handle_signal(now, Route(vec![packet.source as u64]), &packet.bytes);
-        Ok(())
-    }
-
-    fn run(&mut self, duration_ms: u64) {
-        for _ in 0..duration_ms / STEP_MS {
-            self.time_ms += STEP_MS;
-            while let Some(packet) = self.in_flight.pop_front_if(|packet| packet.arrival_ms <= self.time_ms) {
-                // Bundles of an ended session are still in flight, so errors are expected.
-                let _ = self.deliver(&packet);
-            }
-            (0..self.parties.len()).for_each(|index| self.step_party(index));
-        }
-    }
-
-    fn step_party(&mut self, source: usize) {
-        let (now, party) = (get_now(self.time_ms), &mut self.parties[source]);
-        if party.session.poll_timeout().is_some_and(|deadline| deadline <= now.instant) {
-            party.session.advance(now);
-        }
-        while let Some(event) = party.session.poll_event() {
-            if let CallEvent::PathConfirmed(route) = &event {
-                self.confirmed_caller = route.0[0] as usize;
-            }
-            party.events.push(event);
-        }
-        let mut outgoing = Vec::new();
-        while let Some((route, bytes)) = party.session.poll_signal() {
-            if self.entropy.generate_u64() % 100 >= self.signal_loss_percent {
-                outgoing.push((route.0.first().map_or(LISTENER, |&index| index as usize), false, bytes));
-            }
-        }
-        if self.sends_media && party.session.seal_frame(now, create_frame(Track::Audio, false, self.time_ms)).is_ok() {
-            let destination = if source == LISTENER { self.confirmed_caller } else { LISTENER };
-            outgoing.push((destination, true, party.session.finish_bundle(now)));
-        }
-        for (destination, is_bundle, bytes) in outgoing {
-            let packet = Packet { arrival_ms: self.time_ms + DELAY_MS, source, destination, is_bundle, bytes };
-            self.history.push(packet.clone());
-            self.in_flight.push_back(packet);
-        }
-    }
-}
 
 #[test]
-fn media_reaches_the_listener_after_one_and_a_half_round_trips() {
+fn media_reaches_the_caller_after_two_round_trips_and_the_listener_half_a_round_trip_later() {
     let mut line = Line::new();
     line.add_caller(1, 1);
-    line.run(STEP_MS + 3 * DELAY_MS);
-    assert_eq!(line.parties[LISTENER].count_frames(), 1);
-    line.run(DELAY_MS);
+    line.run(STEP_MS + 4 * DELAY_MS);
     assert_eq!(line.parties[1].count_frames(), 1);
+    line.run(DELAY_MS);
+    assert_eq!(line.parties[LISTENER].count_frames(), 1);
     assert_eq!(line.parties[LISTENER].get_safety_codes(), line.parties[1].get_safety_codes());
     assert_eq!(line.parties[1].get_safety_codes()[0].to_string().len(), 23);
 }
@@ -224,24 +67,15 @@ fn caller_reconnects_to_a_restarted_listener_with_a_new_safety_code() {
 }
 
 #[test]
-fn same_invite_replaces_its_session_and_another_invite_is_busy() {
-    let mut line = Line::connect();
-    let (busy, replacement) = (line.add_caller(2, 2), line.add_caller(1, 1));
-    line.run(3000);
-    assert_eq!(line.parties[busy].get_end(), Some(CallEnd::Busy));
-    assert_eq!(line.parties[1].get_end(), Some(CallEnd::Replaced));
-    assert_eq!(line.parties[LISTENER].get_safety_codes()[1..], line.parties[replacement].get_safety_codes());
-    assert!(line.parties[replacement].count_frames() > 250 && line.parties[LISTENER].count_frames() > 350);
-}
-
-#[test]
-fn revoked_expired_and_wrong_invites_do_not_connect() {
+fn revoked_unknown_expired_and_wrong_invites_do_not_connect() {
     let mut line = Line::new();
-    let callers = [line.add_caller(4, 4), line.add_caller(3, 3), line.add_caller(1, 9)];
-    line.run(2000);
+    let invites = [(1, DISTANT_EXPIRY), (3, UnixTime(5))];
+    line.parties[LISTENER].session.set_invites(create_invites(&invites));
+    let callers = [(2, 2), (4, 4), (3, 3), (1, 9)].map(|(invite_id, psk)| line.add_caller(invite_id, psk));
+    line.run(3500);
     assert_eq!(
         callers.map(|index| line.parties[index].get_end()),
-        [Some(CallEnd::Revoked), Some(CallEnd::Expired), None]
+        [Some(CallEnd::Revoked), Some(CallEnd::UnknownInvite), Some(CallEnd::Expired), None]
     );
     assert!(line.parties.iter().all(|party| party.get_safety_codes().is_empty()));
 }
@@ -265,7 +99,7 @@ fn lost_hang_up_is_repeated_and_frees_the_line() {
         line.run(1000);
         assert!(line.parties.iter().all(|party| party.get_end() == Some(CallEnd::HungUp)));
         let next_caller = line.add_caller(2, 2);
-        line.run(200);
+        line.run(STEP_MS + 4 * DELAY_MS);
         assert_eq!(line.parties[LISTENER].get_safety_codes()[1..], line.parties[next_caller].get_safety_codes());
     }
 }
@@ -335,11 +169,14 @@ fn path_change_and_keyframe_request_reach_the_listener() {
     line.run(100);
     line.parties[LISTENER].events.clear();
     let (now, caller) = (get_now(line.time_ms), &mut line.parties[1].session);
-    caller.handle_path_change(now);
+    caller.propose_path(now, Route::default(), PROPOSAL);
     caller.request_keyframe(now);
     caller.request_keyframe(now);
     line.run(100);
-    assert_eq!(line.parties[LISTENER].events, [CallEvent::PathConfirmed(Route(vec![1])), CallEvent::KeyframeRequested]);
+    assert_eq!(
+        line.parties[LISTENER].events,
+        [CallEvent::PathProposed { route: Route(vec![1]), proposal: PROPOSAL }, CallEvent::KeyframeRequested]
+    );
 }
 
 #[test]
@@ -349,8 +186,8 @@ fn stolen_signal_keys_stop_working_after_a_renewal() {
         let secrets = line.recorder.secrets.lock().unwrap().clone();
         line.run(delay_ms);
         for (_, key) in secrets.iter().filter(|(name, key)| *name == SecretName::Session && key.len() == 16) {
-            // Timestamp 0, generation 1 and `End(HungUp)`, under a counter above the peer's.
-            let (counter, mut message) = (100_000, vec![0, 1, 5, 0]);
+            // Timestamp 0, generation 1, an accepted call and its closing `End(HungUp)`, under a counter above the peer's.
+            let (counter, mut message) = (100_000, vec![0, 1, 2, 0, 0, 5, 0, 0, 2]);
             let tag = AesGcmKey::new(key).seal_in_place(encode_nonce(counter), &[], &mut message);
             message.extend(tag);
             let signal = codec::encode(&(3u8, [codec::encode(&counter), message].concat()));
@@ -370,7 +207,7 @@ fn replayed_handshakes_on_one_link_do_not_block_the_invite_on_another() {
     let mut hellos = Vec::new();
     for _ in 0..100 {
         let session = &mut line.parties[first_caller].session;
-        session.handle_path_change(get_now(line.time_ms));
+        session.propose_path(get_now(line.time_ms), Route::default(), PROPOSAL);
         hellos.push(session.poll_signal().unwrap().1);
     }
     line.parties[first_caller].session.hang_up(get_now(line.time_ms));
@@ -386,4 +223,59 @@ fn replayed_handshakes_on_one_link_do_not_block_the_invite_on_another() {
         line.run(STEP_MS);
     }
     assert!(line.parties[second_caller].count_frames() > 50);
+}
+
+#[test]
+fn party_that_was_suspended_for_3_seconds_uses_none_of_its_keys_again_and_resumes_the_call() {
+    for index in [LISTENER, 1] {
+        let mut line = Line::connect();
+        line.parties[index].is_suspended = true;
+        line.run(3000);
+        let session = &mut line.parties[index].session;
+        let now = get_now(line.time_ms);
+        assert_eq!(session.seal_frame(now, create_frame(Track::Audio, false, 0)), Err(SealError::Paused));
+        session.request_keyframe(now);
+        session.advance(now);
+        // 3 is the tag of a sealed message.
+        assert!(std::iter::from_fn(|| session.poll_signal()).all(|(_, signal)| signal[0] != 3));
+
+        line.parties[index].is_suspended = false;
+        let frame_counts = [LISTENER, 1].map(|index| line.parties[index].count_frames());
+        line.run(1500);
+        for (party, frame_count) in line.parties.iter().zip(frame_counts) {
+            assert!(party.count_frames() > frame_count + 50);
+            assert_eq!((party.get_safety_codes().len(), party.get_end()), (2, None));
+        }
+        assert_eq!(line.parties[LISTENER].count_calls(), 1);
+    }
+}
+
+#[test]
+fn handshake_of_a_suspended_caller_does_not_complete() {
+    let mut line = Line::new();
+    line.add_caller(1, 1);
+    line.run(STEP_MS + DELAY_MS);
+    let reply = line.in_flight.pop_back().unwrap();
+    line.time_ms += 3000;
+    line.deliver(&reply).unwrap();
+    assert_eq!(line.parties[1].session.poll_signal(), None);
+}
+
+#[test]
+fn audio_frames_of_a_variable_rate_have_one_size_that_only_grows() {
+    let mut line = Line::connect();
+    let now = get_now(line.time_ms);
+    let mut measure_ciphertext = |track, payload_length| {
+        let frame = Frame { track, is_keyframe: false, payload: vec![1; payload_length].into() };
+        line.parties[1].session.seal_frame(now, &frame).unwrap();
+        let bundle = line.parties[1].session.finish_bundle().unwrap();
+        line.parties[LISTENER].session.handle_bundle(now, bundle.clone()).unwrap();
+        let event = std::iter::from_fn(|| line.parties[LISTENER].session.poll_event()).last();
+        assert!(matches!(event, Some(CallEvent::Frame(received)) if received.frame == frame));
+        Bundle::decode(&bundle).unwrap().frames[0].ciphertext.len()
+    };
+    let lengths = [3, 160, 0, 41, 127, 128, 161, 3, 320].map(|length| measure_ciphertext(Track::Audio, length));
+    assert_eq!(lengths[..6], [lengths[0]; 6]);
+    assert_eq!(lengths[6..], [lengths[0] + 160; 3]);
+    assert!(measure_ciphertext(Track::Data, 3) < lengths[0]);
 }

@@ -1,0 +1,51 @@
+//! Asks the reporter at the terminal whether to accept a call.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, IsTerminal};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use nix::unistd::{getpgrp, tcgetpgrp};
+use tokio::sync::mpsc;
+
+use crate::failure::failure;
+
+const MAX_UNREAD_ANSWER_COUNT: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum AnswerChoice {
+    /// Let each call ring, and ask at the terminal
+    Ask,
+    /// Connect each call at once
+    Automatic,
+}
+
+impl AnswerChoice {
+    /// Returns `Ask` if a person runs the command in the foreground of a terminal.
+    pub fn detect(is_json: bool) -> Self {
+        let is_foreground = tcgetpgrp(io::stdin()) == Ok(getpgrp());
+        if is_foreground && io::stderr().is_terminal() && !is_json { Self::Ask } else { Self::Automatic }
+    }
+}
+
+/// Returns a channel with `true` for each yes that the reporter types, and `false` for each no. They come from the
+/// controlling terminal, since standard input may carry media.
+pub fn read_answers() -> Result<mpsc::Receiver<bool>> {
+    let terminal =
+        File::open("/dev/tty").map_err(|error| failure!(InvalidInput, "--answer ask needs a terminal: {error}"))?;
+    let (sender, receiver) = mpsc::channel(MAX_UNREAD_ANSWER_COUNT);
+    let forward_answers = move || {
+        let lines = BufReader::new(terminal).split(b'\n').map_while(Result::ok);
+        lines.filter_map(|line| parse_answer(&line)).try_for_each(|answer| sender.blocking_send(answer))
+    };
+    std::thread::Builder::new().name("blindrelay-answer".into()).spawn(forward_answers)?;
+    Ok(receiver)
+}
+
+fn parse_answer(line: &[u8]) -> Option<bool> {
+    match line.trim_ascii().to_ascii_lowercase().as_slice() {
+        b"y" | b"yes" => Some(true),
+        b"n" | b"no" => Some(false),
+        _ => None,
+    }
+}

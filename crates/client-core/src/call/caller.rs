@@ -1,0 +1,71 @@
+//! What only a source does: it follows the reporter's presence, proposes paths and widens its search.
+
+use std::time::Duration;
+
+use blindrelay_e2ee::CallSession;
+use blindrelay_proto::{Delegated, Instant, Now, Pass};
+use blindrelay_session::message::Presence;
+
+use super::CallState;
+use super::paths::{PathSet, get_answer_deadline};
+use crate::relay_connection::{RANKED_POLICY, RelayConnection};
+
+/// A source that has not heard the reporter adds the next relay in rank order after each such interval.
+const WIDENING_INTERVAL: Duration = Duration::from_secs(3);
+/// Each relay learns the source's address, so the search ends at this many.
+const MAX_LINK_COUNT: usize = 6;
+/// The relays look for the reporter at other relays, so its absence counts only after this time.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Caller {
+    /// The relay pass, which carries the reporter's credential.
+    pub pass: Delegated<Pass>,
+    /// When the reporter was last heard, or the source started.
+    last_heard: Instant,
+    /// When a relay last reported the reporter's presence, or no relay served the source.
+    last_present: Instant,
+    link_count: usize,
+}
+
+impl Caller {
+    pub fn new(now: Instant, pass: Delegated<Pass>) -> Self {
+        Self { pass, last_heard: now, last_present: now, link_count: RANKED_POLICY.link_count }
+    }
+
+    /// Returns the state while a relay serves the source and there is no call.
+    pub fn get_dialing_state(&self, now: Instant) -> CallState {
+        if now < self.last_present + ABSENCE_TIMEOUT { CallState::Waiting } else { CallState::ReporterAbsent }
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Now,
+        paths: &mut PathSet,
+        session: &mut CallSession,
+        connection: &mut RelayConnection,
+    ) {
+        let healthy_links = connection.get_healthy_links(now.instant);
+        let is_present = |link| paths.iter().any(|path| path.link == link && path.presence != Presence::Absent);
+        if healthy_links.is_empty() || healthy_links.iter().copied().any(is_present) {
+            self.last_present = now.instant;
+        }
+
+        self.last_heard = self.last_heard.max(session.get_last_heard().unwrap_or_default());
+        let added_count = (now.instant - self.last_heard).div_duration_f64(WIDENING_INTERVAL) as usize;
+        let link_count = (RANKED_POLICY.link_count + added_count).min(MAX_LINK_COUNT);
+        if link_count != self.link_count {
+            self.link_count = link_count;
+            connection.selector.set_link_count(link_count);
+        }
+
+        // A transit path ends at a relay that the source cannot name, and a standby there would replace its bridge.
+        let current_path = paths.get_current().filter(|path| path.presence == Presence::Direct && session.has_call());
+        let Some(current_link) = current_path.map(|path| path.link) else { return };
+        for path in paths.iter_mut().filter(|path| path.link != current_link && healthy_links.contains(&path.link)) {
+            if path.presence == Presence::Direct && !path.is_bridged && path.answer_deadline <= now.instant {
+                path.answer_deadline = get_answer_deadline(now.instant, path.link, connection);
+                session.propose_path(now, path.route.clone(), path.create_proposal(false));
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What a call party reports.
+
+use std::net::SocketAddr;
+
+use blindrelay_e2ee::{self as e2ee, CallId, ReceivedFrame, SafetyCode};
+use blindrelay_proto::{InviteId, TrustError};
+
+/// Why a call has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum CallEnd {
+    /// The application stopped the node.
+    #[error("the call was stopped")]
+    Stopped,
+    /// The end-to-end session ended.
+    #[error(transparent)]
+    Session(e2ee::CallEnd),
+    /// The party's own check of its invite or credential has failed.
+    #[error("access was refused: {0}")]
+    Refused(TrustError),
+    /// The network interface to which the party was bound is gone.
+    #[error("the network interface to which the call is bound is down or was removed")]
+    InterfaceLost,
+}
+
+/// What a call party is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum CallState {
+    /// The party has started, and no relay has admitted it yet.
+    Connecting,
+    /// No relay serves the party. It keeps trying.
+    NoRelay,
+    /// A relay serves the party: a reporter is listening, or a source is dialing.
+    Waiting,
+    /// The relays that a source reaches report that the reporter is not listening. It keeps dialing.
+    ReporterAbsent,
+    /// The parties have authenticated each other, and the reporter has yet to accept the call. No media flows.
+    Ringing {
+        /// The invite that the source used.
+        invite: InviteId,
+        /// As in `Connected`.
+        safety_code: SafetyCode,
+    },
+    /// Frames flow in both directions.
+    Connected {
+        /// The invite that the source used.
+        invite: InviteId,
+        /// Both parties see the same code unless someone is in the middle. It changes with every handshake.
+        safety_code: SafetyCode,
+    },
+    /// The other party has been silent.
+    Reconnecting,
+    /// The call is over. A reporter then returns to `Waiting`, unless the node was stopped or refused.
+    Ended(CallEnd),
+}
+
+/// What a call party reports.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub enum CallEvent {
+    /// The state has changed.
+    State(CallState),
+    /// A reporter has a new call. All events up to the next `Ended` state belong to it.
+    Incoming {
+        /// Names the call.
+        call: CallId,
+        /// The invite that the source used.
+        invite: InviteId,
+    },
+    /// A source has dialed while the reporter was in another call.
+    BusyCaller {
+        /// The invite that the source used.
+        invite: InviteId,
+    },
+    /// The other party's next frame, authentic and in order.
+    Frame(ReceivedFrame),
+    /// Frames before the next one, or before the end of the call, are missing.
+    Gap {
+        /// How many, over all tracks.
+        frame_count: u64,
+    },
+    /// The call has ended or has new keys, and the last frames that were sent before may not have arrived.
+    Unconfirmed {
+        /// How many, over all tracks.
+        frame_count: u64,
+    },
+    /// The other party needs a keyframe.
+    KeyframeRequested,
+    /// The media rate to send: what the path to the other party carries, or less during and after shared congestion.
+    Bitrate {
+        /// The estimate, after headers and repair.
+        bits_per_second: u64,
+    },
+    /// The call now passes through another relay.
+    RelayChanged {
+        /// The relay's address.
+        address: SocketAddr,
+    },
+}

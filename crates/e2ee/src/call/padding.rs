@@ -1,0 +1,40 @@
+//! Gives a call's audio frames one size, since the sizes of a variable-rate codec reveal speech.
+
+use blindrelay_proto::Track;
+use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
+
+use crate::frame::OutgoingFrame;
+
+/// 20 ms at 64 kbit/s, which is twice the usual mean rate of Opus speech.
+const DEFAULT_PAYLOAD_LENGTH: usize = 160;
+/// The most bytes that a plaintext needs besides its payload and codec parameters.
+const FRAMING_LENGTH: usize = 16;
+
+pub struct AudioPadding {
+    /// It doubles until the longest frame so far fits, and never shrinks.
+    payload_length: usize,
+}
+
+impl Default for AudioPadding {
+    fn default() -> Self {
+        Self::new(DEFAULT_PAYLOAD_LENGTH)
+    }
+}
+
+impl AudioPadding {
+    pub fn new(payload_length: usize) -> Self {
+        Self { payload_length: payload_length.clamp(1, MAX_FRAME_LENGTH) }
+    }
+
+    pub fn pad_frame(&mut self, frame: &mut OutgoingFrame) {
+        let length = frame.frame.payload.len() + frame.description.codec_parameters.len();
+        if frame.frame.track != Track::Audio || length > MAX_FRAME_LENGTH {
+            return;
+        }
+        while self.payload_length < length {
+            self.payload_length *= 2;
+        }
+        let padded_length = (self.payload_length + FRAMING_LENGTH).min(MAX_FRAME_LENGTH);
+        frame.padded_length = frame.padded_length.max(padded_length);
+    }
+}

@@ -1,0 +1,284 @@
+//! The current call of either party: its messages, its frames and its end.
+
+use std::time::Duration;
+
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Bundle, Instant, InviteId, Route};
+
+use super::CallEvent;
+use super::handshake::CallerToken;
+use super::session::{Context, RETRY_INTERVAL, Session};
+use super::signal::{Answer, Body, CallEnd, EndStage, Message};
+use crate::frame::{BundleError, ReceivedFrame};
+use crate::opener::OpenError;
+use crate::output::SignalError;
+
+/// A listener ends a call after this much silence. A call that has ended is remembered for as long.
+pub const CALLER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A hang-up waits this long for the last frames of both directions. A frame is stale soon afterwards.
+const CLOSING_TIMEOUT: Duration = Duration::from_millis(1800);
+
+/// A hang-up in progress.
+struct Closing {
+    deadline: Instant,
+    next_send: Instant,
+    stage: EndStage,
+    is_peer_drained: bool,
+}
+
+struct Call {
+    session: Session,
+    token: CallerToken,
+    /// How many frames the peer sealed in all, once it has sealed its last.
+    peer_sent_count: Option<u64>,
+    closing: Option<Closing>,
+}
+
+/// Holds at most one call, and repeats the end of the previous one to a peer that missed it.
+#[derive(Default)]
+pub struct CallSlot {
+    call: Option<Call>,
+    ended: Option<(Call, CallEnd)>,
+    session_count: u64,
+    has_ended: bool,
+}
+
+impl CallSlot {
+    pub fn get_session(&self) -> Option<&Session> {
+        self.call.as_ref().map(|call| &call.session)
+    }
+
+    pub fn get_session_mut(&mut self) -> Option<&mut Session> {
+        self.call.as_mut().map(|call| &mut call.session)
+    }
+
+    pub fn get_last_heard(&self) -> Option<Instant> {
+        self.get_session().map(|session| session.last_heard)
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.call.as_ref().is_some_and(|call| call.closing.is_some())
+    }
+
+    /// Returns whether any call, or attempt to connect, has ended.
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    pub fn is_current_caller(&self, invite: InviteId, token: &CallerToken) -> bool {
+        self.call.as_ref().is_some_and(|call| call.session.invite == invite && call.token == *token)
+    }
+
+    /// Returns why the previous call ended, if `token` belongs to its caller.
+    pub fn find_end_reason(&self, token: &CallerToken) -> Option<CallEnd> {
+        self.ended.as_ref().filter(|(call, _)| call.token == *token).map(|(_, reason)| *reason)
+    }
+
+    /// Starts a call with the confirmed `session`, or continues the current call with it.
+    pub fn set_session(&mut self, now: Instant, mut session: Session, token: CallerToken, context: &mut Context) {
+        if let Some(previous) = &self.call {
+            previous.report_missing_frames(context);
+        }
+        self.session_count += 1;
+        session.opener.set_incarnation_number(self.session_count);
+        session.last_heard = now;
+        report_answer(&session, context);
+        self.call = Some(Call { session, token, peer_sent_count: None, closing: None });
+    }
+
+    /// Connects a ringing call.
+    pub fn accept_call(&mut self, context: &mut Context) {
+        let ringing_call = self.call.as_mut().filter(|call| call.session.answer == Answer::Ringing);
+        if let Some(call) = ringing_call.filter(|call| call.closing.is_none()) {
+            call.session.answer = Answer::Accepted;
+            report_answer(&call.session, context);
+        }
+    }
+
+    pub fn send_challenge(&mut self, now: Instant, context: &mut Context) {
+        if let Some(session) = self.get_session_mut() {
+            session.send_challenge(now, context);
+        }
+    }
+
+    /// Processes a message of the current or the previous call. Returns whether it belongs to either.
+    pub fn handle_sealed(&mut self, now: Instant, route: &Route, sealed: &[u8], context: &mut Context) -> bool {
+        if let Some(Ok((message, is_fresh))) = self.get_session_mut().map(|session| session.open_message(now, sealed)) {
+            self.handle_message(now, route.clone(), message, is_fresh, context);
+            return true;
+        }
+        let Some((Call { session, .. }, reason)) = &mut self.ended else { return false };
+        let Ok((message, _)) = session.open_message(now, sealed) else { return false };
+        if !matches!(message.body, Body::End { stage: EndStage::Closed, .. }) {
+            session.route = route.clone();
+            session.send_close(now, *reason, context);
+        }
+        true
+    }
+
+    /// Acts on an authentic message of the current call.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        route: Route,
+        message: Message,
+        is_fresh: bool,
+        context: &mut Context,
+    ) {
+        if message.answer == Answer::Accepted && self.get_session().is_some_and(Session::is_caller) {
+            self.accept_call(context);
+        }
+        let Some(call) = &mut self.call else { return };
+        let session = &mut call.session;
+        session.handle_peer_generation(message.generation);
+        match message.body {
+            Body::Challenge => {
+                let response = Body::Response { challenge_timestamp_ms: message.timestamp_ms };
+                session.send_on_route(now, route, response, context);
+            }
+            Body::End { reason, sent_count, stage } => {
+                call.peer_sent_count = Some(sent_count);
+                if stage == EndStage::Closed {
+                    return self.finish_call(reason, context);
+                }
+                call.start_closing(now).is_peer_drained |= stage == EndStage::Drained;
+                self.advance_closing(now, context);
+            }
+            _ if !is_fresh => context.output.counters.increment(SignalError::Stale),
+            Body::KeyframeRequest => context.output.push_event(CallEvent::KeyframeRequested),
+            Body::Renewal { generation, key } => session.handle_renewal(now, generation, &key, context),
+            Body::Path(proposal) => context.output.push_event(CallEvent::PathProposed { route, proposal }),
+            Body::Response { .. } | Body::KeepAlive => {}
+        }
+    }
+
+    /// Releases the authentic frames of `bundle`. Only they move any state, because its header is unsigned.
+    pub fn handle_bundle(
+        &mut self,
+        now: Instant,
+        bundle: &Bundle<'_>,
+        context: &mut Context,
+    ) -> Result<(), BundleError> {
+        let mut result = Ok(());
+        for (header, ciphertext) in bundle.frames() {
+            let session = (self.get_session_mut())
+                .filter(|session| session.get_incarnation() == bundle.incarnation && session.can_receive_frames(now))
+                .ok_or(BundleError::UnknownIncarnation)?;
+            match session.opener.open_frame(now, header, ciphertext) {
+                Ok(frame) => self.release_frame(now, frame, context),
+                Err(error) => {
+                    context.output.counters.increment(error);
+                    match error {
+                        OpenError::Duplicate | OpenError::Malformed => {}
+                        OpenError::Stale => result = Err(BundleError::Stale),
+                        OpenError::Unauthentic | OpenError::WithoutKey { .. } => return Err(BundleError::BadSignature),
+                    }
+                }
+            }
+        }
+        self.advance_closing(now, context);
+        result
+    }
+
+    /// Reports an accepted `frame` of the current call, and the gap before it.
+    pub fn release_frame(&mut self, now: Instant, mut frame: ReceivedFrame, context: &mut Context) {
+        // A listener seals frames only after it has accepted the call.
+        self.accept_call(context);
+        frame.position.incarnation.number = self.session_count;
+        let Some(session) = self.get_session_mut() else { return };
+        if let frame_count @ 1.. = session.record_received_frame(now, &frame) {
+            context.output.push_event(CallEvent::Gap { frame_count });
+        }
+        context.output.push_event(CallEvent::Frame(frame));
+    }
+
+    /// Stops sealing, and ends the call once both parties have the other's last frame.
+    pub fn hang_up(&mut self, now: Instant, context: &mut Context) {
+        if let Some(call) = &mut self.call {
+            call.start_closing(now);
+            self.advance_closing(now, context);
+        }
+    }
+
+    fn advance_closing(&mut self, now: Instant, context: &mut Context) {
+        let Some(Call { session, peer_sent_count, closing: Some(closing), .. }) = &mut self.call else { return };
+        let is_drained = peer_sent_count.is_some_and(|sent_count| session.received_count >= sent_count);
+        if (is_drained && closing.is_peer_drained) || now >= closing.deadline {
+            return self.end_call(now, CallEnd::HungUp, context);
+        }
+        let stage = if is_drained { EndStage::Drained } else { EndStage::Draining };
+        if stage != closing.stage || now >= closing.next_send {
+            closing.stage = stage;
+            closing.next_send = now + RETRY_INTERVAL;
+            session.send(now, Body::End { reason: CallEnd::HungUp, sent_count: session.sent_count, stage }, context);
+        }
+    }
+
+    /// Ends the call at once, or the attempt to connect, and tells the peer.
+    pub fn end_call(&mut self, now: Instant, reason: CallEnd, context: &mut Context) {
+        // A caller that returns after a timeout starts a new call.
+        if let Some(session) = self.get_session_mut().filter(|_| reason != CallEnd::TimedOut) {
+            session.send_close(now, reason, context);
+        }
+        self.finish_call(reason, context);
+    }
+
+    fn finish_call(&mut self, reason: CallEnd, context: &mut Context) {
+        if let Some(call) = self.call.take() {
+            call.report_missing_frames(context);
+            self.ended = (reason != CallEnd::TimedOut).then_some((call, reason));
+        }
+        self.has_ended = true;
+        context.output.push_event(CallEvent::Ended(reason));
+    }
+
+    fn get_erase_time(&self) -> Option<Instant> {
+        self.ended.as_ref().map(|(call, _)| call.session.last_heard + CALLER_TIMEOUT)
+    }
+
+    pub fn advance(&mut self, now: Instant, context: &mut Context) {
+        if self.get_erase_time().is_some_and(|erase_time| erase_time <= now) {
+            self.ended = None;
+        }
+        self.advance_closing(now, context);
+        if let Some(session) = self.get_session_mut() {
+            session.advance(now, context);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let closing = self.call.as_ref().and_then(|call| call.closing.as_ref());
+        let closing_time = closing.map(|closing| closing.deadline.min(closing.next_send));
+        find_earliest([closing_time, self.get_erase_time(), self.get_session().and_then(Session::poll_timeout)])
+    }
+}
+
+impl Call {
+    fn start_closing(&mut self, now: Instant) -> &mut Closing {
+        let deadline = now + CLOSING_TIMEOUT;
+        self.closing.get_or_insert(Closing {
+            deadline,
+            next_send: now,
+            stage: EndStage::Draining,
+            is_peer_drained: false,
+        })
+    }
+
+    /// Reports the last frames of either direction that did not arrive, or are not known to have.
+    fn report_missing_frames(&self, context: &mut Context) {
+        if let frame_count @ 1.. = self.peer_sent_count.unwrap_or(0).saturating_sub(self.session.received_count) {
+            context.output.push_event(CallEvent::Gap { frame_count });
+        }
+        if let frame_count @ 1.. = self.session.sent_count.saturating_sub(self.session.confirmed_count) {
+            context.output.push_event(CallEvent::Unconfirmed { frame_count });
+        }
+    }
+}
+
+fn report_answer(session: &Session, context: &mut Context) {
+    let Session { invite, safety_code, .. } = *session;
+    context.output.push_event(match session.answer {
+        Answer::Accepted => CallEvent::Connected { invite, safety_code },
+        Answer::Ringing | Answer::Busy => CallEvent::Ringing { invite, safety_code },
+    });
+}
