@@ -7,7 +7,7 @@ use std::sync::Arc;
 use blindrelay_proto::bundle::FrameHeader;
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::key_update::NodeName;
-use blindrelay_proto::{Instant, KeyUpdate, StreamHeader, StreamId};
+use blindrelay_proto::{Instant, KeyUpdate, Signature, StreamHeader, StreamId, VerifyingKey};
 use blindrelay_sframe::{Header, KeyMaterial, OpeningKey, SealingKey};
 
 pub use crate::epoch::{Epoch, split_key_id};
@@ -31,6 +31,15 @@ pub trait KeyLog: Send + Sync {
 
     /// Reports a sealed signal.
     fn log_signal_seal(&self, _key_fingerprint: Fingerprint, _nonce: [u8; 12]) {}
+}
+
+/// The kind of signed bytes, their stream, and the key that signed them.
+pub type SignatureSubject = (&'static str, StreamId, VerifyingKey);
+
+/// Lets the viewers of a load generator verify each signature once. A wrong implementation admits forgeries.
+pub trait SignatureCache: Send + Sync {
+    /// Returns the result of `verify`, which may be skipped if it has succeeded for the same other arguments.
+    fn verify(&self, subject: SignatureSubject, signature: Signature, bytes: &[u8], verify: &dyn Fn() -> bool) -> bool;
 }
 
 /// The stream and incarnation number that authenticate a frame as part of its metadata.

@@ -24,7 +24,7 @@ mod wrap;
 pub use audit::KeyLog;
 pub use broadcast::{
     Announcement, BroadcastReceiver, BroadcastSender, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult, ReceiverEvent,
-    Refusal, SenderEvent, SenderStats, SignatureCache, SliceError, split_hello,
+    Refusal, SenderEvent, SenderStats, SliceError, split_hello,
 };
 pub use call::{
     AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, PathProposal, STREAMING_INTERVAL,

@@ -29,7 +29,10 @@ struct DefectTable {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Defect {
+    #[serde(default)]
     violations: Vec<String>,
+    /// For code that the simulator does not run: a package, and the name of its unit test that must fail.
+    unit_test: Option<(String, String)>,
     file: PathBuf,
     original: String,
     defective: String,
@@ -98,6 +101,16 @@ fn list_violations(binary: &Path, scenario_path: &Path, active_defect: &str) -> 
     violations
 }
 
+/// Returns whether the unit test `name` of `package` passes in the workspace `directory` with `active_defect`.
+fn run_unit_test(directory: &Path, (package, name): &(String, String), active_defect: &str) -> bool {
+    let mut command = Command::new(env!("CARGO"));
+    command.args(["test", "--offline", "--lib", "--target-dir", "target", "--package", package, name]);
+    let output = command.env(SELECTOR_VARIABLE, active_defect).current_dir(directory).output().unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(stdout.contains("running 1 test"), "{command:?}: {stdout}{}", String::from_utf8_lossy(&output.stderr));
+    output.status.success()
+}
+
 #[test]
 fn every_check_has_a_defect_that_applies_to_the_source() {
     let table = load_table();
@@ -119,6 +132,10 @@ fn the_checker_catches_every_defect() {
 
     let (binary, scenario_directory) = (directory.join("target/debug/blindrelay"), tempfile::tempdir().unwrap());
     let find_problem = |(name, defect): (&String, &Defect)| {
+        if let Some(test) = &defect.unit_test {
+            let [control, found] = ["", name].map(|active_defect| run_unit_test(&directory, test, active_defect));
+            return (!control || found).then(|| format!("{name}: {test:?} passed: {found}, and without it: {control}"));
+        }
         let scenario_path = scenario_directory.path().join(name).with_extension("toml");
         fs::write(&scenario_path, format!("{}{}", table.base_scenario, defect.events)).unwrap();
         let [control, found] = ["", name].map(|active_defect| list_violations(&binary, &scenario_path, active_defect));

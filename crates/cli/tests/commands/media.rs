@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use blindrelay_net::process::Signal;
 
-use crate::support::{Cluster, Port, Process, wait_until};
+use crate::support::{BINARY, Cluster, Port, Process, wait_until};
 
 /// Returns 40 frames of all four kinds and of lengths from 0 to 39,000 bytes, with their prefixes.
 fn create_frames(seed: u8) -> Vec<u8> {
@@ -183,4 +183,33 @@ fn mpeg_ts_decodes_after_15_percent_loss_on_both_client_links() {
         decoder.get_stderr(),
         viewer.get_stderr()
     );
+}
+
+#[test]
+fn killed_and_restarted_viewer_outputs_no_frame_again() {
+    let cluster = Cluster::start(1, 1);
+    let mut publisher = cluster.start_publisher("--input -");
+    // A joiner starts at the keyframe, which the relay still holds when the second run starts.
+    let create_frame = |kind: u8, index: u8| [kind, 0, 0, 1, index];
+    let mut first_run = cluster.start_viewer("ada", "--output -");
+    wait_for_playback(&first_run, || publisher.write_stdin(&[0; 4]));
+    let early_frames = [create_frame(3, 1), create_frame(2, 2)].concat();
+    publisher.write_stdin(&early_frames);
+    wait_for_stdout(&first_run, &early_frames);
+    first_run.send_signal(Signal::Kill);
+    first_run.wait_for_exit();
+
+    let second_run = cluster.spawn_process("watch ada.ticket --output -");
+    wait_for_playback(&second_run, || publisher.write_stdin(&create_frame(1, 3)));
+    wait_for_stdout(&second_run, &create_frame(1, 3));
+    assert!(second_run.get_stdout().chunks_exact(5).all(|frame| frame == create_frame(1, 3)));
+}
+
+#[test]
+fn viewer_plays_where_it_cannot_save_its_position() {
+    let cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("");
+    cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
+    let mut command = cluster.create_command(BINARY, "watch ada.ticket --json");
+    Process::spawn(command.env("XDG_RUNTIME_DIR", "absent").env("TMPDIR", "absent")).wait_for_frames();
 }

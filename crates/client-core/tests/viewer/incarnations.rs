@@ -124,3 +124,25 @@ fn viewer_resumes_the_adopted_incarnation_after_the_revocation_of_an_announced_o
     network.send_manifest(1, vec![announced_key]);
     assert!(!network.frame_counters.is_empty());
 }
+
+#[test]
+fn change_of_publisher_is_a_gap_unless_the_previous_one_signed_its_end() {
+    for (has_ended, expected_gap_sizes) in [(false, vec![0]), (true, vec![])] {
+        let mut network = Network::start();
+        network.has_roster = true;
+        network.run_for(1);
+        let bundle = network.seal_bundle();
+        network.relays.iter_mut().for_each(|relay| relay.bundles.push_back(bundle.clone()));
+        if has_ended {
+            network.sender.end_broadcast();
+        }
+        network.run_for_ms(300);
+        network.restart_publisher(2);
+        // The relays' caches continue the sequence numbers of the previous incarnation.
+        (0..100).for_each(|_| drop(network.sender.finish_bundle(network.now)));
+        network.has_frames = true;
+        network.run_for(1);
+        assert_eq!(network.frame_counters[..3], [0, 0, 1]);
+        assert_eq!(network.gap_sizes, expected_gap_sizes);
+    }
+}

@@ -58,6 +58,8 @@ pub struct Network {
     pub accepted_link_count: usize,
     /// The counter of each accepted frame.
     pub frame_counters: Vec<u64>,
+    /// The `frame_count` of each `Gap` event.
+    pub gap_sizes: Vec<u64>,
     /// The start of the newest subscription.
     pub last_start: Option<Start>,
 }
@@ -108,6 +110,7 @@ impl Network {
             used_relays: Vec::new(),
             accepted_link_count: 0,
             frame_counters: Vec::new(),
+            gap_sizes: Vec::new(),
             last_start: None,
         };
         network.run_for(1);
@@ -224,6 +227,7 @@ impl Network {
         while let Some(event) = self.viewer.poll_event() {
             match event {
                 ViewerEvent::RelayChanged { address } => self.used_relays.push(find_relay(address)),
+                ViewerEvent::Gap { frame_count } => self.gap_sizes.push(frame_count),
                 ViewerEvent::Frame(frame) => self.frame_counters.push(frame.position.counter),
                 _ => {}
             }

@@ -2,12 +2,17 @@
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use blindrelay_proto::Counters;
 use tokio::sync::Notify;
 
-/// The most unread events. This holds the burst of cached frames that follows a join.
+/// The most unread events, unless they are part of a burst.
 pub const MAX_EVENT_COUNT: usize = 1024;
+/// Events younger than this belong to a burst, which even a fast reader needs some time for.
+const BURST_DURATION: Duration = Duration::from_secs(2);
+/// The most unread events of a burst.
+const MAX_BURST_EVENT_COUNT: usize = 65_536;
 /// The most payload bytes in unread events.
 pub const MAX_QUEUED_LENGTH: usize = 16 << 20;
 
@@ -30,15 +35,19 @@ pub trait QueuedEvent: Send + Sized + 'static {
 }
 
 /// Implements [`QueuedEvent`] for an enum with the variants `Frame(ReceivedFrame)` and `Gap { frame_count }`.
+/// Further arguments name other variants that report missing frames.
 macro_rules! implement_media_event {
-    ($event:ty) => {
+    ($event:ty $(, $other_gap:ident)*) => {
         impl $crate::sdk::driver::QueuedEvent for $event {
             fn get_frame_length(&self) -> Option<usize> {
                 if let Self::Frame(received) = self { Some(received.frame.payload.len()) } else { None }
             }
 
             fn get_gap_size(&self) -> Option<u64> {
-                if let Self::Gap { frame_count } = self { Some(*frame_count) } else { None }
+                match self {
+                    Self::Gap { frame_count } $(| Self::$other_gap { frame_count })* => Some(*frame_count),
+                    _ => None,
+                }
             }
 
             fn create_gap(frame_count: u64) -> Option<Self> {
@@ -50,7 +59,8 @@ macro_rules! implement_media_event {
 pub(super) use implement_media_event;
 
 struct State<E> {
-    events: VecDeque<E>,
+    /// Each with the time of its arrival.
+    events: VecDeque<(Instant, E)>,
     queued_length: usize,
     /// Missing frames that are not yet reported. They all precede every queued frame.
     gap_size: u64,
@@ -79,13 +89,23 @@ fn is_media(event: &impl QueuedEvent) -> bool {
 
 impl<E: QueuedEvent> State<E> {
     fn remove_event(&mut self, index: usize) -> Option<E> {
-        let event = self.events.remove(index)?;
+        let (_, event) = self.events.remove(index)?;
         self.queued_length -= event.get_frame_length().unwrap_or(0);
         Some(event)
     }
 
+    fn is_over_limit(&self, now: Instant) -> bool {
+        let has_old_event = self.events.front().is_some_and(|(arrival, _)| now - *arrival > BURST_DURATION);
+        (has_old_event && self.events.len() > MAX_EVENT_COUNT)
+            || self.events.len() > MAX_BURST_EVENT_COUNT
+            || self.queued_length > MAX_QUEUED_LENGTH
+    }
+
     fn evict_event(&mut self) {
-        let Some(event) = self.remove_event(self.events.iter().position(is_media).unwrap_or(0)) else { return };
+        let Some(event) = self.remove_event(self.events.iter().position(|(_, event)| is_media(event)).unwrap_or(0))
+        else {
+            return;
+        };
         if let Some(frame_count) = event.get_gap_size() {
             self.gap_size = self.gap_size.saturating_add(frame_count);
         } else if event.get_frame_length().is_some() {
@@ -98,7 +118,7 @@ impl<E: QueuedEvent> State<E> {
 
     fn take_event(&mut self) -> Option<E> {
         // The gap precedes the next frame, or else the last event, which may announce the end.
-        if self.gap_size > 0 && (self.events.len() <= 1 || is_media(&self.events[0])) {
+        if self.gap_size > 0 && (self.events.len() <= 1 || is_media(&self.events[0].1)) {
             return E::create_gap(std::mem::take(&mut self.gap_size)).or_else(|| self.remove_event(0));
         }
         self.remove_event(0)
@@ -107,10 +127,14 @@ impl<E: QueuedEvent> State<E> {
 
 impl<E: QueuedEvent> EventQueue<E> {
     pub fn push(&self, event: E) {
+        self.push_at(Instant::now(), event);
+    }
+
+    fn push_at(&self, now: Instant, event: E) {
         let mut state = self.lock_state();
         state.queued_length += event.get_frame_length().unwrap_or(0);
-        state.events.push_back(event);
-        while state.events.len() > MAX_EVENT_COUNT || state.queued_length > MAX_QUEUED_LENGTH {
+        state.events.push_back((now, event));
+        while state.is_over_limit(now) {
             state.evict_event();
         }
         drop(state);
@@ -172,10 +196,17 @@ mod tests {
         }
     }
 
-    /// Pushes all of `events` before reading any.
+    /// Pushes all of `events`, 10 ms apart, before reading any.
     async fn pass_events(events: impl IntoIterator<Item = Event>) -> (Vec<Event>, Counters) {
-        let queue = EventQueue::default();
-        events.into_iter().for_each(|event| queue.push(event));
+        pass_events_at_interval(events, Duration::from_millis(10)).await
+    }
+
+    async fn pass_events_at_interval(
+        events: impl IntoIterator<Item = Event>,
+        interval: Duration,
+    ) -> (Vec<Event>, Counters) {
+        let (queue, start) = (EventQueue::default(), Instant::now());
+        (0..).zip(events).for_each(|(index, event)| queue.push_at(start + interval * index, event));
         queue.close();
         let mut received = Vec::new();
         while let Some(event) = queue.pop().await {
@@ -191,6 +222,30 @@ mod tests {
         assert_eq!(received[..4], [Event::State(0), Event::State(1), Event::Gap(10), Event::Frame(3)]);
         assert_eq!(received.last(), Some(&Event::Frame(MAX_EVENT_COUNT)));
         assert_eq!(counters.get("slow_consumer_frame_dropped"), 3);
+    }
+
+    #[tokio::test]
+    async fn events_keep_their_order_at_every_queue_length() {
+        // Frames of very different lengths stand for keyframes and audio.
+        let create_event = |index: usize| match index % 7 {
+            0 => Event::Frame(20_000 + index),
+            3 => Event::State(index),
+            5 => Event::Gap(index as u64),
+            _ => Event::Frame(index % 100),
+        };
+        for event_count in [2, 63, 64, 65, 500, MAX_EVENT_COUNT] {
+            let (received, _) = pass_events((0..event_count).map(create_event)).await;
+            assert_eq!(received, (0..event_count).map(create_event).collect::<Vec<_>>());
+        }
+    }
+
+    #[tokio::test]
+    async fn burst_is_kept_whole_up_to_its_limit() {
+        for (frame_count, expected_drop_count) in [(3000, 0), (MAX_BURST_EVENT_COUNT + 5, 5)] {
+            let frames = (0..frame_count).map(|_| Event::Frame(10));
+            let (_, counters) = pass_events_at_interval(frames, Duration::ZERO).await;
+            assert_eq!(counters.get("slow_consumer_frame_dropped"), expected_drop_count);
+        }
     }
 
     #[tokio::test]

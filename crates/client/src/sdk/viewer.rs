@@ -22,7 +22,7 @@ impl Viewer {
 
     /// Returns the next event, or `None` after the last. It is cancel safe.
     ///
-    /// If the application falls 1,024 events or 16 MiB behind, [`ViewerEvent::Gap`] replaces the oldest frames.
+    /// If the application falls 16 MiB behind, or both 1,024 events and 2 s, [`ViewerEvent::Gap`] replaces the oldest frames.
     pub async fn next_event(&self) -> Option<ViewerEvent> {
         self.0.next_event().await
     }
@@ -43,7 +43,7 @@ impl Viewer {
     }
 }
 
-implement_media_event!(ViewerEvent);
+implement_media_event!(ViewerEvent, VideoGap);
 
 impl Driven for ViewerNode {
     type Event = ViewerEvent;

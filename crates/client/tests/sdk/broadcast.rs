@@ -123,3 +123,20 @@ async fn publisher_refuses_frames_without_the_roster() {
     wait_for_event!(publisher, PublisherEvent::State(PublisherState::Paused));
     assert!(matches!(publisher.send_frame(build_frame(1)).await, Err(Error::Seal(SealError::Paused))));
 }
+
+#[tokio::test]
+async fn viewer_learns_the_end_of_a_broadcast_and_resumes_with_the_next_publisher() {
+    let cluster = Cluster::start();
+    let viewer = Viewer::start(cluster.issue_ticket(), &get_loopback_options()).unwrap();
+    for _ in 0..2 {
+        let publisher = start_publisher(&cluster).await;
+        run_while_sending(async |frame| publisher.send_frame(frame).await, FRAME_INTERVAL, receive_frames(&viewer, 5))
+            .await;
+        let status = publisher.get_status().await.unwrap();
+        assert_eq!((status.state, status.audience.admission_count), (PublisherState::Live, 1));
+        assert!(status.input.frame_count >= 5 && status.sent_byte_count > status.input.byte_count / 2);
+        assert!(status.uplink.is_some() && status.roster_view_age.is_some());
+        publisher.close().await;
+        wait_for_event!(viewer, ViewerEvent::State(ViewerState::BroadcastEnded));
+    }
+}

@@ -11,7 +11,6 @@ mod schedule;
 mod sender;
 mod sessions;
 mod signal;
-mod signature_cache;
 mod subscription;
 mod tree;
 
@@ -20,5 +19,4 @@ pub use path::SliceError;
 pub use receiver::{Announcement, BroadcastReceiver, ReceiverEvent};
 pub use sender::{BroadcastSender, SenderEvent, SenderStats};
 pub use signal::{Refusal, split_hello};
-pub use signature_cache::SignatureCache;
 pub use subscription::FRESHNESS_WINDOW;

@@ -6,8 +6,7 @@ use blindrelay_proto::key_update::{KeySlice, MAX_TREE_HEIGHT, NodeName};
 use blindrelay_proto::{KeyCursor, VerifyingKey, codec};
 
 use super::signal::{COMMITMENT_CONTEXT, encode_commitment};
-use super::signature_cache::SignatureCache;
-use crate::audit::{Auditor, SecretName};
+use crate::audit::{Auditor, SecretName, SignatureCache};
 use crate::epoch::Epoch;
 use crate::opener::FrameOpener;
 use crate::wrap::{SecretKey, unwrap_key};
@@ -64,7 +63,7 @@ impl KeyPath {
     pub fn handle_slice(
         &mut self,
         slice: &KeySlice<'_>,
-        cache: Option<&SignatureCache>,
+        cache: Option<&dyn SignatureCache>,
         opener: &mut FrameOpener,
     ) -> Result<(), SliceError> {
         let generation = slice.cursor.next_generation;
@@ -96,7 +95,7 @@ impl KeyPath {
     pub fn apply_slice(
         &mut self,
         slice: &KeySlice<'_>,
-        cache: Option<&SignatureCache>,
+        cache: Option<&dyn SignatureCache>,
         auditor: &Auditor,
     ) -> Result<Epoch, SliceError> {
         let ([wrapped_secret, node_wraps @ ..], []) = slice.wraps.as_chunks() else {
@@ -114,7 +113,7 @@ impl KeyPath {
         let message = encode_commitment(auditor.scope, generation, &secret);
         let verify = || self.signing_key.verify(COMMITMENT_CONTEXT, &[&message], &slice.commitment);
         let subject = (COMMITMENT_CONTEXT, auditor.scope.stream, self.signing_key);
-        if !SignatureCache::verify(cache, subject, slice.commitment, &message, verify) {
+        if !cache.map_or_else(verify, |cache| cache.verify(subject, slice.commitment, &message, &verify)) {
             return Err(SliceError::Unauthentic);
         }
         for height in base_height as u8 + 1..=slice.height {

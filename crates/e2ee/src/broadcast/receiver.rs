@@ -12,9 +12,8 @@ use bytes::Bytes;
 use super::backlog::decode_in_counter_order;
 use super::path::{SliceError, decode_slice};
 use super::signal::{Refusal, ViewerMessage};
-use super::signature_cache::SignatureCache;
 use super::subscription::{Context, FRESHNESS_WINDOW, Subscription};
-use crate::audit::KeyLog;
+use crate::audit::{KeyLog, SignatureCache};
 use crate::frame::{BundleError, Position, ReceivedFrame};
 use crate::gap_counter::Gap;
 use crate::output::{Output, SignalError, decode_signal};
@@ -103,7 +102,7 @@ impl BroadcastReceiver {
     }
 
     /// Shares the results of signature checks with the other users of `cache`.
-    pub fn set_signature_cache(&mut self, cache: SignatureCache) {
+    pub fn set_signature_cache(&mut self, cache: Arc<dyn SignatureCache>) {
         self.context.signature_cache = Some(cache);
     }
 

@@ -21,9 +21,8 @@ use super::signal::{
     Grant, JoinRequest, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal,
     derive_leaf_key, encode_prologue,
 };
-use super::signature_cache::SignatureCache;
 use crate::anchor::Anchor;
-use crate::audit::{Auditor, KeyLog, Scope};
+use crate::audit::{Auditor, KeyLog, Scope, SignatureCache};
 use crate::channel::SignalChannel;
 use crate::epoch::Epoch;
 use crate::frame::{BundleError, Position};
@@ -54,7 +53,7 @@ pub struct Context {
     /// The last frame that an earlier run accepted, while frames up to it can still be fresh.
     pub initial_position: Option<Position>,
     pub entropy: Entropy,
-    pub signature_cache: Option<SignatureCache>,
+    pub signature_cache: Option<Arc<dyn SignatureCache>>,
     pub key_log: Option<Arc<dyn KeyLog>>,
     pub output: Output<ReceiverEvent>,
 }
@@ -246,7 +245,7 @@ impl Subscription {
     ) -> Result<(), SliceError> {
         let Some(Membership { path, opener, .. }) = &mut self.membership else { return Ok(()) };
         let previous_cursor = path.cursor;
-        let result = path.handle_slice(slice, context.signature_cache.as_ref(), opener);
+        let result = path.handle_slice(slice, context.signature_cache.as_deref(), opener);
         let has_gap = path.has_gap();
         if path.cursor != previous_cursor {
             self.slice_deadline = None;
@@ -262,8 +261,9 @@ impl Subscription {
     pub fn verify_bundle(&self, bundle: &Bundle<'_>, bytes: &[u8], context: &Context) -> bool {
         let (stream, key) = (self.header.channel, self.header.incarnation.signing_key);
         bundle.signature.is_some_and(|signature| {
-            let (cache, verify) = (context.signature_cache.as_ref(), || bundle.verify(&stream, &key));
-            SignatureCache::verify(cache, ("bundle", stream, key), signature, bytes, verify)
+            let verify = || bundle.verify(&stream, &key);
+            let cache = context.signature_cache.as_deref();
+            cache.map_or_else(verify, |cache| cache.verify(("bundle", stream, key), signature, bytes, &verify))
         })
     }
 

@@ -279,3 +279,25 @@ fn no_frame_is_sealed_under_a_generation_whose_update_no_relay_has() {
     assert_eq!(broadcast.viewers[1].admission_count, 1);
     broadcast.assert_gapless(1);
 }
+
+#[test]
+fn frames_that_are_lost_at_the_end_and_at_the_start_of_an_incarnation_are_gaps() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let now = broadcast.now();
+    for _ in 0..3 {
+        broadcast.sender.seal_frame(now, create_frame(Track::Audio, false, 0)).unwrap();
+    }
+    broadcast.sender.finish_bundle(now);
+    broadcast.sender.end_broadcast();
+    for _ in 0..2 {
+        broadcast.viewers[0].receiver.handle_bundle(now, broadcast.sender.finish_bundle(now)).unwrap();
+    }
+    broadcast.restart_sender(2);
+    broadcast.viewers[0].next_bundle_index = 5;
+    broadcast.viewers[0].receives_bundles = false;
+    broadcast.run(400);
+    broadcast.viewers[0].receives_bundles = true;
+    broadcast.run(10);
+    let gap_sizes: Vec<_> = broadcast.viewers[0].gaps.iter().map(|gap| gap.frame_count).collect();
+    assert_eq!(gap_sizes, [3, 10]);
+}

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use blindrelay_e2ee::audit::{self, BaseKey, Epoch, Scope, SecretName};
-use blindrelay_e2ee::{BroadcastReceiver, BroadcastSender, Frame, Position, ReceivedFrame, ReceiverEvent, Refusal};
+use blindrelay_e2ee::{
+    BroadcastReceiver, BroadcastSender, Frame, Gap, Position, ReceivedFrame, ReceiverEvent, Refusal,
+};
 use blindrelay_proto::{
     Bundle, Delegated, Entropy, Identity, KeyUpdate, Manifest, Now, Route, Serial, Signed, StreamHeader, Ticket, Track,
     VerifyingKey,
@@ -29,6 +31,7 @@ pub struct Viewer {
     pub receiver: BroadcastReceiver,
     pub recorder: Arc<Recorder>,
     pub frames: Vec<ReceivedFrame>,
+    pub gaps: Vec<Gap>,
     pub admission_count: usize,
     pub refusal: Option<Refusal>,
     pub has_crashed: bool,
@@ -49,7 +52,7 @@ impl Viewer {
                     assert!(self.frames.last().is_none_or(|last| last.position < frame.position));
                     self.frames.push(frame);
                 }
-                ReceiverEvent::Gap(_) => {}
+                ReceiverEvent::Gap(gap) => self.gaps.push(gap),
                 ReceiverEvent::Admitted => (self.admission_count, self.last_slice) = (self.admission_count + 1, None),
                 ReceiverEvent::Refused(refusal) => self.refusal = Some(refusal),
             }
@@ -167,6 +170,7 @@ impl Broadcast {
             receiver,
             recorder,
             frames: Vec::new(),
+            gaps: Vec::new(),
             admission_count: 0,
             refusal: None,
             has_crashed: false,

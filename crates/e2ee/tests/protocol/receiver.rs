@@ -1,7 +1,7 @@
 //! What a viewer accepts from a faulty or hostile relay.
 
+use blindrelay_e2ee::BundleError;
 use blindrelay_e2ee::audit;
-use blindrelay_e2ee::{BundleError, SignatureCache};
 use blindrelay_proto::bundle::{LayerSet, SealedFrame};
 use blindrelay_proto::{Bundle, Route, Track};
 use bytes::Bytes;
@@ -10,10 +10,8 @@ use crate::harness::Broadcast;
 use crate::organization::CHANNEL;
 
 #[test]
-fn ten_thousand_forged_frames_change_nothing_with_or_without_the_signature_cache() {
+fn ten_thousand_forged_frames_change_nothing() {
     let mut broadcast = Broadcast::with_viewers(3);
-    let cache = SignatureCache::new();
-    broadcast.viewers[1..].iter_mut().for_each(|viewer| viewer.receiver.set_signature_cache(cache.clone()));
     for _ in 0..100 {
         broadcast.run_rotating(40);
         let (now, bytes) = (broadcast.now(), broadcast.bundles.last().unwrap().clone());

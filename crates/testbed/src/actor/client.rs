@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindrelay_e2ee::{HandshakeJob, HandshakeResult, ReceivedFrame, SignatureCache};
+use blindrelay_e2ee::{HandshakeJob, HandshakeResult, ReceivedFrame};
 use blindrelay_proto::{Counters, Entropy, Instant, Now, Outbox, Track};
 
 use super::emulated_host::Links;
 use super::exemptions::{ExemptionCache, Route};
 use super::faults::FaultTable;
+use super::signature_cache::SharedSignatureCache;
 use super::{Context, Credentials, Progress};
 use crate::media::{MediaPool, MediaSource, create_grid};
 use crate::plan::{Member, Plan};
@@ -52,7 +53,7 @@ pub struct Shared {
     pub entropy: Entropy,
     pub pool: Arc<MediaPool>,
     /// One for each stream.
-    pub signature_caches: BTreeMap<u32, SignatureCache>,
+    pub signature_caches: BTreeMap<u32, Arc<SharedSignatureCache>>,
     /// The secrets of killed viewers, for their next instance.
     pub viewer_keys: BTreeMap<u32, ViewerKeys>,
     /// The viewers whose removal the administrator must request.

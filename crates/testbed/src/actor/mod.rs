@@ -13,6 +13,7 @@ mod generator;
 mod party;
 mod publisher;
 mod server;
+mod signature_cache;
 mod viewer;
 
 use std::ops::Range;
