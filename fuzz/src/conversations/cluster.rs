@@ -82,7 +82,7 @@ impl Member for RosterNode {
 impl Member for PublisherNode {
     fn run_step(&mut self, now: Now, step: u64) {
         if step.is_multiple_of(5) {
-            let _ = self.send_frame(now, &create_frame(step / 5));
+            let _ = self.send_frame(now, create_frame(step / 5));
         }
     }
 
@@ -103,7 +103,7 @@ impl Member for ViewerNode {
 impl Member for CallNode {
     fn run_step(&mut self, now: Now, step: u64) {
         if step.is_multiple_of(5) {
-            let _ = self.send_frame(now, &create_frame(step / 5));
+            let _ = self.send_frame(now, create_frame(step / 5));
         }
     }
 

@@ -141,7 +141,7 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
             sender.handle_update_stored(now, update.generation());
             updates.push(update);
         }
-        let _ = sender.seal_frame(now, &create_frame(step));
+        let _ = sender.seal_frame(now, create_frame(step));
         let bundle = sender.finish_bundle(now);
         viewers.iter_mut().for_each(|viewer| viewer.receive_content(now, mutator, &updates, &bundle));
         assert!(
@@ -185,7 +185,7 @@ pub fn run_call(mutator: &Mutator) -> bool {
             }
         }
         let sender_index = step as usize % 2;
-        if parties[sender_index].seal_frame(now, &create_frame(step)).is_ok()
+        if parties[sender_index].seal_frame(now, create_frame(step)).is_ok()
             && let Some(bundle) = parties[sender_index].finish_bundle()
         {
             for bundle in mutator.edit_message(&bundle) {
