@@ -1,4 +1,5 @@
 //! Targets whose input goes directly to a parser.
 
 pub mod binary;
+pub mod mpegts;
 pub mod text;

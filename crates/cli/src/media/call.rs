@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use blindrelay_client::node::{CallEnd, CallEvent, CallState};
 use blindrelay_client::store::InviteList;
-use blindrelay_client::{AnswerMode, Call, CallId, Error, Frame, SessionEnd};
+use blindrelay_client::{AnswerMode, Call, CallId, Error, OutgoingFrame, SessionEnd};
 use blindrelay_proto::{Invite, InviteId};
 use clap::{Args, Subcommand};
 use serde_json::json;
@@ -277,7 +277,7 @@ impl Client for Party {
         loop {
             match self.call.next_event().await? {
                 CallEvent::State(state) => return Some(Update::State(self.describe_state(state))),
-                CallEvent::Frame(received) => return Some(Update::Frame(received.frame)),
+                CallEvent::Frame(received) => return Some(Update::Frame(received)),
                 CallEvent::Gap { frame_count } => return Some(Update::Gap { frame_count }),
                 CallEvent::KeyframeRequested => return Some(Update::KeyframeRequested),
                 CallEvent::Bitrate { bits_per_second } => return Some(Update::Bitrate { bits_per_second }),
@@ -294,11 +294,14 @@ impl Client for Party {
         self.call.close().await;
     }
 
-    async fn send_frame(&self, frame: Frame, capture_time: Option<Instant>) -> Result<u64, Error> {
-        match capture_time {
-            Some(capture_time) => self.call.send_live_frame(frame, capture_time).await,
-            None => self.call.send_frame(frame).await,
+    async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
+        for frame in frames {
+            match capture_time {
+                Some(capture_time) => self.call.send_live_frame(frame, capture_time).await?,
+                None => self.call.send_frame(frame).await?,
+            };
         }
+        Ok(())
     }
 
     fn has_fixed_recipients(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
+use clap::ValueEnum;
 
 use crate::failure::failure;
 
@@ -14,6 +15,18 @@ pub enum MediaEndpoint {
     /// Standard input or output.
     Standard,
     Udp(SocketAddr),
+}
+
+/// How an input or an output encodes frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum MediaFormat {
+    /// MPEG-TS if the media is, and otherwise frames
+    #[default]
+    Auto,
+    /// An MPEG transport stream
+    Mpegts,
+    /// One frame in each datagram, or length-prefixed frames on a standard stream
+    Frames,
 }
 
 impl MediaEndpoint {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use blindrelay_client::node::{PublisherConfig, PublisherEnd, PublisherEvent, PublisherState};
-use blindrelay_client::{Error, Frame, Publisher};
+use blindrelay_client::{Error, OutgoingFrame, Publisher};
 use clap::Args;
 
 use super::session::{Client, SessionOptions, State, Update, run_session};
@@ -33,7 +33,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let source = Source::open(&options.source).await?;
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
     let publisher = Publisher::start(config, &options.session.get_network_options())?;
-    run_session(context.output, &options.session, &publisher, Some(source), Sink::Discard).await
+    run_session(context.output, &options.session, &publisher, Some(source), Sink::default()).await
 }
 
 impl Client for Publisher {
@@ -54,11 +54,12 @@ impl Client for Publisher {
         self.close().await;
     }
 
-    async fn send_frame(&self, frame: Frame, capture_time: Option<Instant>) -> Result<u64, Error> {
-        match capture_time {
-            Some(capture_time) => self.send_live_frame(frame, capture_time).await,
-            None => self.send_frame(frame).await,
-        }
+    async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
+        self.send_renditions(frames, capture_time).await
+    }
+
+    fn supports_renditions(&self) -> bool {
+        true
     }
 }
 

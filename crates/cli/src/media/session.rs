@@ -9,14 +9,15 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use blindrelay_client::{Error, Frame, NetworkOptions, SealError};
+use blindrelay_client::{Error, NetworkOptions, OutgoingFrame, ReceivedFrame, SealError};
 use blindrelay_net::LinkProfile;
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 
-use super::sink::{Sink, WriteError};
-use super::source::Source;
+use super::rendition_picker::RenditionPicker;
+use super::sink::Sink;
+use super::source::{Input, Source};
 use super::totals::Totals;
 use crate::context::StopSignals;
 use crate::expiry::parse_duration;
@@ -84,7 +85,7 @@ impl State {
 /// An event of any client.
 pub enum Update {
     State(State),
-    Frame(Frame),
+    Frame(ReceivedFrame),
     Gap {
         frame_count: u64,
     },
@@ -106,10 +107,18 @@ pub trait Client {
     async fn next_update(&self) -> Option<Update>;
     async fn close(&self);
 
-    /// With a `capture_time` the frame is live, and is dropped if it is late.
-    async fn send_frame(&self, _frame: Frame, _capture_time: Option<Instant>) -> Result<u64, Error> {
+    /// Sends one frame, or the renditions of one picture. With a `capture_time` they are dropped if they are late.
+    async fn send_frames(&self, _frames: Vec<OutgoingFrame>, _capture_time: Option<Instant>) -> Result<(), Error> {
         Err(Error::Closed)
     }
+
+    /// Returns whether [`send_frames`](Self::send_frames) takes more than one frame.
+    fn supports_renditions(&self) -> bool {
+        false
+    }
+
+    /// Is called twice a second.
+    async fn handle_progress(&self, _totals: &Totals) {}
 
     /// Returns whether the recipients of the input are known before the session is established.
     fn has_fixed_recipients(&self) -> bool {
@@ -129,8 +138,9 @@ struct Session<'a, C> {
     output: Output,
     totals: RefCell<Totals>,
     state: RefCell<State>,
-    /// Why the output last dropped a frame.
-    output_error: RefCell<Option<String>>,
+    picker: RefCell<RenditionPicker>,
+    /// The rendition of the newest received picture.
+    rendition: Cell<u8>,
     is_keyframe_requested: Cell<bool>,
     is_established: Cell<bool>,
 }
@@ -150,7 +160,8 @@ pub async fn run_session(
         output,
         totals: RefCell::default(),
         state: RefCell::default(),
-        output_error: RefCell::default(),
+        picker: RefCell::default(),
+        rendition: Cell::new(0),
         is_keyframe_requested: Cell::new(false),
         is_established: Cell::new(false),
     };
@@ -161,7 +172,7 @@ pub async fn run_session(
             has_updates_ended = true;
             result
         }
-        result = session.send_frames(source) => result,
+        result = session.send_input(source) => result,
         () = signals.wait_for_signal() => Ok(()),
         () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
         () = session.report_progress() => Ok(()),
@@ -197,8 +208,9 @@ impl<C: Client> Session<'_, C> {
         let mut next_warning_time = Instant::now();
         loop {
             tokio::time::sleep(PROGRESS_INTERVAL).await;
-            let totals = *self.totals.borrow();
-            self.print_json_event("progress", totals);
+            let totals = self.totals.borrow().clone();
+            self.print_json_event("progress", &totals);
+            self.client.handle_progress(&totals).await;
             if has_status_line {
                 standard_error::set_status(totals.to_string());
             }
@@ -218,23 +230,26 @@ impl<C: Client> Session<'_, C> {
                 self.output.print_warning(format_args!("dropped {} {description}", count - earlier_count));
             }
         }
-        if let Some(message) = self.output_error.take() {
+        if let Some(message) = self.totals.borrow_mut().output_error.take() {
             self.output.print_warning(message);
         }
     }
 
     /// Returns at the end of the input. If the client ends first, its last update gives the reason.
-    async fn send_frames(&self, source: Option<Source>) -> Result<()> {
+    async fn send_input(&self, source: Option<Source>) -> Result<()> {
         let Some(mut source) = source else { return pending().await };
         // Input waits only for the start of a session. A backlog from a later pause would be sealed as fresh, and a
         // listener's backlog would reach the next caller.
         let mut may_wait = source.supports_backpressure() && self.client.has_fixed_recipients();
-        while let Some((frame, capture_time)) = source.read_frame(&self.totals).await? {
-            self.totals.borrow_mut().input_byte_count += frame.payload.len() as u64;
+        while let Some(input) = source.read_input(&self.totals).await? {
+            let byte_count: usize = input.frames.iter().map(|frame| frame.frame.payload.len()).sum();
+            self.totals.borrow_mut().input_byte_count += byte_count as u64;
+            let Some(input) = self.select_renditions(input) else { continue };
+            let frame_count = input.frames.len() as u64;
             loop {
-                match self.client.send_frame(frame.clone(), capture_time).await {
-                    Ok(_) => {
-                        self.totals.borrow_mut().sent_frame_count += 1;
+                match self.client.send_frames(input.frames.clone(), input.capture_time).await {
+                    Ok(()) => {
+                        self.totals.borrow_mut().sent_frame_count += frame_count;
                         may_wait = false;
                     }
                     Err(Error::Seal(SealError::Paused)) if may_wait => {
@@ -242,11 +257,15 @@ impl<C: Client> Session<'_, C> {
                         continue;
                     }
                     Err(Error::Seal(SealError::Paused)) => {
-                        self.totals.borrow_mut().unsent_frame_count += 1;
+                        self.totals.borrow_mut().unsent_frame_count += frame_count;
+                        source.handle_unsent_input(&input);
                         source.request_keyframe();
                     }
                     // A keyframe request here would add load to the slow link.
-                    Err(Error::Late) => self.totals.borrow_mut().late_frame_count += 1,
+                    Err(Error::Late) => {
+                        self.totals.borrow_mut().late_frame_count += frame_count;
+                        source.handle_unsent_input(&input);
+                    }
                     Err(Error::Closed) => pending().await,
                     Err(error) => return Err(error.into()),
                 }
@@ -259,13 +278,22 @@ impl<C: Client> Session<'_, C> {
         Ok(())
     }
 
+    /// Returns the part of `input` that the client carries, if any.
+    fn select_renditions(&self, input: Input) -> Option<Input> {
+        if self.client.supports_renditions() {
+            return Some(input);
+        }
+        let frame = self.picker.borrow_mut().pick_frame(Instant::now(), input.frames)?;
+        Some(Input { frames: vec![frame], ..input })
+    }
+
     /// Flushes `sink` only if no update is ready, so that the frames of one batch share a write.
     async fn wait_for_update(&self, sink: &mut Sink) -> Result<Option<Update>> {
         let mut update = pin!(self.client.next_update());
         if let Poll::Ready(update) = poll_fn(|context| Poll::Ready(update.as_mut().poll(context))).await {
             return Ok(update);
         }
-        sink.flush().await?;
+        sink.flush(&self.totals).await?;
         Ok(update.await)
     }
 
@@ -282,18 +310,14 @@ impl<C: Client> Session<'_, C> {
                     }
                     self.state.replace(state);
                 }
-                Update::Frame(frame) => {
-                    match sink.write_frame(&frame).await {
-                        Ok(()) => {}
-                        Err(WriteError::Dropped(message)) => {
-                            self.totals.borrow_mut().unwritten_frame_count += 1;
-                            self.output_error.replace(Some(message));
-                        }
-                        Err(WriteError::Fatal(error)) => return Err(error.into()),
+                Update::Frame(received) => {
+                    if received.rendition > 0 && self.rendition.replace(received.rendition) != received.rendition {
+                        self.print_json_event("rendition", json!({ "rendition": received.rendition }));
                     }
+                    sink.write_frame(&received, &self.totals).await?;
                     let mut totals = self.totals.borrow_mut();
                     totals.received_frame_count += 1;
-                    totals.received_byte_count += frame.payload.len() as u64;
+                    totals.received_byte_count += received.frame.payload.len() as u64;
                 }
                 Update::Gap { frame_count } => {
                     self.totals.borrow_mut().missing_frame_count += frame_count;
@@ -304,13 +328,14 @@ impl<C: Client> Session<'_, C> {
                     self.print_json_event("keyframe_requested", json!({}));
                 }
                 Update::Bitrate { bits_per_second } => {
+                    self.picker.borrow_mut().set_path_rate(bits_per_second);
                     self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
                 }
                 Update::Unknown => {}
                 Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),
             }
         }
-        sink.close().await?;
+        sink.close(&self.totals).await?;
         let State { name, failure_kind, message, .. } = self.state.take();
         ensure!(name == ENDED_STATE_NAME, "the client thread exited unexpectedly in the state {name:?}");
         failure_kind.map_or(Ok(()), |kind| Err(crate::failure::Failure { kind, message }.into()))
@@ -339,7 +364,7 @@ mod tests {
     async fn run_states(states: Vec<State>) -> Result<()> {
         let options = SessionOptions { duration: None, loss_percent: 0 };
         let client = ScriptedClient(states.into_iter().into());
-        run_session(Output { is_json: true }, &options, &client, None, Sink::Discard).await
+        run_session(Output { is_json: true }, &options, &client, None, Sink::default()).await
     }
 
     #[tokio::test]

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-#[derive(Clone, Copy, Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct Totals {
     pub sent_frame_count: u64,
     /// Payload bytes of all input frames, whether they were sent or not.
@@ -15,19 +15,40 @@ pub struct Totals {
     pub late_frame_count: u64,
     /// Datagrams of the input that the kernel dropped from a full buffer.
     pub overflow_datagram_count: u64,
+    /// Places where an MPEG-TS input was missing or malformed.
+    pub damaged_input_count: u64,
+    /// Pictures of an MPEG-TS input that were dropped because an earlier one was, or because no keyframe preceded them.
+    pub skipped_picture_count: u64,
+    /// Streams of an MPEG-TS input that are not carried.
+    pub ignored_stream_count: u64,
     pub received_frame_count: u64,
     pub received_byte_count: u64,
     pub missing_frame_count: u64,
     /// Received frames that the output did not take.
     pub unwritten_frame_count: u64,
+    /// Received pictures that were left out of an MPEG-TS output, because an earlier one is missing.
+    pub undecodable_picture_count: u64,
+    /// Why the output last did not take a frame.
+    #[serde(skip)]
+    pub output_error: Option<String>,
 }
 
 impl Totals {
+    pub fn record_unwritten_frames(&mut self, frame_count: u64, cause: impl ToString) {
+        self.unwritten_frame_count += frame_count;
+        self.output_error = Some(cause.to_string());
+    }
+
     /// Returns the count and the description of each kind of local loss.
-    pub fn list_losses(&self) -> [(u64, &'static str); 3] {
+    pub fn list_losses(&self) -> [(u64, &'static str); 5] {
         [
             (self.late_frame_count, "input frames that were late"),
             (self.overflow_datagram_count, "input datagrams that overflowed the receive buffer"),
+            (self.damaged_input_count, "damaged parts of the MPEG-TS input"),
+            (
+                self.ignored_stream_count,
+                "MPEG-TS streams that are neither video nor the first audio, or have an unknown codec",
+            ),
             (self.unwritten_frame_count, "frames that the output did not take"),
         ]
     }

@@ -73,7 +73,7 @@ impl Client for WatchClient {
                     // A full disk must not stop playback.
                     let _ = file.save(received.position, get_now().instant);
                 }
-                Update::Frame(received.frame)
+                Update::Frame(received)
             }
             ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => Update::Gap { frame_count },
             ViewerEvent::RelayChanged { address } => Update::RelayChanged { address },

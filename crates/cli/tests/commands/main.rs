@@ -9,3 +9,4 @@ mod operations;
 mod subscribers;
 #[path = "../support/mod.rs"]
 mod support;
+mod transport_stream;

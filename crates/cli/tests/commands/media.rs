@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use blindrelay_net::process::Signal;
 
-use crate::support::{BINARY, Cluster, Port, Process, wait_until};
+use crate::support::{BINARY, Cluster, Port, Process, is_ffmpeg_missing, wait_until};
 
 /// Returns 40 frames of all four kinds and of lengths from 0 to 39,000 bytes, with their prefixes.
 fn create_frames(seed: u8) -> Vec<u8> {
@@ -143,14 +143,11 @@ fn malformed_stdin_ends_the_publisher() {
 /// Needs ffmpeg. Without it the test is skipped, except in CI.
 #[test]
 fn mpeg_ts_decodes_after_15_percent_loss_on_both_client_links() {
-    if std::process::Command::new("ffmpeg").arg("-version").output().is_err() {
-        assert!(std::env::var_os("CI").is_none(), "CI requires ffmpeg");
-        return eprintln!("skipped: ffmpeg is not installed");
+    if is_ffmpeg_missing() {
+        return;
     }
     let cluster = Cluster::start(3, 1);
-    let run_ffmpeg = |arguments: &str| {
-        Process::spawn(&mut cluster.create_command("ffmpeg", &format!("-nostdin -loglevel error {arguments}")))
-    };
+    let run_ffmpeg = |arguments: &str| cluster.spawn_ffmpeg(arguments);
     let source = "-f lavfi -i testsrc2=size=320x240:rate=30 -f lavfi -i sine -t 8";
     run_ffmpeg(&format!("{source} -c:v mpeg2video -b:v 800k -c:a mp2 source.ts")).assert_exit(0);
     let hash_frames = "-map 0:v -f framemd5 -";

@@ -33,6 +33,13 @@ pub fn wait_until(mut is_satisfied: impl FnMut() -> bool, describe_failure: impl
     }
 }
 
+/// Returns whether a test that needs ffmpeg must be skipped. In CI it fails instead.
+pub fn is_ffmpeg_missing() -> bool {
+    let is_missing = Command::new("ffmpeg").arg("-version").output().is_err();
+    assert!(!is_missing || std::env::var_os("CI").is_none(), "CI requires ffmpeg");
+    is_missing
+}
+
 /// A port number that no other test on this machine uses, for UDP and TCP, until it is dropped.
 ///
 /// It lies below the ephemeral range. A TCP listener on the number 10,000 lower is the lock.
@@ -94,6 +101,11 @@ impl Workspace {
     /// Starts the binary with `--json`.
     pub fn spawn_process(&self, arguments: &str) -> Process {
         Process::spawn(self.create_command(BINARY, arguments).arg("--json"))
+    }
+
+    /// Starts ffmpeg, which prints only errors.
+    pub fn spawn_ffmpeg(&self, arguments: &str) -> Process {
+        Process::spawn(&mut self.create_command("ffmpeg", &format!("-nostdin -loglevel error {arguments}")))
     }
 
     /// Runs the binary to its end.

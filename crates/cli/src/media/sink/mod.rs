@@ -3,82 +3,127 @@
 mod standard_output;
 mod udp;
 
+use std::cell::RefCell;
 use std::io::{self, IsTerminal};
 
 use anyhow::Result;
-use blindrelay_client::Frame;
+use blindrelay_client::ReceivedFrame;
+use blindrelay_mpegts::{Multiplexer, PACKET_LENGTH};
 use clap::Args;
 
 use self::standard_output::StandardOutput;
 use self::udp::UdpOutput;
-use super::endpoint::{MediaEndpoint, parse_output};
+use super::endpoint::{MediaEndpoint, MediaFormat, parse_output};
 use super::framing::append_frame;
+use super::totals::Totals;
+use super::transport_stream::convert_to_unit;
 use crate::failure::failure;
 
 /// Buffered output is flushed at this length, even if more frames are ready.
 const MAX_BUFFER_LENGTH: usize = 256 << 10;
+/// The usual length of a transport stream's datagrams, which fits any MTU.
+const DATAGRAM_LENGTH: usize = 7 * PACKET_LENGTH;
 
 #[derive(Args)]
 pub struct SinkOptions {
-    /// Where received frames go: none to count them, - for standard output, or udp://IP:PORT as datagrams
+    /// Where received media goes: none to count its frames, - for standard output, or udp://IP:PORT as datagrams
     #[arg(long, short, value_name = "DESTINATION", default_value = "none", value_parser = parse_output)]
     output: MediaEndpoint,
+    /// The format of the output
+    #[arg(long, value_name = "FORMAT", default_value = "auto")]
+    output_format: MediaFormat,
     /// Allow a udp:// output off loopback, where anyone on the network can read the media
     #[arg(long)]
     allow_remote_output: bool,
 }
 
-/// Why a frame was not written.
-pub enum WriteError {
-    /// Only this frame is lost.
-    Dropped(String),
-    /// The output has failed for good.
-    Fatal(io::Error),
+#[derive(Default)]
+enum Destination {
+    #[default]
+    Discard,
+    Stdout(StandardOutput),
+    Udp(UdpOutput),
 }
 
-pub enum Sink {
-    Discard,
-    Stdout { output: StandardOutput, buffer: Vec<u8> },
-    Udp(UdpOutput),
+/// By default it discards all frames.
+#[derive(Default)]
+pub struct Sink {
+    destination: Destination,
+    /// On standard output, the first frame replaces `Auto`.
+    format: MediaFormat,
+    multiplexer: Multiplexer,
+    /// Encoded frames that are not yet written, and their number.
+    buffer: Vec<u8>,
+    buffered_frame_count: u64,
 }
 
 impl Sink {
     pub async fn open(options: &SinkOptions) -> Result<Self> {
         options.output.check_loopback(options.allow_remote_output, "--allow-remote-output")?;
-        Ok(match options.output {
-            MediaEndpoint::Internal => Self::Discard,
+        let destination = match options.output {
+            MediaEndpoint::Internal => Destination::Discard,
             MediaEndpoint::Standard if io::stdout().is_terminal() => {
                 return Err(failure!(InvalidInput, "--output - writes binary data; redirect standard output"));
             }
-            MediaEndpoint::Standard => Self::Stdout { output: StandardOutput::start()?, buffer: Vec::new() },
-            MediaEndpoint::Udp(address) => Self::Udp(UdpOutput::open(address).await?),
-        })
+            MediaEndpoint::Standard => Destination::Stdout(StandardOutput::start()?),
+            MediaEndpoint::Udp(address) => Destination::Udp(UdpOutput::open(address).await?),
+        };
+        Ok(Self { destination, format: options.output_format, ..Self::default() })
     }
 
-    /// Writes `frame`, or buffers it until [`flush`](Self::flush).
-    pub async fn write_frame(&mut self, frame: &Frame) -> Result<(), WriteError> {
-        match self {
-            Self::Discard => Ok(()),
-            Self::Stdout { buffer, .. } => {
-                append_frame(buffer, frame);
-                if buffer.len() >= MAX_BUFFER_LENGTH { self.flush().await.map_err(WriteError::Fatal) } else { Ok(()) }
+    /// Writes `received`, or buffers it until [`flush`](Self::flush). A frame that is lost is added to `totals`, and an
+    /// error means that the output has failed for good.
+    pub async fn write_frame(&mut self, received: &ReceivedFrame, totals: &RefCell<Totals>) -> io::Result<()> {
+        if matches!(self.destination, Destination::Discard) {
+            return Ok(());
+        }
+        let unit = convert_to_unit(received).filter(|_| self.format != MediaFormat::Frames);
+        if self.format == MediaFormat::Auto && matches!(self.destination, Destination::Stdout(_)) {
+            self.format = if unit.is_some() { MediaFormat::Mpegts } else { MediaFormat::Frames };
+        }
+        if let Some(unit) = unit {
+            if self.multiplexer.write_unit(&unit, &mut self.buffer) {
+                self.buffered_frame_count += 1;
+            } else {
+                totals.borrow_mut().undecodable_picture_count += 1;
             }
-            Self::Udp(output) => {
-                output.send_datagram(&frame.payload).await.map_err(|error| WriteError::Dropped(error.to_string()))
+        } else if self.format == MediaFormat::Mpegts {
+            totals.borrow_mut().record_unwritten_frames(1, "the output is MPEG-TS, and the sender's input is not");
+        } else if matches!(self.destination, Destination::Stdout(_)) {
+            append_frame(&mut self.buffer, &received.frame);
+        } else {
+            self.flush(totals).await?;
+            if let Destination::Udp(output) = &mut self.destination
+                && let Err(error) = output.send_datagram(&received.frame.payload).await
+            {
+                totals.borrow_mut().record_unwritten_frames(1, error);
             }
         }
+        if self.buffer.len() >= MAX_BUFFER_LENGTH { self.flush(totals).await } else { Ok(()) }
     }
 
-    pub async fn flush(&mut self) -> io::Result<()> {
-        match self {
-            Self::Stdout { output, buffer } if !buffer.is_empty() => output.write_chunk(std::mem::take(buffer)).await,
-            _ => Ok(()),
+    pub async fn flush(&mut self, totals: &RefCell<Totals>) -> io::Result<()> {
+        let buffer = std::mem::take(&mut self.buffer);
+        let frame_count = std::mem::take(&mut self.buffered_frame_count);
+        match &mut self.destination {
+            Destination::Stdout(output) if !buffer.is_empty() => output.write_chunk(buffer).await?,
+            Destination::Udp(output) => {
+                for datagram in buffer.chunks(DATAGRAM_LENGTH) {
+                    if let Err(error) = output.send_datagram(datagram).await {
+                        totals.borrow_mut().record_unwritten_frames(frame_count, error);
+                        self.multiplexer = Multiplexer::default();
+                        break;
+                    }
+                }
+            }
+            _ => {}
         }
+        Ok(())
     }
 
     /// Waits until every frame is written.
-    pub async fn close(mut self) -> io::Result<()> {
-        self.flush().await?;
-        if let Self::Stdout { output, .. } = self { output.close().await } else { Ok(()) }
+    pub async fn close(mut self, totals: &RefCell<Totals>) -> io::Result<()> {
+        self.flush(totals).await?;
+        if let Destination::Stdout(output) = self.destination { output.close().await } else { Ok(()) }
     }
 }

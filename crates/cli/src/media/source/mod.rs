@@ -1,5 +1,6 @@
 //! The frames that a publisher or a call party sends.
 
+mod decoder;
 mod standard_input;
 mod synthetic;
 mod udp;
@@ -8,91 +9,133 @@ use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::Frame;
-use blindrelay_proto::Track;
+use blindrelay_client::OutgoingFrame;
+use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 use clap::Args;
+use tokio::time::timeout;
 
+use self::decoder::InputDecoder;
 use self::standard_input::StandardInput;
 use self::synthetic::SyntheticSource;
 use self::udp::UdpInput;
-use super::endpoint::{MediaEndpoint, parse_input};
-use super::framing::FrameParser;
+use super::endpoint::{MediaEndpoint, MediaFormat, parse_input};
 use super::totals::Totals;
+use crate::failure::failure;
 
-/// How often the kernel's count of dropped datagrams is read.
+/// After this long without input, a picture no longer waits for the start of the next.
+const PAUSE_TIMEOUT: Duration = Duration::from_millis(150);
+/// How often the kernel's count of dropped datagrams is read while datagrams arrive.
 const DROP_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct SourceOptions {
-    /// The frames to send: synthetic, - for standard input, or udp://IP:PORT to listen for datagrams
+    /// The media to send: synthetic, - for standard input, or udp://IP:PORT to listen for datagrams
     #[arg(long, short, value_name = "SOURCE", default_value = "synthetic", value_parser = parse_input)]
     input: MediaEndpoint,
+    /// The format of the input
+    #[arg(long, value_name = "FORMAT", default_value = "auto")]
+    input_format: MediaFormat,
     /// Allow a udp:// input off loopback, where anyone on the network can read and inject media
     #[arg(long)]
     allow_remote_input: bool,
-    /// The bitrate of synthetic video; 0 sends only the 32 kbit/s audio
-    #[arg(long, value_name = "RATE", default_value_t = 1200, value_parser = clap::value_parser!(u32).range(..=20_000))]
-    video_kbps: u32,
+    /// The bitrate of synthetic video, or one for each rendition, as in 100,450,1200; 0 sends only the 32 kbit/s audio
+    #[arg(long, value_name = "RATES", default_value = "1200", value_delimiter = ',')]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=20_000))]
+    video_kbps: Vec<u32>,
 }
 
-pub enum Source {
+/// One frame, or the renditions of one picture.
+pub struct Input {
+    pub frames: Vec<OutgoingFrame>,
+    /// Present if the producer cannot be made to wait.
+    pub capture_time: Option<Instant>,
+}
+
+enum Producer {
     Synthetic(SyntheticSource),
-    Stdin(StandardInput, FrameParser),
-    Udp { input: UdpInput, next_drop_check: Instant },
+    Stdin { input: StandardInput, has_ended: bool },
+    Udp { input: UdpInput, arrival_time: Instant, next_drop_check: Instant },
+}
+
+pub struct Source {
+    producer: Producer,
+    decoder: InputDecoder,
 }
 
 impl Source {
     pub async fn open(options: &SourceOptions) -> Result<Self> {
         options.input.check_loopback(options.allow_remote_input, "--allow-remote-input")?;
-        Ok(match options.input {
-            MediaEndpoint::Internal => Self::Synthetic(SyntheticSource::new(options.video_kbps, Instant::now())),
-            MediaEndpoint::Standard => Self::Stdin(StandardInput::start()?, FrameParser::default()),
+        if options.video_kbps.len() >= MAX_LAYER_COUNT {
+            return Err(failure!(InvalidInput, "--video-kbps takes at most {} rates", MAX_LAYER_COUNT - 1));
+        }
+        let now = Instant::now();
+        let producer = match options.input {
+            MediaEndpoint::Internal => Producer::Synthetic(SyntheticSource::new(&options.video_kbps, now)),
+            MediaEndpoint::Standard => Producer::Stdin { input: StandardInput::start()?, has_ended: false },
             MediaEndpoint::Udp(address) => {
                 let input = UdpInput::bind(address).with_context(|| format!("cannot listen on udp://{address}"))?;
-                Self::Udp { input, next_drop_check: Instant::now() }
+                Producer::Udp { input, arrival_time: now, next_drop_check: now }
             }
-        })
+        };
+        Ok(Self { producer, decoder: InputDecoder::new(options.input_format) })
     }
 
     /// Returns whether the producer can be made to wait.
     pub fn supports_backpressure(&self) -> bool {
-        matches!(self, Self::Stdin(..))
+        matches!(self.producer, Producer::Stdin { .. })
     }
 
-    /// Makes the next synthetic video frame a keyframe.
+    /// Makes the next synthetic picture a keyframe.
     pub fn request_keyframe(&mut self) {
-        if let Self::Synthetic(source) = self {
+        if let Producer::Synthetic(source) = &mut self.producer {
             source.request_keyframe();
         }
     }
 
-    /// Waits for the next frame, or returns `None` at the end of the input. A live frame has its capture time.
-    pub async fn read_frame(&mut self, totals: &RefCell<Totals>) -> Result<Option<(Frame, Option<Instant>)>> {
-        match self {
-            Self::Synthetic(source) => {
-                let (frame, capture_time) = source.read_frame().await;
-                Ok(Some((frame, Some(capture_time))))
+    /// Skips the pictures of a transport stream that depend on `input`, which was not sent.
+    pub fn handle_unsent_input(&mut self, input: &Input) {
+        self.decoder.handle_unsent_frames(&input.frames);
+    }
+
+    /// Waits for the next input, or returns `None` at its end. Adds the input's losses to `totals`.
+    pub async fn read_input(&mut self, totals: &RefCell<Totals>) -> Result<Option<Input>> {
+        loop {
+            let frames = self.decoder.take_frames()?;
+            self.decoder.update_totals(&mut totals.borrow_mut());
+            match (&mut self.producer, frames) {
+                (Producer::Synthetic(source), _) => return Ok(Some(source.read_input().await)),
+                (Producer::Stdin { .. }, Some(frames)) => return Ok(Some(Input { frames, capture_time: None })),
+                (Producer::Stdin { has_ended: true, .. }, None) => return self.decoder.check_end().map(|()| None),
+                (Producer::Stdin { input, has_ended }, None) => {
+                    match timeout(PAUSE_TIMEOUT, input.read_chunk()).await {
+                        Ok(chunk) => match chunk? {
+                            Some(bytes) => self.decoder.push_bytes(&bytes),
+                            None => {
+                                *has_ended = true;
+                                self.decoder.handle_end();
+                            }
+                        },
+                        Err(_) => self.decoder.handle_pause(),
+                    }
+                }
+                (Producer::Udp { arrival_time, .. }, Some(frames)) => {
+                    return Ok(Some(Input { frames, capture_time: Some(*arrival_time) }));
+                }
+                (Producer::Udp { input, arrival_time, next_drop_check }, None) => {
+                    if Instant::now() >= *next_drop_check {
+                        totals.borrow_mut().overflow_datagram_count = input.get_drop_count();
+                        *next_drop_check = Instant::now() + DROP_CHECK_INTERVAL;
+                    }
+                    match timeout(PAUSE_TIMEOUT, input.read_datagram()).await {
+                        Ok(result) => {
+                            let (datagram, time) = result?;
+                            *arrival_time = time;
+                            self.decoder.push_datagram(datagram);
+                        }
+                        Err(_) => self.decoder.handle_pause(),
+                    }
+                }
             }
-            Self::Stdin(input, parser) => loop {
-                if let Some(frame) = parser.take_frame()? {
-                    return Ok(Some((frame, None)));
-                }
-                match input.read_chunk().await? {
-                    Some(chunk) => parser.push_bytes(&chunk),
-                    None => return parser.check_end().map(|()| None),
-                }
-            },
-            Self::Udp { input, next_drop_check } => loop {
-                if Instant::now() >= *next_drop_check {
-                    totals.borrow_mut().overflow_datagram_count = input.get_drop_count();
-                    *next_drop_check = Instant::now() + DROP_CHECK_INTERVAL;
-                }
-                if let Ok(result) = tokio::time::timeout_at((*next_drop_check).into(), input.read_datagram()).await {
-                    let (payload, capture_time) = result?;
-                    let frame = Frame { track: Track::Data, is_keyframe: false, payload: payload.into() };
-                    return Ok(Some((frame, Some(capture_time))));
-                }
-            },
         }
     }
 }

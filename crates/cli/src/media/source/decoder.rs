@@ -1,0 +1,124 @@
+//! Turns the bytes or datagrams of an input into frames.
+
+use anyhow::Result;
+use blindrelay_client::{Frame, OutgoingFrame, Track, get_now};
+use blindrelay_mpegts::{DatagramDetector, Demultiplexer, is_stream_start};
+
+use crate::media::endpoint::MediaFormat;
+use crate::media::framing::FrameParser;
+use crate::media::totals::Totals;
+use crate::media::transport_stream::convert_to_frame;
+
+pub struct InputDecoder {
+    /// For a byte stream, its first bytes replace `Auto`.
+    format: MediaFormat,
+    /// The start of a byte stream whose format is not yet known.
+    undetected_bytes: Vec<u8>,
+    detector: DatagramDetector,
+    parser: FrameParser,
+    opaque_datagram: Option<Vec<u8>>,
+    demultiplexer: Demultiplexer,
+    /// A bit for each rendition of the transport stream of which a picture since the last keyframe was not sent.
+    broken_renditions: u8,
+    /// Pictures that depended on one that was not sent.
+    orphan_count: u64,
+}
+
+impl InputDecoder {
+    pub fn new(format: MediaFormat) -> Self {
+        Self {
+            format,
+            undetected_bytes: Vec::new(),
+            detector: DatagramDetector::default(),
+            parser: FrameParser::default(),
+            opaque_datagram: None,
+            demultiplexer: Demultiplexer::default(),
+            broken_renditions: 0,
+            orphan_count: 0,
+        }
+    }
+
+    /// Takes the next part of a byte stream.
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        match self.format {
+            MediaFormat::Frames => self.parser.push_bytes(bytes),
+            MediaFormat::Mpegts => self.demultiplexer.push_bytes(bytes),
+            MediaFormat::Auto => {
+                self.undetected_bytes.extend_from_slice(bytes);
+                if let Some(is_transport_stream) = is_stream_start(&self.undetected_bytes) {
+                    self.set_format(if is_transport_stream { MediaFormat::Mpegts } else { MediaFormat::Frames });
+                }
+            }
+        }
+    }
+
+    /// Takes a datagram. [`take_frames`](Self::take_frames) must have returned `None` since the previous one.
+    pub fn push_datagram(&mut self, datagram: Vec<u8>) {
+        let is_transport_stream = match self.format {
+            MediaFormat::Auto => self.detector.is_transport_stream(get_now().instant, &datagram),
+            format => format == MediaFormat::Mpegts,
+        };
+        if is_transport_stream {
+            self.demultiplexer.push_bytes(&datagram);
+        } else {
+            self.opaque_datagram = Some(datagram);
+        }
+    }
+
+    /// Releases the pictures that wait only for later input.
+    pub fn handle_pause(&mut self) {
+        self.demultiplexer.flush();
+    }
+
+    /// Releases everything at the end of a byte stream.
+    pub fn handle_end(&mut self) {
+        if self.format == MediaFormat::Auto {
+            self.set_format(MediaFormat::Frames);
+        }
+        self.demultiplexer.finish();
+    }
+
+    /// Fails if the byte stream has ended inside a length-prefixed frame.
+    pub fn check_end(&self) -> Result<()> {
+        self.parser.check_end()
+    }
+
+    /// Skips the pictures of a transport stream that depend on `frames`, which were not sent.
+    pub fn handle_unsent_frames(&mut self, frames: &[OutgoingFrame]) {
+        for frame in frames.iter().filter(|frame| frame.frame.track == Track::Video) {
+            self.broken_renditions |= 1 << frame.rendition;
+        }
+    }
+
+    /// Returns the next frame, or the renditions of the next picture.
+    pub fn take_frames(&mut self) -> Result<Option<Vec<OutgoingFrame>>> {
+        while let Some(mut units) = self.demultiplexer.poll_units() {
+            for unit in units.iter().filter(|unit| unit.is_keyframe) {
+                self.broken_renditions &= !(1 << unit.rendition);
+            }
+            let orphans = units.extract_if(.., |unit| self.broken_renditions & 1 << unit.rendition != 0);
+            self.orphan_count += orphans.count() as u64;
+            if !units.is_empty() {
+                return Ok(Some(units.into_iter().map(convert_to_frame).collect()));
+            }
+        }
+        let frame = match self.opaque_datagram.take() {
+            Some(payload) => Some(Frame { track: Track::Data, is_keyframe: false, payload: payload.into() }),
+            None => self.parser.take_frame()?,
+        };
+        Ok(frame.map(|frame| vec![frame.into()]))
+    }
+
+    pub fn update_totals(&self, totals: &mut Totals) {
+        let stats = self.demultiplexer.get_stats();
+        totals.damaged_input_count = stats.damage_count;
+        totals.skipped_picture_count = stats.skipped_picture_count + self.orphan_count;
+        totals.ignored_stream_count = stats.ignored_stream_count as u64;
+    }
+
+    fn set_format(&mut self, format: MediaFormat) {
+        self.format = format;
+        let bytes = std::mem::take(&mut self.undetected_bytes);
+        self.push_bytes(&bytes);
+    }
+}

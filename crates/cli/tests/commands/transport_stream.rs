@@ -1,0 +1,128 @@
+//! MPEG-TS from ffmpeg through the commands and into ffmpeg. Without ffmpeg the tests are skipped, except in CI.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindrelay_client::store::Record;
+use blindrelay_client::{LinkProfile, NetworkOptions, Track, Viewer, ViewerAccess, ViewerConfig, ViewerEvent};
+
+use crate::support::{Cluster, Port, Process, TIMEOUT, Workspace, is_ffmpeg_missing, wait_until};
+
+const SOURCES: &str = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i sine=sample_rate=48000";
+/// As OBS sends it, at 1.2 Mbit/s.
+const CODECS: &str = "-c:v libx264 -preset veryfast -g 60 -b:v 1200k -minrate 1200k -maxrate 1200k -bufsize 600k \
+                      -x264-params nal-hrd=cbr -c:a aac -b:a 64k";
+
+/// Writes `source.ts`, and returns the hashes of its pictures.
+fn encode_source(workspace: &Workspace, duration_s: u32) -> Vec<String> {
+    workspace.spawn_ffmpeg(&format!("{SOURCES} -t {duration_s} {CODECS} source.ts")).assert_exit(0);
+    decode_pictures(workspace, "source.ts")
+}
+
+/// Returns the hashes of the pictures of the file `name`, and asserts that its audio and video have no error.
+#[track_caller]
+fn decode_pictures(workspace: &Workspace, name: &str) -> Vec<String> {
+    let mut decoder =
+        workspace.spawn_ffmpeg(&format!("-f mpegts -i {name} -vsync passthrough -map 0:v -map 0:a -f framemd5 -"));
+    decoder.assert_exit(0);
+    assert_eq!(decoder.get_stderr(), "");
+    let text = decoder.get_stdout_text();
+    text.lines().filter(|line| line.starts_with("0,")).map(|line| line.rsplit(' ').next().unwrap().into()).collect()
+}
+
+/// Asserts that `receiver` wrote at least `min_count` pictures, and that they are the last of `expected`.
+#[track_caller]
+fn assert_playback(workspace: &Workspace, receiver: &Process, expected: &[String], min_count: usize) {
+    workspace.write_file("received.ts", receiver.get_stdout());
+    let decoded = decode_pictures(workspace, "received.ts");
+    assert!(decoded.len() >= min_count && expected.ends_with(&decoded), "{}\n{}", decoded.len(), receiver.get_stderr());
+}
+
+/// Waits until `receiver` has had frames, and then none for two seconds.
+#[track_caller]
+fn wait_for_silence(receiver: &Process) {
+    let is_silent = || match &receiver.get_events("progress")[..] {
+        [.., first, _, _, _, last] => first["received_frame_count"] != 0 && first == last,
+        _ => false,
+    };
+    wait_until(is_silent, || receiver.get_stderr());
+}
+
+#[test]
+fn joiner_gets_no_decoder_error_from_an_encoder_with_default_datagrams() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let (cluster, port) = (Cluster::start(1, 1), Port::reserve());
+    let expected = encode_source(&cluster, 10);
+    let input = format!("udp://127.0.0.1:{}", port.number);
+    let mut encoder = cluster.spawn_ffmpeg(&format!("-re -i source.ts -c copy -f mpegts {input}"));
+    std::thread::sleep(Duration::from_millis(700));
+    let publisher = cluster.start_publisher(&format!("--input {input}"));
+    wait_until(|| publisher.get_progress("sent_frame_count") > 100, || publisher.get_stderr());
+    let viewer = cluster.start_viewer("ada", "--output -");
+    encoder.assert_exit(0);
+    wait_for_silence(&viewer);
+    assert_playback(&cluster, &viewer, &expected, 60);
+    assert_eq!(publisher.get_progress("damaged_input_count"), 0);
+}
+
+#[test]
+fn call_carries_a_transport_stream_between_standard_streams() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let cluster = Cluster::start(1, 1);
+    let expected = encode_source(&cluster, 3);
+    let (listener, mut caller) = cluster.start_call("--input - --output -", "--input -");
+    for chunk in std::fs::read(cluster.get_path("source.ts")).unwrap().chunks(3000) {
+        caller.write_stdin(chunk);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    caller.assert_exit(0);
+    wait_for_silence(&listener);
+    assert_playback(&cluster, &listener, &expected, expected.len());
+}
+
+#[test]
+fn frames_format_keeps_a_transport_stream_opaque() {
+    let (cluster, port) = (Cluster::start(1, 1), Port::reserve());
+    let _publisher = cluster.start_publisher(&format!("--input udp://127.0.0.1:{} --input-format frames", port.number));
+    let viewer = cluster.start_viewer("ada", "--output -");
+    let table = [&[0x47, 0x40, 0, 0x10][..], &[0; 184]].concat();
+    let encoder = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let has_arrived = || {
+        encoder.send_to(&table, ("127.0.0.1", port.number)).unwrap();
+        viewer.get_stdout().starts_with(&[&[0, 0, 0, 188], &table[..]].concat())
+    };
+    wait_until(has_arrived, || viewer.get_stderr());
+}
+
+#[tokio::test]
+async fn viewer_on_600_kbit_per_second_keeps_the_audio() {
+    const AUDIO_FRAME_COUNT: usize = 600;
+    const AUDIO_FRAME_DURATION_US: f64 = 1024e6 / 48_000.0;
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let (cluster, port) = (Cluster::start(1, 1), Port::reserve());
+    encode_source(&cluster, 20);
+    let input = format!("udp://127.0.0.1:{}", port.number);
+    let _publisher = cluster.start_publisher(&format!("--input {input}"));
+    cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
+    let access = ViewerAccess::load(cluster.get_path("ada.ticket")).unwrap();
+    let link = LinkProfile { bandwidth_kbps: 600.0, rtt_ms: 40.0, ..LinkProfile::default() };
+    let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
+    let viewer = Viewer::start(config, &NetworkOptions { link, ..NetworkOptions::default() }).unwrap();
+    let _encoder = cluster.spawn_ffmpeg(&format!("-re -i source.ts -c copy -f mpegts {input}?pkt_size=1316"));
+    let mut times_us = BTreeSet::new();
+    while times_us.len() < AUDIO_FRAME_COUNT {
+        if let ViewerEvent::Frame(received) = tokio::time::timeout(TIMEOUT, viewer.next_event()).await.unwrap().unwrap()
+            && received.frame.track == Track::Audio
+        {
+            times_us.insert(received.description.presentation_time_us.unwrap());
+        }
+    }
+    let sent_count = (times_us.last().unwrap() - times_us.first().unwrap()) as f64 / AUDIO_FRAME_DURATION_US + 1.0;
+    assert!(AUDIO_FRAME_COUNT as f64 >= 0.995 * sent_count.round(), "{AUDIO_FRAME_COUNT} of {sent_count:.0} frames");
+}

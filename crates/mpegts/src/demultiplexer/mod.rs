@@ -1,0 +1,272 @@
+//! From a transport stream to access units.
+
+mod pes;
+mod tables;
+
+use std::collections::VecDeque;
+
+use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
+use mpeg2ts_reader::packet::{Packet, Pid};
+
+use self::pes::{PesAssembler, PesEvent, PesPacket};
+use self::tables::{Layout, TableReader};
+use crate::audio::split_packet;
+use crate::video::KeyframeDetector;
+use crate::{
+    AccessUnit, AudioCodec, CodecParameters, PACKET_LENGTH, Picture, Program, SYNC_BYTE, TIMESTAMP_MODULUS, VideoCodec,
+    convert_to_microseconds,
+};
+
+/// A picture waits for its other renditions until this many later ones of its own have arrived.
+const MAX_WAITING_PICTURE_COUNT: usize = 2;
+
+/// What a [`Demultiplexer`] has left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DemultiplexerStats {
+    /// Places where input was missing or malformed, or a picture exceeded 1 MiB.
+    pub damage_count: u64,
+    /// Intact pictures that were dropped because no keyframe preceded them.
+    pub skipped_picture_count: u64,
+    /// Streams of the current program that are not carried: further audio, subtitles, data and unknown codecs.
+    pub ignored_stream_count: usize,
+}
+
+struct Stream {
+    pid: Pid,
+    assembler: PesAssembler,
+    /// The presentation time of a PES packet that states none.
+    default_time_us: Option<u64>,
+    /// `None` for audio.
+    video: Option<VideoStream>,
+}
+
+struct VideoStream {
+    codec: VideoCodec,
+    rendition: u8,
+    keyframes: KeyframeDetector,
+    needs_keyframe: bool,
+    next_index: u16,
+    /// Pictures that wait for their other renditions.
+    pictures: VecDeque<AccessUnit>,
+}
+
+/// Carries the first program: its first audio stream, and its first seven video streams as renditions, in the order
+/// of the program map table. It accepts any bytes. After damage, video resumes at a keyframe.
+#[derive(Default)]
+pub struct Demultiplexer {
+    /// Input that is not yet a verified packet.
+    buffer: Vec<u8>,
+    is_synchronized: bool,
+    tables: TableReader,
+    layout: Layout,
+    streams: Vec<Stream>,
+    /// The newest timestamp, with the wraps of its 33 bits added.
+    newest_ticks: u64,
+    groups: VecDeque<Vec<AccessUnit>>,
+    stats: DemultiplexerStats,
+}
+
+impl Demultiplexer {
+    /// Processes the next bytes of the stream. Call [`poll_units`](Self::poll_units) until it returns `None` afterwards.
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.extend_from_slice(bytes);
+        let mut remainder = &buffer[..];
+        while remainder.len() >= PACKET_LENGTH + usize::from(!self.is_synchronized) {
+            // A loss inside a packet shows only in the next packet's sync byte.
+            let is_followed_by_packet = remainder.get(PACKET_LENGTH).is_none_or(|byte| *byte == SYNC_BYTE);
+            match Packet::try_new(&remainder[..PACKET_LENGTH]).filter(|_| is_followed_by_packet) {
+                Some(packet) => {
+                    self.is_synchronized = true;
+                    self.handle_packet(&packet);
+                    remainder = &remainder[PACKET_LENGTH..];
+                }
+                None => {
+                    self.stats.damage_count += u64::from(self.is_synchronized);
+                    self.is_synchronized = false;
+                    remainder = &remainder[1..];
+                }
+            }
+        }
+        buffer.drain(..buffer.len() - remainder.len());
+        self.buffer = buffer;
+    }
+
+    /// Releases the pictures that wait only for later input. Call it when the input pauses.
+    pub fn flush(&mut self) {
+        self.drain_streams(PesAssembler::flush);
+    }
+
+    /// Releases everything at the end of the input.
+    pub fn finish(&mut self) {
+        if self.buffer.is_empty() {
+            self.drain_streams(PesAssembler::finish_packet);
+        } else {
+            self.stats.damage_count += 1;
+            self.flush();
+        }
+    }
+
+    /// Returns the next audio unit, or the renditions of the next picture, lowest first.
+    pub fn poll_units(&mut self) -> Option<Vec<AccessUnit>> {
+        self.groups.pop_front()
+    }
+
+    /// Returns what was left out.
+    pub fn get_stats(&self) -> DemultiplexerStats {
+        self.stats
+    }
+
+    fn drain_streams(&mut self, drain_assembler: fn(&mut PesAssembler, &mut Vec<PesEvent>)) {
+        for index in 0..self.streams.len() {
+            let mut events = Vec::new();
+            drain_assembler(&mut self.streams[index].assembler, &mut events);
+            self.handle_events(index, events);
+        }
+        while self.release_picture() {}
+    }
+
+    fn handle_packet(&mut self, packet: &Packet<'_>) {
+        if let Some(layout) = self.tables.handle_packet(packet) {
+            self.set_layout(layout);
+        } else if let Some(index) = self.streams.iter().position(|stream| stream.pid == packet.pid()) {
+            let mut events = Vec::new();
+            self.streams[index].assembler.handle_packet(packet, &mut events);
+            self.handle_events(index, events);
+        }
+    }
+
+    fn set_layout(&mut self, layout: Layout) {
+        if layout == self.layout {
+            return;
+        }
+        self.flush();
+        let create_stream =
+            |pid, video| Stream { pid, assembler: PesAssembler::default(), default_time_us: None, video };
+        self.streams = layout.audio_stream.iter().map(|&(pid, _)| create_stream(pid, None)).collect();
+        for (rendition, &(pid, codec)) in (1..).zip(&layout.video_streams) {
+            let video = VideoStream {
+                codec,
+                rendition,
+                keyframes: KeyframeDetector::default(),
+                needs_keyframe: true,
+                next_index: 0,
+                pictures: VecDeque::new(),
+            };
+            self.streams.push(create_stream(pid, Some(video)));
+        }
+        self.stats.ignored_stream_count = layout.ignored_stream_count;
+        self.layout = layout;
+    }
+
+    fn get_program(&self) -> Program {
+        Program {
+            video: self.layout.video_streams.first().map(|&(_, codec)| codec),
+            audio: self.layout.audio_stream.map(|(_, codec)| codec),
+            opus_channel_code: self.layout.opus_channel_code,
+        }
+    }
+
+    fn handle_events(&mut self, index: usize, events: Vec<PesEvent>) {
+        for event in events {
+            let is_intact = match event {
+                PesEvent::Packet(packet) => self.handle_pes_packet(index, packet).is_some(),
+                PesEvent::Damage => false,
+            };
+            if !is_intact {
+                self.stats.damage_count += 1;
+                if let Some(video) = &mut self.streams[index].video {
+                    video.needs_keyframe = true;
+                }
+            }
+        }
+    }
+
+    /// Returns `None` if `packet` is malformed.
+    fn handle_pes_packet(&mut self, index: usize, packet: PesPacket) -> Option<()> {
+        let stated_time_us = packet.timestamps.map(|(pts, _)| convert_to_microseconds(self.extend_timestamp(pts)));
+        let time_us = stated_time_us.or(self.streams[index].default_time_us)?;
+        self.streams[index].default_time_us = Some(time_us);
+        match (&self.streams[index].video, self.layout.audio_stream) {
+            (None, Some((_, codec))) => self.handle_audio(index, codec, time_us, &packet.payload),
+            _ => self.handle_picture(index, time_us, packet),
+        }
+    }
+
+    /// Returns the value nearest to the newest timestamp that equals `timestamp` in its low 33 bits.
+    fn extend_timestamp(&mut self, timestamp: u64) -> u64 {
+        let wrap_count = (self.newest_ticks + TIMESTAMP_MODULUS / 2).saturating_sub(timestamp) / TIMESTAMP_MODULUS;
+        // The limit keeps input with random timestamps far from an overflow.
+        self.newest_ticks = timestamp + wrap_count % (1 << 20) * TIMESTAMP_MODULUS;
+        self.newest_ticks
+    }
+
+    fn handle_audio(&mut self, index: usize, codec: AudioCodec, mut time_us: u64, mut bytes: &[u8]) -> Option<()> {
+        let parameters = CodecParameters { program: self.get_program(), picture: None };
+        while !bytes.is_empty() {
+            let packet = split_packet(codec, &mut bytes)?;
+            let payload = packet.payload.to_vec().into();
+            let unit =
+                AccessUnit { rendition: 0, is_keyframe: false, presentation_time_us: time_us, parameters, payload };
+            self.groups.push_back(vec![unit]);
+            time_us += packet.duration_us;
+            self.streams[index].default_time_us = Some(time_us);
+        }
+        Some(())
+    }
+
+    fn handle_picture(&mut self, index: usize, presentation_time_us: u64, mut packet: PesPacket) -> Option<()> {
+        let program = self.get_program();
+        let video = self.streams[index].video.as_mut()?;
+        let is_keyframe = video.keyframes.prepare_picture(video.codec, &mut packet.payload, packet.is_random_access);
+        if packet.payload.len() > MAX_FRAME_LENGTH {
+            return None;
+        }
+        video.needs_keyframe &= !is_keyframe;
+        if video.needs_keyframe {
+            self.stats.skipped_picture_count += 1;
+            return Some(());
+        }
+        let delay_ticks = packet.timestamps.map_or(0, |(pts, dts)| pts.wrapping_sub(dts) % TIMESTAMP_MODULUS);
+        let decode_delay_us = u32::try_from(convert_to_microseconds(delay_ticks)).unwrap_or(0);
+        let picture = Picture { index: video.next_index, decode_delay_us };
+        video.next_index = video.next_index.wrapping_add(1);
+        video.pictures.push_back(AccessUnit {
+            rendition: video.rendition,
+            is_keyframe,
+            presentation_time_us,
+            parameters: CodecParameters {
+                program: Program { video: Some(video.codec), ..program },
+                picture: Some(picture),
+            },
+            payload: packet.payload.into(),
+        });
+        while self.is_picture_due() {
+            self.release_picture();
+        }
+        Some(())
+    }
+
+    fn iter_video(&self) -> impl Iterator<Item = &VideoStream> {
+        self.streams.iter().filter_map(|stream| stream.video.as_ref())
+    }
+
+    fn is_picture_due(&self) -> bool {
+        let count_pictures = || self.iter_video().map(|video| video.pictures.len());
+        count_pictures().min() > Some(0) || count_pictures().max() > Some(MAX_WAITING_PICTURE_COUNT)
+    }
+
+    /// Makes a group of the waiting pictures with the earliest decoding time. Returns false if none waits.
+    fn release_picture(&mut self) -> bool {
+        // Renditions with different delays can round the same decoding time differently.
+        const ROUNDING_US: u64 = 2;
+        let times_us = self.iter_video().filter_map(|video| video.pictures.front().map(AccessUnit::get_decode_time_us));
+        let Some(time_us) = times_us.min() else { return false };
+        let videos = self.streams.iter_mut().filter_map(|stream| stream.video.as_mut());
+        let take_picture = |video: &mut VideoStream| {
+            video.pictures.pop_front_if(|unit| unit.get_decode_time_us() <= time_us + ROUNDING_US)
+        };
+        self.groups.push_back(videos.filter_map(take_picture).collect());
+        true
+    }
+}

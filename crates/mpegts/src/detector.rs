@@ -1,0 +1,103 @@
+//! Tells a transport stream from other input.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+use crate::{PACKET_LENGTH, SYNC_BYTE};
+
+/// A transport stream repeats its program association table at least every 0.5 s.
+const TABLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A datagram that does not start with a packet needs this many packet headers to count as packets.
+const MIN_UNALIGNED_PACKET_COUNT: usize = 4;
+const RTP_HEADER_LENGTH: usize = 12;
+/// RTP's payload type for a transport stream.
+const RTP_PAYLOAD_TYPE: u8 = 33;
+
+/// Returns whether a byte stream that starts with `bytes` is a transport stream, or `None` if that takes more bytes.
+pub fn is_stream_start(bytes: &[u8]) -> Option<bool> {
+    Some(*bytes.first()? == SYNC_BYTE && *bytes.get(PACKET_LENGTH)? == SYNC_BYTE)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Evidence {
+    None,
+    Packets,
+    ProgramTable,
+}
+
+fn examine_datagram(datagram: &[u8]) -> Evidence {
+    let is_rtp = matches!(datagram, [first, second, ..] if first >> 6 == 2 && second & 0x7f == RTP_PAYLOAD_TYPE);
+    if is_rtp && datagram.len() % PACKET_LENGTH == RTP_HEADER_LENGTH {
+        return Evidence::None;
+    }
+    let has_packets_at = |offset: &usize| {
+        let packets = datagram[*offset..].chunks(PACKET_LENGTH);
+        let is_aligned = *offset == 0 && datagram.len().is_multiple_of(PACKET_LENGTH);
+        // An adaptation field control of 0 is reserved.
+        let is_packet = |packet: &[u8]| packet[0] == SYNC_BYTE && packet.get(3).is_none_or(|flags| flags & 0x30 != 0);
+        (is_aligned || packets.len() >= MIN_UNALIGNED_PACKET_COUNT) && packets.into_iter().all(is_packet)
+    };
+    let Some(offset) = (0..datagram.len().min(PACKET_LENGTH)).find(has_packets_at) else { return Evidence::None };
+    // The start of a payload on PID 0, with a pointer and a table ID of 0.
+    let is_table = |packet: &[u8]| matches!(packet, [_, 0x40, 0, 0x10..=0x1f, 0, 0, ..]);
+    if datagram[offset..].chunks(PACKET_LENGTH).any(is_table) { Evidence::ProgramTable } else { Evidence::Packets }
+}
+
+/// Decides which datagrams of one source belong to a transport stream. They need not be aligned to its packets.
+///
+/// Random datagrams can resemble packets, but not a program table. So packets alone decide only at the start.
+#[derive(Debug, Default)]
+pub struct DatagramDetector {
+    has_started: bool,
+    has_seen_table: bool,
+    /// Until this time every datagram belongs to the stream.
+    stream_end: Option<Instant>,
+}
+
+impl DatagramDetector {
+    /// Returns whether `datagram`, which arrived at `now`, belongs to a transport stream.
+    pub fn is_transport_stream(&mut self, now: Instant, datagram: &[u8]) -> bool {
+        let evidence = examine_datagram(datagram);
+        let is_first = !std::mem::replace(&mut self.has_started, true);
+        let is_resuming = self.has_seen_table && self.stream_end.is_some();
+        self.has_seen_table |= evidence == Evidence::ProgramTable;
+        if evidence == Evidence::ProgramTable || (evidence == Evidence::Packets && (is_first || is_resuming)) {
+            self.stream_end = Some(now + TABLE_TIMEOUT);
+        }
+        self.stream_end.take_if(|end| now >= *end);
+        self.stream_end.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_packets(header: [u8; 4], count: usize) -> Vec<u8> {
+        [&header[..], &[0; PACKET_LENGTH - 4]].concat().repeat(count)
+    }
+
+    fn classify_datagrams(datagrams: &[(u64, &[u8])]) -> Vec<bool> {
+        let mut detector = DatagramDetector::default();
+        let classify = |&(second, datagram): &(u64, &[u8])| {
+            detector.is_transport_stream(Instant::ZERO + Duration::from_secs(second), datagram)
+        };
+        datagrams.iter().map(classify).collect()
+    }
+
+    #[test]
+    fn stream_is_detected_from_its_middle_and_across_a_pause() {
+        let (table, media) = (create_packets([0x47, 0x40, 0, 0x10], 1), create_packets([0x47, 1, 0, 0x10], 8));
+        let datagrams = [(0, &media[32..1504]), (0, b"tail"), (1, &table), (60, &media), (60, b"tail"), (70, b"text")];
+        assert_eq!(classify_datagrams(&datagrams), [true, true, true, true, true, false]);
+    }
+
+    #[test]
+    fn other_datagrams_stay_opaque() {
+        let (table, media) = (create_packets([0x47, 0x40, 0, 0x10], 7), create_packets([0x47, 1, 0, 0x10], 1));
+        let rtp = [&[0x80, RTP_PAYLOAD_TYPE][..], &[0; 10], &table].concat();
+        assert_eq!(classify_datagrams(&[(0, &[b'G'; 1316]), (0, &media), (0, &rtp), (0, b"")]), [false; 4]);
+        assert_eq!(classify_datagrams(&[(0, &media), (3, &media), (3, &table)]), [true, false, true]);
+    }
+}

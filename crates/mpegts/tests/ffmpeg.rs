@@ -1,0 +1,185 @@
+//! Streams that ffmpeg encodes, and decodes again. Without ffmpeg the tests are skipped, except in CI.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use blindrelay_mpegts::{AccessUnit, CodecParameters, Demultiplexer, DemultiplexerStats, Multiplexer, PACKET_LENGTH};
+
+const SOURCES: &str = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i sine=sample_rate=48000";
+/// As OBS sends it: B-frames, AAC, and ffmpeg's defaults for the container.
+const H264_AAC: &str = "-c:v libx264 -preset veryfast -g 30 -c:a aac";
+const H264_OPUS: &str = "-c:v libx264 -preset veryfast -tune zerolatency -g 30 -c:a libopus -b:a 32k";
+
+fn is_ffmpeg_missing() -> bool {
+    let is_missing = Command::new("ffmpeg").arg("-version").output().is_err();
+    assert!(!is_missing || std::env::var_os("CI").is_none(), "CI requires ffmpeg");
+    is_missing
+}
+
+/// Returns standard output, and asserts that ffmpeg reports no error.
+#[track_caller]
+fn run_ffmpeg(arguments: &str, input: &[u8]) -> Vec<u8> {
+    let mut command = Command::new("ffmpeg");
+    command.args(["-loglevel", "error"]).args(arguments.split_whitespace());
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut stdin = child.stdin.take().unwrap();
+    let output = std::thread::scope(|scope| {
+        scope.spawn(move || stdin.write_all(input));
+        child.wait_with_output().unwrap()
+    });
+    assert!(output.status.success() && output.stderr.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+fn encode_stream(duration_s: u32, options: &str) -> Vec<u8> {
+    run_ffmpeg(&format!("{SOURCES} -t {duration_s} {options} -f mpegts -"), &[])
+}
+
+/// Returns the hash of each decoded frame of the stream `selector`, such as `v:0`.
+#[track_caller]
+fn decode_stream(stream: &[u8], selector: &str) -> Vec<String> {
+    let arguments = format!("-f mpegts -i - -map 0:{selector} -vsync passthrough -autoscale 0 -f framemd5 -");
+    let text = String::from_utf8(run_ffmpeg(&arguments, stream)).unwrap();
+    text.lines().filter(|line| !line.starts_with('#')).map(|line| line.rsplit(' ').next().unwrap().into()).collect()
+}
+
+fn demultiplex<'a>(chunks: impl IntoIterator<Item = &'a [u8]>) -> (Vec<Vec<AccessUnit>>, DemultiplexerStats) {
+    let mut demultiplexer = Demultiplexer::default();
+    chunks.into_iter().for_each(|chunk| demultiplexer.push_bytes(chunk));
+    demultiplexer.finish();
+    (std::iter::from_fn(|| demultiplexer.poll_units()).collect(), demultiplexer.get_stats())
+}
+
+fn multiplex<'a>(units: impl IntoIterator<Item = &'a AccessUnit>) -> Vec<u8> {
+    let (mut multiplexer, mut stream) = (Multiplexer::default(), Vec::new());
+    for unit in units {
+        let parameters = CodecParameters::decode(&unit.parameters.encode(), unit.rendition > 0);
+        assert_eq!(parameters, Some(unit.parameters));
+        multiplexer.write_unit(unit, &mut stream);
+    }
+    stream
+}
+
+#[test]
+fn every_codec_decodes_as_before() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    for options in [
+        H264_AAC,
+        H264_OPUS,
+        "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=30 -c:a ac3",
+        "-c:v mpeg2video -c:a mp2 -muxrate 3M",
+        "-c:v mpeg4 -c:a aac -mpegts_flags latm -omit_video_pes_length 0",
+        // The 33-bit timestamps wrap after one second.
+        &format!("{H264_AAC} -output_ts_offset 95441.3"),
+    ] {
+        let source = encode_stream(3, options);
+        // This is ffmpeg's default datagram length, which splits packets.
+        let (groups, stats) = demultiplex(source.chunks(1472));
+        assert_eq!(stats, DemultiplexerStats::default(), "{options}");
+        let units: Vec<_> = groups.into_iter().flatten().collect();
+        let video_times: Vec<_> =
+            units.iter().filter(|unit| unit.rendition > 0).map(AccessUnit::get_decode_time_us).collect();
+        assert!(video_times.windows(2).all(|pair| (pair[1] - pair[0]).abs_diff(33_333) <= 2), "{options}");
+        let copy = multiplex(&units);
+        assert_eq!(decode_stream(&copy, "v"), decode_stream(&source, "v"), "{options}");
+        assert_eq!(decode_stream(&copy, "v").len(), 90, "{options}");
+        // Opus's trimming of the first and the last packet is not carried.
+        let [expected, decoded] = [&source, &copy].map(|stream| decode_stream(stream, "a"));
+        assert_eq!(decoded[1..decoded.len() - 1], expected[1..expected.len() - 1], "{options}");
+    }
+}
+
+#[test]
+fn audio_is_split_into_packets_with_their_own_times() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    for (options, duration_us) in [(H264_AAC, 21_333), (H264_OPUS, 20_000)] {
+        let (groups, _) = demultiplex([&encode_stream(2, options)[..]]);
+        let audio = groups.iter().flatten().filter(|unit| unit.rendition == 0);
+        let times: Vec<_> = audio.map(|unit| unit.presentation_time_us).collect();
+        assert!(times.len() >= 94 && times.windows(2).all(|pair| (pair[1] - pair[0]).abs_diff(duration_us) <= 12));
+    }
+}
+
+#[test]
+fn joiner_and_viewer_with_losses_get_only_intact_pictures() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let source = encode_stream(6, H264_AAC);
+    let expected = decode_stream(&source, "v");
+    let units: Vec<_> = demultiplex([&source[..]]).0.into_iter().flatten().collect();
+    for first_index in [0, 17, 100] {
+        let received = units.iter().enumerate().skip(first_index).filter(|(index, _)| index % 131 != 130);
+        let decoded = decode_stream(&multiplex(received.map(|(_, unit)| unit)), "v");
+        assert!((60..180).contains(&decoded.len()), "{} pictures", decoded.len());
+        assert!(decoded.iter().all(|hash| expected.contains(hash)));
+    }
+}
+
+#[test]
+fn damaged_input_is_counted_and_skipped() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let source = encode_stream(8, H264_OPUS);
+    let expected = decode_stream(&source, "v");
+    for datagram_length in [7 * PACKET_LENGTH, 1472] {
+        let datagrams = source.chunks(datagram_length).enumerate().skip(5);
+        let (groups, stats) =
+            demultiplex(datagrams.filter(|(index, _)| index % 100 != 0).map(|(_, datagram)| datagram));
+        assert!(stats.damage_count >= (source.len() / datagram_length / 100) as u64 && stats.skipped_picture_count > 0);
+        let copy = multiplex(groups.iter().flatten());
+        let decoded = decode_stream(&copy, "v");
+        assert!(decoded.len() > 100 && decoded.iter().all(|hash| expected.contains(hash)), "{}", decoded.len());
+        assert!(decode_stream(&copy, "a").len() > 350);
+    }
+}
+
+#[test]
+fn restarted_encoder_may_change_its_codecs() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let [first, second] = [H264_OPUS, "-c:v mpeg2video -c:a aac"].map(|options| encode_stream(1, options));
+    let (groups, _) = demultiplex([&first[..first.len() - 100], &second]);
+    let (expected, _) = demultiplex([&second[..]]);
+    assert!(groups.ends_with(&expected) && groups.len() > expected.len() + 70);
+}
+
+#[test]
+fn further_streams_are_reported() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let (_, stats) = demultiplex([&encode_stream(1, "-map 0:v -map 1:a -map 1:a")[..]]);
+    assert_eq!(stats, DemultiplexerStats { ignored_stream_count: 1, ..DemultiplexerStats::default() });
+}
+
+#[test]
+fn twenty_switches_between_renditions_decode_without_an_error() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let filter = "-filter_complex [0:v]split=3[a][b][high];[a]scale=-2:60[low];[b]scale=-2:120[middle]";
+    let maps = "-map [low] -map [middle] -map [high] -map 1:a";
+    let source = encode_stream(11, &format!("{filter} {maps} {H264_OPUS} -g 15 -g:v:0 5 -sc_threshold 0"));
+    let renditions = ["v:0", "v:1", "v:2"].map(|selector| decode_stream(&source, selector));
+    let (groups, _) = demultiplex(source.chunks(7 * PACKET_LENGTH));
+    let (mut units, mut expected) = (Vec::new(), Vec::new());
+    for group in &groups {
+        if group[0].rendition == 0 {
+            units.push(&group[0]);
+        } else {
+            assert_eq!(group.iter().map(|unit| unit.rendition).collect::<Vec<_>>(), [1, 2, 3]);
+            let index = [0, 1, 2, 0, 2, 1][expected.len() / 15 % 6];
+            units.push(&group[index]);
+            expected.push(renditions[index][expected.len()].clone());
+        }
+    }
+    assert_eq!(expected.len(), 22 * 15);
+    assert_eq!(decode_stream(&multiplex(units), "v"), expected);
+}

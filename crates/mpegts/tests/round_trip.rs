@@ -1,0 +1,95 @@
+//! Arbitrary units through the multiplexer and the demultiplexer, with and without corruption.
+
+use blindrelay_mpegts::{
+    AccessUnit, AudioCodec, CodecParameters, Demultiplexer, Multiplexer, PACKET_LENGTH, Picture, Program, VideoCodec,
+};
+use proptest::prelude::*;
+
+const PROGRAM: Program = Program { video: Some(VideoCodec::H264), audio: Some(AudioCodec::Opus), opus_channel_code: 2 };
+
+/// Returns a unit for each pair of whether it is video and its length. The first picture is a keyframe.
+fn create_units(shapes: &[(bool, usize)]) -> Vec<AccessUnit> {
+    let mut picture_indices = 0..;
+    let create_unit = |(index, &(is_video, length)): (u64, &(bool, usize))| {
+        let picture = is_video.then(|| Picture { index: picture_indices.next().unwrap(), decode_delay_us: 0 });
+        AccessUnit {
+            rendition: is_video.into(),
+            is_keyframe: picture.is_some_and(|picture| picture.index == 0),
+            presentation_time_us: index * 20_000,
+            parameters: CodecParameters { program: PROGRAM, picture },
+            payload: vec![0xfc; if is_video { length } else { 1 + length % 1275 }].into(),
+        }
+    };
+    (0..).zip(shapes).map(create_unit).collect()
+}
+
+fn multiplex(units: &[AccessUnit]) -> Vec<u8> {
+    let (mut multiplexer, mut stream) = (Multiplexer::default(), Vec::new());
+    assert!(units.iter().all(|unit| multiplexer.write_unit(unit, &mut stream)));
+    stream
+}
+
+fn take_units(demultiplexer: &mut Demultiplexer) -> Vec<AccessUnit> {
+    let mut units: Vec<_> = std::iter::from_fn(|| demultiplexer.poll_units()).flatten().collect();
+    units.sort_by_key(|unit| unit.presentation_time_us);
+    units
+}
+
+fn generate_shapes() -> impl Strategy<Value = Vec<(bool, usize)>> {
+    prop::collection::vec((any::<bool>(), prop_oneof![9 => 1..600usize, 1 => 65_400..66_000usize]), 1..40)
+}
+
+proptest! {
+    #[test]
+    fn units_survive_any_division_into_chunks(shapes in generate_shapes(), chunk_length in 1..3000usize) {
+        let mut units = create_units(&shapes);
+        let mut demultiplexer = Demultiplexer::default();
+        multiplex(&units).chunks(chunk_length).for_each(|chunk| demultiplexer.push_bytes(chunk));
+        demultiplexer.finish();
+        // The multiplexer puts the clock reference 100 ms before the first timestamp.
+        units.iter_mut().for_each(|unit| unit.presentation_time_us += 100_000);
+        prop_assert_eq!(take_units(&mut demultiplexer), units);
+        prop_assert_eq!(demultiplexer.get_stats(), Default::default());
+    }
+
+    #[test]
+    fn corrupted_headers_cause_no_panic(
+        shapes in generate_shapes(),
+        changes in prop::collection::vec((any::<prop::sample::Index>(), 0..32usize, any::<u8>()), 1..60),
+    ) {
+        let mut stream = multiplex(&create_units(&shapes));
+        for (packet_index, offset, byte) in changes {
+            let index = packet_index.index(stream.len() / PACKET_LENGTH) * PACKET_LENGTH + offset;
+            stream[index] = byte;
+        }
+        let mut demultiplexer = Demultiplexer::default();
+        demultiplexer.push_bytes(&stream);
+        demultiplexer.finish();
+        let (mut multiplexer, mut copy) = (Multiplexer::default(), Vec::new());
+        for unit in take_units(&mut demultiplexer) {
+            multiplexer.write_unit(&unit, &mut copy);
+        }
+        prop_assert!(copy.len().is_multiple_of(PACKET_LENGTH));
+    }
+}
+
+#[test]
+fn picture_of_unknown_length_needs_no_successor_once_stuffing_has_proved_to_end_pictures() {
+    let (mut multiplexer, mut demultiplexer) = (Multiplexer::default(), Demultiplexer::default());
+    let mut delivered_counts = Vec::new();
+    for unit in create_units(&[(true, 70_000); 40]) {
+        let mut stream = Vec::new();
+        multiplexer.write_unit(&unit, &mut stream);
+        demultiplexer.push_bytes(&stream);
+        delivered_counts.push(delivered_counts.last().unwrap_or(&0) + take_units(&mut demultiplexer).len());
+    }
+    assert_eq!([delivered_counts[9], delivered_counts[39]], [9, 40]);
+}
+
+#[test]
+fn oversized_picture_is_damage() {
+    let mut demultiplexer = Demultiplexer::default();
+    demultiplexer.push_bytes(&multiplex(&create_units(&[(true, 2 << 20), (true, 10), (false, 10)])));
+    let stats = demultiplexer.get_stats();
+    assert_eq!((stats.damage_count, stats.skipped_picture_count, take_units(&mut demultiplexer).len()), (1, 1, 1));
+}

@@ -1,0 +1,43 @@
+//! An encoder's transport stream.
+
+use blindrelay_mpegts::{
+    AccessUnit, AudioCodec, CodecParameters, DatagramDetector, Demultiplexer, Multiplexer, Picture, Program, VideoCodec,
+};
+use blindrelay_proto::Instant;
+
+/// Demultiplexes `input`, and multiplexes its units again.
+pub fn parse_stream(input: &[u8]) -> bool {
+    DatagramDetector::default().is_transport_stream(Instant::ZERO, input);
+    let mut demultiplexer = Demultiplexer::default();
+    input.chunks(1472).for_each(|chunk| demultiplexer.push_bytes(chunk));
+    demultiplexer.finish();
+    let (mut multiplexer, mut output) = (Multiplexer::default(), Vec::new());
+    for unit in std::iter::from_fn(|| demultiplexer.poll_units()).flatten() {
+        assert_eq!(CodecParameters::decode(&unit.parameters.encode(), unit.rendition > 0), Some(unit.parameters));
+        multiplexer.write_unit(&unit, &mut output);
+    }
+    !output.is_empty()
+}
+
+pub fn create_streams() -> Vec<Vec<u8>> {
+    let create_stream = |(audio, audio_payload): (AudioCodec, &'static [u8])| {
+        let program = Program { video: Some(VideoCodec::H264), audio: Some(audio), opus_channel_code: 2 };
+        let picture = Picture { index: 0, decode_delay_us: 40_000 };
+        let keyframe = [&b"\0\0\x01\x09\xf0\0\0\x01\x67S\0\0\x01\x68P\0\0\x01\x65"[..], &[7; 300]].concat();
+        let (mut multiplexer, mut stream) = (Multiplexer::default(), Vec::new());
+        for (picture, payload) in [(Some(picture), keyframe), (None, audio_payload.to_vec())] {
+            let unit = AccessUnit {
+                rendition: picture.is_some().into(),
+                is_keyframe: picture.is_some(),
+                presentation_time_us: 1_000_000,
+                parameters: CodecParameters { program, picture },
+                payload: payload.into(),
+            };
+            multiplexer.write_unit(&unit, &mut stream);
+        }
+        stream
+    };
+    [(AudioCodec::Opus, &b"\xfcopus"[..]), (AudioCodec::Aac, b"\xff\xf1\x4c\x80\x01\x1f\xfcA")]
+        .map(create_stream)
+        .into()
+}
