@@ -10,7 +10,7 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::http::start_http_server;
@@ -32,16 +32,22 @@ pub enum Health {
     StorageError,
     ManifestExpired,
     Unresponsive,
+    /// A publisher has no fresh view of the roster.
+    Paused,
+    /// No relay takes a publisher's stream.
+    Unreachable,
 }
 
 /// The name, help text and value of a metric.
-pub type Metric = (&'static str, &'static str, u64);
+pub type Metric<T = u64> = (&'static str, &'static str, T);
 
 /// One reading of a node.
 #[derive(Clone, Default)]
 pub struct Sample {
     pub health: Health,
     pub gauges: Vec<Metric>,
+    /// Gauges that are not counts.
+    pub measurements: Vec<Metric<f64>>,
     pub totals: Vec<Metric>,
     pub events: Counters,
 }
@@ -92,6 +98,12 @@ fn encode_metrics(sample: Sample) -> String {
     for (name, help, value) in sample.gauges.into_iter().chain([serving]) {
         registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
     }
+    for (name, help, value) in sample.measurements {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let state = Family::<[(&str, &str); 1], Gauge>::default();
+    state.get_or_create(&[("state", sample.health.into())]).set(1);
+    registry.register("state", "1 for the state that /health reports", state);
     for (name, help, value) in sample.totals {
         registry.register(name, help, ConstCounter::new(value));
     }

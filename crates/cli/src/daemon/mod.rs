@@ -29,6 +29,7 @@ use crate::failure::failure;
 use crate::standard_error::{self, LogWriter};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const VERSION_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// The options that relays and roster nodes share.
@@ -112,6 +113,9 @@ struct Monitor {
     manifests: ManifestKeeper,
     health: Health,
     next_expiry_warning: Instant,
+    next_version_warning: Instant,
+    /// The handshakes of protocol version 1 that have been logged.
+    version_1_count: u64,
     is_stop_requested: Arc<AtomicBool>,
 }
 
@@ -136,6 +140,8 @@ impl Monitor {
             manifests: ManifestKeeper::new(options.manifest.clone(), setup.trust.clone())?,
             health: Health::Starting,
             next_expiry_warning: Instant::now(),
+            next_version_warning: Instant::now(),
+            version_1_count: 0,
             is_stop_requested,
         })
     }
@@ -155,8 +161,20 @@ impl Monitor {
         self.update_state(service)
     }
 
+    /// Version 1 of the protocol has no message that tells a peer that it is too old, so only the operator can.
+    fn warn_about_version_1(&mut self, sample: &Sample) {
+        let total_count = sample.events.get("version_1_handshake");
+        if total_count > self.version_1_count && Instant::now() >= self.next_version_warning {
+            let handshake_count = total_count - self.version_1_count;
+            warn!(handshake_count, "a client or node of release 0.1 tried to connect; it must be upgraded");
+            self.version_1_count = total_count;
+            self.next_version_warning = Instant::now() + VERSION_WARNING_INTERVAL;
+        }
+    }
+
     fn update_state(&mut self, service: &impl Service) -> Result<()> {
         let mut sample = service.get_sample()?;
+        self.warn_about_version_1(&sample);
         self.manifests.synchronize(service);
         let manifest = self.manifests.trust().manifest().expect("a node starts with a manifest");
         if is_expiring(manifest.expiry) && Instant::now() >= self.next_expiry_warning {

@@ -28,6 +28,7 @@ pub struct RelayOptions {
 struct RelayService {
     server: Server,
     health: Health,
+    max_viewer_count: usize,
 }
 
 impl Service for RelayService {
@@ -38,11 +39,13 @@ impl Service for RelayService {
             health: self.health,
             gauges: vec![
                 ("viewers", "Links of viewers", stats.viewer_count as u64),
+                ("viewer_limit", "The number of viewers at which joiners are redirected", self.max_viewer_count as u64),
                 ("calls", "Calls whose media passes through", stats.call_count as u64),
                 ("streams", "Broadcasts and reporters' lines, counted once for each worker", stats.stream_count as u64),
                 ("children", "Links of downstream relays and workers", stats.child_count as u64),
                 ("publishers", "Links of publishers, standby links included", stats.publisher_count as u64),
             ],
+            measurements: Vec::new(),
             totals: vec![
                 ("viewer_sent_bytes", "UDP payload sent to viewers", stats.viewer_bytes),
                 ("backbone_sent_bytes", "UDP payload sent to relays and publishers", stats.backbone_bytes),
@@ -71,17 +74,18 @@ pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
         .node
         .load_setup("relay", |manifest| manifest.relays.iter().flat_map(Reachable::list_contacts).collect())?;
     let default_viewer_count = DEFAULT_VIEWERS_PER_THREAD * usize::from(options.threads);
+    let max_viewer_count = options.max_viewers.map_or(default_viewer_count, |count| count as usize);
     let server = Server::start(ServerConfig {
         identity: setup.identity.clone(),
         trust: setup.trust.clone(),
         bind_address: setup.bind_address,
         worker_count: options.threads,
-        max_viewer_count: options.max_viewers.map_or(default_viewer_count, |count| count as usize),
+        max_viewer_count,
     })
     .with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
     info!(port = server.local_address().port(), thread_count = options.threads, "the relay started");
-    let mut service = RelayService { server, health: Health::Serving };
+    let mut service = RelayService { server, health: Health::Serving, max_viewer_count };
     monitor.run_until_signal(&service)?;
 
     service.server.start_drain();

@@ -95,6 +95,7 @@ impl Service for RosterService {
                 ("roster_writes", "Writes that were acknowledged", stats.write_count),
             ],
             events: stats.counters,
+            ..Sample::default()
         };
         Ok(sample)
     }

@@ -6,6 +6,7 @@ mod endpoint;
 pub mod framing;
 mod position;
 pub(crate) mod publish;
+mod publisher_metrics;
 mod rendition_picker;
 mod session;
 mod sink;

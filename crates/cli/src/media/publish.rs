@@ -1,5 +1,6 @@
 //! `publish`.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Instant;
 
@@ -8,9 +9,11 @@ use blindrelay_client::node::{PublisherConfig, PublisherEnd, PublisherEvent, Pub
 use blindrelay_client::{Error, OutgoingFrame, Publisher};
 use clap::Args;
 
+use super::publisher_metrics::PublisherMetrics;
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::Sink;
 use super::source::{Source, SourceOptions};
+use super::totals::Totals;
 use crate::context::{Context, MANIFEST_PATH};
 use crate::failure::{FailureKind, classify_refusal};
 
@@ -22,6 +25,9 @@ pub struct PublishOptions {
     /// The signed manifest
     #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
     manifest: PathBuf,
+    /// Serve /metrics and /health on this TCP address, such as 127.0.0.1:7410
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     source: SourceOptions,
     #[command(flatten)]
@@ -31,18 +37,25 @@ pub struct PublishOptions {
 pub async fn publish_channel(context: &Context, options: PublishOptions) -> Result<()> {
     let (credential, trust) = context.load_credential(&options.credential, &options.manifest, "publisher")?;
     let source = Source::open(&options.source).await?;
+    let metrics = options.metrics.map(PublisherMetrics::start).transpose()?;
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
     let publisher = Publisher::start(config, &options.session.get_network_options())?;
-    run_session(context.output, &options.session, &publisher, Some(source), Sink::default()).await
+    run_session(context.output, &options.session, &PublishClient { publisher, metrics }, Some(source), Sink::default())
+        .await
 }
 
-impl Client for Publisher {
+struct PublishClient {
+    publisher: Publisher,
+    metrics: Option<PublisherMetrics>,
+}
+
+impl Client for PublishClient {
     fn get_unreached_message(&self) -> Option<&'static str> {
         Some("the broadcast never started")
     }
 
     async fn next_update(&self) -> Option<Update> {
-        Some(match self.next_event().await? {
+        Some(match self.publisher.next_event().await? {
             PublisherEvent::State(state) => Update::State(describe_state(state)),
             PublisherEvent::KeyframeRequested => Update::KeyframeRequested,
             PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
@@ -51,11 +64,21 @@ impl Client for Publisher {
     }
 
     async fn close(&self) {
-        self.close().await;
+        self.publisher.close().await;
     }
 
     async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
-        self.send_renditions(frames, capture_time).await
+        self.publisher.send_renditions(frames, capture_time).await
+    }
+
+    async fn handle_progress(&self, totals: &Totals) {
+        // The calls fail only once the publisher has ended, which the session reports.
+        if let Some(metrics) = &self.metrics
+            && let Ok(status) = self.publisher.get_status().await
+            && let Ok(counters) = self.publisher.get_counters().await
+        {
+            metrics.update_sample(&status, counters, totals);
+        }
     }
 
     fn supports_renditions(&self) -> bool {

@@ -1,0 +1,96 @@
+//! The `/metrics` and `/health` of `publish`.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use anyhow::Result;
+use blindrelay_client::node::{PublisherState, PublisherStatus};
+use blindrelay_proto::Counters;
+
+use super::totals::Totals;
+use crate::daemon::metrics::{Health, MetricsServer, Sample};
+
+pub struct PublisherMetrics {
+    server: MetricsServer,
+    /// The input's byte count, and when it last grew.
+    last_input: Cell<Option<(u64, Instant)>>,
+}
+
+impl PublisherMetrics {
+    pub fn start(address: SocketAddr) -> Result<Self> {
+        Ok(Self { server: MetricsServer::start(address)?, last_input: Cell::new(None) })
+    }
+
+    pub fn update_sample(&self, status: &PublisherStatus, mut events: Counters, totals: &Totals) {
+        if totals.input_byte_count > self.last_input.get().map_or(0, |(byte_count, _)| byte_count) {
+            self.last_input.set(Some((totals.input_byte_count, Instant::now())));
+        }
+        events.add("input_frame_unsent", totals.unsent_frame_count);
+        events.add("input_frame_late", totals.late_frame_count);
+        events.add("input_datagram_overflow", totals.overflow_datagram_count);
+        events.add("input_damaged", totals.damaged_input_count);
+        events.add("input_picture_skipped", totals.skipped_picture_count);
+
+        let mut measurements = vec![(
+            "admission_delay_seconds",
+            "How long the oldest joiner has waited",
+            status.admission_delay.as_secs_f64(),
+        )];
+        if let Some((_, time)) = self.last_input.get() {
+            measurements.push((
+                "input_age_seconds",
+                "The time since the encoder's last frame",
+                time.elapsed().as_secs_f64(),
+            ));
+        }
+        if let Some(age) = status.roster_view_age {
+            let help = "The age of the newest answer of a roster majority; the broadcast pauses at 2.5 s";
+            measurements.push(("roster_view_age_seconds", help, age.as_secs_f64()));
+        }
+        if let Some(uplink) = status.uplink {
+            let capacity = uplink.capacity_bits_per_second as f64 / 8.0;
+            measurements.extend([
+                ("uplink_capacity_bytes_per_second", "The link to the relay carries at least this much", capacity),
+                ("uplink_loss_ratio", "The share of packets that the link to the relay loses", uplink.loss),
+                ("uplink_round_trip_seconds", "The round trip to the relay", uplink.round_trip.as_secs_f64()),
+                (
+                    "uplink_backlog_seconds",
+                    "How long the link needs for its unsent frames",
+                    uplink.backlog.as_secs_f64(),
+                ),
+            ]);
+        }
+        let audience = &status.audience;
+        self.server.set_sample(Sample {
+            health: match status.state {
+                PublisherState::Starting => Health::Starting,
+                PublisherState::Live => Health::Serving,
+                PublisherState::Paused => Health::Paused,
+                PublisherState::Unreachable => Health::Unreachable,
+                _ => Health::Draining,
+            },
+            gauges: vec![
+                (
+                    "audience",
+                    "Viewers' sessions, including those that ended without notice",
+                    audience.session_count as u64,
+                ),
+                (
+                    "admission_queue",
+                    "Joiners whose handshake waits at the publisher",
+                    audience.pending_handshake_count as u64,
+                ),
+            ],
+            measurements,
+            totals: vec![
+                ("input_bytes", "Media that the encoder supplied", totals.input_byte_count),
+                ("sent_frames", "Frames that were encrypted and sent", totals.sent_frame_count),
+                ("uplink_sent_bytes", "UDP payload sent to relays", status.sent_byte_count),
+                ("admissions", "Joiners that were admitted", audience.admission_count),
+                ("evicted_devices", "Sessions that a ticket's device limit ended", audience.replaced_device_count),
+            ],
+            events,
+        });
+    }
+}
