@@ -5,17 +5,18 @@
 mod bundle_interval;
 mod call;
 mod congestion_limit;
-mod deficit;
 mod publisher;
 mod relay_connection;
 mod sending;
 mod viewer;
 
+pub use blindrelay_session::FailoverReason;
 pub use call::{CallEnd, CallEvent, CallNode, CallState, PolledCalls};
 pub use publisher::{
     InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState, PublisherStatus,
     UplinkStatus,
 };
+pub use relay_connection::RelayFault;
 pub use viewer::{Rendition, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 
 /// A client whose driver stores its manifests, or finds newer ones when none of its relays answers.

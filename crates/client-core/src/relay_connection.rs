@@ -1,24 +1,45 @@
 //! A client's links to relays: selection, the hello, refusals and manifests.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, StreamId, Trust, TrustError};
+use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
+use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, Reachable, StreamId, Trust, TrustError};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal, get_home_steering};
 use blindrelay_session::{Candidate, FailoverReason, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile};
 use bytes::Bytes;
 
-/// One relay may lie, so a client gives up only when this many in a row, or all that it knows, distrust it.
-const REFUSAL_QUORUM: usize = 3;
+/// A client reports a fault once no relay has served it for this long, which no failover takes.
+const FAULT_DELAY: Duration = MAX_RESUME_DURATION.saturating_sub(Duration::from_secs(1));
+/// A refusal explains a fault for this long. Refusing relays are asked again sooner.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 /// Publishers and call parties choose among this many of a stream's best-ranked relays.
 const RANKED_CANDIDATE_COUNT: usize = 16;
 
 /// Publishers and call parties keep links to the two best relays that they reach, so failover needs no handshake.
 pub const RANKED_POLICY: SelectorPolicy =
     SelectorPolicy { link_count: 2, race_count: 1, prefers_earlier: true, stall_timeout: None };
+
+/// Why no relay serves a client. Relays are not trusted, so the client keeps trying.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum RelayFault {
+    /// No relay answers.
+    #[error("no relay answers; the network may be down or may block UDP")]
+    Unreachable,
+    /// The relays that answer are at their limits, or are shutting down.
+    #[error("the relays are full")]
+    Full,
+    /// The relays refuse an admission that is valid by the client's own clock and manifest.
+    #[error("the relays refuse access ({0}); their clock or manifest may differ from this device's")]
+    Refused(TrustError),
+    /// A relay speaks only other versions of the protocol.
+    #[error("the relays need another version of this program")]
+    Incompatible,
+}
 
 /// Who the client is, and for which stream.
 pub struct Membership {
@@ -35,7 +56,7 @@ pub enum ConnectionEvent {
     Message(LinkId, Message),
     Bundle(LinkId, Bytes),
     ManifestChanged,
-    /// The relays do not accept the client's admission.
+    /// A relay has refused the client's admission, and the client's own verification agrees.
     Refused(TrustError),
     /// An event of another link on the same endpoint.
     Foreign(Event),
@@ -47,7 +68,13 @@ pub struct RelayConnection {
     pub trust: Trust,
     has_merged_trust: bool,
     membership: Membership,
-    refusing_relays: BTreeSet<SocketAddr>,
+    /// The links on which the relay has accepted the hello.
+    welcomed_links: Vec<LinkId>,
+    /// The newest packet on such a link, or the start.
+    last_served: Option<Instant>,
+    last_refusal: Option<(RelayFault, Instant)>,
+    /// The announcement that the greeting of the newest link has implied.
+    pending_event: Option<ConnectionEvent>,
 }
 
 impl RelayConnection {
@@ -60,7 +87,10 @@ impl RelayConnection {
             trust,
             has_merged_trust: false,
             membership,
-            refusing_relays: BTreeSet::new(),
+            welcomed_links: Vec::new(),
+            last_served: None,
+            last_refusal: None,
+            pending_event: None,
         }
     }
 
@@ -77,9 +107,12 @@ impl RelayConnection {
     pub fn select_ranked_relays(&mut self, bootstrap: &[Contact]) {
         let stream = self.stream();
         let contacts = match self.trust.manifest() {
-            Some(manifest) => {
-                manifest.rank_relays(&stream).iter().map(|relay| relay.contact).take(RANKED_CANDIDATE_COUNT).collect()
-            }
+            Some(manifest) => manifest
+                .rank_relays(&stream)
+                .into_iter()
+                .take(RANKED_CANDIDATE_COUNT)
+                .flat_map(Reachable::list_contacts)
+                .collect(),
             None => bootstrap.to_vec(),
         };
         self.selector.set_candidates(
@@ -102,11 +135,25 @@ impl RelayConnection {
 
     /// Closes `link` at once and avoids its relay for a while.
     pub fn reject(&mut self, now: Instant, link: LinkId, reason: FailoverReason) {
-        self.endpoint.counters_mut().increment(reason);
-        self.selector.reject(now, link, &mut self.endpoint);
+        self.selector.reject(now, link, reason, &mut self.endpoint);
+    }
+
+    /// Returns why no relay has served the client for `FAULT_DELAY`, if that is so.
+    pub fn get_relay_fault(&self, now: Instant) -> Option<RelayFault> {
+        let last_served = self.last_served.filter(|last_served| now >= *last_served + FAULT_DELAY)?;
+        let refusal = self.last_refusal.filter(|(_, time)| *time >= last_served && now < *time + REFUSAL_LIFETIME);
+        let fallback = if self.endpoint.get_peer_versions().is_some() {
+            RelayFault::Incompatible
+        } else {
+            RelayFault::Unreachable
+        };
+        Some(refusal.map_or(fallback, |(fault, _)| fault))
     }
 
     pub fn advance_selector(&mut self, now: Instant) {
+        let statuses = self.welcomed_links.iter().filter_map(|link| self.endpoint.get_status(*link));
+        let last_received = statuses.map(|status| status.last_received).max();
+        self.last_served = self.last_served.max(last_received).or(Some(now));
         self.selector.advance(now, &mut self.endpoint);
     }
 
@@ -120,6 +167,9 @@ impl RelayConnection {
     }
 
     pub fn poll_event(&mut self, now: Now) -> Option<ConnectionEvent> {
+        if self.pending_event.is_some() {
+            return self.pending_event.take();
+        }
         if std::mem::take(&mut self.has_merged_trust) {
             return Some(ConnectionEvent::ManifestChanged);
         }
@@ -129,9 +179,14 @@ impl RelayConnection {
                     let Membership { stream, admission, identity, profile } = &self.membership;
                     self.endpoint.set_media_profile(link, *profile);
                     self.endpoint.send_hello(link, *stream, &self.trust, admission.clone(), identity);
+                    let header = self.selector.take_header(link);
+                    self.pending_event = header.map(|header| ConnectionEvent::Message(link, Message::Announce(header)));
                     return Some(ConnectionEvent::Activated(link));
                 }
-                Some(SelectorEvent::Released(link)) => return Some(ConnectionEvent::Released(link)),
+                Some(SelectorEvent::Released(link)) => {
+                    self.welcomed_links.retain(|welcomed_link| *welcomed_link != link);
+                    return Some(ConnectionEvent::Released(link));
+                }
                 None => {}
             }
             let connection_event = match self.endpoint.poll_event()? {
@@ -153,6 +208,16 @@ impl RelayConnection {
         }
     }
 
+    /// Checks the client's admission against its own clock and manifest.
+    fn verify_admission(&self, now: Now) -> Result<(), TrustError> {
+        match &self.membership.admission {
+            Admission::Ticket(ticket) => self.trust.verify(ticket, now.wall).map(drop),
+            Admission::Pass(pass) => self.trust.verify(pass, now.wall).map(drop),
+            Admission::Credential(credential) => self.trust.verify_credential(credential, now.wall).map(drop),
+            _ => Err(TrustError::Unauthorized),
+        }
+    }
+
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) -> Option<ConnectionEvent> {
         match message {
             Message::Manifest(manifest) => {
@@ -163,15 +228,22 @@ impl RelayConnection {
                     .then_some(ConnectionEvent::ManifestChanged)
             }
             Message::Refusal(refusal) => {
-                let address = self.get_address(Some(link));
                 self.selector.handle_refusal(now.instant, link, refusal, &mut self.endpoint);
-                let Refusal::Untrusted(error) = refusal else { return None };
-                self.refusing_relays.extend(address);
-                let is_final = self.refusing_relays.len() >= REFUSAL_QUORUM.min(self.selector.get_candidate_count());
-                (is_final && self.get_healthy_links(now.instant).is_empty()).then_some(ConnectionEvent::Refused(error))
+                let Refusal::Untrusted(error) = refusal else {
+                    self.last_refusal = Some((RelayFault::Full, now.instant));
+                    return None;
+                };
+                self.last_refusal = Some((RelayFault::Refused(error), now.instant));
+                self.verify_admission(now).err().map(ConnectionEvent::Refused)
+            }
+            Message::Redirect { max_load, is_local } if matches!(self.membership.admission, Admission::Ticket(_)) => {
+                self.selector.handle_redirect(now.instant, link, max_load, is_local);
+                None
             }
             Message::Welcome { manifest } => {
-                self.refusing_relays.clear();
+                if !self.welcomed_links.contains(&link) {
+                    self.welcomed_links.push(link);
+                }
                 // Relays accept only small messages from viewers.
                 if self.membership.profile != MediaProfile::Viewer {
                     self.endpoint.send_missing_manifests(link, &self.trust, manifest);

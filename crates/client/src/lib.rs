@@ -24,8 +24,9 @@ pub use blindrelay_proto::{
 };
 pub use bytes::Bytes;
 pub use node::{
-    CallEnd, CallEvent, CallState, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState,
-    PublisherStatus, Rendition, UplinkStatus, ViewerConfig, ViewerEnd, ViewerEvent, ViewerState,
+    CallEnd, CallEvent, CallState, FailoverReason, InputStats, PublisherConfig, PublisherEnd, PublisherEvent,
+    PublisherState, PublisherStatus, RelayFault, Rendition, UplinkStatus, ViewerConfig, ViewerEnd, ViewerEvent,
+    ViewerState,
 };
 pub use sdk::{Call, CallHandle, CallOptions, Error, NetworkOptions, Publisher, Viewer};
 pub use zeroize::Zeroizing;

@@ -8,7 +8,7 @@ use blindrelay_proto::manifest_fetch::ManifestResponder;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Entropy, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
-    VerifyingKey,
+    VerifyingKey, codec,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal, RelayStatus};
@@ -241,8 +241,12 @@ impl RelayNode {
             match event {
                 Event::Message { link, flow, payload } => self.handle_payload(now, link, flow, &payload),
                 Event::Closed { link } if self.peers.contains_key(&link) => self.remove_peer(now, link),
-                Event::Connected { .. } | Event::Closed { .. } => self.handle_parent_event(now, &event),
-                Event::Datagram { .. } => self.endpoint.counters_mut().increment("unexpected_message"),
+                Event::Datagram { link, .. } if !self.parent_streams.contains_key(&link) => {
+                    self.endpoint.counters_mut().increment("unexpected_message")
+                }
+                Event::Connected { .. } | Event::Datagram { .. } | Event::Closed { .. } => {
+                    self.handle_parent_event(now, &event)
+                }
                 Event::Accepted { .. } => {}
             }
         }
@@ -367,6 +371,12 @@ impl RelayNode {
             Refusal::Draining => "refused_draining",
             Refusal::Untrusted(_) => "refused_untrusted",
         });
+        if refusal == Refusal::Untrusted(TrustError::Revoked) {
+            // A client believes only its own verification, so the manifests precede the refusal on its flow.
+            for manifest in self.config.trust.signed_manifests() {
+                self.endpoint.send_message(link, Flow::Control, Message::Manifest(manifest.clone()).encode());
+            }
+        }
         self.endpoint.send(link, &Message::Refusal(refusal));
         self.endpoint.close(link);
     }
@@ -466,7 +476,16 @@ impl Node for RelayNode {
             let counters = self.endpoint.counters_mut();
             return self.manifest_responder.handle_request(&self.config.trust, source, datagram, counters);
         }
-        self.endpoint.handle_datagram(now, source, datagram);
+        let mut create_greeting = |request: &[u8]| {
+            let key = <[u8; 16]>::try_from(request).map(|id| StreamKey::Broadcast(StreamId(id)));
+            match key.ok().and_then(|key| self.streams.get(&key)) {
+                Some(Stream { service: Service::Broadcast(broadcast), .. }) => {
+                    codec::encode(&broadcast.create_greeting(now.instant))
+                }
+                _ => Vec::new(),
+            }
+        };
+        self.endpoint.handle_datagram_with_answer(now.instant, source, datagram, &mut create_greeting);
         self.process_events(now);
     }
 

@@ -3,7 +3,7 @@
 //! Every parent ranks above its child in the stream's rendezvous order, so there are no loops even when manifests
 //! differ. A stream enters a zone once, at the zone's best-ranked relay.
 
-use blindrelay_proto::{Contact, ExchangeKey, Manifest, RelayEntry, StreamId};
+use blindrelay_proto::{Contact, ExchangeKey, Manifest, Reachable, RelayEntry, StreamId};
 
 const FAN_OUT: usize = 32;
 /// The number of fallback parents from the relay's own zone, and again from all zones.
@@ -11,7 +11,7 @@ const FALLBACK_COUNT: usize = 4;
 /// The publisher attaches to the best relays that it reaches, which may be this far down after many failures.
 const MAX_PARENT_COUNT: usize = 16;
 
-/// Returns the parents of the relay with `own_key`, best first. The root has none.
+/// Returns the addresses of the parents of the relay with `own_key`, best first. The root has none.
 pub fn list_parents(manifest: &Manifest, stream: &StreamId, own_key: &ExchangeKey) -> Vec<Contact> {
     let ranking = manifest.rank_relays(stream);
     let own_rank = ranking.iter().position(|relay| relay.contact.key == *own_key).unwrap_or(ranking.len());
@@ -35,7 +35,7 @@ pub fn list_parents(manifest: &Manifest, stream: &StreamId, own_key: &ExchangeKe
         .chain(above.iter().take(MAX_PARENT_COUNT))
     {
         if !parents.contains(&relay.contact) {
-            parents.push(relay.contact);
+            parents.extend(relay.list_contacts());
         }
     }
     parents

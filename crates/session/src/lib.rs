@@ -3,6 +3,7 @@
 //! - [`message`] defines what they say to each other.
 //! - [`Fanout`] caches a stream and feeds it to subscribed links.
 //! - [`RelaySelector`] keeps links to healthy relays out of a list of candidates.
+//! - [`StreamMonitor`] tells it which links deliver a stream.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -12,8 +13,10 @@ mod link_monitor;
 pub mod message;
 mod relay_selector;
 mod stream_cache;
+mod stream_monitor;
 
 pub use fanout::Fanout;
 pub use link_monitor::FailoverReason;
 pub use message::MessageEndpoint;
 pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy};
+pub use stream_monitor::{Delivery, StreamMonitor};

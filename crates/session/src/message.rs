@@ -7,6 +7,7 @@ use blindrelay_proto::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use strum::EnumCount;
 
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 
@@ -15,8 +16,13 @@ use crate::join::JoinMessage;
 /// The signature context of [`Hello::proof`].
 pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
 
+/// A worker states its load in millionths of its nearest limit. At this load it refuses new viewers.
+pub const FULL_LOAD: u32 = 1_000_000;
+/// Viewers avoid a worker above this load if they have a choice.
+pub const HIGH_LOAD: u32 = FULL_LOAD / 10 * 7;
+
 /// A message on the control or bulk flow.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, EnumCount)]
 #[allow(missing_docs)]
 pub enum Message {
     /// The initiator's first message.
@@ -25,6 +31,8 @@ pub enum Message {
     Welcome { manifest: ManifestId },
     /// The relay does not serve this link, or will soon stop serving it.
     Refusal(Refusal),
+    /// Asks a viewer to move to a relay that states a load below `max_load`; with `is_local`, one of its zone.
+    Redirect { max_load: u32, is_local: bool },
     /// Sent to a peer that has an older manifest.
     Manifest(Signed<Manifest>),
     /// The sender can supply this incarnation.
@@ -74,6 +82,27 @@ pub enum Message {
     Join(JoinMessage),
     /// The receiver may send joins until it has sent `limit` on this link.
     JoinCredit { limit: u64 },
+}
+
+/// A worker's answer to a link handshake that names a broadcast. The initiator is still anonymous.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// How the broadcast arrives at the worker.
+    pub supply: Supply,
+    /// The newest incarnation that it knows, so that a joiner's request can accompany its hello.
+    pub header: Option<Box<Delegated<StreamHeader>>>,
+}
+
+/// How a broadcast arrives at a worker, best first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Supply {
+    /// Whole and with its keys, as far as the worker knows. One without the stream fetches it for its first viewer.
+    #[default]
+    Complete,
+    /// With missing frames, layers or keys.
+    Incomplete,
+    /// Not at all.
+    Stalled,
 }
 
 /// Names the link's stream and proves the initiator's right to it.
@@ -190,7 +219,7 @@ pub trait MessageEndpoint {
     /// Sends the manifests of `trust` that a peer with `peer_manifest` may lack.
     fn send_missing_manifests(&mut self, link: LinkId, trust: &Trust, peer_manifest: ManifestId);
 
-    /// Decodes a received message, and counts one that is malformed.
+    /// Decodes a received message, and counts one that is malformed or has the tag of a later release.
     fn decode_message(&mut self, payload: &[u8]) -> Option<Message>;
 }
 
@@ -218,6 +247,10 @@ impl MessageEndpoint for Endpoint {
     }
 
     fn decode_message(&mut self, payload: &[u8]) -> Option<Message> {
-        codec::decode(payload).inspect_err(|_| self.counters_mut().increment("malformed_message")).ok()
+        let count_error = |_: &_| {
+            let tag = codec::decode_prefix::<usize>(payload).map_or(0, |(tag, _)| tag);
+            self.counters_mut().increment(if tag < Message::COUNT { "malformed_message" } else { "unknown_message" });
+        };
+        codec::decode(payload).inspect_err(count_error).ok()
     }
 }

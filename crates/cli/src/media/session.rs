@@ -90,6 +90,9 @@ pub enum Update {
         frame_count: u64,
     },
     KeyframeRequested,
+    Failover {
+        reason: &'static str,
+    },
     Bitrate {
         bits_per_second: u64,
     },
@@ -332,6 +335,7 @@ impl<C: Client> Session<'_, C> {
                     self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
                 }
                 Update::Unknown => {}
+                Update::Failover { reason } => self.print_json_event("failover", json!({ "reason": reason })),
                 Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),
             }
         }

@@ -76,6 +76,7 @@ impl Client for WatchClient {
                 Update::Frame(received)
             }
             ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => Update::Gap { frame_count },
+            ViewerEvent::Failover { reason } => Update::Failover { reason: reason.name() },
             ViewerEvent::RelayChanged { address } => Update::RelayChanged { address },
             _ => Update::Unknown,
         })
@@ -88,7 +89,7 @@ impl Client for WatchClient {
 
 fn describe_state(state: ViewerState) -> State {
     match state {
-        ViewerState::Connecting => State::new("connecting", "waiting for a relay and the broadcast"),
+        ViewerState::Connecting => State::new("connecting", "waiting for the broadcast"),
         ViewerState::Playing => State::established("playing", "the broadcast is arriving"),
         ViewerState::AudioOnly => State::established("audio-only", "the connection is too slow for video"),
         ViewerState::Paused => State::new("paused", "the publisher is not sending; playback resumes when it does"),
@@ -96,6 +97,7 @@ fn describe_state(state: ViewerState) -> State {
             State::new("broadcast-ended", "the publisher has ended the broadcast; playback resumes with the next one")
         }
         ViewerState::Reconnecting => State::new("reconnecting", "no relay answers; trying others"),
+        ViewerState::NoRelay(fault) => State::new("no-relay", fault),
         ViewerState::Ended(reason) => {
             let failure_kind = match reason {
                 ViewerEnd::Left => None,

@@ -14,6 +14,7 @@ use blindrelay_session::message::Message;
 use blindrelay_transport::{Endpoint, LinkId};
 use bytes::Bytes;
 
+use super::subscription_requests::SubscriptionRequests;
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
@@ -34,6 +35,7 @@ pub struct Broadcast {
     header: Box<Delegated<StreamHeader>>,
     /// Recent key updates, for a relay that subscribes.
     updates: UpdateCache,
+    requests: SubscriptionRequests,
 }
 
 /// The credit of each link to a relay. It outlasts an incarnation, like the link.
@@ -81,6 +83,7 @@ impl Broadcast {
             outgoing: Outgoing::new(header.channel, BUNDLE_INTERVAL),
             header: Box::new(signer.sign(header)),
             updates: UpdateCache::default(),
+            requests: SubscriptionRequests::default(),
         }
     }
 
@@ -130,14 +133,11 @@ impl Broadcast {
     pub fn handle_message(&mut self, now: Now, endpoint: &mut Endpoint, link: LinkId, message: Message) {
         match message {
             Message::Subscribe { incarnation, start, next_generation } if incarnation == self.incarnation() => {
-                let next_generation = next_generation.unwrap_or(0);
-                self.outgoing.fanout.subscribe(now.instant, link, start);
-                self.sender.handle_update_stored(now, next_generation.saturating_sub(1));
-                for update in self.updates.iterate_updates(next_generation) {
-                    endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
+                if !self.outgoing.fanout.is_subscribed(link) {
+                    self.requests.insert(now.instant, link, start, next_generation.unwrap_or(0));
                 }
             }
-            Message::Unsubscribe => self.outgoing.fanout.unsubscribe(link),
+            Message::Unsubscribe => self.unsubscribe(link),
             Message::KeyUpdateStored { generation } => self.sender.handle_update_stored(now, generation),
             // A hello needs credit, so it arrives as a join.
             Message::Request { mut route, payload } if split_hello(&payload).is_none() => {
@@ -145,6 +145,24 @@ impl Broadcast {
                 self.sender.handle_signal(now, route, &payload);
             }
             _ => endpoint.counters_mut().increment("unexpected_message"),
+        }
+    }
+
+    /// Ends the subscription of `link`, or its request for one.
+    pub fn unsubscribe(&mut self, link: LinkId) {
+        self.requests.remove(link);
+        self.outgoing.fanout.unsubscribe(link);
+    }
+
+    /// Starts the subscriptions that are due while `ingest_link` leads to the ingest relay.
+    pub fn grant_requests(&mut self, now: Now, endpoint: &mut Endpoint, ingest_link: LinkId) {
+        let fanout = &mut self.outgoing.fanout;
+        while let Some((link, request)) = self.requests.poll_grant(now.instant, ingest_link, fanout, endpoint) {
+            fanout.subscribe(now.instant, link, request.start);
+            self.sender.handle_update_stored(now, request.next_generation.saturating_sub(1));
+            for update in self.updates.iterate_updates(request.next_generation) {
+                endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
+            }
         }
     }
 

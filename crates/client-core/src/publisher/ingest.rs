@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::RELAY_WITHHOLDING_TIMEOUT;
+use blindrelay_proto::{Instant, Now};
 use blindrelay_session::message::Message;
 use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::LinkId;
 
 use super::broadcast::{Broadcast, Obligation};
 use crate::relay_connection::RelayConnection;
-
-/// An ingest relay that leaves an [`Obligation`] open for this long is replaced.
-const OBLIGATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Ingest {
@@ -32,27 +30,55 @@ impl Ingest {
         self.last_served_at
     }
 
-    /// Makes the best healthy relay the ingest relay.
-    pub fn update(&mut self, now: Instant, connection: &mut RelayConnection, broadcast: Option<&Broadcast>) {
-        let Some(best_link) = connection.get_healthy_links(now).first().copied() else { return };
-        if self.link != Some(best_link) {
-            if let Some(link) = self.link.replace(best_link) {
-                connection.endpoint.send(link, &Message::SetPrimary(false));
-            }
-            connection.endpoint.send(best_link, &Message::SetPrimary(true));
-            self.obligation = None;
-        }
-        let obligation = broadcast.and_then(|broadcast| broadcast.get_obligation(&connection.endpoint, best_link));
-        if obligation != Some(Obligation::Subscription) {
-            self.last_served_at = Some(now);
-        }
-        match self.obligation {
-            Some((previous, since)) if Some(previous) == obligation => {
-                if now >= since + OBLIGATION_TIMEOUT {
-                    connection.reject(now, best_link, FailoverReason::Stall);
+    /// Makes the best healthy relay the ingest relay, and tells the selector how well that takes the stream.
+    pub fn update(&mut self, now: Now, connection: &mut RelayConnection, mut broadcast: Option<&mut Broadcast>) {
+        let Some(link) = connection.get_healthy_links(now.instant).first().copied() else { return };
+        if self.link != Some(link) {
+            if let Some(previous_link) = self.link {
+                connection.endpoint.send(previous_link, &Message::SetPrimary(false));
+                if let Some(broadcast) = &mut broadcast {
+                    broadcast.unsubscribe(previous_link);
                 }
             }
-            _ => self.obligation = obligation.map(|obligation| (obligation, now)),
+            connection.endpoint.send(link, &Message::SetPrimary(true));
+            connection.selector.pin(Some(link));
+            self.link = Some(link);
+            self.obligation = None;
+        }
+        let Some(broadcast) = broadcast else {
+            self.last_served_at = Some(now.instant);
+            return;
+        };
+        broadcast.grant_requests(now, &mut connection.endpoint, link);
+        let obligation = broadcast.get_obligation(&connection.endpoint, link);
+        if obligation != Some(Obligation::Subscription) {
+            self.last_served_at = Some(now.instant);
+            if !broadcast.outgoing.fanout.is_complete(link) {
+                connection.selector.report_defect(now.instant, link, FailoverReason::MissingLayer);
+            }
+        }
+        self.check_obligation(now.instant, connection, link, obligation);
+    }
+
+    /// Replaces the relay at `link` if it has left the same `obligation` open for too long.
+    fn check_obligation(
+        &mut self,
+        now: Instant,
+        connection: &mut RelayConnection,
+        link: LinkId,
+        obligation: Option<Obligation>,
+    ) {
+        let Some((obligation, since)) = self.obligation.filter(|(previous, _)| Some(*previous) == obligation) else {
+            self.obligation = obligation.map(|obligation| (obligation, now));
+            return;
+        };
+        let rtt = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
+        if now >= since + RELAY_WITHHOLDING_TIMEOUT + rtt * 4 {
+            let reason = match obligation {
+                Obligation::Subscription => FailoverReason::Stall,
+                Obligation::KeyUpdate(_) => FailoverReason::WithheldKeys,
+            };
+            connection.reject(now, link, reason);
         }
     }
 }

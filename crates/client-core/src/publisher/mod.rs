@@ -3,6 +3,7 @@
 mod broadcast;
 mod event;
 mod ingest;
+mod subscription_requests;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -242,7 +243,7 @@ impl PublisherNode {
                 ConnectionEvent::Released(link) => {
                     self.joins.remove_link(link);
                     if let Some(broadcast) = &mut self.broadcast {
-                        broadcast.outgoing.fanout.unsubscribe(link);
+                        broadcast.unsubscribe(link);
                     }
                 }
                 ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
@@ -400,7 +401,7 @@ impl Node for PublisherNode {
             self.watcher.advance(now, &mut self.connection.endpoint);
             self.connection.advance_selector(now.instant);
             self.process_events(now);
-            self.ingest.update(now.instant, &mut self.connection, self.broadcast.as_ref());
+            self.ingest.update(now, &mut self.connection, self.broadcast.as_mut());
             self.advance_broadcast(now);
             self.update_state(now);
         }

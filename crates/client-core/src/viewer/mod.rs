@@ -1,6 +1,7 @@
 //! A viewer: follows a broadcast through whichever relay is healthy.
 
 mod arrival_estimator;
+mod relay_candidates;
 mod relay_monitor;
 mod renditions;
 mod reorder_buffer;
@@ -14,27 +15,25 @@ use blindrelay_e2ee::{
 };
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Bundle, Contact, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Trust,
-    TrustError, ViewerAccess,
+    Bootstrap, Bundle, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader,
+    Trust, TrustError, ViewerAccess,
 };
+use blindrelay_session::FailoverReason;
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, Message, Start};
-use blindrelay_session::{Candidate, FailoverReason, SelectorPolicy};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
 use bytes::Bytes;
 
-use self::relay_monitor::RelayMonitor;
+use self::relay_candidates::select_candidates;
+use self::relay_monitor::{RelayMonitor, VIEWER_POLICY};
 pub use self::renditions::Rendition;
 use self::renditions::RenditionTracker;
 use self::reorder_buffer::{MAX_HELD_BUNDLE_COUNT, ReorderBuffer};
-use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection};
+use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection, RelayFault};
 
-/// A relay that reports the loss of its source gets this time once more, so that a fault upstream moves no viewers.
-const STALL_TIMEOUT: Duration = Duration::from_millis(700);
 /// The viewer is no longer playing after this long without a frame.
 const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_CANDIDATE_COUNT: usize = 24;
 
 /// The settings of a [`ViewerNode`].
 #[derive(Clone, Debug)]
@@ -92,6 +91,8 @@ pub enum ViewerState {
     BroadcastEnded,
     /// No relay answers.
     Reconnecting,
+    /// No relay has served the viewer for a while. It keeps trying.
+    NoRelay(RelayFault),
     /// The final state.
     Ended(ViewerEnd),
 }
@@ -115,6 +116,11 @@ pub enum ViewerEvent {
         /// How many video frames.
         frame_count: u64,
     },
+    /// The viewer has left its relay. `RelayChanged` follows.
+    Failover {
+        /// Why.
+        reason: FailoverReason,
+    },
     /// The stream now arrives from another relay.
     RelayChanged {
         /// The relay's address.
@@ -129,8 +135,6 @@ pub struct ViewerNode {
     entropy: Entropy,
     zone: Option<String>,
     relay_monitor: RelayMonitor,
-    /// The link that carries signals.
-    signal_link: Option<LinkId>,
     /// The link that delivers the stream, and its relay.
     media_link: Option<LinkId>,
     relay: Option<SocketAddr>,
@@ -143,8 +147,6 @@ pub struct ViewerNode {
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
     state: ViewerState,
-    /// The size of the gap that precedes the next frame.
-    missing_count: Option<u64>,
     events: VecDeque<ViewerEvent>,
 }
 
@@ -153,13 +155,6 @@ impl ViewerNode {
     pub fn new(config: ViewerConfig, now: Now, mut entropy: Entropy) -> Self {
         let ViewerAccess { organization, bootstrap, ticket, identity } = config.access;
         let trust = config.trust.unwrap_or_else(|| Trust::new(organization));
-        let zone_size = trust
-            .manifest()
-            .map(|manifest| manifest.relays.iter().filter(|relay| Some(&relay.zone) == config.zone.as_ref()).count());
-        // A race against a relay of another zone could be won by that relay.
-        let race_count = if zone_size == Some(1) { 1 } else { 2 };
-        let policy =
-            SelectorPolicy { link_count: 1, race_count, prefers_earlier: false, stall_timeout: Some(STALL_TIMEOUT) };
         let (stream, expiry) = (ticket.get_unverified().channel, ticket.get_unverified().expiry);
         let membership = Membership {
             stream,
@@ -168,12 +163,11 @@ impl ViewerNode {
             profile: MediaProfile::Viewer,
         };
         let mut viewer = Self {
-            connection: RelayConnection::new(membership, trust.clone(), policy, entropy.fork()),
+            connection: RelayConnection::new(membership, trust.clone(), VIEWER_POLICY, entropy.fork()),
             receiver: BroadcastReceiver::new(now, ticket, identity, trust, config.last_position, entropy.fork()),
             entropy,
             zone: config.zone,
-            relay_monitor: RelayMonitor::default(),
-            signal_link: None,
+            relay_monitor: RelayMonitor::new(),
             media_link: None,
             relay: None,
             first_admission: None,
@@ -183,10 +177,10 @@ impl ViewerNode {
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
             state: ViewerState::Connecting,
-            missing_count: None,
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
-        viewer.select_relays(bootstrap.list_contacts());
+        viewer.connection.selector.set_stream(stream);
+        viewer.select_relays(&bootstrap);
         if now.wall >= expiry {
             viewer.end(ViewerEnd::Expired);
         }
@@ -199,7 +193,7 @@ impl ViewerNode {
             self.use_held_bundle(now, bytes);
         }
         self.receiver.leave(now);
-        self.process_receiver_output(now.instant);
+        self.process_receiver_output(now);
         self.end(ViewerEnd::Left);
     }
 
@@ -256,39 +250,8 @@ impl ViewerNode {
         }
     }
 
-    /// Orders the manifest's relays, or `bootstrap` without one, at random with the viewer's zone first.
-    fn select_relays(&mut self, bootstrap: Vec<Contact>) {
-        let mut contacts: Vec<_> = match self.connection.trust.manifest() {
-            Some(manifest) => manifest
-                .relays
-                .iter()
-                .map(|relay| (relay.contact, self.zone.as_ref().is_some_and(|zone| *zone != relay.zone)))
-                .collect(),
-            None => bootstrap.into_iter().map(|contact| (contact, false)).collect(),
-        };
-        self.entropy.shuffle(&mut contacts);
-        contacts.sort_by_key(|(_, is_remote)| *is_remote);
-        // A relay that is in use stays a candidate, unless it is remote and the zone has relays.
-        let used_addresses: Vec<_> = self
-            .connection
-            .selector
-            .active_links()
-            .filter_map(|link| self.connection.get_address(Some(link)))
-            .collect();
-        let has_local_relays = contacts.first().is_some_and(|(_, is_remote)| !is_remote);
-        let is_kept = |(index, (contact, is_remote)): &(usize, (Contact, bool))| {
-            if used_addresses.contains(&contact.address) {
-                !(*is_remote && has_local_relays)
-            } else {
-                *index < MAX_CANDIDATE_COUNT
-            }
-        };
-        let local_count = contacts.iter().filter(|(_, is_remote)| !is_remote).count();
-        self.connection.selector.set_local_count(if local_count < contacts.len() { local_count } else { 0 });
-        let [steering] = self.entropy.generate_array();
-        let candidates =
-            contacts.into_iter().enumerate().filter(is_kept).map(|(_, (contact, _))| Candidate { contact, steering });
-        self.connection.selector.set_candidates(candidates);
+    fn select_relays(&mut self, bootstrap: &Bootstrap) {
+        select_candidates(&mut self.connection, bootstrap, self.zone.as_deref(), &mut self.entropy);
     }
 
     fn process_events(&mut self, now: Now) {
@@ -301,7 +264,6 @@ impl ViewerNode {
                     {
                         self.connection.endpoint.send(link, &Message::ReceiveRate(status.receive_rate as u32));
                     }
-                    self.relay_monitor.handle_activation();
                     self.send_subscription(link);
                 }
                 ConnectionEvent::Bundle(link, bytes) => self.handle_bundle(now, link, bytes),
@@ -311,21 +273,22 @@ impl ViewerNode {
                 ConnectionEvent::Released(link) => self.relay_monitor.handle_release(link),
                 ConnectionEvent::Foreign(_) => {}
             }
-            self.process_receiver_output(now.instant);
+            self.process_receiver_output(now);
         }
     }
 
     fn handle_manifest_change(&mut self, now: Now) {
-        self.select_relays(Vec::new());
+        self.select_relays(&Bootstrap::default());
         let previous_incarnation = self.receiver.get_incarnation();
         self.receiver.set_trust(now, self.connection.trust.clone());
         if self.receiver.get_incarnation() != previous_incarnation {
-            self.relay_monitor.reset();
+            self.relay_monitor.reset(&mut self.connection);
             self.send_subscriptions();
         }
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
+        let previous_cursor = self.receiver.key_cursor();
         match message {
             Message::Announce(header) => self.handle_announcement(now, link, &header),
             Message::Reply { payload, .. } => self.receiver.handle_signal(now, &payload),
@@ -335,24 +298,19 @@ impl ViewerNode {
             Message::Welcome { .. } => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
+        if self.receiver.key_cursor() != previous_cursor {
+            self.relay_monitor.record_key(now.instant, link, &mut self.connection);
+        }
     }
 
     fn handle_announcement(&mut self, now: Now, link: LinkId, header: &Delegated<StreamHeader>) {
         match self.receiver.handle_announcement(now, header) {
             Ok(Announcement::New) => {
-                if self.media_link == Some(link) {
-                    // The silence was the publisher's, so the search for another relay ends.
-                    self.connection.report_progress(now.instant, link);
-                }
-                self.relay_monitor.reset();
-                self.signal_link = Some(link);
+                // Any stall was the publisher's.
+                self.connection.report_progress(now.instant, link);
+                self.relay_monitor.reset(&mut self.connection);
             }
-            Ok(Announcement::Current) => {
-                let healthy_links = self.connection.get_healthy_links(now.instant);
-                if self.signal_link.is_none_or(|current| !healthy_links.contains(&current)) {
-                    self.set_signal_link(now, link);
-                }
-            }
+            Ok(Announcement::Current) => {}
             Ok(Announcement::Obsolete) => return,
             Err(_) => {
                 self.connection.endpoint.counters_mut().increment("invalid_stream_header");
@@ -361,12 +319,6 @@ impl ViewerNode {
         }
         // The relay ignores this if the subscription that was sent with the hello has taken effect.
         self.send_subscription(link);
-    }
-
-    fn set_signal_link(&mut self, now: Now, link: LinkId) {
-        if self.signal_link.replace(link) != Some(link) {
-            self.receiver.handle_path_change(now);
-        }
     }
 
     fn send_subscriptions(&mut self) {
@@ -408,7 +360,7 @@ impl ViewerNode {
         if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes)
             && self.receiver.get_incarnation() == Some(incarnation)
         {
-            self.relay_monitor.record_held_bundle(sequence);
+            self.relay_monitor.record_held_bundle(now.instant, sequence);
         }
     }
 
@@ -426,38 +378,40 @@ impl ViewerNode {
             _ => return,
         }
         let Ok(bundle) = Bundle::decode(&bytes) else { return };
-        if !self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
-            return;
+        if self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
+            self.renditions.record_bundle(&bundle);
         }
-        self.renditions.record_bundle(&bundle);
         if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended) {
             self.ended_incarnation = Some(current_incarnation);
         }
-        self.follow_best_link(now, link);
     }
 
-    /// Moves to `link`, which has just delivered, if the selector will keep it.
-    fn follow_best_link(&mut self, now: Now, link: LinkId) {
-        if (self.media_link, self.signal_link) == (Some(link), Some(link))
-            || self.connection.get_healthy_links(now.instant).first() != Some(&link)
-        {
-            return;
-        }
+    /// Reports a change of the selected relay, once that has delivered.
+    fn update_relay(&mut self) {
+        let selector = &self.connection.selector;
+        let link = selector.active_links().find(|link| selector.is_selected(*link) && selector.is_proven(*link));
+        let Some(link) = link.filter(|link| self.media_link != Some(*link)) else { return };
         self.media_link = Some(link);
-        self.set_signal_link(now, link);
+        let reason = self.connection.selector.take_failover_reason();
         if let Some(address) = self.connection.get_address(Some(link)).filter(|address| self.relay != Some(*address)) {
+            self.events.extend(reason.filter(|_| self.relay.is_some()).map(|reason| ViewerEvent::Failover { reason }));
             self.relay = Some(address);
             self.events.push_back(ViewerEvent::RelayChanged { address });
         }
     }
 
-    fn send_signals(&mut self) {
+    fn send_signals(&mut self, now: Now) {
+        let awaits_admission = self.receiver.key_cursor().map(|cursor| cursor.incarnation)
+            != self.receiver.get_incarnation().map(|incarnation| incarnation.number);
+        if self.relay_monitor.update_signal_link(now.instant, awaits_admission, &self.connection) {
+            self.receiver.handle_path_change(now);
+        }
         while let Some(payload) = self.receiver.poll_signal() {
             let message = match split_hello(&payload) {
                 Some((prefix, suffix)) => Message::Join(JoinMessage::from_viewer(prefix, suffix)),
                 None => Message::Request { route: Route::default(), payload },
             };
-            if let Some(link) = self.signal_link {
+            if let Some(link) = self.relay_monitor.signal_link() {
                 self.connection.endpoint.send(link, &message);
             }
         }
@@ -479,30 +433,28 @@ impl ViewerNode {
         }
     }
 
-    fn process_receiver_output(&mut self, now: Instant) {
-        self.send_signals();
+    fn process_receiver_output(&mut self, now: Now) {
+        self.send_signals(now);
+        self.update_relay();
         while let Some(event) = self.receiver.poll_event() {
             match event {
                 _ if self.has_ended() => {}
                 ReceiverEvent::Frame(frame) => {
+                    if self.last_frame.is_none() {
+                        self.relay_monitor.finish_join(now.instant, &mut self.connection);
+                        self.update_relay();
+                    }
                     self.record_position(frame.position);
-                    self.last_frame = Some(now);
+                    self.last_frame = Some(now.instant);
                     self.set_state(if self.renditions.is_video_omitted() {
                         ViewerState::AudioOnly
                     } else {
                         ViewerState::Playing
                     });
-                    self.reorder_buffer.record_frame(now, &frame);
-                    self.relay_monitor.record_frame(
-                        now,
-                        self.missing_count.take(),
-                        self.media_link,
-                        &mut self.connection,
-                    );
+                    self.reorder_buffer.record_frame(now.instant, &frame);
                     self.events.push_back(ViewerEvent::Frame(frame));
                 }
                 ReceiverEvent::Gap(Gap { frame_count, is_video_only }) => {
-                    self.missing_count = Some(frame_count);
                     self.events.push_back(if is_video_only {
                         ViewerEvent::VideoGap { frame_count }
                     } else {
@@ -517,7 +469,7 @@ impl ViewerNode {
                     Refusal::InvalidTicket => ViewerEnd::Refused(TrustError::InvalidSignature),
                 }),
                 ReceiverEvent::Admitted => {
-                    self.first_admission.get_or_insert(now);
+                    self.first_admission.get_or_insert(now.instant);
                     self.send_subscriptions();
                 }
             }
@@ -536,6 +488,13 @@ impl ViewerNode {
         }
         if self.get_playing_deadline().is_some_and(|deadline| now < deadline) {
             return;
+        }
+        match self.connection.get_relay_fault(now) {
+            Some(RelayFault::Unreachable) if self.last_frame.is_some() => {
+                return self.set_state(ViewerState::Reconnecting);
+            }
+            Some(fault) => return self.set_state(ViewerState::NoRelay(fault)),
+            None => {}
         }
         let is_responsive = |link| {
             self.connection.endpoint.get_status(link).is_some_and(|status| now - status.last_received < PLAYING_TIMEOUT)
@@ -576,10 +535,10 @@ impl Node for ViewerNode {
             for bytes in self.reorder_buffer.take_due_bundles(now.instant) {
                 self.use_held_bundle(now, bytes);
             }
-            self.receiver.advance(now);
-            self.process_receiver_output(now.instant);
             self.connection.advance_selector(now.instant);
             self.process_events(now);
+            self.receiver.advance(now);
+            self.process_receiver_output(now);
             self.update_idle_state(now.instant);
         }
         self.connection.endpoint.advance(now, outbox);

@@ -1,43 +1,60 @@
-//! Decides which of a viewer's links deliver the stream, and reports that to the relay selector.
+//! Judges a viewer's relays by what they deliver, and chooses the one that carries its signals.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_e2ee::BroadcastReceiver;
+use blindrelay_proto::timeouts::{VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT};
 use blindrelay_proto::{Bundle, Instant};
+use blindrelay_session::{FailoverReason, SelectorPolicy, StreamMonitor};
 use blindrelay_transport::LinkId;
 
-use crate::deficit::FrameDeficit;
 use crate::relay_connection::RelayConnection;
 
-/// Bundles stop counting as progress when none of their frames has opened for this long, because a relay that
-/// withholds signals or keys is as useless as one that withholds media.
-const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same after a publisher's restart, when it has to admit all its viewers again.
-const REJOIN_TIMEOUT: Duration = Duration::from_secs(6);
-/// A link's heartbeats stop counting as progress when the viewer stays unadmitted for this long plus four round
-/// trips, because their age is unknown until then. The time starts again with each heartbeat of a paused publisher.
-const ADMISSION_TIMEOUT: Duration = REJOIN_TIMEOUT;
+pub const VIEWER_POLICY: SelectorPolicy =
+    SelectorPolicy { link_count: 1, race_count: 3, prefers_earlier: false, stall_timeout: Some(VIEWER_STALL_TIMEOUT) };
 
-#[derive(Default)]
+/// The timeout for an admission is this many times longer after a publisher's restart or pause, when the whole
+/// audience asks at once.
+const CROWD_FACTOR: u32 = 3;
+/// The timeout doubles after every second relay that brought no admission or key, this many times at most.
+const MAX_TIMEOUT_EXPONENT: u32 = 3;
+
+/// A link whose bundles the viewer cannot open.
+struct Shortage {
+    since: Instant,
+    is_reported: bool,
+}
+
 pub struct RelayMonitor {
-    /// The newest authentic bundle of the current incarnation.
-    last_sequence: Option<u64>,
-    /// The arrival of the oldest frame that no accepted frame has followed.
-    unreadable_since: Option<Instant>,
-    /// The links that reached their timeout for unreadable frames. A new link restarts the time only for itself.
-    unreadable_links: BTreeSet<LinkId>,
-    /// The start of `ADMISSION_TIMEOUT` for each link.
-    unadmitted_since: BTreeMap<LinkId, Instant>,
+    stream: StreamMonitor,
+    shortages: BTreeMap<LinkId, Shortage>,
+    /// The links that were suspected since the viewer last had its keys.
+    suspicion_count: u32,
+    is_in_crowd: bool,
     /// When a relay first reported the loss of its source, if no bundle has arrived since.
     source_lost_since: Option<Instant>,
-    frame_deficit: FrameDeficit,
+    /// The link that last brought a new bundle or a key.
+    last_supplier: Option<LinkId>,
+    signal_link: Option<LinkId>,
 }
 
 impl RelayMonitor {
+    pub fn new() -> Self {
+        Self {
+            stream: StreamMonitor::new(false),
+            shortages: BTreeMap::new(),
+            suspicion_count: 0,
+            is_in_crowd: false,
+            source_lost_since: None,
+            last_supplier: None,
+            signal_link: None,
+        }
+    }
+
     /// Returns the sequence number of the newest authentic bundle of the current incarnation.
     pub fn last_sequence(&self) -> Option<u64> {
-        self.last_sequence
+        self.stream.last_sequence()
     }
 
     /// Returns when a relay first reported the loss of its source, if no bundle has arrived since.
@@ -45,23 +62,27 @@ impl RelayMonitor {
         self.source_lost_since
     }
 
-    /// Starts over for another incarnation.
-    pub fn reset(&mut self) {
-        self.last_sequence = None;
-        self.unreadable_since = None;
-        self.unreadable_links.clear();
-        self.unadmitted_since.clear();
+    pub fn signal_link(&self) -> Option<LinkId> {
+        self.signal_link
     }
 
-    pub fn handle_activation(&mut self) {
-        self.unreadable_since = None;
+    /// Starts over for another incarnation.
+    pub fn reset(&mut self, connection: &mut RelayConnection) {
+        self.is_in_crowd = self.last_sequence().is_some() || self.source_lost_since.is_some();
+        self.stream = StreamMonitor::new(false);
+        self.shortages.clear();
+        self.suspicion_count = 0;
+        for link in connection.selector.active_links().collect::<Vec<_>>() {
+            connection.selector.clear_suspicion(link);
+        }
     }
 
     pub fn handle_release(&mut self, link: LinkId) {
-        self.unreadable_links.remove(&link);
-        self.unadmitted_since.remove(&link);
+        self.stream.remove_link(link);
+        self.shortages.remove(&link);
     }
 
+    /// Gives the relay at `link` one more stall timeout to find another source. Only progress renews that allowance.
     pub fn handle_source_lost(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
         if self.source_lost_since.is_none() {
             self.source_lost_since = Some(now);
@@ -72,12 +93,14 @@ impl RelayMonitor {
     }
 
     /// Records an authentic bundle from the reorder buffer. A joiner still needs its keyframe, so it ignores them.
-    pub fn record_held_bundle(&mut self, sequence: u64) {
-        self.last_sequence = self.last_sequence.map(|last_sequence| last_sequence.max(sequence));
+    pub fn record_held_bundle(&mut self, now: Instant, sequence: u64) {
+        if self.last_sequence().is_some() {
+            self.stream.record_sequence(now, sequence);
+        }
     }
 
     /// Records that `link` delivered the authentic `bundle` of the current incarnation.
-    /// Returns whether that is progress.
+    /// Returns whether no link had delivered it before.
     pub fn record_bundle(
         &mut self,
         now: Instant,
@@ -86,60 +109,88 @@ impl RelayMonitor {
         receiver: &BroadcastReceiver,
         connection: &mut RelayConnection,
     ) -> bool {
-        // A copy of the newest bundle proves a second link once, and a relay that repeats it proves nothing.
-        let is_copy = Some(bundle.sequence) == self.last_sequence;
-        if Some(bundle.sequence) < self.last_sequence || (is_copy && connection.selector.is_proven(link)) {
-            return false;
-        }
-        self.last_sequence = Some(bundle.sequence);
-        if !bundle.frames.is_empty() {
-            self.unreadable_since.get_or_insert(now);
-        }
-        let is_rejoining = receiver.key_cursor().is_some_and(|cursor| cursor.incarnation != bundle.incarnation);
-        let unreadable_timeout = if is_rejoining { REJOIN_TIMEOUT } else { UNREADABLE_TIMEOUT };
-        if self.unreadable_since.is_some_and(|since| now >= since + unreadable_timeout) {
-            self.unreadable_links.insert(link);
-        }
-        if !self.unreadable_links.contains(&link)
-            && !self.check_admission_timeout(now, link, bundle, receiver, connection)
-        {
-            // Only progress renews the allowance for `SourceLost`.
+        let is_new = Some(bundle.sequence) > self.last_sequence();
+        if is_new {
             self.source_lost_since = None;
-            connection.report_progress(now, link);
-            return true;
+            self.last_supplier = Some(link);
         }
-        false
+        self.stream.record_bundle(now, link, bundle, &mut connection.selector);
+        match self.find_shortage(now, bundle, receiver) {
+            Some(reason) => self.check_shortage(now, link, reason, connection),
+            None => self.shortages.clear(),
+        }
+        is_new
     }
 
-    /// Records an accepted frame that followed a gap of `missing_count` frames on `link`.
-    pub fn record_frame(
+    /// Returns what a relay owes the viewer, so that `receiver` can open `bundle`.
+    fn find_shortage(
         &mut self,
         now: Instant,
-        missing_count: Option<u64>,
-        link: Option<LinkId>,
-        connection: &mut RelayConnection,
-    ) {
-        self.unreadable_since = None;
-        self.unreadable_links.clear();
-        self.frame_deficit.record_frame(now, missing_count, link, connection);
-    }
-
-    /// Returns whether `bundle` is a heartbeat that arrived after the `ADMISSION_TIMEOUT` of `link`.
-    fn check_admission_timeout(
-        &mut self,
-        now: Instant,
-        link: LinkId,
         bundle: &Bundle<'_>,
         receiver: &BroadcastReceiver,
-        connection: &RelayConnection,
-    ) -> bool {
-        let Some(heartbeat) = bundle.heartbeat else { return false };
-        let is_admitted = receiver.key_cursor().is_some_and(|cursor| cursor.incarnation == bundle.incarnation);
-        if is_admitted || heartbeat.is_paused {
-            self.unadmitted_since.remove(&link);
-            return false;
+    ) -> Option<FailoverReason> {
+        match receiver.key_cursor().filter(|cursor| cursor.incarnation == bundle.incarnation) {
+            Some(cursor) if cursor.next_generation <= bundle.generation => Some(FailoverReason::WithheldKeys),
+            Some(_) => {
+                self.suspicion_count = 0;
+                self.is_in_crowd = false;
+                None
+            }
+            None if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.is_paused) => {
+                self.is_in_crowd = true;
+                None
+            }
+            // A joiner cannot check the age of the heartbeat that reports the queue, so it tries one more relay.
+            None if receiver.is_waiting_in_queue(now) && (self.is_in_crowd || self.suspicion_count > 0) => None,
+            None => Some(FailoverReason::WithheldSignals),
         }
+    }
+
+    fn check_shortage(&mut self, now: Instant, link: LinkId, reason: FailoverReason, connection: &mut RelayConnection) {
+        let shortage = self.shortages.entry(link).or_insert(Shortage { since: now, is_reported: false });
         let rtt = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
-        now >= *self.unadmitted_since.entry(link).or_insert(now) + ADMISSION_TIMEOUT + rtt * 4
+        let factor =
+            if self.is_in_crowd { CROWD_FACTOR } else { 1 } << (self.suspicion_count / 2).min(MAX_TIMEOUT_EXPONENT);
+        if !shortage.is_reported && now >= shortage.since + VIEWER_WITHHOLDING_TIMEOUT * factor + rtt {
+            shortage.is_reported = true;
+            self.suspicion_count += 1;
+            connection.selector.suspect(link, reason);
+        }
+    }
+
+    /// Records that a message on `link` brought the admission or the next key. Any other link stays suspect.
+    pub fn record_key(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
+        self.last_supplier = Some(link);
+        connection.selector.clear_suspicion(link);
+        if !connection.selector.is_proven(link) {
+            connection.report_progress(now, link);
+        }
+    }
+
+    /// Ends the trials of a join in favour of the link that completed the first frame.
+    pub fn finish_join(&mut self, now: Instant, connection: &mut RelayConnection) {
+        let selector = &connection.selector;
+        let is_on_trial = |link: &LinkId| selector.is_proven(*link) && !selector.is_selected(*link);
+        if let Some(supplier) = self.last_supplier.filter(is_on_trial) {
+            for link in selector.active_links().filter(|link| *link != supplier).collect::<Vec<_>>() {
+                connection.reject(now, link, FailoverReason::Stall);
+            }
+        }
+    }
+
+    /// Moves the signals to the best link, and returns whether they had used another. While no link is healthy, a
+    /// viewer that `awaits_admission` asks on the newest one.
+    pub fn update_signal_link(&mut self, now: Instant, awaits_admission: bool, connection: &RelayConnection) -> bool {
+        let selector = &connection.selector;
+        let newest_link = selector.active_links().next_back();
+        let current_link = selector.active_links().find(|link| self.signal_link == Some(*link));
+        let best_link = if selector.active_links().count() <= 1 {
+            newest_link
+        } else {
+            let fallback = if awaits_admission { newest_link } else { current_link.or(newest_link) };
+            connection.get_healthy_links(now).first().copied().or(fallback)
+        };
+        let Some(best_link) = best_link else { return false };
+        self.signal_link.replace(best_link).is_some_and(|previous_link| previous_link != best_link)
     }
 }

@@ -39,9 +39,6 @@ pub struct Relay {
     /// Whether the relay sends `SourceLost` between its heartbeats.
     pub reports_source_loss: bool,
     pub viewer_link: Option<LinkId>,
-    /// The relay receives one in this many of the viewer's datagrams.
-    pub receive_stride: usize,
-    datagram_count: usize,
 }
 
 pub struct Network {
@@ -86,8 +83,6 @@ impl Network {
                 forwards_signals: false,
                 reports_source_loss: false,
                 viewer_link: None,
-                receive_stride: 1,
-                datagram_count: 0,
             };
             (contact, relay)
         };
@@ -218,10 +213,7 @@ impl Network {
         for transmit in outbox.iter() {
             let relay = &mut self.relays[find_relay(transmit.destination)];
             for datagram in transmit.datagrams() {
-                relay.datagram_count += 1;
-                if relay.datagram_count.is_multiple_of(relay.receive_stride) {
-                    relay.endpoint.handle_datagram(self.now, ([127, 0, 0, 1], 3).into(), &mut datagram.to_vec());
-                }
+                relay.endpoint.handle_datagram(self.now, ([127, 0, 0, 1], 3).into(), &mut datagram.to_vec());
             }
         }
         while let Some(event) = self.viewer.poll_event() {

@@ -2,7 +2,6 @@
 
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::Message;
-use blindrelay_transport::{Backoff, MediaProfile};
 
 use crate::network::{Network, STEP_MS};
 
@@ -26,7 +25,7 @@ fn joiner_leaves_a_relay_that_forwards_only_heartbeats() {
         (relay.forwards_signals, relay.reports_source_loss) = (false, reports_source_loss);
         network.has_roster = true;
         network.run_for(5);
-        assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (1, 0));
+        assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (2, 1));
         network.run_for(4);
         assert_eq!((network.used_relays.len(), network.sender.get_stats().session_count), (2, 1));
     }
@@ -55,24 +54,15 @@ fn viewer_keeps_an_honest_relay_while_the_publisher_is_paused_or_idle() {
 }
 
 #[test]
-fn viewer_resumes_within_3_s_from_a_relay_that_states_a_backoff_and_reports_source_loss() {
+fn viewer_resumes_within_3_s_from_a_relay_that_stalls_and_reports_source_loss() {
     for report_time_ms in (0..2000).step_by(100) {
         let mut network = Network::start();
         (network.has_roster, network.has_frames) = (true, true);
         network.run_for(2);
 
-        // Loss from the viewer makes the relay state a backoff, which it still holds during the stall.
         let relay = network.get_first_relay();
         let link = relay.viewer_link.unwrap();
-        relay.endpoint.set_media_profile(link, MediaProfile::Viewer);
-        relay.receive_stride = 3;
-        let has_backoff = (0..60).any(|_| {
-            network.run_for(1);
-            network.get_first_relay().endpoint.get_status(link).unwrap().backoff >= Backoff::Heavy
-        });
-        assert!(has_backoff && network.used_relays.len() == 1);
-        let relay = network.get_first_relay();
-        (relay.receive_stride, relay.forwarding_interval_ms) = (1, 1_000_000);
+        relay.forwarding_interval_ms = 1_000_000;
 
         let (mut frame_count, mut last_frame_ms, mut max_gap_ms) = (network.frame_counters.len(), 0, 0);
         for time_ms in (0..5000).step_by(STEP_MS as usize) {

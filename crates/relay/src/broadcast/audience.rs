@@ -2,7 +2,7 @@
 
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::message::{Message, Refusal};
+use blindrelay_session::message::{FULL_LOAD, Message};
 use blindrelay_transport::{Endpoint, Flow, LinkId, MediaProfile};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
@@ -61,7 +61,7 @@ impl Audience {
             && let Some(status) = context.endpoint.get_status(link)
             && context.redirector.record_batch(context.now.instant, &status, context.viewer_count)
         {
-            context.endpoint.send(link, &Message::Refusal(Refusal::Full));
+            context.endpoint.send(link, &Message::Redirect { max_load: FULL_LOAD, is_local: false });
             context.endpoint.counters_mut().increment("viewer_redirected");
         }
     }

@@ -2,8 +2,8 @@
 
 use blindrelay_proto::key_update::KeyUpdate;
 use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader, UpdateCache};
-use blindrelay_session::Fanout;
 use blindrelay_session::message::{Message, Start};
+use blindrelay_session::{Fanout, StreamMonitor};
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
@@ -18,6 +18,7 @@ pub enum Rejection {
 pub struct Content {
     pub header: Box<Delegated<StreamHeader>>,
     pub fanout: Fanout,
+    pub monitor: StreamMonitor,
     updates: UpdateCache,
     pub last_bundle: Option<Instant>,
     pub last_frame: Option<Instant>,
@@ -29,6 +30,7 @@ impl Content {
         Self {
             fanout: Fanout::new(header.get_unverified().channel),
             header,
+            monitor: StreamMonitor::new(true),
             updates: UpdateCache::default(),
             last_bundle: None,
             last_frame: None,
@@ -52,8 +54,8 @@ impl Content {
         }
     }
 
-    /// Verifies a bundle from `origin` and caches it if it is the newest. Returns its sequence number.
-    pub fn insert_bundle(&mut self, now: Instant, origin: LinkId, bytes: &Bytes) -> Result<u64, Rejection> {
+    /// Decodes and verifies the bundle `bytes`.
+    pub fn verify_bundle<'a>(&self, bytes: &'a Bytes) -> Result<Bundle<'a>, Rejection> {
         let header = self.header.get_unverified();
         let bundle = Bundle::decode(bytes).map_err(|_| Rejection::Invalid)?;
         if bundle.incarnation != header.incarnation.number {
@@ -64,12 +66,23 @@ impl Content {
         {
             return Err(Rejection::Invalid);
         }
-        if Some(bundle.sequence) > self.fanout.get_last_sequence() {
-            self.fanout.append(now, bytes.clone(), &bundle, Some(origin));
+        Ok(bundle)
+    }
+
+    /// Caches the verified `bundle` from `origin`, whose encoding is `bytes`, if it is the newest. Returns whether it did.
+    pub fn insert_bundle(&mut self, now: Instant, origin: LinkId, bytes: &Bytes, bundle: &Bundle<'_>) -> bool {
+        let is_newest = Some(bundle.sequence) > self.fanout.get_last_sequence();
+        if is_newest {
+            self.fanout.append(now, bytes.clone(), bundle, Some(origin));
             self.last_bundle = Some(now);
             self.last_frame = self.last_frame.max((!bundle.frames.is_empty()).then_some(now));
         }
-        Ok(bundle.sequence)
+        is_newest
+    }
+
+    /// Returns the generation after that of the newest key update.
+    pub fn get_next_generation(&self) -> u64 {
+        self.updates.get_next_generation()
     }
 
     /// Verifies a key update and caches it if it is the newest. Returns it with whether it was cached.

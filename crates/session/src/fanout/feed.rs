@@ -75,7 +75,7 @@ impl Feed {
         cache.get_length_from(self.next_index, self.get_layers())
     }
 
-    fn get_layers(&self) -> LayerSet {
+    pub fn get_layers(&self) -> LayerSet {
         if self.next_probe.is_some() { LayerSet::WITHOUT_VIDEO } else { LayerSet::ALL }
     }
 

@@ -89,6 +89,11 @@ impl Fanout {
         self.feeds.contains_key(&link)
     }
 
+    /// Returns whether `link` is being fed with every layer.
+    pub fn is_complete(&self, link: LinkId) -> bool {
+        self.feeds.get(&link).is_some_and(|feed| feed.get_layers() == blindrelay_proto::bundle::LayerSet::ALL)
+    }
+
     /// Returns how long `link` needs for the media that it has not sent and for `extra_length` more bytes, or `None`
     /// if it is not established or its peer has been silent for so long that it gets no media.
     ///

@@ -176,6 +176,13 @@ impl Endpoint {
         }
     }
 
+    /// Sets the silence after which the initiator of `link` starts to send pings.
+    pub fn set_ping_delay(&mut self, link: LinkId, ping_delay: std::time::Duration) {
+        if let Some(link) = self.get_link_mut(link) {
+            link.ping_delay = ping_delay;
+        }
+    }
+
     /// Raises the rate estimate of a new `link` to the `rate` that is known from elsewhere, up to 1.5 MB/s.
     pub fn apply_rate_hint(&mut self, link: LinkId, rate: u32) {
         if let Some(link) = self.get_link_mut(link) {

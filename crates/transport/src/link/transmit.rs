@@ -199,11 +199,9 @@ impl Link {
 
     fn get_ping_time(&self) -> Option<Instant> {
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
-        let delay = self.get_backoff().get_delay();
-        let interval = (PING_INTERVAL + delay / 2 + self.path.get_queue_delay() / 2)
+        let interval = (PING_INTERVAL + self.path.get_queue_delay() / 2)
             .max((self.last_ping - self.last_received).saturating_sub(PING_SILENCE) / 3);
-        // A growing queue stretches the time between batches.
-        let silence = PING_SILENCE + delay + self.arrivals.queue_delay().min(PING_SILENCE);
+        let silence = self.ping_delay + self.arrivals.queue_delay().min(PING_INTERVAL);
         self.is_initiator.then(|| (self.last_received + silence).max(self.last_ping + interval))
     }
 

@@ -1,4 +1,4 @@
-//! The health of one link to a relay, and the reasons for leaving it.
+//! The reasons for leaving a relay.
 
 /// Why a client or a relay has left a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
@@ -15,6 +15,8 @@ pub enum FailoverReason {
     Loss,
     /// The round trip was far longer than that to another relay.
     Delay,
+    /// The stream arrived much later than through another relay.
+    Lag,
     /// The relay omitted a layer that another relay delivered.
     MissingLayer,
     /// The relay delivered only a small share of the frames.
@@ -41,6 +43,11 @@ impl FailoverReason {
     /// Returns whether the relay served without a fault until the move, which therefore loses no frame.
     pub fn is_planned(self) -> bool {
         matches!(self, Self::Draining | Self::Rebalance | Self::Preference | Self::Unlisted)
+    }
+
+    /// Returns whether the link is useless while this reason applies, and not only worse than it could be.
+    pub(crate) fn is_failure(self) -> bool {
+        matches!(self, Self::Silence | Self::Stall | Self::WithheldKeys | Self::WithheldSignals)
     }
 
     /// Returns the name in `snake_case`. A counter of failovers has this name after `failover_`.

@@ -1,0 +1,63 @@
+//! Decides when a relay that asks for the stream gets it.
+//!
+//! The ingest relay gets it at once. A standby relay asks when no other relay delivers the stream to it. It gets a
+//! second copy only while the first one leaves whole and in time, because otherwise the uplink itself is the cause.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::{HEARTBEAT_INTERVAL, SOURCE_TIMEOUT, TRIAL_DURATION};
+use blindrelay_session::Fanout;
+use blindrelay_session::message::Start;
+use blindrelay_transport::{Endpoint, LinkId};
+
+/// A longer backlog to the ingest relay explains a stall at the standby.
+const MAX_BACKLOG: Duration = HEARTBEAT_INTERVAL;
+/// A standby withdraws its request within this time if the stream resumes through the ingest relay.
+const STANDBY_DELAY: Duration = SOURCE_TIMEOUT;
+
+pub struct Request {
+    pub start: Start,
+    pub next_generation: u64,
+    requested_at: Instant,
+    /// When a standby gets the stream, unless the first copy is impaired before.
+    grant_time: Instant,
+}
+
+#[derive(Default)]
+pub struct SubscriptionRequests(BTreeMap<LinkId, Request>);
+
+impl SubscriptionRequests {
+    pub fn insert(&mut self, now: Instant, link: LinkId, start: Start, next_generation: u64) {
+        self.0.insert(link, Request { start, next_generation, requested_at: now, grant_time: now + STANDBY_DELAY });
+    }
+
+    pub fn remove(&mut self, link: LinkId) {
+        self.0.remove(&link);
+    }
+
+    /// Returns a request to grant, given how `fanout` feeds `ingest_link`.
+    pub fn poll_grant(
+        &mut self,
+        now: Instant,
+        ingest_link: LinkId,
+        fanout: &Fanout,
+        endpoint: &Endpoint,
+    ) -> Option<(LinkId, Request)> {
+        if self.0.is_empty() {
+            return None;
+        }
+        let is_late = fanout.get_backlog(now, ingest_link, 0, endpoint).is_none_or(|backlog| backlog > MAX_BACKLOG);
+        if fanout.is_subscribed(ingest_link) && (is_late || !fanout.is_complete(ingest_link)) {
+            self.0.values_mut().for_each(|request| request.grant_time = now + STANDBY_DELAY);
+        }
+        let (link, mut request) =
+            self.0.extract_if(.., |link, request| *link == ingest_link || now >= request.grant_time).next()?;
+        // The relay has probably received much of the stream since it stated its position.
+        if now >= request.requested_at + TRIAL_DURATION {
+            request.start = Start::Recent(TRIAL_DURATION.as_millis() as u16);
+        }
+        Some((link, request))
+    }
+}

@@ -1,0 +1,277 @@
+//! Where a worker gets a broadcast from.
+//!
+//! It always takes the stream from its parent and from a publisher that has made it the ingest relay. It takes it from
+//! a child, or from a publisher's standby link, only while none of those delivers it whole and with its keys.
+
+use std::time::Duration;
+
+use blindrelay_proto::timeouts::{RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION};
+use blindrelay_proto::{Bundle, Incarnation, Instant};
+use blindrelay_session::message::{Greeting, Message, Supply};
+use blindrelay_session::{FailoverReason, MessageEndpoint};
+use blindrelay_transport::LinkId;
+use bytes::Bytes;
+
+use super::Broadcast;
+use super::content::Rejection;
+use crate::Context;
+use crate::admission::PeerRole;
+
+/// Every viewer gets this key generation with its admission, so it needs no key update.
+const FIRST_GENERATION: u64 = 1;
+
+/// A publisher, parent or child.
+pub struct Neighbor {
+    pub role: PeerRole,
+    /// Whether this is a publisher's standby link or a child. Any relay may connect as a child.
+    pub is_standby: bool,
+    /// The incarnation that the neighbor announced.
+    pub offer: Option<Incarnation>,
+    /// Whether this relay has subscribed to the neighbor.
+    pub is_source: bool,
+    /// Whether this relay has announced the current incarnation to the neighbor.
+    has_sent_announcement: bool,
+    /// Whether this relay has forwarded a request to the neighbor. No other neighbor may send replies.
+    pub has_received_request: bool,
+    pub has_sent_bundle: bool,
+    /// The neighbor owes no key update before this generation.
+    pub next_generation: u64,
+    /// Since when its bundles belong to a generation whose update it has not sent.
+    lacks_keys_since: Option<Instant>,
+    /// When the oldest hello was forwarded to it that no reply has followed.
+    pub unanswered_since: Option<Instant>,
+    /// What it was withholding at its latest bundle.
+    withholding: Option<FailoverReason>,
+    /// The start and the end of the latest period in which it delivered the whole stream.
+    delivery_period: Option<(Instant, Instant)>,
+}
+
+impl Neighbor {
+    pub fn new(role: PeerRole) -> Self {
+        Self {
+            role,
+            is_standby: role == PeerRole::Child,
+            offer: None,
+            is_source: false,
+            has_sent_announcement: false,
+            has_received_request: false,
+            has_sent_bundle: false,
+            next_generation: 0,
+            lacks_keys_since: None,
+            unanswered_since: None,
+            withholding: None,
+            delivery_period: None,
+        }
+    }
+
+    /// Forgets what concerns the previous incarnation.
+    pub fn reset(&mut self) {
+        let Self { is_standby, offer, has_received_request, withholding, .. } = *self;
+        *self = Self { is_standby, offer, has_received_request, withholding, ..Self::new(self.role) };
+    }
+
+    /// A cached bundle excludes all other copies and all earlier bundles, so a child must not send one unasked.
+    pub fn may_supply(&self) -> bool {
+        self.role != PeerRole::Child || self.is_source
+    }
+
+    /// Returns when the neighbor stops counting as a working source, unless it delivers more.
+    fn get_delivery_end(&self) -> Option<Instant> {
+        self.delivery_period.filter(|_| self.is_source).map(|(_, end)| end + SOURCE_TIMEOUT)
+    }
+
+    fn is_delivering(&self, now: Instant) -> bool {
+        self.get_delivery_end().is_some_and(|end| now < end)
+    }
+
+    fn record_delivery(&mut self, time: Instant) {
+        self.delivery_period = match self.delivery_period {
+            Some((start, end)) if time < end + SOURCE_TIMEOUT => Some((start, end.max(time))),
+            _ => Some((time, time)),
+        };
+    }
+
+    /// Records that a viewer's hello was forwarded to the neighbor.
+    pub fn record_join(&mut self, now: Instant) {
+        self.has_received_request = true;
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    /// Returns what is overdue from the neighbor, which has sent `bundle` over a link with the round trip `rtt`.
+    fn find_withholding(&mut self, now: Instant, bundle: &Bundle<'_>, rtt: Duration) -> Option<FailoverReason> {
+        let has_keys = bundle.generation < self.next_generation.max(FIRST_GENERATION + 1);
+        self.lacks_keys_since = if has_keys { None } else { self.lacks_keys_since.or(Some(now)) };
+        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.is_paused || heartbeat.admission_delay_ms > 0) {
+            self.unanswered_since = None;
+        }
+        let is_overdue =
+            |since: Option<Instant>| since.is_some_and(|since| now >= since + RELAY_WITHHOLDING_TIMEOUT + rtt);
+        if is_overdue(self.lacks_keys_since) {
+            Some(FailoverReason::WithheldKeys)
+        } else {
+            is_overdue(self.unanswered_since).then_some(FailoverReason::WithheldSignals)
+        }
+    }
+
+    /// Orders the sources, most preferred first. The publisher's uplink is the scarcest resource.
+    fn get_cost(&self) -> u8 {
+        match (self.is_standby, self.role) {
+            (false, _) => 0,
+            (true, PeerRole::Child) => 1,
+            (true, _) => 2,
+        }
+    }
+}
+
+impl Broadcast {
+    pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
+        let now = context.now.instant;
+        let may_supply = self.neighbors.get(&link).is_some_and(Neighbor::may_supply);
+        let Some(content) = self.content.as_ref().filter(|_| may_supply) else {
+            return context.count_drop("unexpected_bundle");
+        };
+        let bundle = match content.verify_bundle(bytes) {
+            Ok(bundle) => bundle,
+            Err(Rejection::OtherIncarnation) => return context.count_drop("bundle_of_other_incarnation"),
+            Err(Rejection::Invalid) => {
+                self.parents.reject(now, link, FailoverReason::InvalidData, context.endpoint);
+                return context.count_drop("invalid_bundle");
+            }
+        };
+        let rtt = context.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
+        let is_complete = self.record_delivery(now, link, &bundle, rtt);
+        let has_other_source =
+            self.neighbors.iter().any(|(other, neighbor)| *other != link && neighbor.is_delivering(now));
+        if !is_complete && has_other_source {
+            return context.count_drop("incomplete_bundle");
+        }
+        let Some(content) = &mut self.content else { return };
+        if !content.insert_bundle(now, link, bytes, &bundle) {
+            return;
+        }
+        // Other relays go first, so that a backlog of viewers here does not delay theirs.
+        self.neighbors.keys().for_each(|neighbor| content.fanout.serve_link(now, *neighbor, context.endpoint));
+        if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.role != PeerRole::Parent) {
+            // The stream flows upward, so a parent that has it, or will get it from here, is doing all that it can.
+            let is_fed = |parent: &LinkId| content.fanout.is_subscribed(*parent);
+            for parent in self.parents.active_links().filter(is_fed).collect::<Vec<_>>() {
+                self.parents.report_progress(now, parent);
+            }
+        }
+        self.source = Some(link);
+        self.last_progress = now;
+        self.is_source_lost = false;
+    }
+
+    /// Judges the neighbor at `link` by its authentic `bundle`. Returns whether it has left out no frame.
+    fn record_delivery(&mut self, now: Instant, link: LinkId, bundle: &Bundle<'_>, rtt: Duration) -> bool {
+        let (Some(content), Some(neighbor)) = (&mut self.content, self.neighbors.get_mut(&link)) else { return false };
+        neighbor.has_sent_bundle = true;
+        let Some(delivery) = content.monitor.record_bundle(now, link, bundle, &mut self.parents) else { return true };
+        let withholding = neighbor.find_withholding(now, bundle, rtt);
+        if neighbor.withholding != withholding {
+            neighbor.withholding = withholding;
+            match withholding {
+                Some(reason) => self.parents.suspect(link, reason),
+                None => self.parents.clear_suspicion(link),
+            }
+        }
+        if delivery.is_complete && withholding != Some(FailoverReason::WithheldKeys) {
+            neighbor.record_delivery(delivery.first_arrival);
+        }
+        delivery.is_complete
+    }
+
+    pub fn create_greeting(&self, now: Instant) -> Greeting {
+        let is_starting = self.content.as_ref().is_none_or(|content| content.last_bundle.is_none());
+        let supply = if now >= self.last_progress + SOURCE_TIMEOUT {
+            Supply::Stalled
+        } else if is_starting
+            || self.neighbors.values().any(|neighbor| neighbor.is_delivering(now) && neighbor.withholding.is_none())
+        {
+            Supply::Complete
+        } else {
+            Supply::Incomplete
+        };
+        Greeting { supply, header: self.content.as_ref().map(|content| content.header.clone()) }
+    }
+
+    /// Returns the link on which requests reach the publisher. A standby link is used too, so that no other relay can
+    /// withhold them.
+    pub(super) fn find_next_hop(&self, now: Instant, context: &Context<'_>) -> Option<LinkId> {
+        let incarnation = self.content.as_ref().map(|content| content.incarnation());
+        let is_responsive = |link: LinkId| {
+            context
+                .endpoint
+                .get_status(link)
+                .is_some_and(|status| now < status.last_received + SOURCE_TIMEOUT + status.rtt)
+        };
+        let find_link = |is_suitable: &dyn Fn(LinkId, &Neighbor) -> bool| {
+            self.neighbors.iter().find(|(link, neighbor)| is_suitable(**link, neighbor)).map(|(link, _)| *link)
+        };
+        find_link(&|link, neighbor| {
+            neighbor.role == PeerRole::Publisher && neighbor.offer == incarnation && is_responsive(link)
+        })
+        .or_else(|| {
+            let is_from_parent = self.source.is_some_and(|source| self.parents.is_proven(source));
+            self.parents.get_healthy_links(now, context.endpoint).first().copied().filter(|_| is_from_parent)
+        })
+        .or(self.source)
+        .or_else(|| find_link(&|_, neighbor| neighbor.is_source))
+    }
+
+    /// Returns when [`update_subscriptions`](Self::update_subscriptions) must run although nothing has arrived.
+    pub(super) fn get_subscription_time(&self) -> Option<Instant> {
+        self.neighbors.values().filter_map(Neighbor::get_delivery_end).max()
+    }
+
+    /// Returns whether the relay should take the stream from the `neighbor` at `link`, which offers it.
+    fn is_source_needed(&self, now: Instant, link: LinkId, neighbor: &Neighbor) -> bool {
+        let mut working_sources =
+            self.neighbors.iter().filter(|(other, source)| **other != link && source.is_delivering(now));
+        if !neighbor.is_standby {
+            true
+        } else if neighbor.is_delivering(now) {
+            let is_reliable =
+                |source: &Neighbor| source.delivery_period.is_some_and(|(start, end)| end >= start + TRIAL_DURATION);
+            !working_sources
+                .any(|(other, source)| (source.get_cost(), *other) < (neighbor.get_cost(), link) && is_reliable(source))
+        } else {
+            working_sources.next().is_none()
+        }
+    }
+
+    /// Subscribes to the neighbors that it needs, and announces the incarnation to those who may need it.
+    pub(super) fn update_subscriptions(&mut self, context: &mut Context<'_>) {
+        let now = context.now.instant;
+        let Some(offer) = self.content.as_ref().map(|content| Some(content.incarnation())) else { return };
+        let changed_links: Vec<_> = (self.neighbors.iter())
+            .filter(|(link, neighbor)| {
+                neighbor.offer == offer && neighbor.is_source != self.is_source_needed(now, **link, neighbor)
+            })
+            .map(|(link, _)| *link)
+            .collect();
+        let Some(content) = &mut self.content else { return };
+        for link in changed_links {
+            let Some(neighbor) = self.neighbors.get_mut(&link) else { continue };
+            neighbor.is_source = !neighbor.is_source;
+            neighbor.next_generation = neighbor.next_generation.max(content.get_next_generation());
+            content.monitor.remove_link(link);
+            let message = if neighbor.is_source { content.create_subscription() } else { Message::Unsubscribe };
+            context.endpoint.send(link, &message);
+        }
+        let is_fed_from_below =
+            self.neighbors.values().any(|neighbor| neighbor.is_source && neighbor.role != PeerRole::Parent);
+        for (link, neighbor) in self.neighbors.iter_mut().filter(|(_, neighbor)| !neighbor.has_sent_announcement) {
+            neighbor.has_sent_announcement = match neighbor.role {
+                PeerRole::Parent => is_fed_from_below,
+                // A publisher learns from this that another copy of it has taken over.
+                PeerRole::Publisher => neighbor.offer.is_some() && neighbor.offer != offer,
+                _ => true,
+            };
+            if neighbor.has_sent_announcement {
+                context.endpoint.send(*link, &content.create_announcement());
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! The health of one link to a relay, and its comparison with another link.
+
+mod loss;
+mod reason;
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::{
+    MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_TIMEOUT, SLOW_PING_DELAY, TRIAL_DURATION,
+    VIEWER_STALL_TIMEOUT,
+};
+use blindrelay_transport::LinkStatus;
+
+use self::loss::{HEAVY_LOSS, LossDetector};
+pub use self::reason::FailoverReason;
+
+/// A longer round trip is suspect.
+const MAX_RTT: Duration = MAX_ROUND_TRIP.saturating_add(MAX_SEND_INTERVAL);
+/// A link is better if it loses at most this share of what the other loses.
+const MAX_LOSS_RATIO: f64 = 0.65;
+/// A reported defect lasts this long, which covers the time to the next bundle.
+const DEFECT_DURATION: Duration = VIEWER_STALL_TIMEOUT;
+
+/// What a monitor reads from its link.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LinkSample {
+    pub last_received: Instant,
+    pub rtt: Duration,
+    /// The packets that the relay has sent, and those of them that arrived.
+    pub expected_count: u64,
+    pub received_count: u64,
+    /// The share of packets that is lost on the way to the relay.
+    pub send_loss: f64,
+}
+
+impl From<LinkStatus> for LinkSample {
+    fn from(status: LinkStatus) -> Self {
+        Self {
+            last_received: status.last_received,
+            rtt: status.rtt,
+            expected_count: 0,
+            received_count: 0,
+            send_loss: status.loss,
+        }
+    }
+}
+
+/// Follows one activated link, and finds the reason to suspect it.
+pub(crate) struct LinkMonitor {
+    /// The silence before the link's first ping.
+    ping_delay: Duration,
+    /// The last change of `ping_delay`. Earlier silence was measured against another timeout.
+    ping_delay_changed_at: Instant,
+    /// Whether the link carries media to the relay. Other links send too few packets to measure that direction.
+    pub is_sending: bool,
+    /// The time without progress that is a stall. With `None`, only the first progress is expected.
+    stall_timeout: Option<Duration>,
+    sample: LinkSample,
+    loss: LossDetector,
+    pub activated_at: Instant,
+    proven_at: Option<Instant>,
+    last_progress: Instant,
+    /// A failure that the owner suspects.
+    declared_failure: Option<FailoverReason>,
+    /// A lesser suspicion of the owner, with its expiry if it has one.
+    defect: Option<(FailoverReason, Option<Instant>)>,
+    /// The current suspicion, and the start of the period with any suspicion of the same severity.
+    suspicion: Option<(FailoverReason, Instant)>,
+}
+
+impl LinkMonitor {
+    pub fn new(now: Instant, stall_timeout: Option<Duration>, sample: LinkSample) -> Self {
+        Self {
+            ping_delay: SLOW_PING_DELAY,
+            ping_delay_changed_at: Instant::ZERO,
+            is_sending: false,
+            stall_timeout,
+            sample,
+            loss: LossDetector::default(),
+            activated_at: now,
+            proven_at: None,
+            last_progress: now,
+            declared_failure: None,
+            defect: None,
+            suspicion: None,
+        }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.proven_at.is_some()
+    }
+
+    pub fn ping_delay(&self) -> Duration {
+        self.ping_delay
+    }
+
+    pub fn set_ping_delay(&mut self, now: Instant, ping_delay: Duration) {
+        self.ping_delay = ping_delay;
+        if !self.is_silent() {
+            self.ping_delay_changed_at = now;
+        }
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.sample.rtt
+    }
+
+    /// Returns the reason and the start of the suspicion at the latest [`update`](Self::update).
+    pub fn suspicion(&self) -> Option<(FailoverReason, Instant)> {
+        self.suspicion
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.suspicion.is_some_and(|(reason, _)| reason.is_failure())
+    }
+
+    pub fn is_silent(&self) -> bool {
+        matches!(self.suspicion, Some((FailoverReason::Silence, _)))
+    }
+
+    /// Records that the link has delivered something that was new at `time`.
+    pub fn record_progress(&mut self, time: Instant) {
+        self.last_progress = self.last_progress.max(time);
+        self.proven_at.get_or_insert(self.last_progress);
+    }
+
+    /// Lets the current stall last one more timeout, counted from `now` at the latest.
+    pub fn extend_stall_timeout(&mut self, now: Instant) {
+        self.last_progress = now.min(self.last_progress + self.stall_timeout.unwrap_or_default());
+    }
+
+    /// Suspects the link until [`clear_suspicion`](Self::clear_suspicion).
+    pub fn suspect(&mut self, reason: FailoverReason) {
+        if reason.is_failure() {
+            self.declared_failure = Some(reason);
+        } else {
+            self.defect = Some((reason, None));
+        }
+    }
+
+    pub fn clear_suspicion(&mut self) {
+        self.declared_failure = None;
+        self.defect.take_if(|(_, expiry)| expiry.is_none());
+    }
+
+    /// Suspects the link for `DEFECT_DURATION`.
+    pub fn record_defect(&mut self, now: Instant, reason: FailoverReason) {
+        self.defect = Some((reason, Some(now + DEFECT_DURATION)));
+    }
+
+    fn get_silence_time(&self, sample: &LinkSample) -> Instant {
+        let first_ping = (sample.last_received + self.ping_delay).max(self.ping_delay_changed_at);
+        first_ping + PING_TIMEOUT + (sample.rtt * 3 / 2).min(MAX_SILENCE_ALLOWANCE)
+    }
+
+    fn get_stall_time(&self, sample: &LinkSample) -> Option<Instant> {
+        let timeout = self.stall_timeout.or((!self.is_proven()).then_some(TRIAL_DURATION))?;
+        Some(self.last_progress + timeout + sample.rtt.min(MAX_ROUND_TRIP) * 2)
+    }
+
+    /// Returns when the link fails unless it shows more life or progress.
+    pub fn get_failure_time(&self) -> Instant {
+        let silence_time = self.get_silence_time(&self.sample);
+        self.get_stall_time(&self.sample).map_or(silence_time, |stall_time| stall_time.min(silence_time))
+    }
+
+    /// Returns why the link, whose current state is `sample`, is useless.
+    pub fn find_failure(&self, now: Instant, sample: &LinkSample) -> Option<FailoverReason> {
+        if now >= self.get_silence_time(sample) {
+            Some(FailoverReason::Silence)
+        } else if self.get_stall_time(sample).is_some_and(|stall_time| now >= stall_time) {
+            Some(FailoverReason::Stall)
+        } else {
+            self.declared_failure
+        }
+    }
+
+    fn find_degradation(&self, now: Instant) -> Option<FailoverReason> {
+        if self.loss.is_heavy() || (self.is_sending && self.sample.send_loss > HEAVY_LOSS) {
+            return Some(FailoverReason::Loss);
+        }
+        let defect = self.defect.filter(|(_, expiry)| expiry.is_none_or(|expiry| now < expiry));
+        (self.sample.rtt > MAX_RTT).then_some(FailoverReason::Delay).or(defect.map(|(reason, _)| reason))
+    }
+
+    /// Brings [`suspicion`](Self::suspicion) up to date with `sample`.
+    pub fn update(&mut self, now: Instant, sample: LinkSample) {
+        self.sample = sample;
+        self.loss.record_counts(sample.expected_count, sample.received_count);
+        let reason = self.find_failure(now, &sample).or_else(|| self.find_degradation(now));
+        self.suspicion = reason.map(|reason| match self.suspicion {
+            Some((previous, since)) if previous.is_failure() == reason.is_failure() => (reason, since),
+            _ => (reason, now),
+        });
+    }
+
+    /// Returns the loss of the worse direction, once enough packets have passed.
+    pub fn estimate_loss(&self) -> Option<f64> {
+        let send_loss = if self.is_sending { self.sample.send_loss } else { 0.0 };
+        self.loss.estimate_loss().map(|loss| loss.max(send_loss))
+    }
+
+    /// Returns whether the link has been measured, and is within the bounds of P5.
+    pub fn is_measured_as_good(&self) -> bool {
+        self.suspicion.is_none() && self.estimate_loss().is_some_and(|loss| loss < HEAVY_LOSS)
+    }
+
+    /// Returns whether a link with the round trip `other_rtt` is clearly faster.
+    pub fn is_slower_than(&self, other_rtt: Duration) -> bool {
+        self.sample.rtt > other_rtt * 2
+    }
+
+    /// Returns whether this link works and has delivered about as much as `other`, so closing that loses nothing.
+    pub fn has_caught_up_with(&self, other: &Self) -> bool {
+        let is_level = self.last_progress + MAX_SEND_INTERVAL >= other.last_progress;
+        self.is_proven() && !self.has_failed() && (self.stall_timeout.is_none() || is_level)
+    }
+
+    /// Returns why this link should be closed in favour of `other`, if `other` has shown that it is better.
+    pub fn find_disadvantage(&self, now: Instant, other: &Self) -> Option<FailoverReason> {
+        let (reason, since) = self.suspicion?;
+        let is_trial_over = other.proven_at.is_some_and(|proven_at| now >= proven_at + TRIAL_DURATION);
+        let is_other_better = match reason {
+            _ if !self.is_proven() && other.has_caught_up_with(self) => true,
+            // After an outage of the own link, this relay answers within a round trip of the other.
+            FailoverReason::Silence => {
+                let recovery_time = other.activated_at + other.sample.rtt + MAX_SEND_INTERVAL;
+                !other.is_silent() && now >= recovery_time.max(since + TRIAL_DURATION)
+            }
+            _ if !is_trial_over || !other.has_caught_up_with(self) => false,
+            _ if reason.is_failure() => now >= since + TRIAL_DURATION / 2,
+            _ if other.suspicion.is_some() => false,
+            FailoverReason::Loss => (self.estimate_loss().zip(other.estimate_loss()))
+                .is_some_and(|(loss, other_loss)| loss > HEAVY_LOSS && other_loss < loss * MAX_LOSS_RATIO),
+            FailoverReason::Delay => self.is_slower_than(other.sample.rtt),
+            _ => now >= since + TRIAL_DURATION,
+        };
+        is_other_better.then_some(reason)
+    }
+}

@@ -1,0 +1,137 @@
+//! The relays that may be selected, with their ranks and their retry times.
+
+use std::time::Duration;
+
+use blindrelay_proto::{Contact, Instant};
+
+/// A candidate that failed is not tried for this long. Each further failure doubles the delay.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_EXPONENT: u32 = 5;
+
+/// One address of a relay that may be selected. Candidates with the same key are the same relay, and are adjacent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// Its address and key.
+    pub contact: Contact,
+    /// The steering byte of the worker to reach.
+    pub steering: u8,
+}
+
+/// How much a failure lengthens the retry delay, as an exponent of two.
+#[derive(Clone, Copy)]
+pub(super) enum Penalty {
+    /// The relay was of no use for the moment.
+    None = 0,
+    /// The relay did not answer, or had no room.
+    Light = 1,
+    /// The relay answered, but served badly or sent invalid data.
+    Heavy = 4,
+}
+
+struct Entry {
+    candidate: Candidate,
+    /// How many other relays precede this one.
+    relay_index: usize,
+    last_attempt: Option<Instant>,
+    last_failure: Option<Instant>,
+    penalty_sum: u32,
+}
+
+impl Entry {
+    fn get_retry_time(&self) -> Instant {
+        let delay = RETRY_DELAY * (1 << self.penalty_sum.saturating_sub(1).min(MAX_RETRY_EXPONENT));
+        self.last_failure.map_or(Instant::ZERO, |last_failure| last_failure + delay)
+    }
+}
+
+pub(super) struct CandidateList {
+    entries: Vec<Entry>,
+    /// Whether each candidate ranks above the next. Otherwise the local ones have rank 0, and the others rank 1.
+    is_ranked: bool,
+    /// How many of the first candidates are local.
+    pub local_count: usize,
+}
+
+impl CandidateList {
+    pub fn new(is_ranked: bool) -> Self {
+        Self { entries: Vec::new(), is_ranked, local_count: usize::MAX }
+    }
+
+    pub fn get_relay_count(&self) -> usize {
+        self.entries.last().map_or(0, |entry| entry.relay_index + 1)
+    }
+
+    /// Replaces the candidates. Those that stay keep their failures.
+    pub fn replace(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
+        let create_entry = |candidate: Candidate| match self.find_index(&candidate.contact) {
+            Some(index) => Entry { candidate, ..self.entries[index] },
+            None => Entry { candidate, relay_index: 0, last_attempt: None, last_failure: None, penalty_sum: 0 },
+        };
+        self.entries = candidates.into_iter().map(create_entry).collect();
+        let relays =
+            self.entries.chunk_by_mut(|first, second| first.candidate.contact.key == second.candidate.contact.key);
+        for (relay_index, entries) in relays.enumerate() {
+            entries.iter_mut().for_each(|entry| entry.relay_index = relay_index);
+        }
+    }
+
+    fn find_index(&self, contact: &Contact) -> Option<usize> {
+        self.entries.iter().position(|entry| entry.candidate.contact == *contact)
+    }
+
+    fn get_rank(&self, index: usize) -> usize {
+        if self.is_ranked { self.entries[index].relay_index } else { usize::from(index >= self.local_count) }
+    }
+
+    /// Returns the rank of `contact`, where 0 is the best, or `None` if it is no candidate.
+    pub fn find_rank(&self, contact: &Contact) -> Option<usize> {
+        self.find_index(contact).map(|index| self.get_rank(index))
+    }
+
+    pub fn has_failed(&self, contact: &Contact) -> bool {
+        self.find_index(contact).is_some_and(|index| self.entries[index].penalty_sum > 0)
+    }
+
+    pub fn forget_failures(&mut self, contact: &Contact) {
+        if let Some(index) = self.find_index(contact) {
+            self.entries[index].penalty_sum = 0;
+        }
+    }
+
+    /// Delays the next attempt on `contact`. An unranked relay is tried at its next worker, which may have room.
+    pub fn record_failure(&mut self, now: Instant, contact: &Contact, penalty: Penalty) {
+        let Some(index) = self.find_index(contact) else { return };
+        let entry = &mut self.entries[index];
+        entry.last_failure = Some(now);
+        entry.penalty_sum = entry.penalty_sum.saturating_add(penalty as u32);
+        if !self.is_ranked {
+            entry.candidate.steering = entry.candidate.steering.wrapping_add(1);
+        }
+    }
+
+    /// Returns the next candidate to try, with its rank: of those that `is_allowed`, the best whose retry time has
+    /// come. If there is none and `is_urgent`, it is the one that failed longest ago, after `RETRY_DELAY`.
+    pub fn take_next(
+        &mut self,
+        now: Instant,
+        is_urgent: bool,
+        is_allowed: impl Fn(&Contact, usize) -> bool,
+    ) -> Option<(Candidate, usize)> {
+        let allowed = || {
+            self.entries
+                .iter()
+                .enumerate()
+                .filter(|(index, entry)| is_allowed(&entry.candidate.contact, self.get_rank(*index)))
+        };
+        let (index, _) = allowed()
+            .filter(|(_, entry)| entry.get_retry_time() <= now)
+            .min_by_key(|(index, entry)| (self.get_rank(*index), entry.last_attempt))
+            .or_else(|| {
+                allowed()
+                    .filter(|(_, entry)| is_urgent && entry.last_failure.is_some_and(|time| time + RETRY_DELAY <= now))
+                    .min_by_key(|(_, entry)| entry.last_failure)
+            })?;
+        self.entries[index].last_attempt = Some(now);
+        Some((self.entries[index].candidate, self.get_rank(index)))
+    }
+}

@@ -1,0 +1,133 @@
+//! Compares the links that deliver one incarnation of a stream, and reports the result to the relay selector.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::bundle::MAX_LAYER_COUNT;
+use blindrelay_proto::timeouts::TRIAL_DURATION;
+use blindrelay_proto::{Bundle, Instant};
+use blindrelay_transport::LinkId;
+
+use crate::{FailoverReason, RelaySelector};
+
+/// A copy that arrives this much later than the first one is no progress.
+const MAX_COPY_DELAY: Duration = TRIAL_DURATION;
+const MAX_ARRIVAL_COUNT: usize = 256;
+/// A stream that arrives this much later than it once did is suspect.
+const MAX_LAG: Duration = TRIAL_DURATION;
+/// The sender's clock may be slower than the receiver's by this factor.
+const MAX_CLOCK_RATIO: f64 = 1.15;
+
+/// What one bundle shows about the link that delivered it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    /// When the bundle first arrived on any link. A link that repeats or trails another makes no progress of its own.
+    pub first_arrival: Instant,
+    /// Whether the link has left out no frame that the receiver needs.
+    pub is_complete: bool,
+}
+
+/// Follows the authentic bundles of one incarnation, from all links.
+pub struct StreamMonitor {
+    /// A relay needs every rendition, and a viewer needs one.
+    needs_all_layers: bool,
+    /// The sequence numbers of the recent bundles, each with its first arrival.
+    arrivals: VecDeque<(u64, Instant)>,
+    /// The frame counts of the newest bundle of each link.
+    frame_counts: Vec<(LinkId, [u64; MAX_LAYER_COUNT])>,
+    /// The timestamp and the arrival of the newest bundle that has a timestamp.
+    last_timestamp: Option<(u64, Instant)>,
+    lag: Duration,
+}
+
+impl StreamMonitor {
+    /// Returns a monitor that has seen no bundle.
+    pub fn new(needs_all_layers: bool) -> Self {
+        Self {
+            needs_all_layers,
+            arrivals: VecDeque::new(),
+            frame_counts: Vec::new(),
+            last_timestamp: None,
+            lag: Duration::ZERO,
+        }
+    }
+
+    /// Returns the sequence number of the newest bundle.
+    pub fn last_sequence(&self) -> Option<u64> {
+        self.arrivals.back().map(|(sequence, _)| *sequence)
+    }
+
+    /// Forgets the position of `link`, whose subscription has ended.
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.frame_counts.retain(|(other_link, _)| *other_link != link);
+    }
+
+    /// Records that the bundle with `sequence` number is here. Returns when it or a later one first arrived, or `None`
+    /// if that was more than `MAX_COPY_DELAY` ago.
+    pub fn record_sequence(&mut self, now: Instant, sequence: u64) -> Option<Instant> {
+        if Some(sequence) > self.last_sequence() {
+            while self.arrivals.len() >= MAX_ARRIVAL_COUNT
+                || self.arrivals.front().is_some_and(|(_, arrival)| now >= *arrival + MAX_COPY_DELAY)
+            {
+                self.arrivals.pop_front();
+            }
+            self.arrivals.push_back((sequence, now));
+        }
+        let index = self.arrivals.partition_point(|(earlier_sequence, _)| *earlier_sequence < sequence);
+        let (found_sequence, first_arrival) = self.arrivals[index];
+        let is_known = index > 0 || found_sequence == sequence;
+        (is_known && now < first_arrival + MAX_COPY_DELAY).then_some(first_arrival)
+    }
+
+    /// Records that `link` delivered the authentic `bundle`, and reports its progress and defects to `selector`.
+    /// Returns `None` if the bundle is too old to show anything.
+    pub fn record_bundle(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        bundle: &Bundle<'_>,
+        selector: &mut RelaySelector,
+    ) -> Option<Delivery> {
+        if Some(bundle.sequence) > self.last_sequence() {
+            self.update_lag(now, bundle);
+        }
+        let omission = self.find_omission(link, bundle);
+        let first_arrival = self.record_sequence(now, bundle.sequence)?;
+        selector.report_progress(first_arrival, link);
+        if let Some(reason) = omission.or((self.lag > MAX_LAG).then_some(FailoverReason::Lag)) {
+            selector.report_defect(now, link, reason);
+        }
+        Some(Delivery { first_arrival, is_complete: omission.is_none() })
+    }
+
+    /// Returns what `link` has left out since its previous bundle, according to the signed frame counts.
+    fn find_omission(&mut self, link: LinkId, bundle: &Bundle<'_>) -> Option<FailoverReason> {
+        let counts = bundle.get_frame_counts();
+        let Some((_, stored_counts)) = self.frame_counts.iter_mut().find(|(other_link, _)| *other_link == link) else {
+            self.frame_counts.push((link, counts));
+            return None;
+        };
+        let previous_counts = std::mem::replace(stored_counts, counts);
+        let preceding_counts = bundle.get_preceding_counts();
+        let lacks_frames = |layer: usize| preceding_counts[layer] > previous_counts[layer];
+        let has_frames = |layer: usize| counts[layer] > preceding_counts[layer];
+        if lacks_frames(0) {
+            return Some(FailoverReason::WithheldFrames);
+        }
+        let is_satisfied = !self.needs_all_layers && (1..MAX_LAYER_COUNT).any(has_frames);
+        (!is_satisfied && (1..MAX_LAYER_COUNT).any(lacks_frames)).then_some(FailoverReason::MissingLayer)
+    }
+
+    fn update_lag(&mut self, now: Instant, bundle: &Bundle<'_>) {
+        let frame_timestamp_ms = bundle.frames.last().map(|frame| frame.header.timestamp_ms);
+        let Some(timestamp_ms) = bundle.heartbeat.map(|heartbeat| heartbeat.timestamp_ms).or(frame_timestamp_ms) else {
+            return;
+        };
+        if let Some((last_timestamp_ms, last_arrival)) = self.last_timestamp {
+            let elapsed_ms = timestamp_ms.saturating_sub(last_timestamp_ms).min(u32::MAX.into());
+            let allowance = Duration::from_millis(elapsed_ms).mul_f64(MAX_CLOCK_RATIO);
+            self.lag = (self.lag + (now - last_arrival)).saturating_sub(allowance);
+        }
+        self.last_timestamp = Some((timestamp_ms, now));
+    }
+}
