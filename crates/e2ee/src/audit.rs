@@ -11,7 +11,7 @@ use blindrelay_proto::{Instant, KeyUpdate, Signature, StreamHeader, StreamId, Ve
 use blindrelay_sframe::{Header, KeyMaterial, OpeningKey, SealingKey};
 
 pub use crate::epoch::{Epoch, split_key_id};
-use crate::plaintext::decode_plaintext;
+pub use crate::plaintext::decode_plaintext;
 pub use crate::wrap::{SecretKey, unwrap_key, wrap_key};
 pub use blindrelay_sframe::BaseKey;
 

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use blindrelay_e2ee::KeyLog;
+use blindrelay_e2ee::audit::decode_plaintext;
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_sframe::{Header, SealingKey};
@@ -227,13 +228,15 @@ impl Adversary {
     fn forge_frame(&mut self, header: FrameHeader, ciphertext: &[u8]) -> Option<Vec<u8>> {
         let (sframe_header, _) = Header::decode(ciphertext).ok()?;
         let (metadata, material, mut plaintext) = self.keyring.open_frame(header, ciphertext)?;
+        let payload_length = decode_plaintext(plaintext.clone().into())?.1.len();
         // In counter mode, the same difference turns the plaintext into the one whose ciphertext has the mark.
         let marked = add_mark(ciphertext.to_vec());
         let differences =
             ciphertext.iter().zip(&marked).map(|(original, marked)| original ^ marked).rev().skip(TAG_LENGTH);
         plaintext.iter_mut().rev().zip(differences).for_each(|(byte, difference)| *byte ^= difference);
-        // Inverting the rest makes the payload the forger's own, and not a damaged copy of the sender's.
-        plaintext.iter_mut().rev().skip(TAMPER_MARK.len()).for_each(|byte| *byte = !*byte);
+        // Inverting the rest of the payload makes it the forger's own, and not a damaged copy of the sender's. The
+        // framing before it stays valid, so that only the signature exposes the forgery.
+        plaintext.iter_mut().rev().take(payload_length).skip(TAMPER_MARK.len()).for_each(|byte| *byte = !*byte);
         let mut forgery = Vec::new();
         SealingKey::new(&material, sframe_header.counter).seal(&metadata, &plaintext, &mut forgery).ok()?;
         self.keyed_forgery_count += 1;

@@ -17,19 +17,6 @@ thread_local! {
     static POOL: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Starts loading `bytes` into the CPU cache, which a datagram has left by the end of its delay.
-#[allow(unsafe_code)]
-fn prefetch_bytes(bytes: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    for line in bytes.chunks(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 processor has SSE, and a prefetch has no effect on the program's state.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = bytes;
-}
-
 struct Entry {
     release_time: Instant,
     peer: SocketAddr,
@@ -64,9 +51,6 @@ impl DelayQueue {
     /// Passes the first datagram to `consume` if it is due at `now`. Returns whether it was.
     pub fn release_next(&mut self, now: Instant, consume: impl FnOnce(SocketAddr, &mut [u8])) -> bool {
         let Some(mut entry) = self.0.pop_front_if(|entry| entry.release_time <= now) else { return false };
-        if let Some(next) = self.0.front().filter(|next| next.release_time <= now) {
-            prefetch_bytes(&next.datagram);
-        }
         consume(entry.peer, &mut entry.datagram);
         entry.datagram.clear();
         POOL.with_borrow_mut(|pool| {
