@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 use blindrelay_proto::{Instant, Track};
 use zeroize::Zeroizing;
 
@@ -56,8 +57,8 @@ pub struct KeySchedule {
     retired: VecDeque<(Epoch, Instant)>,
     last_frame_at: Instant,
     last_video_at: Option<Instant>,
-    /// The newest keyframe that is between `MIN_HISTORY` and `MAX_HISTORY` old, and all younger ones.
-    keyframe_times: VecDeque<Instant>,
+    /// For each rendition, the newest keyframe that is between `MIN_HISTORY` and `MAX_HISTORY` old, and all younger ones.
+    keyframe_times: [VecDeque<Instant>; MAX_LAYER_COUNT],
     next_keyframe_request: Instant,
 }
 
@@ -71,7 +72,7 @@ impl KeySchedule {
             retired: VecDeque::new(),
             last_frame_at: Instant::ZERO,
             last_video_at: None,
-            keyframe_times: VecDeque::new(),
+            keyframe_times: Default::default(),
             next_keyframe_request: Instant::ZERO,
         }
     }
@@ -144,10 +145,12 @@ impl KeySchedule {
         }
         self.retired.extend(self.sealer.ratchet_if_due(now).map(|epoch| (epoch, self.last_frame_at)));
         while self.retired.pop_front_if(|(_, last_frame_at)| now - *last_frame_at > MAX_HISTORY).is_some() {}
-        while self.keyframe_times.get(1).is_some_and(|&time| now - time >= MIN_HISTORY) {
-            self.keyframe_times.pop_front();
+        for times in &mut self.keyframe_times {
+            while times.get(1).is_some_and(|&time| now - time >= MIN_HISTORY) {
+                times.pop_front();
+            }
+            while times.pop_front_if(|time| now - *time > MAX_HISTORY).is_some() {}
         }
-        while self.keyframe_times.pop_front_if(|time| now - *time > MAX_HISTORY).is_some() {}
     }
 
     fn activate_pending(&mut self, index: Option<usize>) {
@@ -163,10 +166,9 @@ impl KeySchedule {
         self.last_frame_at = now;
         if frame.frame.track == Track::Video {
             self.last_video_at = Some(now);
-            if frame.frame.is_keyframe
-                && self.keyframe_times.back().is_none_or(|&time| now - time >= KEYFRAME_RESOLUTION)
-            {
-                self.keyframe_times.push_back(now);
+            let times = &mut self.keyframe_times[usize::from(frame.rendition)];
+            if frame.frame.is_keyframe && times.back().is_none_or(|&time| now - time >= KEYFRAME_RESOLUTION) {
+                times.push_back(now);
             }
         }
         Ok(counter)
@@ -180,7 +182,7 @@ impl KeySchedule {
     /// A device that is a member since `member_since` may read back to that instant, within `MEMBER_HISTORY`.
     pub fn collect_epochs(&mut self, now: Instant, member_since: Option<Instant>) -> Vec<(u64, Zeroizing<Vec<u8>>)> {
         self.refresh(now);
-        let keyframe_time = self.keyframe_times.front().copied().filter(|_| self.has_video(now));
+        let keyframe_time = self.keyframe_times.iter().flatten().min().copied().filter(|_| self.has_video(now));
         let member_start = member_since.map(|member_since| member_since.max(now - MEMBER_HISTORY));
         let start = [keyframe_time, member_start].into_iter().flatten().fold(now - MIN_HISTORY, Instant::min);
         let mut epochs: Vec<_> = (self.retired.iter())
@@ -196,7 +198,7 @@ impl KeySchedule {
     pub fn poll_keyframe_request(&mut self, now: Instant) -> bool {
         let is_due = now >= self.next_keyframe_request
             && self.has_video(now)
-            && self.keyframe_times.back().is_none_or(|&time| now - time > MAX_KEYFRAME_AGE);
+            && self.keyframe_times.iter().flatten().all(|&time| now - time > MAX_KEYFRAME_AGE);
         if is_due {
             self.next_keyframe_request = now + KEYFRAME_REQUEST_INTERVAL;
         }

@@ -1,9 +1,9 @@
 //! Admission, and what a joiner can read.
 
-use blindrelay_e2ee::{Refusal, SenderEvent, split_hello};
-use blindrelay_proto::{Entropy, Identity, Role, Route, Signer, StreamId, UnixTime};
+use blindrelay_e2ee::{OutgoingFrame, Refusal, SenderEvent, split_hello};
+use blindrelay_proto::{Entropy, Identity, Role, Route, Signer, StreamId, Track, UnixTime};
 
-use crate::harness::{Broadcast, get_send_time_ms};
+use crate::harness::{Broadcast, create_frame, get_send_time_ms};
 use crate::organization::{CHANNEL, DISTANT_EXPIRY, Organization};
 
 #[test]
@@ -303,4 +303,16 @@ fn relay_that_replaces_the_issuer_of_a_hello_provokes_no_refusal() {
     broadcast.run(1000);
     assert_eq!(broadcast.sender.counters().get("signal_unauthentic"), 1);
     broadcast.assert_gapless(index);
+}
+
+#[test]
+fn joiner_can_read_the_keyframe_of_each_rendition() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    let mut keyframe = OutgoingFrame::from(create_frame(Track::Video, true, 0));
+    keyframe.rendition = 2;
+    broadcast.sender.seal_frame(broadcast.now(), keyframe).unwrap();
+    broadcast.run_rotating(8000);
+    let index = broadcast.add_viewer(0);
+    broadcast.run_rotating(100);
+    assert!(broadcast.find_readable_times(&[index]).contains(&0));
 }
