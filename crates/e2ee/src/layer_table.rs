@@ -35,6 +35,7 @@ impl RateEstimator {
     }
 }
 
+/// The frame count, bitrate and hash chain of each layer that has had a frame.
 #[derive(Default)]
 pub struct LayerTable {
     /// The hashes are those before the open bundle.

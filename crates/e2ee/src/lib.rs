@@ -32,3 +32,4 @@ pub use call::{
 };
 pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};
 pub use gap_counter::Gap;
+pub use layer_table::LayerTable;

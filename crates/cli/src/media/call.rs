@@ -295,13 +295,7 @@ impl Client for Party {
     }
 
     async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
-        for frame in frames {
-            match capture_time {
-                Some(capture_time) => self.call.send_live_frame(frame, capture_time).await?,
-                None => self.call.send_frame(frame).await?,
-            };
-        }
-        Ok(())
+        self.call.send_renditions(frames, capture_time).await
     }
 
     fn has_fixed_recipients(&self) -> bool {

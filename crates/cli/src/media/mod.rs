@@ -7,7 +7,6 @@ pub mod framing;
 mod position;
 pub(crate) mod publish;
 mod publisher_metrics;
-mod rendition_picker;
 mod session;
 mod sink;
 mod source;

@@ -81,7 +81,7 @@ impl Client for PublishClient {
         }
     }
 
-    fn supports_renditions(&self) -> bool {
+    fn sends_all_renditions(&self) -> bool {
         true
     }
 }

@@ -15,9 +15,8 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 
-use super::rendition_picker::RenditionPicker;
 use super::sink::Sink;
-use super::source::{Input, Source};
+use super::source::Source;
 use super::totals::Totals;
 use crate::context::StopSignals;
 use crate::expiry::parse_duration;
@@ -115,8 +114,8 @@ pub trait Client {
         Err(Error::Closed)
     }
 
-    /// Returns whether [`send_frames`](Self::send_frames) takes more than one frame.
-    fn supports_renditions(&self) -> bool {
+    /// Returns whether [`send_frames`](Self::send_frames) sends every rendition, and not only the one that fits.
+    fn sends_all_renditions(&self) -> bool {
         false
     }
 
@@ -141,7 +140,6 @@ struct Session<'a, C> {
     output: Output,
     totals: RefCell<Totals>,
     state: RefCell<State>,
-    picker: RefCell<RenditionPicker>,
     /// The rendition of the newest received picture.
     rendition: Cell<u8>,
     is_keyframe_requested: Cell<bool>,
@@ -163,7 +161,6 @@ pub async fn run_session(
         output,
         totals: RefCell::default(),
         state: RefCell::default(),
-        picker: RefCell::default(),
         rendition: Cell::new(0),
         is_keyframe_requested: Cell::new(false),
         is_established: Cell::new(false),
@@ -247,8 +244,7 @@ impl<C: Client> Session<'_, C> {
         while let Some(input) = source.read_input(&self.totals).await? {
             let byte_count: usize = input.frames.iter().map(|frame| frame.frame.payload.len()).sum();
             self.totals.borrow_mut().input_byte_count += byte_count as u64;
-            let Some(input) = self.select_renditions(input) else { continue };
-            let frame_count = input.frames.len() as u64;
+            let frame_count = if self.client.sends_all_renditions() { input.frames.len() as u64 } else { 1 };
             loop {
                 match self.client.send_frames(input.frames.clone(), input.capture_time).await {
                     Ok(()) => {
@@ -279,15 +275,6 @@ impl<C: Client> Session<'_, C> {
             }
         }
         Ok(())
-    }
-
-    /// Returns the part of `input` that the client carries, if any.
-    fn select_renditions(&self, input: Input) -> Option<Input> {
-        if self.client.supports_renditions() {
-            return Some(input);
-        }
-        let frame = self.picker.borrow_mut().pick_frame(Instant::now(), input.frames)?;
-        Some(Input { frames: vec![frame], ..input })
     }
 
     /// Flushes `sink` only if no update is ready, so that the frames of one batch share a write.
@@ -331,7 +318,6 @@ impl<C: Client> Session<'_, C> {
                     self.print_json_event("keyframe_requested", json!({}));
                 }
                 Update::Bitrate { bits_per_second } => {
-                    self.picker.borrow_mut().set_path_rate(bits_per_second);
                     self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
                 }
                 Update::Unknown => {}

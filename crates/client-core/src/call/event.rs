@@ -85,7 +85,7 @@ pub enum CallEvent {
         /// How many, over all tracks.
         frame_count: u64,
     },
-    /// The other party needs a keyframe.
+    /// The other party, or a change of rendition, needs a keyframe.
     KeyframeRequested,
     /// The media rate to send: what the path to the other party carries, or less during and after shared congestion.
     Bitrate {

@@ -8,6 +8,7 @@ mod event;
 mod listener;
 mod loss_monitor;
 mod paths;
+mod renditions;
 mod sender;
 
 use std::collections::VecDeque;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use blindrelay_e2ee::{self as e2ee, AnswerMode, CallId, CallSession, OutgoingFrame, PathProposal, SealError};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Route, Signer, StreamId, Trust, UnixTime,
+    Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Route, Signer, StreamId, Track, Trust, UnixTime,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Presence};
@@ -145,14 +146,36 @@ impl CallNode {
 
     /// Seals `frame` and returns its counter. A reporter is paused until its owner has polled the call's `Connected`.
     pub fn send_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
-        if self.phase == Phase::Ended || matches!(&self.role, Role::Listener(listener) if !listener.can_send()) {
-            return Err(SealError::Paused);
-        }
+        self.check_sending()?;
         let frame = frame.into();
         let payload_length = frame.frame.payload.len();
+        if frame.get_layer() == 0 {
+            self.sender.renditions.record_other_frame(now.instant, payload_length);
+        }
         let counter = self.session.seal_frame(now, frame)?;
         self.sender.record_frame(now.instant, payload_length, &mut self.session);
         Ok(counter)
+    }
+
+    /// Seals the one of a picture's renditions that fits the path. Each of the video `frames` states its `rendition`.
+    /// Frames of other tracks are all sealed.
+    pub fn send_renditions(&mut self, now: Now, mut frames: Vec<OutgoingFrame>) -> Result<(), SealError> {
+        self.check_sending()?;
+        for frame in frames.extract_if(.., |frame| frame.frame.track != Track::Video) {
+            self.send_frame(now, frame)?;
+        }
+        let path_rate = self.sender.get_path_rate();
+        let frame = self.sender.renditions.select_frame(now.instant, frames, path_rate)?;
+        if self.sender.renditions.take_keyframe_request() {
+            self.events.push_back(CallEvent::KeyframeRequested);
+        }
+        frame.map_or(Ok(()), |frame| self.send_frame(now, frame).map(drop))
+    }
+
+    fn check_sending(&self) -> Result<(), SealError> {
+        let is_known = !matches!(&self.role, Role::Listener(listener) if !listener.can_send());
+        let can_send = self.phase != Phase::Ended && is_known && self.session.is_connected();
+        can_send.then_some(()).ok_or(SealError::Paused)
     }
 
     /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.

@@ -8,6 +8,7 @@ use blindrelay_proto::{Instant, StreamId};
 use blindrelay_session::message::Start;
 use blindrelay_transport::{LinkId, LinkStatus};
 
+use super::renditions::RenditionSelector;
 use crate::bundle_interval::{MIN_BUNDLE_INTERVAL, adjust_bundle_interval};
 use crate::congestion_limit::CongestionLimit;
 use crate::relay_connection::RelayConnection;
@@ -20,7 +21,10 @@ const MAX_REPLAY_DURATION: Duration = Duration::from_millis(600);
 const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
 
 pub struct MediaSender {
+    pub renditions: RenditionSelector,
     outgoing: Outgoing,
+    /// The media bytes per second that both links carry, once the relay has reported on the other party's.
+    path_rate: Option<f64>,
     link: Option<LinkId>,
     has_had_link: bool,
     /// What the other party's link carries, in bytes per second.
@@ -36,6 +40,8 @@ impl MediaSender {
     pub fn new(stream: StreamId) -> Self {
         Self {
             outgoing: Outgoing::new(stream, MIN_BUNDLE_INTERVAL),
+            renditions: RenditionSelector::default(),
+            path_rate: None,
             link: None,
             has_had_link: false,
             peer_rate: None,
@@ -86,6 +92,10 @@ impl MediaSender {
         self.outgoing.get_backlog(now, link, connection)
     }
 
+    pub fn get_path_rate(&self) -> Option<f64> {
+        self.path_rate
+    }
+
     /// Records the relay's report on the other party's link and on itself.
     pub fn handle_status(&mut self, peer_rate: u32, utilization_percent: u8) {
         self.is_peer_congested = peer_rate == 0;
@@ -105,6 +115,7 @@ impl MediaSender {
         if self.peer_rate.is_none() && !is_congested {
             return None;
         }
+        self.path_rate = Some(rate);
         self.outgoing.update_bitrate(now, rate)
     }
 

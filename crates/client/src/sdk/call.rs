@@ -139,6 +139,16 @@ impl Call {
         self.get_connected_handle().send_live_frame(frame, capture_time).await
     }
 
+    /// Like [`send_frame`](Self::send_frame), for all renditions of one picture, of which it sends the one that fits
+    /// the path. With a `capture_time` it behaves like [`send_live_frame`](Self::send_live_frame).
+    pub async fn send_renditions(
+        &self,
+        frames: Vec<OutgoingFrame>,
+        capture_time: Option<Instant>,
+    ) -> Result<(), Error> {
+        self.get_connected_handle().send_renditions(frames, capture_time).await
+    }
+
     /// Asks the other party for a keyframe, for example after a gap.
     pub async fn request_keyframe(&self) -> Result<(), Error> {
         self.get_connected_handle().request_keyframe().await
@@ -197,26 +207,42 @@ impl CallHandle {
 
     /// See [`Call::send_frame`].
     pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
-        let command = self.create_send_command(frame.into());
-        Ok(self.get_driver()?.call_with_backpressure(command).await??)
+        let frame = frame.into();
+        self.run_send_command(None, move |node, now| node.send_frame(now, frame)).await
     }
 
     /// See [`Call::send_live_frame`].
     pub async fn send_live_frame(&self, frame: impl Into<OutgoingFrame>, capture_time: Instant) -> Result<u64, Error> {
-        let command = self.create_send_command(frame.into());
-        Ok(self.get_driver()?.call_for_live_frame(capture_time, command).await??)
+        let frame = frame.into();
+        self.run_send_command(Some(capture_time), move |node, now| node.send_frame(now, frame)).await
+    }
+
+    /// See [`Call::send_renditions`].
+    pub async fn send_renditions(
+        &self,
+        frames: Vec<OutgoingFrame>,
+        capture_time: Option<Instant>,
+    ) -> Result<(), Error> {
+        self.run_send_command(capture_time, move |node, now| node.send_renditions(now, frames)).await
     }
 
     fn get_driver(&self) -> Result<Arc<Driver<Party>>, Error> {
         self.driver.upgrade().ok_or(Error::Closed)
     }
 
-    fn create_send_command(
+    async fn run_send_command<R: Send + 'static>(
         &self,
-        frame: OutgoingFrame,
-    ) -> impl FnOnce(&mut Party, Now) -> Result<u64, SealError> + use<> {
+        capture_time: Option<Instant>,
+        command: impl FnOnce(&mut CallNode, Now) -> Result<R, SealError> + Send + 'static,
+    ) -> Result<R, Error> {
         let call = self.call;
-        move |party, now| party.get_node_in_call(call).ok_or(SealError::Paused)?.send_frame(now, frame)
+        let run_in_call =
+            move |party: &mut Party, now| command(party.get_node_in_call(call).ok_or(SealError::Paused)?, now);
+        let driver = self.get_driver()?;
+        Ok(match capture_time {
+            Some(capture_time) => driver.call_for_live_frame(capture_time, run_in_call).await??,
+            None => driver.call_with_backpressure(run_in_call).await??,
+        })
     }
 
     async fn run_command(&self, command: fn(&mut CallNode, Now)) -> Result<(), Error> {

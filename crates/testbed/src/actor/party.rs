@@ -9,7 +9,7 @@ use blindrelay_proto::{Instant, Node, Now, Outbox};
 use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
-use crate::media::MediaSource;
+use crate::media::{MediaSource, number_renditions};
 use crate::plan::Member;
 use crate::record::{RunTime, SenderInfo, SenderRecorder};
 
@@ -78,9 +78,9 @@ impl Client for Party {
             self.host.node_mut().stop(local_now);
         }
         if let Some(source) = self.source.as_mut().filter(|_| now.instant >= shared.context.origin) {
-            while let Some(frame) = source.poll_frame(time) {
-                if self.host.node_mut().send_frame(local_now, &frame).is_err() {
-                    source.handle_refusal(&frame);
+            while let Some(frames) = source.poll_renditions(time) {
+                if self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err() {
+                    source.handle_refusal(&frames[0]);
                 }
             }
         }

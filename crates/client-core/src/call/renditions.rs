@@ -1,0 +1,122 @@
+//! Picks the one rendition that a call sends. Simulcast would waste a source's uplink.
+
+use std::time::Duration;
+
+use blindrelay_e2ee::{LayerTable, OutgoingFrame, SealError};
+use blindrelay_proto::Instant;
+use blindrelay_proto::bundle::MAX_LAYER_COUNT;
+
+/// A higher rendition is chosen only if the path's rate exceeds it by this factor.
+const UPGRADE_HEADROOM: f64 = 1.2;
+/// The renditions' rates are known after this time.
+const FIRST_UPGRADE_DELAY: Duration = Duration::from_secs(1);
+/// No higher rendition is chosen for this long after a step down.
+const UPGRADE_DELAY: Duration = Duration::from_secs(4);
+const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct RenditionSelector {
+    /// The rates of all supplied frames, sent or not.
+    rates: LayerTable,
+    current: Option<u8>,
+    next_upgrade: Instant,
+    next_keyframe_request: Instant,
+    needs_keyframe: bool,
+}
+
+impl RenditionSelector {
+    /// Counts a frame of `length` bytes that shares the path with every rendition.
+    pub fn record_other_frame(&mut self, now: Instant, length: usize) {
+        self.rates.record_frame(now, 0, length);
+    }
+
+    /// Returns the frame to send among the renditions of one picture, on a path of `path_rate` bytes per second.
+    /// The rendition changes only at a keyframe of the new one.
+    pub fn select_frame(
+        &mut self,
+        now: Instant,
+        frames: Vec<OutgoingFrame>,
+        path_rate: Option<f64>,
+    ) -> Result<Option<OutgoingFrame>, SealError> {
+        let Some(first_rendition) = frames.first().map(|frame| frame.rendition) else { return Ok(None) };
+        if !frames.iter().all(|frame| (1..MAX_LAYER_COUNT).contains(&frame.get_layer().into())) {
+            return Err(SealError::InvalidRendition);
+        }
+        frames.iter().for_each(|frame| self.rates.record_frame(now, frame.rendition, frame.frame.payload.len()));
+        if self.current.is_none() {
+            self.next_upgrade = now + FIRST_UPGRADE_DELAY;
+        }
+        let target = self.find_target(now, path_rate.unwrap_or(0.0)).unwrap_or(first_rendition);
+        let current = *self.current.get_or_insert(target);
+        if target != current {
+            if frames.iter().any(|frame| frame.rendition == target && frame.frame.is_keyframe) {
+                self.current = Some(target);
+                if target < current {
+                    self.next_upgrade = now + UPGRADE_DELAY;
+                }
+            } else if now >= self.next_keyframe_request {
+                self.next_keyframe_request = now + KEYFRAME_REQUEST_INTERVAL;
+                self.needs_keyframe = true;
+            }
+        }
+        Ok(frames.into_iter().find(|frame| Some(frame.rendition) == self.current))
+    }
+
+    /// Returns the highest supplied rendition that fits `path_rate`, or else the lowest.
+    fn find_target(&self, now: Instant, path_rate: f64) -> Option<u8> {
+        let get_rate = |layer: u8| f64::from(self.rates.layers()[usize::from(layer)].kbps) * 1000.0 / 8.0;
+        let mut supplied = (1..self.rates.layers().len() as u8).filter(|layer| get_rate(*layer) > 0.0);
+        let lowest = supplied.next()?;
+        let fits = |layer: &u8| {
+            let rate = get_rate(0) + get_rate(*layer);
+            match Some(*layer) > self.current {
+                true => now >= self.next_upgrade && rate * UPGRADE_HEADROOM <= path_rate,
+                false => rate <= path_rate,
+            }
+        };
+        Some(supplied.rfind(fits).unwrap_or(lowest))
+    }
+
+    /// Returns whether a change of rendition waits for a keyframe that the application should be asked for.
+    pub fn take_keyframe_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_keyframe)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindrelay_e2ee::Frame;
+    use blindrelay_proto::Track;
+
+    use super::*;
+
+    /// Supplies 10, 40 and 160 kB/s at 10 pictures a second, with a keyframe only on request.
+    #[test]
+    fn rendition_follows_the_path_rate_and_changes_only_at_keyframes() {
+        let mut selector = RenditionSelector::default();
+        let mut changes = Vec::new();
+        for index in 0..200 {
+            let is_keyframe = index == 0 || selector.take_keyframe_request();
+            let create_frame = |rendition: u8| {
+                let payload = vec![0; 250 << (2 * rendition)].into();
+                let mut frame = OutgoingFrame::from(Frame { track: Track::Video, is_keyframe, payload });
+                frame.rendition = rendition;
+                frame
+            };
+            let path_rate = match index {
+                ..50 => 300e3,
+                50..80 => 60e3,
+                80..150 => 180e3,
+                _ => 1e3,
+            };
+            let now = Instant::from_micros(index * 100_000);
+            let frame =
+                selector.select_frame(now, [1, 2, 3].map(create_frame).into(), Some(path_rate)).unwrap().unwrap();
+            if changes.last().is_none_or(|(_, rendition)| *rendition != frame.rendition) {
+                assert!(frame.frame.is_keyframe);
+                changes.push((index, frame.rendition));
+            }
+        }
+        assert_eq!(changes, [(0, 1), (11, 3), (51, 2), (151, 1)]);
+    }
+}
