@@ -14,7 +14,7 @@ use blindrelay_net::{Direction, EventLoop, Impaired, LinkProfile, Socket, get_no
 use blindrelay_proto::{Entropy, Node, Role};
 use blindrelay_roster::server::{ServerConfig, ServerHandle, run_with};
 use blindrelay_roster::storage::DiskStorage;
-use blindrelay_roster::{AdminEvent, AdminNode, RequestId, RosterConfig};
+use blindrelay_roster::{AdminEvent, AdminNode, Provenance, RequestId, RosterConfig};
 use fixture::{CHANNEL, NEVER, Organization, create_records, create_subscribers};
 
 const LOOPBACK: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
@@ -94,6 +94,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut organization = Organization::new(&addresses, Entropy::from_system());
     let get_path = |slot| directory.path().join(format!("{slot}.redb"));
     for slot in 0..node_count {
+        DiskStorage::create_if_absent(&get_path(slot), Provenance::New)?;
         DiskStorage::open(&get_path(slot))?.0.append(&create_records(0..stored_count))?;
     }
     let (start, mut handles) = (Instant::now(), Vec::new());
@@ -102,7 +103,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (config, handle) = (ServerConfig { node, database_path: get_path(slot) }, ServerHandle::default());
         handles.push(handle.clone());
         let wrap_node = move |node| impair_node(node, profile);
-        std::thread::spawn(move || run_with(config, socket, &handle, |_| {}, wrap_node).expect("the server starts"));
+        std::thread::spawn(move || run_with(config, socket, &handle, wrap_node).expect("the server starts"));
     }
     while !handles.iter().all(|handle| handle.get_stats().status.is_serving) {
         std::thread::sleep(Duration::from_millis(5));

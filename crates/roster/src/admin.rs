@@ -6,19 +6,24 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Entropy, Instant, Manifest, Node, Now, Outbox, Serial, Signed, Signer, StreamId, SubscriberId, Trust,
-    TrustError,
+    Counters, Entropy, Instant, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust, TrustError,
 };
 use blindrelay_transport::{Endpoint, EndpointConfig};
 
-use crate::links::{LinkEvent, NodeLinks};
+use crate::links::{Change, LinkEvent, NodeLinks};
 use crate::message::{NodeStatus, Refusal, Reply, Request};
 use crate::protocol::coordinator::{Coordinator, Kind, RequestError, RequestId};
+use crate::protocol::listing::Listing;
+use crate::register::{Register, SubscriberState};
 
 /// How long a request may make no progress, unless [`AdminNode::set_timeout`] changes it.
 pub const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that a status request waits for a node.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest that a push waits for a node to store the manifests.
+const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a push asks the nodes whether they have stored the manifests.
+const PUSH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One node's answer to a status request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,19 +36,30 @@ pub struct NodeReport {
     pub refusal: Option<TrustError>,
 }
 
-/// The end of a request. Serials are in the order of the request's subscribers.
+/// The result of an issue or readmission for one subscriber.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Issuance {
+    /// The subscriber's state before the request.
+    pub previous_state: SubscriberState,
+    /// The serial for a new ticket, or `None` if only a readmission gives the subscriber one.
+    pub serial: Option<Serial>,
+}
+
+/// The end of a request. Results are in the order of the request's subscribers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum AdminEvent {
-    /// The serials for new tickets.
-    Issued { request: RequestId, serials: Vec<Serial> },
+    /// A majority has recorded each subscriber who gets a serial as active.
+    Issued { request: RequestId, issuances: Vec<Issuance> },
     /// The removal is confirmed: it voids every ticket whose issue ended before the removal started.
     Removed { request: RequestId },
-    /// The revoked serials, which are 0 for subscribers who were never removed.
-    Read { request: RequestId, serials: Vec<Serial> },
+    /// The highest registers of a majority.
+    Read { request: RequestId, registers: Vec<Register> },
+    /// Every recorded subscriber who may hold a ticket, and perhaps some whose removal a node has missed.
+    Listed { request: RequestId, subscribers: Vec<SubscriberId> },
     /// The state of each node, by slot.
     Status { request: RequestId, nodes: Vec<NodeReport> },
-    /// An issue, removal or read is not confirmed.
+    /// An issue, removal, read or listing is not confirmed.
     Failed { request: RequestId, error: RequestError },
 }
 
@@ -53,6 +69,7 @@ impl AdminEvent {
         let (Self::Issued { request, .. }
         | Self::Removed { request }
         | Self::Read { request, .. }
+        | Self::Listed { request, .. }
         | Self::Status { request, .. }
         | Self::Failed { request, .. }) = self;
         *request
@@ -60,8 +77,17 @@ impl AdminEvent {
 }
 
 struct Survey {
+    channel: Option<StreamId>,
     deadline: Instant,
+    /// For a push, when the nodes are asked again.
+    next_poll: Option<Instant>,
     statuses: BTreeMap<usize, NodeStatus>,
+}
+
+impl Survey {
+    fn create_request(&self, request: RequestId) -> Request {
+        Request::Status { operation: request.0, channel: self.channel }
+    }
 }
 
 /// Issues serials and removes subscribers. Requests in flight are concurrent: they take effect in any order.
@@ -70,6 +96,7 @@ pub struct AdminNode {
     links: NodeLinks,
     coordinator: Coordinator,
     surveys: BTreeMap<RequestId, Survey>,
+    listings: BTreeMap<RequestId, Listing>,
     reports: Vec<AdminEvent>,
     last_request: u64,
 }
@@ -78,11 +105,19 @@ impl AdminNode {
     /// Returns a client of the roster in the manifest of `trust`, and starts to connect.
     pub fn new(trust: Trust, signer: Signer, now: Now, entropy: Entropy) -> Self {
         let mut endpoint = Endpoint::new(EndpointConfig::default(), entropy);
-        let mut links = NodeLinks::for_client(trust, &signer);
+        let mut links = NodeLinks::for_client(trust, &signer, false);
         links.advance(now.instant, &mut endpoint);
         let coordinator =
             Coordinator::new(signer, links.membership().hash, links.get_node_count(), DEFAULT_REQUEST_TIMEOUT);
-        Self { endpoint, links, coordinator, surveys: BTreeMap::new(), reports: Vec::new(), last_request: 0 }
+        Self {
+            endpoint,
+            links,
+            coordinator,
+            surveys: BTreeMap::new(),
+            listings: BTreeMap::new(),
+            reports: Vec::new(),
+            last_request: 0,
+        }
     }
 
     /// Sets how long later requests may make no progress before they fail.
@@ -90,7 +125,7 @@ impl AdminNode {
         self.coordinator.timeout = timeout;
     }
 
-    /// Returns the newest manifest, which may have come from a roster node.
+    /// Returns the manifests, which include those of the roster nodes.
     pub fn trust(&self) -> &Trust {
         self.links.trust()
     }
@@ -105,9 +140,14 @@ impl AdminNode {
         self.endpoint.counters()
     }
 
-    /// Obtains serials for new tickets. Ends with [`AdminEvent::Issued`] or [`AdminEvent::Failed`].
+    /// Obtains serials for those `subscribers` who need no readmission. Ends with [`AdminEvent::Issued`] or [`AdminEvent::Failed`].
     pub fn start_issue(&mut self, now: Now, channel: StreamId, subscribers: Vec<SubscriberId>) -> RequestId {
         self.start_request(now, Kind::Issue, channel, subscribers)
+    }
+
+    /// Obtains serials for all `subscribers`, and undoes their removals. Ends like [`start_issue`](Self::start_issue).
+    pub fn start_readmission(&mut self, now: Now, channel: StreamId, subscribers: Vec<SubscriberId>) -> RequestId {
+        self.start_request(now, Kind::Readmission, channel, subscribers)
     }
 
     /// Voids the tickets of `subscribers`. Ends with [`AdminEvent::Removed`] or [`AdminEvent::Failed`].
@@ -115,27 +155,47 @@ impl AdminNode {
         self.start_request(now, Kind::Removal, channel, subscribers)
     }
 
-    /// Reads revoked serials from a majority. Ends with [`AdminEvent::Read`] or [`AdminEvent::Failed`].
+    /// Reads registers from a majority. Ends with [`AdminEvent::Read`] or [`AdminEvent::Failed`].
     pub fn start_read(&mut self, now: Now, channel: StreamId, subscribers: Vec<SubscriberId>) -> RequestId {
         self.start_request(now, Kind::Read, channel, subscribers)
     }
 
-    /// Asks every node for its state. Ends with [`AdminEvent::Status`] when all have answered, or after 2 s.
-    pub fn start_status(&mut self, now: Now) -> RequestId {
+    /// Lists the ticket holders of `channel`. Ends with [`AdminEvent::Listed`] or [`AdminEvent::Failed`].
+    pub fn start_listing(&mut self, now: Now, channel: StreamId) -> RequestId {
         let request = self.allocate_request_id();
-        let deadline = now.instant + STATUS_TIMEOUT.min(self.coordinator.timeout);
-        self.surveys.insert(request, Survey { deadline, statuses: BTreeMap::new() });
-        for slot in 0..self.links.get_node_count() {
-            self.links.send_request(&mut self.endpoint, slot, &Request::Status { operation: request.0 });
-        }
+        self.listings.insert(request, Listing::new(channel, now.instant + self.coordinator.timeout));
+        self.links.broadcast_request(&mut self.endpoint, &Request::List { operation: request.0, channel, start: 0 });
         request
     }
 
-    /// Adopts `manifest` if it is newer and sends it to every node. Ends with [`AdminEvent::Status`], which has the
-    /// version that each node holds afterwards.
-    pub fn push_manifest(&mut self, now: Now, manifest: Signed<Manifest>) -> Result<RequestId, TrustError> {
-        self.update_manifest(now, manifest)?;
-        Ok(self.start_status(now))
+    /// Asks every node for its state, and about the publisher of `channel`. Ends with [`AdminEvent::Status`] when all
+    /// have answered, or after 2 s.
+    pub fn start_status(&mut self, now: Now, channel: Option<StreamId>) -> RequestId {
+        let deadline = now.instant + STATUS_TIMEOUT.min(self.coordinator.timeout);
+        self.start_survey(Survey { channel, deadline, next_poll: None, statuses: BTreeMap::new() })
+    }
+
+    /// Sends the manifests to every node, which no other request does. Ends with [`AdminEvent::Status`] when all nodes
+    /// have stored them, or after 5 s.
+    pub fn start_push(&mut self, now: Now) -> RequestId {
+        self.links.start_sharing(&mut self.endpoint);
+        let deadline = now.instant + PUSH_TIMEOUT.min(self.coordinator.timeout);
+        let next_poll = Some(now.instant + PUSH_POLL_INTERVAL);
+        self.start_survey(Survey { channel: None, deadline, next_poll, statuses: BTreeMap::new() })
+    }
+
+    /// Adopts the manifests of `trust`. Pending requests start over if a node has moved or was replaced.
+    pub fn merge_trust(&mut self, now: Now, trust: &Trust) {
+        if self.links.merge_trust(now.instant, &mut self.endpoint, trust) < Change::Address {
+            return;
+        }
+        self.coordinator.set_membership(self.links.membership().hash, self.links.get_node_count());
+        self.surveys.values_mut().for_each(|survey| survey.statuses.clear());
+        self.listings.values_mut().for_each(|listing| *listing = Listing::new(listing.channel, listing.deadline));
+        for slot in 0..self.links.get_node_count() {
+            self.repeat_surveys(slot);
+            self.repeat_listings(slot);
+        }
     }
 
     /// Returns the next request that has ended.
@@ -143,9 +203,15 @@ impl AdminNode {
         self.reports.pop().or_else(|| {
             let (request, result) = self.coordinator.poll_outcome()?;
             Some(match result {
-                Ok((Kind::Issue, serials)) => AdminEvent::Issued { request, serials },
+                Ok((kind @ (Kind::Issue | Kind::Readmission), registers)) => {
+                    let create_issuance = |register: Register| Issuance {
+                        previous_state: register.state,
+                        serial: kind.issues_ticket(register).then(|| register.get_next_serial()),
+                    };
+                    AdminEvent::Issued { request, issuances: registers.into_iter().map(create_issuance).collect() }
+                }
                 Ok((Kind::Removal, _)) => AdminEvent::Removed { request },
-                Ok((Kind::Read, serials)) => AdminEvent::Read { request, serials },
+                Ok((Kind::Read, registers)) => AdminEvent::Read { request, registers },
                 Err(error) => AdminEvent::Failed { request, error },
             })
         })
@@ -162,43 +228,87 @@ impl AdminNode {
         request
     }
 
-    fn update_manifest(&mut self, now: Now, manifest: Signed<Manifest>) -> Result<(), TrustError> {
-        if self.links.update_manifest(now, &mut self.endpoint, manifest)? {
-            self.coordinator.set_membership(self.links.membership().hash, self.links.get_node_count());
-            self.surveys.values_mut().for_each(|survey| survey.statuses.clear());
+    fn start_survey(&mut self, survey: Survey) -> RequestId {
+        let request = self.allocate_request_id();
+        self.links.broadcast_request(&mut self.endpoint, &survey.create_request(request));
+        self.surveys.insert(request, survey);
+        request
+    }
+
+    fn repeat_surveys(&mut self, slot: usize) {
+        for (request, survey) in &self.surveys {
+            self.links.send_request(&mut self.endpoint, slot, &survey.create_request(*request));
         }
-        Ok(())
+    }
+
+    /// Starts at index 0, because the log of a restarted node may differ.
+    fn repeat_listings(&mut self, slot: usize) {
+        for (request, listing) in &self.listings {
+            let request = Request::List { operation: request.0, channel: listing.channel, start: 0 };
+            self.links.send_request(&mut self.endpoint, slot, &request);
+        }
     }
 
     fn handle_link_event(&mut self, now: Now, event: LinkEvent) {
         match event {
-            LinkEvent::Connected(slot) => self.surveys.keys().for_each(|request| {
-                self.links.send_request(&mut self.endpoint, slot, &Request::Status { operation: request.0 });
-            }),
+            LinkEvent::Connected(slot) => self.repeat_surveys(slot),
             LinkEvent::Refused(error) => {
-                self.coordinator.fail_all_requests(RequestError::Refused(Refusal::Untrusted(error)));
+                let error = RequestError::Refused(Refusal::Untrusted(error));
+                self.coordinator.fail_all_requests(error);
+                let requests = std::mem::take(&mut self.listings).into_keys();
+                self.reports.extend(requests.map(|request| AdminEvent::Failed { request, error }));
             }
-            // The links count an invalid manifest.
-            LinkEvent::Manifest(manifest) => self.update_manifest(now, *manifest).unwrap_or_default(),
-            LinkEvent::Reply { slot, reply, .. } => match reply {
-                Reply::Serving => self.coordinator.handle_connection(slot),
-                Reply::Serials { operation, serials } => {
-                    self.coordinator.handle_serials(now.instant, slot, operation, &serials);
-                }
-                Reply::Acknowledgement { tag, result } => {
-                    self.coordinator.handle_acknowledgement(now.instant, slot, tag, result);
-                }
-                Reply::Status { operation, status } => {
-                    self.surveys
-                        .entry(RequestId(operation))
-                        .and_modify(|survey| _ = survey.statuses.insert(slot, status));
-                }
-                _ => {}
-            },
+            LinkEvent::Manifests(manifests) => {
+                let trust = self.links.verify_manifests(now, &mut self.endpoint, manifests);
+                self.merge_trust(now, &trust);
+            }
+            LinkEvent::Reply { slot, reply, .. } => self.handle_reply(now.instant, slot, reply),
         }
     }
 
-    fn finish_surveys(&mut self, now: Instant) {
+    fn handle_reply(&mut self, now: Instant, slot: usize, reply: Reply) {
+        match reply {
+            Reply::Serving => {
+                self.coordinator.handle_connection(slot);
+                self.repeat_listings(slot);
+            }
+            Reply::Registers { operation, registers, gap_serial } => {
+                self.coordinator.handle_registers(now, slot, operation, &registers, gap_serial);
+            }
+            Reply::Acknowledgement { tag, result } => self.coordinator.handle_acknowledgement(now, slot, tag, result),
+            Reply::Status { operation, status } => {
+                if let Some(survey) = self.surveys.get_mut(&RequestId(operation)) {
+                    survey.statuses.insert(slot, status);
+                }
+            }
+            Reply::Holders { operation, subscribers, next_start } => {
+                let Some(listing) = self.listings.get_mut(&RequestId(operation)) else { return };
+                listing.add_page(slot, subscribers, next_start.is_none());
+                listing.deadline = now + self.coordinator.timeout;
+                if let Some(start) = next_start {
+                    let request = Request::List { operation, channel: listing.channel, start };
+                    self.links.send_request(&mut self.endpoint, slot, &request);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn finish_listings(&mut self, now: Instant) {
+        let node_count = self.links.get_node_count();
+        let error = RequestError::Timeout { node_count, timeout: self.coordinator.timeout };
+        let has_ended = |_: &_, listing: &mut Listing| listing.is_complete(node_count) || listing.deadline <= now;
+        for (request, listing) in self.listings.extract_if(.., has_ended) {
+            self.reports.push(if listing.is_complete(node_count) {
+                AdminEvent::Listed { request, subscribers: listing.into_subscribers() }
+            } else {
+                AdminEvent::Failed { request, error }
+            });
+        }
+    }
+
+    fn advance_surveys(&mut self, now: Instant) {
+        let manifest = self.links.trust().manifest_id();
         self.surveys.retain(|request, survey| {
             let entries = self.links.membership().nodes.iter().enumerate();
             let nodes: Vec<_> = entries
@@ -208,12 +318,17 @@ impl AdminNode {
                     refusal: self.links.get_refusal(slot),
                 })
                 .collect();
-            let is_pending =
-                now < survey.deadline && nodes.iter().any(|node| node.status.is_none() && node.refusal.is_none());
-            if !is_pending {
+            let is_final = |status: NodeStatus| survey.next_poll.is_none() || status.stored_manifest == manifest;
+            let has_answered = |node: &NodeReport| node.refusal.is_some() || node.status.is_some_and(is_final);
+            if survey.deadline <= now || nodes.iter().all(has_answered) {
                 self.reports.push(AdminEvent::Status { request: *request, nodes });
+                return false;
             }
-            is_pending
+            if survey.next_poll.is_some_and(|time| time <= now) {
+                survey.next_poll = Some(now + PUSH_POLL_INTERVAL);
+                self.links.broadcast_request(&mut self.endpoint, &survey.create_request(*request));
+            }
+            true
         });
     }
 }
@@ -236,13 +351,15 @@ impl Node for AdminNode {
         while let Some((slot, request)) = self.coordinator.poll_request() {
             self.links.send_request(&mut self.endpoint, slot, &request);
         }
-        self.finish_surveys(now.instant);
+        self.finish_listings(now.instant);
+        self.advance_surveys(now.instant);
         self.endpoint.advance(now, outbox);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let survey_deadline = self.surveys.values().map(|survey| survey.deadline).min();
-        let timeouts = [self.links.poll_timeout(), self.coordinator.poll_timeout(), survey_deadline];
-        find_earliest(timeouts.into_iter().chain([self.endpoint.poll_timeout()]))
+        let survey_times = self.surveys.values().flat_map(|survey| [Some(survey.deadline), survey.next_poll]);
+        let listing_times = self.listings.values().map(|listing| Some(listing.deadline));
+        let timeouts = [self.links.poll_timeout(), self.coordinator.poll_timeout(), self.endpoint.poll_timeout()];
+        find_earliest(timeouts.into_iter().chain(survey_times).chain(listing_times))
     }
 }

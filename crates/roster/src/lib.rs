@@ -1,8 +1,8 @@
-//! The roster: a leaderless, replicated record of removals and publisher incarnations (I8).
+//! The roster: a leaderless, replicated record of subscribers and publisher incarnations (I8).
 //!
-//! - [`RosterNode`] is one replica. [`server::run`] drives it on a socket and a database file.
 //! - [`RosterWatcher`] registers a publisher's incarnation, and reports revocations and the view time.
 //! - [`AdminNode`] issues serials and removes subscribers.
+//! - With the feature `server`, `RosterNode` is one replica, and `server::run` drives it on a socket and a database file.
 //!
 //! Each is a thin layer of links over the state machines in `protocol`. `docs/protocol-roster.md` has the rules.
 
@@ -10,24 +10,35 @@
 
 mod admin;
 mod links;
+mod manifest_exchange;
 mod membership;
 pub mod message;
+#[cfg(feature = "server")]
 mod node;
+#[cfg(feature = "server")]
+mod presence;
 mod protocol;
+pub mod register;
+#[cfg(feature = "server")]
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the driver does the I/O")]
 pub mod server;
+#[cfg(feature = "server")]
 pub mod storage;
 mod watcher;
 
-pub use admin::{AdminEvent, AdminNode, DEFAULT_REQUEST_TIMEOUT, NodeReport};
+pub use admin::{AdminEvent, AdminNode, DEFAULT_REQUEST_TIMEOUT, Issuance, NodeReport};
 pub use membership::{MAX_NODE_COUNT, MembershipError};
-pub use message::{NodeStatus, Refusal};
+pub use message::{NodeState, NodeStatus, Provenance, PublisherStatus, Refusal};
+#[cfg(feature = "server")]
 pub use node::{RosterConfig, RosterNode, RosterStats};
 pub use protocol::coordinator::{RequestError, RequestId};
+pub use protocol::registration::Takeover;
+pub use register::{Register, SubscriberState};
+#[cfg(feature = "server")]
 pub use storage::{MemoryStorage, Records};
 pub use watcher::{RosterWatcher, WatcherEvent};
 
-/// The default limit on the removals that a roster holds, over all channels.
+/// The default limit on the subscribers that a roster records, over all channels. Issues stop at nine tenths of it.
 pub const MAX_ENTRY_COUNT: usize = 10_000_000;
 /// The most channels that a roster holds.
 pub const MAX_CHANNEL_COUNT: usize = 32_768;
@@ -35,6 +46,7 @@ pub const MAX_CHANNEL_COUNT: usize = 32_768;
 /// Why input was discarded. Each is counted under its name in `snake_case`, with the prefix `roster_`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case", prefix = "roster_")]
+#[cfg_attr(not(feature = "server"), expect(dead_code, reason = "only a node receives requests"))]
 enum DropReason {
     MalformedMessage,
     UnauthenticatedRequest,

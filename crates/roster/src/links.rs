@@ -1,13 +1,17 @@
 //! Authenticated links to every roster node: connection, reconnection and the exchange of manifests.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::codec::{decode, encode};
-use blindrelay_proto::{Identity, Instant, Manifest, Now, Signed, Signer, Trust, TrustError};
+use blindrelay_proto::{
+    Identity, Instant, Manifest, ManifestId, Now, Reachable, RosterEntry, Signed, Signer, Trust, TrustError,
+};
 use blindrelay_transport::{Endpoint, Event, Flow, LinkId};
 use serde::Serialize;
 
 use crate::DropReason;
+use crate::manifest_exchange::ManifestExchange;
 use crate::membership::Membership;
 use crate::message::{HELLO_CONTEXT, Hello, Principal, Reply, Request};
 use crate::protocol::quorum::get_blocking_count;
@@ -18,6 +22,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// Longer messages use the bulk flow, so that they do not delay short ones.
 const MAX_CONTROL_LENGTH: usize = 4096;
+/// The number of its own most recent manifest IDs that a side recognizes.
+const MANIFEST_HISTORY_LENGTH: usize = 8;
 
 /// Sends `message` reliably. Only short messages keep their order.
 pub(crate) fn send_message(endpoint: &mut Endpoint, link: LinkId, message: &impl Serialize) {
@@ -26,18 +32,9 @@ pub(crate) fn send_message(endpoint: &mut Endpoint, link: LinkId, message: &impl
     endpoint.send_message(link, flow, payload.into());
 }
 
-/// Sends the manifest of `trust` if it is newer than `peer_version`, in order with short messages.
-pub(crate) fn share_manifest<M: Serialize>(
-    endpoint: &mut Endpoint,
-    link: LinkId,
-    trust: &Trust,
-    peer_version: &mut u64,
-    create_message: fn(Box<Signed<Manifest>>) -> M,
-) {
-    if let Some(manifest) = trust.signed_manifest().filter(|_| *peer_version < trust.manifest_version()) {
-        *peer_version = trust.manifest_version();
-        endpoint.send_message(link, Flow::Control, encode(&create_message(Box::new(manifest.clone()))).into());
-    }
+/// Sends `message` in order with short messages, so that no acknowledgement overtakes the manifest that moves a node.
+pub(crate) fn send_ordered_message(endpoint: &mut Endpoint, link: LinkId, message: &impl Serialize) {
+    endpoint.send_message(link, Flow::Control, encode(message).into());
 }
 
 pub(crate) enum LinkEvent {
@@ -45,8 +42,8 @@ pub(crate) enum LinkEvent {
     Connected(usize),
     /// So many nodes refuse the credential that no majority is left.
     Refused(TrustError),
-    /// A node sent a manifest, which the owner may pass to [`NodeLinks::update_manifest`].
-    Manifest(Box<Signed<Manifest>>),
+    /// A node sent manifests, which are not verified yet.
+    Manifests(Vec<Signed<Manifest>>),
     Reply {
         slot: usize,
         reply: Reply,
@@ -54,13 +51,27 @@ pub(crate) enum LinkEvent {
     },
 }
 
+/// What a new manifest changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Change {
+    None,
+    /// Only relays, revocations, or additional addresses.
+    Manifest,
+    /// A node has left an address. An instance that still runs there no longer counts for the slot, nor do its replies.
+    Address,
+    /// The keys of the nodes, which gives slots a new meaning.
+    Membership,
+}
+
 #[derive(Clone, Default)]
 struct Connection {
     link: Option<LinkId>,
-    /// A link that is still connecting. It replaces `link` unless that is heard from first.
-    candidate: Option<LinkId>,
-    /// The newest version that the node is known to have, once it has accepted `link`.
-    manifest_version: Option<u64>,
+    /// Links that are still connecting, one for each address. The first replaces `link` unless that is heard from.
+    candidates: Vec<LinkId>,
+    /// The ID in the hello on `link`.
+    hello_manifest: ManifestId,
+    /// `None` until the node has accepted `link`.
+    exchange: Option<ManifestExchange>,
     /// Whether the node has announced on `link` that it is serving.
     is_serving: bool,
     refusal: Option<TrustError>,
@@ -72,7 +83,13 @@ impl Connection {
         if let Some(old_link) = std::mem::replace(&mut self.link, link) {
             endpoint.close(old_link);
         }
-        (self.manifest_version, self.is_serving) = (None, false);
+        self.exchange = None;
+        self.is_serving = false;
+    }
+
+    fn close(&mut self, endpoint: &mut Endpoint) {
+        self.replace_link(endpoint, None);
+        self.candidates.drain(..).for_each(|link| endpoint.close(link));
     }
 
     /// Returns when `link` counts as silent.
@@ -82,8 +99,16 @@ impl Connection {
     }
 }
 
+fn has_left_address(old: &RosterEntry, new: &RosterEntry) -> bool {
+    old.list_contacts().any(|old_contact| new.list_contacts().all(|contact| contact != old_contact))
+}
+
 pub(crate) struct NodeLinks {
     trust: Trust,
+    /// The IDs that `trust` has had, newest last. It includes every revocation of each.
+    manifest_ids: VecDeque<ManifestId>,
+    /// Whether the nodes are sent the manifests that they lack.
+    is_sharing: bool,
     membership: Membership,
     identity: Identity,
     principal: Principal,
@@ -92,15 +117,22 @@ pub(crate) struct NodeLinks {
 }
 
 impl NodeLinks {
-    pub fn new(trust: Trust, identity: Identity, principal: Principal) -> Self {
-        let membership = Membership::new(&trust);
-        let mut links = Self { trust, membership, identity, principal, connections: Vec::new() };
+    pub fn new(trust: Trust, identity: Identity, principal: Principal, is_sharing: bool) -> Self {
+        let mut links = Self {
+            manifest_ids: [trust.manifest_id()].into(),
+            is_sharing,
+            membership: Membership::new(&trust),
+            trust,
+            identity,
+            principal,
+            connections: Vec::new(),
+        };
         links.reset_connections();
         links
     }
 
-    pub fn for_client(trust: Trust, signer: &Signer) -> Self {
-        Self::new(trust, signer.identity.clone(), Principal::Client(Box::new(signer.credential.clone())))
+    pub fn for_client(trust: Trust, signer: &Signer, is_sharing: bool) -> Self {
+        Self::new(trust, signer.identity.clone(), Principal::Client(Box::new(signer.credential.clone())), is_sharing)
     }
 
     pub fn trust(&self) -> &Trust {
@@ -119,58 +151,100 @@ impl NodeLinks {
         self.connections[slot].refusal
     }
 
+    /// Returns whether this side is known to have all that a node with the manifests `id` has.
+    pub fn has_manifests(&self, id: ManifestId) -> bool {
+        self.manifest_ids.contains(&id)
+    }
+
+    fn is_own_slot(&self, slot: usize) -> bool {
+        matches!(&self.principal, Principal::Node(key) if *key == self.membership.nodes[slot].signing_key)
+    }
+
     fn reset_connections(&mut self) {
-        self.connections = vec![Connection::default(); self.get_node_count()];
-        if let Principal::Node(key) = &self.principal {
-            match self.membership.find_slot(key) {
-                Ok(slot) => self.connections[slot].next_check = Instant::from_micros(u64::MAX),
-                Err(_) => self.connections.clear(),
-            }
-        }
+        let is_unlisted =
+            matches!(&self.principal, Principal::Node(key) if self.membership.find_assignment(key).is_err());
+        self.connections = vec![Connection::default(); if is_unlisted { 0 } else { self.get_node_count() }];
     }
 
     /// Closes all links, and opens no more.
     pub fn close(&mut self, endpoint: &mut Endpoint) {
-        let links = self.connections.drain(..).flat_map(|connection| [connection.link, connection.candidate]);
-        links.flatten().for_each(|link| endpoint.close(link));
+        self.connections.drain(..).for_each(|mut connection| connection.close(endpoint));
     }
 
-    /// Adopts `manifest` if it is newer, and passes it on. Returns whether the membership changed, which closes all
-    /// links and gives slots a new meaning.
-    pub fn update_manifest(
-        &mut self,
-        now: Now,
-        endpoint: &mut Endpoint,
-        manifest: Signed<Manifest>,
-    ) -> Result<bool, TrustError> {
-        let result = self.trust.update_manifest(manifest, now.wall);
-        if !result.inspect_err(|_| endpoint.counters_mut().increment(DropReason::InvalidManifest))? {
-            return Ok(false);
-        }
+    /// Closes all links, and opens new ones.
+    pub fn reconnect(&mut self, endpoint: &mut Endpoint) {
+        self.close(endpoint);
+        self.reset_connections();
+    }
+
+    /// Sends the nodes the manifests that they lack, now and in future.
+    pub fn start_sharing(&mut self, endpoint: &mut Endpoint) {
+        self.is_sharing = true;
+        self.send_manifest_updates(endpoint);
+    }
+
+    fn send_manifest_updates(&mut self, endpoint: &mut Endpoint) {
         for connection in &mut self.connections {
-            if let (Some(link), Some(version)) = (connection.link, &mut connection.manifest_version) {
-                share_manifest(endpoint, link, &self.trust, version, Request::Manifest);
+            if let (Some(link), Some(exchange)) = (connection.link, &mut connection.exchange)
+                && let Some(update) = exchange.poll_update(&self.trust, self.is_sharing)
+            {
+                send_ordered_message(endpoint, link, &Request::Manifests(update));
             }
         }
-        let old_membership = std::mem::replace(&mut self.membership, Membership::new(&self.trust));
-        let has_changed = old_membership.hash != self.membership.hash;
-        if has_changed {
-            self.close(endpoint);
-            self.reset_connections();
+    }
+
+    /// Returns the result of adding the valid `manifests` to the current ones, and counts the others.
+    pub fn verify_manifests(&self, now: Now, endpoint: &mut Endpoint, manifests: Vec<Signed<Manifest>>) -> Trust {
+        let mut trust = self.trust.clone();
+        for manifest in manifests {
+            if trust.update_manifest(manifest, now.wall).is_err() {
+                endpoint.counters_mut().increment(DropReason::InvalidManifest);
+            }
         }
-        Ok(has_changed)
+        trust
+    }
+
+    /// Adopts the manifests of `trust`, passes them on, and closes the links that they invalidate.
+    pub fn merge_trust(&mut self, now: Instant, endpoint: &mut Endpoint, trust: &Trust) -> Change {
+        if !self.trust.merge(trust) {
+            return Change::None;
+        }
+        if self.manifest_ids.len() == MANIFEST_HISTORY_LENGTH {
+            self.manifest_ids.pop_front();
+        }
+        self.manifest_ids.push_back(self.trust.manifest_id());
+        self.send_manifest_updates(endpoint);
+        let old_membership = std::mem::replace(&mut self.membership, Membership::new(&self.trust));
+        if old_membership.hash != self.membership.hash {
+            self.reconnect(endpoint);
+            return Change::Membership;
+        }
+        let mut change = Change::Manifest;
+        for (slot, connection) in self.connections.iter_mut().enumerate() {
+            if has_left_address(&old_membership.nodes[slot], &self.membership.nodes[slot]) {
+                connection.close(endpoint);
+                connection.next_check = now;
+                change = Change::Address;
+            }
+        }
+        change
     }
 
     /// Sends `request` reliably if the node in `slot` can answer it, and otherwise discards it.
     pub fn send_request(&self, endpoint: &mut Endpoint, slot: usize, request: &Request) {
         let connection = &self.connections[slot];
         let is_ready = match request {
-            Request::Sync(_) | Request::Status { .. } => connection.manifest_version.is_some(),
+            Request::Sync(_) | Request::Status { .. } => connection.exchange.is_some(),
             _ => connection.is_serving,
         };
         if let Some(link) = connection.link.filter(|_| is_ready) {
             send_message(endpoint, link, request);
         }
+    }
+
+    /// Sends `request` to every node that can answer it.
+    pub fn broadcast_request(&self, endpoint: &mut Endpoint, request: &Request) {
+        (0..self.connections.len()).for_each(|slot| self.send_request(endpoint, slot, request));
     }
 
     /// Sends `request` once if the node in `slot` is serving.
@@ -182,7 +256,9 @@ impl NodeLinks {
 
     /// Returns the slot that `link` leads to, if it is one of these links.
     pub fn find_slot(&self, link: LinkId) -> Option<usize> {
-        self.connections.iter().position(|connection| [connection.link, connection.candidate].contains(&Some(link)))
+        self.connections
+            .iter()
+            .position(|connection| connection.link == Some(link) || connection.candidates.contains(&link))
     }
 
     /// Processes an `event` of a link to `slot`.
@@ -202,16 +278,19 @@ impl NodeLinks {
                 Err(_) => endpoint.counters_mut().increment(DropReason::MalformedMessage),
             },
             Event::Connected { link } => {
-                (connection.candidate, connection.next_check) = (None, now);
+                connection.candidates.drain(..).filter(|other| other != link).for_each(|other| endpoint.close(other));
+                connection.next_check = now;
                 if now < connection.get_silence_time(endpoint) {
                     endpoint.close(*link);
                 } else {
                     connection.replace_link(endpoint, Some(*link));
+                    connection.hello_manifest = self.trust.manifest_id();
                     self.send_hello(endpoint, *link);
                 }
             }
             Event::Closed { link } => {
-                if connection.candidate.take_if(|candidate| candidate == link).is_none() {
+                connection.candidates.retain(|candidate| candidate != link);
+                if connection.link == Some(*link) {
                     connection.replace_link(endpoint, None);
                 }
                 connection.next_check = now + RECONNECT_DELAY;
@@ -226,7 +305,7 @@ impl NodeLinks {
         let hello = Hello {
             principal: self.principal.clone(),
             membership: self.membership.hash,
-            manifest_version: self.trust.manifest_version(),
+            manifest: self.trust.manifest_id(),
             signature: self.identity.sign(HELLO_CONTEXT, &[&binding, &self.membership.hash.0]),
         };
         send_message(endpoint, link, &Request::Hello(Box::new(hello)));
@@ -242,19 +321,21 @@ impl NodeLinks {
     ) -> Option<LinkEvent> {
         let connection = &mut self.connections[slot];
         match reply {
-            Reply::Welcome { manifest_version } => {
+            Reply::Welcome { manifest } => {
                 connection.refusal = None;
-                let version = connection.manifest_version.insert(manifest_version);
-                share_manifest(endpoint, connection.link?, &self.trust, version, Request::Manifest);
+                connection.exchange = Some(ManifestExchange::new(connection.hello_manifest, manifest));
+                self.send_manifest_updates(endpoint);
                 Some(LinkEvent::Connected(slot))
             }
-            Reply::Manifest(manifest) => {
-                connection.manifest_version = connection.manifest_version.max(Some(manifest.get_unverified().version));
-                Some(LinkEvent::Manifest(manifest))
+            Reply::Manifests(update) => {
+                connection.exchange.as_mut()?.peer_id = update.id;
+                self.send_manifest_updates(endpoint);
+                Some(LinkEvent::Manifests(update.manifests))
             }
             Reply::Refused(error) => {
                 connection.replace_link(endpoint, None);
-                (connection.refusal, connection.next_check) = (Some(error), now + REFUSAL_DELAY);
+                connection.refusal = Some(error);
+                connection.next_check = now + REFUSAL_DELAY;
                 let refusal_count = self.connections.iter().filter(|connection| connection.refusal.is_some()).count();
                 (refusal_count >= get_blocking_count(self.get_node_count())).then_some(LinkEvent::Refused(error))
             }
@@ -265,18 +346,28 @@ impl NodeLinks {
         }
     }
 
+    /// Returns when the link to `slot` must be checked, unless it is this node's own slot or a connection is under way.
+    fn get_check_time(&self, slot: usize) -> Option<Instant> {
+        let connection = &self.connections[slot];
+        (connection.candidates.is_empty() && !self.is_own_slot(slot)).then_some(connection.next_check)
+    }
+
     /// Connects to the nodes that have no link or a silent one.
     pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) {
-        for (connection, node) in self.connections.iter_mut().zip(&self.membership.nodes) {
-            if connection.candidate.is_none() && connection.next_check <= now {
-                connection.next_check = connection.get_silence_time(endpoint);
-                connection.candidate = (connection.next_check <= now).then(|| endpoint.connect(now, node.contact, 0));
+        for slot in 0..self.connections.len() {
+            if self.get_check_time(slot).is_none_or(|time| now < time) {
+                continue;
+            }
+            let connection = &mut self.connections[slot];
+            connection.next_check = connection.get_silence_time(endpoint);
+            if connection.next_check <= now {
+                let contacts = self.membership.nodes[slot].list_contacts();
+                connection.candidates = contacts.map(|contact| endpoint.connect(now, contact, 0)).collect();
             }
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let idle_connections = self.connections.iter().filter(|connection| connection.candidate.is_none());
-        idle_connections.map(|connection| connection.next_check).min()
+        (0..self.connections.len()).filter_map(|slot| self.get_check_time(slot)).min()
     }
 }

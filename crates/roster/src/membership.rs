@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{RosterEntry, Trust, VerifyingKey};
 
-use crate::message::MembershipHash;
+use crate::message::{Assignment, MembershipHash};
 
 /// The most nodes that a roster may have.
 pub const MAX_NODE_COUNT: usize = 15;
@@ -27,6 +27,8 @@ pub(crate) struct Membership {
     pub nodes: Vec<RosterEntry>,
     /// Covers the keys and not the addresses, so a node can move without a change of membership.
     pub hash: MembershipHash,
+    /// The number of memberships that came before this one.
+    pub generation: u32,
 }
 
 impl Membership {
@@ -39,13 +41,20 @@ impl Membership {
         let keys = nodes.iter().flat_map(|node| [&node.signing_key.0[..], &node.contact.key.0[..]]);
         let parts: Vec<_> = [&trust.organization().0[..]].into_iter().chain(keys).collect();
         let hash = MembershipHash(truncate(&hash_parts("blindrelay roster membership", &parts)));
-        Self { nodes, hash }
+        let generation = trust.manifest().map_or(0, |manifest| manifest.roster_generation);
+        Self { nodes, hash, generation }
     }
 
-    pub fn find_slot(&self, key: &VerifyingKey) -> Result<usize, MembershipError> {
+    pub fn find_assignment(&self, key: &VerifyingKey) -> Result<Assignment, MembershipError> {
         if self.nodes.is_empty() {
             return Err(MembershipError::InvalidRoster);
         }
-        self.nodes.iter().position(|node| node.signing_key == *key).ok_or(MembershipError::NotListed)
+        let slot = self.nodes.iter().position(|node| node.signing_key == *key).ok_or(MembershipError::NotListed)?;
+        Ok(Assignment {
+            membership: self.hash,
+            generation: self.generation,
+            node_count: self.nodes.len() as u8,
+            slot: slot as u8,
+        })
     }
 }

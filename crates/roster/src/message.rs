@@ -1,27 +1,26 @@
 //! What clients and roster nodes say to each other. The side that opens a link sends the requests.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use blindrelay_proto::credential::Delegable;
 use blindrelay_proto::{
-    Credential, Delegated, Incarnation, Manifest, Role, Serial, Signable, Signature, Signed, StreamId, SubscriberId,
-    TrustError, VerifyingKey,
+    Credential, Delegated, Incarnation, Manifest, ManifestId, Role, Serial, Signable, Signature, Signed, StreamId,
+    SubscriberId, TrustError, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::register::Register;
 
 /// The context of the signature in a [`Hello`].
 pub const HELLO_CONTEXT: &str = "blindrelay roster hello";
 /// The most subscribers in one read or [`Batch`].
 pub const MAX_BATCH_ENTRY_COUNT: usize = 8192;
-/// The most digests that a node looks at in a [`PageRequest`].
-pub const MAX_DIGEST_COUNT: usize = 8;
 
 /// A subscriber and the highest serial that is revoked.
 pub type Revocation = (SubscriberId, Serial);
-/// A revocation with its channel.
-pub type Entry = (StreamId, Revocation);
-/// A collision-resistant hash of a set of registers. It does not depend on the order in which they were merged.
-pub type Digest = [u8; 32];
+/// A subscriber and the value of its register.
+pub type Entry = (SubscriberId, Register);
 
 /// A random value that names one instance of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,7 +33,7 @@ pub struct MembershipHash(pub [u8; 16]);
 /// Who opens a link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Principal {
-    /// An administrator or a publisher.
+    /// An administrator, a publisher or a monitor.
     Client(Box<Signed<Credential>>),
     /// The roster node with this signing key.
     Node(VerifyingKey),
@@ -47,17 +46,26 @@ pub struct Hello {
     pub principal: Principal,
     /// Applies to every message on the link. A side whose membership changes closes the link.
     pub membership: MembershipHash,
-    /// The version of the sender's manifest.
-    pub manifest_version: u64,
+    /// The sender's manifests.
+    pub manifest: ManifestId,
     /// Covers the link's channel binding and `membership`.
     pub signature: Signature,
+}
+
+/// What one side of a link knows from the organization.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManifestUpdate {
+    /// The sender's manifests.
+    pub id: ManifestId,
+    /// Those manifests, or none if the receiver is not behind or is not meant to get them.
+    pub manifests: Vec<Signed<Manifest>>,
 }
 
 /// New minimum values for registers of one channel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Update {
     /// Written by an administrator.
-    Revocations(Vec<Revocation>),
+    Subscribers(Vec<Entry>),
     /// Written by the channel's publisher.
     Incarnation(Incarnation),
 }
@@ -80,74 +88,186 @@ impl Signable for Batch {
 impl Delegable for Batch {
     fn is_authorized(&self, credential: &Credential) -> bool {
         match self.update {
-            Update::Revocations(_) => credential.role == Role::Administrator,
+            Update::Subscribers(_) => credential.role == Role::Administrator,
             Update::Incarnation(_) => credential.role == Role::Publisher(self.channel),
         }
     }
 }
 
-/// States that its holder has the first `index` entries of a log of the instance `boot`.
+/// Names the queue of revocations that one instance of a node keeps for one publisher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Cursor {
-    /// A node numbers its entries anew in each instance.
+pub struct FeedId {
+    /// The node's instance.
     pub boot: BootId,
-    /// The first entry that the holder may lack.
-    pub index: u64,
+    /// Differs between the feeds of that instance.
+    pub number: u64,
 }
 
-/// Asks for the entries of a log that the sender lacks.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PageRequest {
-    /// Echoed in the page.
-    pub nonce: u64,
-    /// The sender's progress in this node's log.
-    pub cursor: Option<Cursor>,
-    /// Digests of states that the sender holds in full. The node skips a prefix of its log that has one of them.
-    pub digests: Vec<Digest>,
+/// The first bytes of a [`SubscriberId`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Prefix(pub [u8; 3]);
+
+impl From<&SubscriberId> for Prefix {
+    fn from(subscriber: &SubscriberId) -> Self {
+        Self([subscriber.0[0], subscriber.0[1], subscriber.0[2]])
+    }
 }
 
-/// Consecutive entries of a log. The requester already holds all entries before them.
+/// Adds subscribers to a feed. A publisher numbers its lookups consecutively.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lookups {
+    /// The number of the first lookup. A feed that lacks an earlier lookup ignores all of these.
+    pub start: u64,
+    /// The number after the last lookup.
+    pub end: u64,
+    /// The subscribers of those lookups, except for the ones that the publisher no longer tracks.
+    pub prefixes: Vec<Prefix>,
+}
+
+/// Asks for the revocations that wait in a feed, which is created if the node has none for `watcher`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Page<E> {
-    /// The request's nonce.
+pub struct FeedRequest {
+    /// A random value that is the same in all requests of one publisher.
+    pub watcher: u64,
+    /// A feed, and the number of its revocations that the publisher has received.
+    pub acknowledgement: Option<(FeedId, u64)>,
+    /// The node discards the feed rather than queue more than this many revocations that no lookup asked for.
+    pub max_backlog: u64,
+    /// The lookups that the feed is not known to have.
+    pub lookups: Lookups,
+}
+
+/// The subscribers whose every revocation a feed contains. The order is that of inclusion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Coverage {
+    /// The subscribers of the lookups whose numbers are below this value.
+    Lookups(u64),
+    /// All subscribers of the channel.
+    All,
+}
+
+/// The oldest revocations of a feed that the publisher has not acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// The feed.
+    pub feed: FeedId,
+    /// The index of the first of `revocations` in the feed.
+    pub start: u64,
+    /// The number of revocations that have ever entered the feed.
+    pub length: u64,
+    /// What the first `length` revocations cover.
+    pub coverage: Coverage,
+    /// Consecutive revocations of the feed.
+    pub revocations: Vec<Revocation>,
+}
+
+/// What a publisher that has registered, or is registering, reports about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The number of the publisher's incarnation.
+    pub incarnation_number: u64,
+    /// The age of its view of the roster, if it has one.
+    pub view_age: Option<Duration>,
+    /// The time since its latest input frame, if it had one.
+    pub input_idle: Option<Duration>,
+}
+
+/// Asks for the state of the publisher's channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProbeRequest {
+    /// Echoed in the reply.
     pub nonce: u64,
-    /// The requester's cursor once it has merged `entries`.
-    pub cursor: Cursor,
-    /// The length of the whole log.
-    pub log_length: u64,
-    /// The digest of the whole log.
-    pub digest: Digest,
-    /// The entries that end at `cursor`.
-    pub entries: Vec<E>,
+    /// `None` until the publisher begins to register.
+    pub heartbeat: Option<Heartbeat>,
+    /// `None` until the publisher begins to register.
+    pub feed: Option<FeedRequest>,
 }
 
 /// A serving node's state of one channel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ProbeReply {
+    /// The request's nonce.
+    pub nonce: u64,
+    /// The node's manifests.
+    pub manifest: ManifestId,
     /// The highest registered incarnation.
     pub incarnation: Option<Incarnation>,
-    /// The channel's revocations.
-    pub page: Page<Revocation>,
+    /// Whether there is no such incarnation, or the node has served for 1 s without hearing from it.
+    pub is_vacant: bool,
+    /// Answers [`ProbeRequest::feed`].
+    pub page: Option<FeedPage>,
+}
+
+/// A position in the log of one instance of a node.
+///
+/// A cursor is a checkpoint if its holder has merged the whole state that the instance had when its log was that long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The instance.
+    pub boot: BootId,
+    /// The first index that the holder may lack.
+    pub index: u64,
+}
+
+/// One node's slot in one membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The membership.
+    pub membership: MembershipHash,
+    /// The number of memberships that came before it.
+    pub generation: u32,
+    /// The number of its nodes.
+    pub node_count: u8,
+    /// The node's index among them.
+    pub slot: u8,
+}
+
+/// What is known about the writes that a node's database may lack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Provenance {
+    /// The node's key has never acknowledged a write.
+    #[default]
+    New,
+    /// The node's key has served with another database.
+    Lost,
+    /// The database was migrated, or an operator has accepted its loss. It becomes `Recovered` when the node starts.
+    Accepted,
+    /// The database has completed a recovery with this assignment.
+    Recovered(Assignment),
 }
 
 /// Asks a node for its state of all channels.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SyncRequest {
-    /// The sender's progress in the revocations.
-    pub page: PageRequest,
+    /// Echoed in the reply.
+    pub nonce: u64,
+    /// The cursor of this node's previous reply.
+    pub cursor: Option<Cursor>,
+    /// The sender's checkpoints, of any nodes.
+    pub checkpoints: Vec<Cursor>,
+    /// Whether the sender asks for a long page.
+    pub is_catching_up: bool,
     /// The digest of the sender's incarnations.
-    pub incarnation_digest: Digest,
+    pub incarnation_digest: [u8; 32],
 }
 
 /// A node's state of all channels.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SyncReply {
+    /// The request's nonce.
+    pub nonce: u64,
     /// Whether the node has finished its recovery.
     pub is_serving: bool,
+    /// The provenance of the node's database.
+    pub provenance: Provenance,
     /// All incarnations, or none if the digests are equal.
     pub incarnations: BTreeMap<StreamId, Incarnation>,
-    /// The revocations.
-    pub page: Page<Entry>,
+    /// The first entries of the log that the requester may lack, in runs of one channel.
+    pub entries: Vec<(StreamId, Vec<Entry>)>,
+    /// The position after `entries`.
+    pub cursor: Cursor,
+    /// If `cursor` is the end of the log, the node's checkpoints by slot, which the requester then holds as well.
+    pub checkpoints: Option<Vec<Option<Cursor>>>,
 }
 
 /// Names one message of one write.
@@ -159,21 +279,55 @@ pub struct WriteTag {
     pub nonce: u64,
 }
 
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
+#[non_exhaustive]
+pub enum NodeState {
+    /// It merges the state of its peers, and answers no client.
+    #[default]
+    Recovering,
+    /// It answers probes and stores writes.
+    Serving,
+    /// Confirmed removals may be lost. It answers no client until the databases return or an operator accepts the loss.
+    DataLoss,
+    /// Its latest storage write failed, so it refuses writes.
+    #[strum(serialize = "storage-error")]
+    StorageFailed,
+    /// A storage write has not returned for 5 s, so it acknowledges no writes.
+    StorageStalled,
+}
+
+/// What a node knows about the publisher with the highest incarnation of a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublisherStatus {
+    /// The time since the publisher's latest probe.
+    pub silence: Duration,
+    /// The age of the publisher's view of the roster at that probe, if it had one.
+    pub view_age: Option<Duration>,
+    /// The time that the publisher had been without an input frame at that probe, if it ever had one.
+    pub input_idle: Option<Duration>,
+}
+
 /// What a node reports about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// False while the node recovers.
+    /// What the node is doing.
+    pub state: NodeState,
+    /// Whether the node answers probes, which it also does while its storage fails.
     pub is_serving: bool,
-    /// Whether the latest storage write failed. The node then answers probes and refuses writes.
-    pub has_storage_error: bool,
-    /// The removals that the node holds, over all channels.
+    /// The subscribers that the node has a record of, over all channels.
     pub entry_count: u64,
-    /// The value of `entry_count` at which the node refuses removals.
+    /// The value of `entry_count` at which the node refuses to record another subscriber's removal.
     pub max_entry_count: u64,
-    /// The channels that have a removal or an incarnation.
+    /// The channels that have a subscriber or an incarnation.
     pub channel_count: u64,
-    /// The version of the node's manifest.
-    pub manifest_version: u64,
+    /// The node's manifests.
+    pub manifest: ManifestId,
+    /// The manifests that the node's next start would load.
+    pub stored_manifest: ManifestId,
+    /// The publisher of the channel that the request named, if this instance of the node has heard from one.
+    pub publisher: Option<PublisherStatus>,
 }
 
 /// Why a node refuses a link or a write.
@@ -182,7 +336,7 @@ pub enum Refusal {
     /// The credential or the batch's signature is not accepted.
     #[error("the credential is not accepted: {0}")]
     Untrusted(TrustError),
-    /// The write would exceed the limit on removals or channels.
+    /// The write would exceed the limit on subscribers or channels.
     #[error("the roster is full")]
     Full,
     /// The node cannot write to its disk.
@@ -199,11 +353,11 @@ pub enum Refusal {
 pub enum Request {
     /// Authenticates the link.
     Hello(Box<Hello>),
-    /// A manifest that is newer than the node's.
-    Manifest(Box<Signed<Manifest>>),
+    /// The sender's manifests have changed, or the node lacks them.
+    Manifests(ManifestUpdate),
     /// Asks for the state of the publisher's channel. As a datagram it gets a page that fits a datagram.
-    Probe(PageRequest),
-    /// Asks for the revoked serials of `subscribers`.
+    Probe(ProbeRequest),
+    /// Asks for the registers of `subscribers`.
     Read { operation: u64, channel: StreamId, subscribers: Vec<SubscriberId> },
     /// The first round of a write.
     Write { tag: WriteTag, batch: Box<Delegated<Batch>> },
@@ -212,7 +366,9 @@ pub enum Request {
     /// Recovery and anti-entropy between nodes.
     Sync(SyncRequest),
     /// Asks for a [`NodeStatus`].
-    Status { operation: u64 },
+    Status { operation: u64, channel: Option<StreamId> },
+    /// Asks for the subscribers who may hold a ticket, from the index `start` of the node's log.
+    List { operation: u64, channel: StreamId, start: u64 },
 }
 
 /// A message from a node.
@@ -220,21 +376,23 @@ pub enum Request {
 #[allow(missing_docs)]
 pub enum Reply {
     /// The link is authenticated.
-    Welcome { manifest_version: u64 },
-    /// A manifest that is newer than the client's.
-    Manifest(Box<Signed<Manifest>>),
+    Welcome { manifest: ManifestId },
+    /// The node's manifests have changed, or the client lacks them.
+    Manifests(ManifestUpdate),
     /// The credential is not accepted, and the node closes the link.
     Refused(TrustError),
     /// The node has begun to accept reads and writes. The client sends those that are pending.
     Serving,
     /// Answers [`Request::Probe`].
     Probe(ProbeReply),
-    /// Answers [`Request::Read`], in the order of its subscribers.
-    Serials { operation: u64, serials: Vec<Serial> },
+    /// Answers [`Request::Read`], in the order of its subscribers. No removal may write less than `gap_serial`.
+    Registers { operation: u64, registers: Vec<Register>, gap_serial: Serial },
     /// Answers [`Request::Write`] once the batch is durable, and [`Request::Confirm`] at once.
     Acknowledgement { tag: WriteTag, result: Result<BootId, Refusal> },
     /// Answers [`Request::Sync`].
-    Sync(SyncReply),
+    Sync { manifest: ManifestId, reply: SyncReply },
     /// Answers [`Request::Status`].
     Status { operation: u64, status: NodeStatus },
+    /// Answers [`Request::List`]. `next_start` is `None` at the end of the log.
+    Holders { operation: u64, subscribers: Vec<SubscriberId>, next_start: Option<u64> },
 }

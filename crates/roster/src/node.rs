@@ -6,25 +6,29 @@ use std::net::SocketAddr;
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Delegated, Entropy, Identity, Instant, Manifest, Node, Now, Outbox, Role, Signed, Trust, TrustError,
+    Counters, Delegated, Entropy, Identity, Instant, ManifestId, Node, Now, Outbox, Role, StreamId, Trust, TrustError,
     UnixTime, VerifyingKey,
 };
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
-use crate::links::{LinkEvent, NodeLinks, send_message, share_manifest};
+use crate::links::{Change, LinkEvent, NodeLinks, send_message, send_ordered_message};
+use crate::manifest_exchange::ManifestExchange;
 use crate::membership::MembershipError;
 use crate::message::{
-    Batch, BootId, HELLO_CONTEXT, Hello, MAX_BATCH_ENTRY_COUNT, NodeStatus, Principal, Refusal, Reply, Request, Update,
-    WriteTag,
+    Batch, BootId, HELLO_CONTEXT, Heartbeat, Hello, MAX_BATCH_ENTRY_COUNT, ManifestUpdate, NodeStatus, Principal,
+    ProbeReply, ProbeRequest, Refusal, Reply, Request, Update, WriteTag,
 };
-use crate::protocol::replica::{Completion, Replica};
+use crate::presence::Presence;
+use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
 use crate::storage::Records;
 use crate::{DropReason, MAX_ENTRY_COUNT};
 
 /// The most revocations in a reply to a probe datagram. Each takes up to 21 bytes.
-const DATAGRAM_PAGE_ENTRY_COUNT: usize = 46;
+const DATAGRAM_PAGE_ENTRY_COUNT: usize = 32;
 /// The most revocations in a reply to a reliable probe.
-const FETCH_PAGE_ENTRY_COUNT: usize = 65_536;
+const FETCH_PAGE_ENTRY_COUNT: usize = 16_384;
+/// An initial history takes at most 35 ms for each node at 2 Mbit/s. A longer one travels in probe datagrams.
+const HISTORY_LIMITS: HistoryLimits = HistoryLimits { max_initial_count: 512, page_count: DATAGRAM_PAGE_ENTRY_COUNT };
 
 /// An incarnation number may exceed the Unix time by this much. The limit rises every second, so a stolen credential
 /// cannot register a number that no later publisher can exceed.
@@ -37,7 +41,7 @@ pub struct RosterConfig {
     pub identity: Identity,
     /// The organization and the first manifest.
     pub trust: Trust,
-    /// The node refuses removals beyond this number.
+    /// The most subscribers that the node records.
     pub max_entry_count: usize,
 }
 
@@ -67,7 +71,15 @@ struct Session {
     principal: Principal,
     /// A link with another membership can only exchange manifests.
     has_same_membership: bool,
-    manifest_version: u64,
+    exchange: ManifestExchange,
+}
+
+impl Session {
+    fn send_manifest_update(&mut self, endpoint: &mut Endpoint, link: LinkId, trust: &Trust) {
+        if let Some(update) = self.exchange.poll_update(trust, true) {
+            send_ordered_message(endpoint, link, &Reply::Manifests(update));
+        }
+    }
 }
 
 /// One replica of the roster.
@@ -81,8 +93,10 @@ pub struct RosterNode {
     peers: NodeLinks,
     replica: Replica<(LinkId, WriteTag)>,
     sessions: BTreeMap<LinkId, Session>,
-    /// The second at which the sessions' credentials were last checked.
-    verification_time: UnixTime,
+    presence: Presence,
+    stored_manifest: ManifestId,
+    /// The time of the latest `advance`. The sessions' credentials are checked whenever its second changes.
+    advance_time: Now,
     probe_count: u64,
     write_count: u64,
 }
@@ -94,29 +108,41 @@ impl RosterNode {
     pub fn new(config: RosterConfig, stored: Records, now: Now, mut entropy: Entropy) -> Result<Self, MembershipError> {
         let RosterConfig { identity, trust, max_entry_count } = config;
         let signing_key = identity.public().signing;
-        let peers = NodeLinks::new(trust, identity.clone(), Principal::Node(signing_key));
-        peers.membership().find_slot(&signing_key)?;
+        let peers = NodeLinks::new(trust, identity.clone(), Principal::Node(signing_key), true);
+        let assignment = peers.membership().find_assignment(&signing_key)?;
+        let limits = Limits { max_entry_count, history: HISTORY_LIMITS };
         Ok(Self {
             endpoint: Endpoint::new(EndpointConfig { identity: Some(identity), ..Default::default() }, entropy.fork()),
             signing_key,
-            replica: Replica::new(BootId(entropy.generate_array()), peers.get_node_count(), stored, max_entry_count),
+            replica: Replica::new(BootId(entropy.generate_array()), assignment, stored, limits),
             entropy,
+            stored_manifest: peers.trust().manifest_id(),
             peers,
             sessions: BTreeMap::new(),
-            verification_time: now.wall,
+            presence: Presence::default(),
+            advance_time: now,
             probe_count: 0,
             write_count: 0,
         })
     }
 
-    /// Returns the newest manifest. The driver persists it when its version rises.
+    /// Returns the node's manifests. The driver stores them when they change.
     pub fn trust(&self) -> &Trust {
         self.peers.trust()
     }
 
+    /// Reports that the node's next start would load the manifests `id`.
+    pub fn set_stored_manifest(&mut self, id: ManifestId) {
+        self.stored_manifest = id;
+    }
+
     /// Returns what the node reports to administrators.
     pub fn get_status(&self) -> NodeStatus {
-        self.replica.get_status(self.trust().manifest_version())
+        NodeStatus {
+            manifest: self.trust().manifest_id(),
+            stored_manifest: self.stored_manifest,
+            ..self.replica.get_status(self.advance_time.instant)
+        }
     }
 
     /// Installs `tap` beneath link encryption.
@@ -142,9 +168,9 @@ impl RosterNode {
 
     /// Reports the end of the storage write. Unless it `is_durable`, the node repeats it later.
     pub fn finish_storage_write(&mut self, now: Now, is_durable: bool) {
-        let had_error = self.get_status().has_storage_error;
+        let had_error = self.replica.has_storage_failed();
         self.replica.finish_storage_write(now.instant, is_durable);
-        self.send_completions();
+        self.send_completions(now.instant);
         if !is_durable {
             self.endpoint.counters_mut().increment(DropReason::StorageFailed);
         } else if had_error {
@@ -152,32 +178,38 @@ impl RosterNode {
         }
     }
 
-    /// Adopts `manifest` if it is newer, passes it on, and returns whether it did.
+    /// Adopts the manifests of `trust`, and passes them on.
     ///
     /// With other roster keys the node stops serving the old membership, and recovers in the new one if it is listed.
-    pub fn update_manifest(&mut self, now: Now, manifest: Signed<Manifest>) -> Result<bool, TrustError> {
-        let old_version = self.trust().manifest_version();
-        let has_membership_changed = self.peers.update_manifest(now, &mut self.endpoint, manifest)?;
-        if self.trust().manifest_version() == old_version {
-            return Ok(false);
+    pub fn merge_trust(&mut self, now: Now, trust: &Trust) {
+        let change = self.peers.merge_trust(now.instant, &mut self.endpoint, trust);
+        if change == Change::None {
+            return;
         }
         for (link, session) in &mut self.sessions {
-            let version = &mut session.manifest_version;
-            share_manifest(&mut self.endpoint, *link, self.peers.trust(), version, Reply::Manifest);
+            session.send_manifest_update(&mut self.endpoint, *link, self.peers.trust());
         }
-        if has_membership_changed {
+        // A recovery must not count the replies of an instance at a former address.
+        if change == Change::Membership || (change == Change::Address && self.replica.get_serving_boot().is_none()) {
             std::mem::take(&mut self.sessions).into_keys().for_each(|link| self.endpoint.close(link));
-            let is_listed = self.peers.membership().find_slot(&self.signing_key).is_ok();
-            let node_count = if is_listed { self.peers.get_node_count() } else { 0 };
-            self.replica.restart(BootId(self.entropy.generate_array()), node_count);
+            self.peers.reconnect(&mut self.endpoint);
+            let assignment = self.peers.membership().find_assignment(&self.signing_key).ok();
+            self.replica.restart(BootId(self.entropy.generate_array()), assignment);
         }
         self.verify_sessions(now.wall);
-        Ok(true)
+    }
+
+    fn handle_manifest_update(&mut self, now: Now, link: LinkId, update: ManifestUpdate) {
+        let trust = self.peers.verify_manifests(now, &mut self.endpoint, update.manifests);
+        self.sessions.entry(link).and_modify(|session| session.exchange.peer_id = update.id);
+        self.merge_trust(now, &trust);
+        if let Some(session) = self.sessions.get_mut(&link) {
+            session.send_manifest_update(&mut self.endpoint, link, self.peers.trust());
+        }
     }
 
     /// Ends the sessions whose credential has expired or was revoked. Their signatures were checked at the start.
     fn verify_sessions(&mut self, wall: UnixTime) {
-        self.verification_time = wall;
         let find_error = |session: &Session| {
             let Principal::Client(credential) = &session.principal else { return None };
             let credential = credential.get_unverified();
@@ -202,7 +234,7 @@ impl RosterNode {
                 let credential = self.trust().verify_credential(credential, now.wall)?;
                 (credential.role != Role::Reporter).then_some(&credential.identity.signing)
             }
-            Principal::Node(key) => self.peers.membership().find_slot(key).is_ok().then_some(key),
+            Principal::Node(key) => self.peers.membership().find_assignment(key).is_ok().then_some(key),
         };
         let key = key.ok_or(TrustError::Unauthorized)?;
         let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::InvalidSignature)?;
@@ -214,16 +246,19 @@ impl RosterNode {
         if let Err(error) = self.verify_hello(now, link, &hello) {
             return self.refuse_link(link, error);
         }
-        let Hello { principal, membership, mut manifest_version, .. } = hello;
-        let has_same_membership = membership == self.peers.membership().hash;
-        self.endpoint.set_authorized(link);
         let trust = self.peers.trust();
-        send_message(&mut self.endpoint, link, &Reply::Welcome { manifest_version: trust.manifest_version() });
-        share_manifest(&mut self.endpoint, link, trust, &mut manifest_version, Reply::Manifest);
-        if has_same_membership && self.replica.get_serving_boot().is_some() {
+        let mut session = Session {
+            principal: hello.principal,
+            has_same_membership: hello.membership == self.peers.membership().hash,
+            exchange: ManifestExchange::new(trust.manifest_id(), hello.manifest),
+        };
+        self.endpoint.set_authorized(link);
+        send_message(&mut self.endpoint, link, &Reply::Welcome { manifest: trust.manifest_id() });
+        session.send_manifest_update(&mut self.endpoint, link, trust);
+        if session.has_same_membership && self.replica.get_serving_boot().is_some() {
             send_message(&mut self.endpoint, link, &Reply::Serving);
         }
-        self.sessions.insert(link, Session { principal, has_same_membership, manifest_version });
+        self.sessions.insert(link, session);
     }
 
     fn announce_serving(&mut self) {
@@ -235,7 +270,7 @@ impl RosterNode {
 
     fn handle_request(&mut self, now: Now, link: LinkId, payload: &[u8], is_datagram: bool) -> Result<(), DropReason> {
         let request = decode(payload).map_err(|_| DropReason::MalformedMessage)?;
-        let Some(session) = self.sessions.get_mut(&link) else {
+        let Some(session) = self.sessions.get(&link) else {
             let Request::Hello(hello) = request else { return Err(DropReason::UnauthenticatedRequest) };
             self.handle_hello(now, link, *hello);
             return Ok(());
@@ -245,32 +280,37 @@ impl RosterNode {
             Principal::Node(_) => None,
         };
         let reply = match (request, role) {
-            (Request::Manifest(manifest), _) => {
-                session.manifest_version = session.manifest_version.max(manifest.get_unverified().version);
-                // The links count an invalid manifest.
-                self.update_manifest(now, *manifest).unwrap_or_default();
+            (Request::Manifests(update), _) => {
+                self.handle_manifest_update(now, link, update);
                 return Ok(());
             }
             _ if !session.has_same_membership => return Err(DropReason::MembershipMismatch),
             (Request::Probe(request), Some(Role::Publisher(channel))) => {
-                let max_entry_count = if is_datagram { DATAGRAM_PAGE_ENTRY_COUNT } else { FETCH_PAGE_ENTRY_COUNT };
-                let reply = self.replica.answer_probe(&channel, &request, max_entry_count);
-                self.probe_count += u64::from(reply.is_some());
-                reply.map(Reply::Probe)
+                self.answer_probe(now.instant, channel, &request, is_datagram).map(Reply::Probe)
             }
             _ if is_datagram => return Err(DropReason::UnauthorizedRequest),
             (Request::Read { subscribers, .. }, _) if subscribers.len() > MAX_BATCH_ENTRY_COUNT => {
                 return Err(DropReason::MalformedMessage);
             }
-            (Request::Read { operation, channel, subscribers }, Some(Role::Administrator)) => {
-                self.replica.read_serials(&channel, &subscribers).map(|serials| Reply::Serials { operation, serials })
+            (Request::Read { operation, channel, subscribers }, Some(Role::Administrator | Role::Monitor)) => {
+                let result = self.replica.read_registers(&channel, &subscribers);
+                result.map(|(registers, gap_serial)| Reply::Registers { operation, registers, gap_serial })
+            }
+            (Request::List { operation, channel, start }, Some(Role::Administrator | Role::Monitor)) => {
+                let result = self.replica.list_holders(&channel, start);
+                result.map(|(subscribers, next_start)| Reply::Holders { operation, subscribers, next_start })
             }
             (Request::Write { tag, batch }, Some(_)) => return self.handle_write(now, link, tag, &batch),
             (Request::Confirm { tag }, Some(_)) => {
                 self.replica.get_serving_boot().map(|boot| Reply::Acknowledgement { tag, result: Ok(boot) })
             }
-            (Request::Status { operation }, Some(_)) => Some(Reply::Status { operation, status: self.get_status() }),
-            (Request::Sync(request), None) => Some(Reply::Sync(self.replica.answer_sync(&request))),
+            (Request::Status { operation, channel }, Some(_)) => {
+                let publisher = channel.and_then(|channel| self.presence.get_status(now.instant, &channel));
+                Some(Reply::Status { operation, status: NodeStatus { publisher, ..self.get_status() } })
+            }
+            (Request::Sync(request), None) => {
+                Some(Reply::Sync { manifest: self.trust().manifest_id(), reply: self.replica.answer_sync(&request) })
+            }
             _ => return Err(DropReason::UnauthorizedRequest),
         };
         let reply = reply.ok_or(DropReason::Recovering)?;
@@ -280,6 +320,30 @@ impl RosterNode {
             send_message(&mut self.endpoint, link, &reply);
         }
         Ok(())
+    }
+
+    /// Returns `None` unless the node is serving.
+    fn answer_probe(
+        &mut self,
+        now: Instant,
+        channel: StreamId,
+        request: &ProbeRequest,
+        is_datagram: bool,
+    ) -> Option<ProbeReply> {
+        self.replica.get_serving_boot()?;
+        self.probe_count += 1;
+        let incarnation = self.replica.get_incarnation(&channel);
+        if let Some(heartbeat) = request.heartbeat {
+            self.presence.handle_heartbeat(now, channel, heartbeat, incarnation);
+        }
+        let max_count = if is_datagram { DATAGRAM_PAGE_ENTRY_COUNT } else { FETCH_PAGE_ENTRY_COUNT };
+        Some(ProbeReply {
+            nonce: request.nonce,
+            manifest: self.trust().manifest_id(),
+            incarnation,
+            is_vacant: self.presence.is_vacant(now, &channel, incarnation),
+            page: request.feed.as_ref().and_then(|feed| self.replica.read_feed(now, &channel, feed, max_count)),
+        })
     }
 
     fn handle_write(
@@ -293,7 +357,7 @@ impl RosterNode {
         if *membership != self.peers.membership().hash {
             return Err(DropReason::MembershipMismatch);
         }
-        if matches!(update, Update::Revocations(revocations) if revocations.len() > MAX_BATCH_ENTRY_COUNT) {
+        if matches!(update, Update::Subscribers(entries) if entries.len() > MAX_BATCH_ENTRY_COUNT) {
             return Err(DropReason::MalformedMessage);
         }
         let max_number = now.wall.0.saturating_add(INCARNATION_NUMBER_MARGIN);
@@ -304,20 +368,28 @@ impl RosterNode {
             Ok(_) => self.replica.start_write((link, tag), *channel, update).ok_or(DropReason::Recovering)?,
             Err(error) => Err(Refusal::Untrusted(error)),
         };
+        if let (Ok(()), Update::Incarnation(incarnation)) = (result, update) {
+            // A standby must not take the new incarnation for silent before its first probe.
+            let heartbeat = Heartbeat { incarnation_number: incarnation.number, view_age: None, input_idle: None };
+            self.presence.handle_heartbeat(now.instant, *channel, heartbeat, self.replica.get_incarnation(channel));
+        }
         result.map_err(|refusal| {
             send_message(&mut self.endpoint, link, &Reply::Acknowledgement { tag, result: Err(refusal) });
             DropReason::WriteRefused
         })
     }
 
-    fn send_completions(&mut self) {
+    fn send_completions(&mut self, now: Instant) {
         for completion in self.replica.take_completions() {
             match (completion, self.replica.get_serving_boot()) {
                 (Completion::Write((link, tag)), Some(boot)) => {
                     self.write_count += 1;
                     send_message(&mut self.endpoint, link, &Reply::Acknowledgement { tag, result: Ok(boot) });
                 }
-                _ => self.announce_serving(),
+                _ => {
+                    self.presence.start_serving(now);
+                    self.announce_serving();
+                }
             }
         }
     }
@@ -326,11 +398,18 @@ impl RosterNode {
         if let Some(slot) = self.peers.find_slot(event.link()) {
             return match self.peers.handle_event(now.instant, &mut self.endpoint, slot, event) {
                 Some(LinkEvent::Connected(slot)) => self.replica.handle_connection(slot),
-                Some(LinkEvent::Reply { slot, reply: Reply::Sync(reply), .. }) => {
-                    self.replica.handle_sync_reply(now.instant, slot, reply);
+                Some(LinkEvent::Reply { slot, reply: Reply::Sync { manifest, reply }, .. }) => {
+                    // A recovered node must hold the revoked credentials too. The manifests are on their way.
+                    if self.peers.has_manifests(manifest) {
+                        self.replica.handle_sync_reply(now.instant, slot, reply);
+                    } else {
+                        self.replica.handle_connection(slot);
+                    }
                 }
-                // The links count an invalid manifest.
-                Some(LinkEvent::Manifest(manifest)) => _ = self.update_manifest(now, *manifest),
+                Some(LinkEvent::Manifests(manifests)) => {
+                    let trust = self.peers.verify_manifests(now, &mut self.endpoint, manifests);
+                    self.merge_trust(now, &trust);
+                }
                 Some(LinkEvent::Refused(_) | LinkEvent::Reply { .. }) | None => {}
             };
         }
@@ -365,11 +444,13 @@ impl Node for RosterNode {
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
-        if self.verification_time != now.wall {
+        if self.advance_time.wall != now.wall {
             self.verify_sessions(now.wall);
+            self.replica.discard_idle_feeds(now.instant);
         }
+        self.advance_time = now;
         self.handle_events(now);
-        self.send_completions();
+        self.send_completions(now.instant);
         self.peers.advance(now.instant, &mut self.endpoint);
         while let Some((slot, request)) = self.replica.poll_sync(now.instant) {
             self.peers.send_request(&mut self.endpoint, slot, &Request::Sync(request));

@@ -3,28 +3,34 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::{EventLoop, Socket, get_now};
-use blindrelay_proto::{Entropy, Manifest, Node, Signed};
+use blindrelay_proto::{Entropy, ManifestId, Node, Now, Trust};
 
+use crate::membership::Membership;
+use crate::message::Provenance;
 use crate::storage::{DiskStorage, Records, StorageError};
 use crate::{MembershipError, RosterConfig, RosterNode, RosterStats};
 
-/// How often the server publishes its stats and looks at its handle.
+/// How often the server exchanges state with its handle.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often an idle storage thread checks that the database's path still leads to the open file.
+const PATH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The settings of a server.
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
     /// The node's settings.
     pub node: RosterConfig,
-    /// The database file. It is created if its directory exists.
+    /// The database file. If there is none, it is created as [`Provenance::New`], so a caller whose key may have served
+    /// before must create it first.
     pub database_path: PathBuf,
 }
 
-/// Why a server cannot start.
+/// Why a server cannot start or continue.
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
     /// The manifest does not permit this node.
@@ -38,45 +44,108 @@ pub enum ServerError {
         /// The cause.
         error: StorageError,
     },
+    /// The database's path no longer leads to the open file.
+    #[error("the roster database {} was moved, replaced or deleted while the node ran", .0.display())]
+    Replaced(PathBuf),
     /// The event loop cannot be created.
     #[error("cannot start the event loop: {0}")]
     Io(#[from] io::Error),
 }
 
-/// Controls a running server from other threads.
+#[derive(Debug, Default)]
+struct SharedState {
+    stats: RosterStats,
+    /// The manifests of the node and of the handle's users.
+    trust: Option<Trust>,
+    stored_manifest: Option<ManifestId>,
+}
+
+impl SharedState {
+    fn merge_trust(&mut self, trust: &Trust) -> &Trust {
+        let merged = self.trust.get_or_insert_with(|| trust.clone());
+        merged.merge(trust);
+        merged
+    }
+}
+
+/// Controls a running server from other threads. Changes pass in either direction within 50 ms.
 #[derive(Clone, Debug, Default)]
 pub struct ServerHandle {
     is_stopped: Arc<AtomicBool>,
-    stats: Arc<Mutex<RosterStats>>,
+    state: Arc<Mutex<SharedState>>,
 }
 
 impl ServerHandle {
-    /// Makes the server return within 50 ms of finishing its storage write.
+    fn lock_state(&self) -> MutexGuard<'_, SharedState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Makes the server return once it has finished its storage write.
     pub fn stop(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
 
-    /// Returns figures that are at most 50 ms old.
+    /// Returns the node's figures.
     pub fn get_stats(&self) -> RosterStats {
-        self.stats.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        self.lock_state().stats.clone()
+    }
+
+    /// Returns the node's manifests, or `None` until it has opened its database.
+    pub fn get_trust(&self) -> Option<Trust> {
+        self.lock_state().trust.clone()
+    }
+
+    /// Gives the node the manifests of `trust`.
+    pub fn merge_trust(&self, trust: &Trust) {
+        self.lock_state().merge_trust(trust);
+    }
+
+    /// Reports that the node's next start would load the manifests `id`. A push is confirmed only after that.
+    pub fn set_stored_manifest(&self, id: ManifestId) {
+        self.lock_state().stored_manifest = Some(id);
+    }
+
+    fn exchange_state(&self, now: Now, node: &mut RosterNode, socket: &Socket) {
+        let mut state = self.lock_state();
+        let trust = state.merge_trust(node.trust());
+        node.merge_trust(now, trust);
+        if let Some(id) = state.stored_manifest {
+            node.set_stored_manifest(id);
+        }
+        state.stats = node.get_stats();
+        state.stats.counters.merge(&socket.get_counters());
     }
 }
 
-/// Serves on `socket` until `handle` is stopped. The storage thread calls `persist_manifest` with each newer manifest.
+/// Serves on `socket` until `handle` is stopped, or the database's path leads to another file.
 ///
-/// A storage error after the start does not end the server: it answers probes, refuses writes and retries.
-pub fn run(
-    config: ServerConfig,
-    socket: Socket,
-    handle: &ServerHandle,
-    persist_manifest: impl FnMut(&Signed<Manifest>) + Send,
-) -> Result<(), ServerError> {
-    run_with(config, socket, handle, persist_manifest, |node| node)
+/// Other storage errors after the start do not end the server: it answers probes, refuses writes and retries.
+pub fn run(config: ServerConfig, socket: Socket, handle: &ServerHandle) -> Result<(), ServerError> {
+    run_with(config, socket, handle, |node| node)
 }
 
-enum Job {
-    Records(Records),
-    Manifest(Box<Signed<Manifest>>),
+/// Writes each of `writes` and reports whether it is durable, until the channel closes or the file is replaced.
+fn run_storage(
+    mut storage: DiskStorage,
+    writes: Receiver<Records>,
+    report_result: impl Fn(bool),
+) -> Result<(), StorageError> {
+    loop {
+        let result = match writes.recv_timeout(PATH_CHECK_INTERVAL) {
+            Ok(records) => {
+                let result = storage.append(&records);
+                report_result(result.is_ok());
+                result
+            }
+            Err(RecvTimeoutError::Timeout) => storage.check_path(),
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        };
+        match result {
+            Ok(()) => {}
+            Err(error @ StorageError::Replaced) => return Err(error),
+            Err(error) => tracing::error!(%error, "roster storage write failed"),
+        }
+    }
 }
 
 /// Like [`run`], and drives the result of `wrap_node` instead of the node itself.
@@ -84,54 +153,42 @@ pub fn run_with<W: Node + AsMut<RosterNode>>(
     config: ServerConfig,
     socket: Socket,
     handle: &ServerHandle,
-    mut persist_manifest: impl FnMut(&Signed<Manifest>) + Send,
     wrap_node: impl FnOnce(RosterNode) -> W,
 ) -> Result<(), ServerError> {
     let ServerConfig { node: config, database_path: path } = config;
+    let create_storage_error = |error| ServerError::Storage { path: path.clone(), error };
     // A node that is not listed fails before it creates a file.
-    crate::membership::Membership::new(&config.trust).find_slot(&config.identity.public().signing)?;
-    let (mut storage, stored) = DiskStorage::open(&path).map_err(|error| ServerError::Storage { path, error })?;
-    let mut manifest_version = config.trust.manifest_version();
+    Membership::new(&config.trust).find_assignment(&config.identity.public().signing)?;
+    DiskStorage::create_if_absent(&path, Provenance::New).map_err(create_storage_error)?;
+    let (storage, stored) = DiskStorage::open(&path).map_err(create_storage_error)?;
     let mut wrapper = wrap_node(RosterNode::new(config, stored, get_now(), Entropy::from_system())?);
     let mut event_loop = EventLoop::new(socket)?;
     let waker = event_loop.create_waker();
 
-    std::thread::scope(|scope| {
-        let (job_sender, jobs) = mpsc::channel();
-        let (result_sender, results) = mpsc::channel();
-        scope.spawn(move || {
-            for job in jobs {
-                match job {
-                    Job::Manifest(manifest) => persist_manifest(&manifest),
-                    Job::Records(records) => {
-                        let result = storage.append(&records);
-                        let result = result.inspect_err(|error| tracing::error!(%error, "roster storage write failed"));
-                        _ = result_sender.send(result.is_ok());
-                        waker.wake();
-                    }
-                }
-            }
-        });
-        let mut next_poll = get_now().instant;
-        while !handle.is_stopped.load(Ordering::Relaxed) {
-            event_loop.wait_and_receive(&mut wrapper, Some(next_poll));
-            results.try_iter().for_each(|is_durable| wrapper.as_mut().finish_storage_write(get_now(), is_durable));
-            let now = event_loop.flush(&mut wrapper);
-            let node = wrapper.as_mut();
-            let mut manifest = None;
-            if std::mem::replace(&mut manifest_version, node.trust().manifest_version()) != manifest_version {
-                manifest = node.trust().signed_manifest().cloned().map(Box::new);
-            }
-            for job in node.poll_storage_write(now).map(Job::Records).into_iter().chain(manifest.map(Job::Manifest)) {
-                job_sender.send(job).expect("the storage thread runs until the job channel closes");
-            }
-            if next_poll <= now.instant {
-                next_poll = now.instant + POLL_INTERVAL;
-                let mut stats = node.get_stats();
-                stats.counters.merge(&event_loop.socket().get_counters());
-                *handle.stats.lock().unwrap_or_else(PoisonError::into_inner) = stats;
-            }
+    let (write_sender, writes) = mpsc::channel();
+    let (result_sender, results) = mpsc::channel();
+    let report_result = move |is_durable| {
+        // The receiver is gone only after the server has stopped.
+        _ = result_sender.send(is_durable);
+        waker.wake();
+    };
+    let storage_thread = std::thread::Builder::new().spawn(move || run_storage(storage, writes, report_result))?;
+    let mut next_poll = get_now().instant;
+    while !handle.is_stopped.load(Ordering::Relaxed) && !storage_thread.is_finished() {
+        event_loop.wait_and_receive(&mut wrapper, Some(next_poll));
+        results.try_iter().for_each(|is_durable| wrapper.as_mut().finish_storage_write(get_now(), is_durable));
+        let now = event_loop.flush(&mut wrapper);
+        let node = wrapper.as_mut();
+        if let Some(records) = node.poll_storage_write(now) {
+            // The receiver is gone only after the storage thread has ended, which ends this loop.
+            _ = write_sender.send(records);
         }
-    });
-    Ok(())
+        if next_poll <= now.instant {
+            next_poll = now.instant + POLL_INTERVAL;
+            handle.exchange_state(now, node, event_loop.socket());
+        }
+    }
+    drop(write_sender);
+    let result = storage_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    result.map_err(|_| ServerError::Replaced(path))
 }

@@ -1,30 +1,39 @@
 //! A publisher's client of the roster.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Entropy, Incarnation, Instant, Manifest, Now, Serial, Signed, Signer, StreamId, SubscriberId, Trust, TrustError,
-    VerifyingKey,
+    UnixTime, VerifyingKey,
 };
 use blindrelay_transport::{Endpoint, Event};
 
-use crate::links::{LinkEvent, NodeLinks};
-use crate::message::{Refusal, Reply, Request};
-use crate::protocol::registration::{Registration, RegistrationState};
+use crate::links::{Change, LinkEvent, NodeLinks};
+use crate::message::{FeedRequest, Heartbeat, ProbeReply, ProbeRequest, Refusal, Reply, Request};
+use crate::protocol::registration::{Registration, RegistrationState, Takeover};
 use crate::protocol::view::{ViewEvent, ViewTracker};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The most lookups in a probe datagram, which repeats those that a reliable request carries. Each takes 3 bytes.
+const DATAGRAM_LOOKUP_COUNT: usize = 32;
 
-/// What a [`RosterWatcher`] reports. `Revocations` and `ViewTime` come only after `Registered`.
+/// What a [`RosterWatcher`] reports. `Revocations`, `ViewTime` and `LookupsCompleted` come only after `Registered`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WatcherEvent {
+    /// A roster node sent this manifest, which is not verified yet. The node does not count for the view time until the
+    /// owner has applied the manifest's revocations and called [`RosterWatcher::set_trust`].
+    Manifest(Box<Signed<Manifest>>),
     /// A majority has stored this incarnation, which exceeds every one that was registered before.
     Registered(Incarnation),
-    /// Revoked serials, to be merged by maximum. Each node reports its own, so most arrive several times.
+    /// Revoked serials of any age, to be merged by maximum. Each node reports its own, so most arrive several times.
     Revocations(Vec<(SubscriberId, Serial)>),
-    /// Earlier events have reported every removal that was confirmed before this instant.
+    /// Earlier events have reported every removal that was confirmed before this instant, for each subscriber for whom
+    /// [`RosterWatcher::check_subscriber`] has returned true.
     ViewTime(Instant),
+    /// [`RosterWatcher::check_subscriber`] now returns true for some subscribers for whom it returned false.
+    LookupsCompleted,
     /// Another publisher has registered a higher incarnation. This is the last event.
     Superseded,
     /// The roster refuses the credential or the registration. This is the last event.
@@ -34,15 +43,22 @@ pub enum WatcherEvent {
 /// Registers an incarnation and follows the removals of one channel, over links of its owner's [`Endpoint`].
 pub struct RosterWatcher {
     links: NodeLinks,
+    credential_expiry: UnixTime,
     view: ViewTracker,
     registration: Registration,
     reported_state: RegistrationState,
+    manifests: VecDeque<Signed<Manifest>>,
+    input_time: Option<Instant>,
     next_probe: Instant,
+    /// Whether the latest probes asked for a feed.
+    has_requested_feeds: bool,
     is_closed: bool,
 }
 
 impl RosterWatcher {
     /// Returns a watcher of `channel`, on which `signer` may publish. `trust` must have a manifest.
+    ///
+    /// It connects at once, and registers after [`start_registration`](Self::start_registration).
     pub fn new(
         trust: Trust,
         signer: Signer,
@@ -50,35 +66,47 @@ impl RosterWatcher {
         incarnation_signing_key: VerifyingKey,
         mut entropy: Entropy,
     ) -> Self {
-        let links = NodeLinks::for_client(trust, &signer);
-        let (membership, node_count) = (links.membership().hash, links.get_node_count());
+        let links = NodeLinks::for_client(trust, &signer, true);
+        let membership = links.membership().hash;
+        let node_count = links.get_node_count();
         Self {
             links,
+            credential_expiry: signer.credential.get_unverified().expiry,
             view: ViewTracker::new(node_count, entropy.generate_u64()),
             registration: Registration::new(signer, channel, incarnation_signing_key, membership, node_count),
             reported_state: RegistrationState::Pending,
+            manifests: VecDeque::new(),
+            input_time: None,
             next_probe: Instant::ZERO,
+            has_requested_feeds: false,
             is_closed: false,
         }
     }
 
-    /// Returns the newest manifest, which may have come from a roster node.
-    pub fn trust(&self) -> &Trust {
-        self.links.trust()
+    /// Lets the watcher register its incarnation, which ends the channel's current publisher. Repeated calls are free.
+    pub fn start_registration(&mut self, now: Now, takeover: Takeover) {
+        self.registration.start(now, takeover);
     }
 
-    /// Adopts `manifest` if it is newer, and passes it on to the roster.
-    pub fn update_manifest(
-        &mut self,
-        now: Now,
-        endpoint: &mut Endpoint,
-        manifest: Signed<Manifest>,
-    ) -> Result<(), TrustError> {
-        if !self.is_closed && self.links.update_manifest(now, endpoint, manifest)? {
+    /// Adopts the manifests of `trust`, whose revocations the owner has applied, and passes them on to the roster.
+    pub fn set_trust(&mut self, now: Now, endpoint: &mut Endpoint, trust: &Trust) {
+        if !self.is_closed && self.links.merge_trust(now.instant, endpoint, trust) >= Change::Address {
             self.view.reset_sources(self.links.get_node_count());
             self.registration.set_membership(self.links.membership().hash, self.links.get_node_count());
         }
-        Ok(())
+    }
+
+    /// Returns whether the view times cover `subscriber`, who presents a ticket with `serial`. The owner must not give
+    /// keys to a ticket before this has returned true for it, nor if the reported revocations void it.
+    ///
+    /// If the result is false, a lookup is under way. Ask again after [`WatcherEvent::LookupsCompleted`].
+    pub fn check_subscriber(&mut self, subscriber: SubscriberId, serial: Serial) -> bool {
+        self.view.check_subscriber(subscriber, serial)
+    }
+
+    /// Records that the publisher was given a frame. Roster nodes report its age to administrators.
+    pub fn report_input(&mut self, now: Instant) {
+        self.input_time = Some(now);
     }
 
     /// Processes `event` if it concerns one of the watcher's links, and returns whether it did.
@@ -91,17 +119,17 @@ impl RosterWatcher {
                 self.next_probe = now.instant;
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Probe(reply), is_datagram }) => {
-                self.registration.handle_incarnation(slot, reply.incarnation);
-                self.view.handle_page(slot, reply.page, !is_datagram);
+                self.handle_probe_reply(now, slot, reply, is_datagram);
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Acknowledgement { tag, result }, .. }) => {
                 self.registration.handle_acknowledgement(slot, tag, result);
             }
+            // The nodes' clocks may be wrong, and the links try again.
+            Some(LinkEvent::Refused(TrustError::Expired)) if now.wall < self.credential_expiry => {}
             Some(LinkEvent::Refused(error)) => {
                 self.registration.finish(RegistrationState::Refused(Refusal::Untrusted(error)));
             }
-            // The links count an invalid manifest.
-            Some(LinkEvent::Manifest(manifest)) => self.update_manifest(now, endpoint, *manifest).unwrap_or_default(),
+            Some(LinkEvent::Manifests(manifests)) => self.manifests.extend(manifests),
             Some(LinkEvent::Connected(_) | LinkEvent::Reply { .. }) | None => {}
         }
         if matches!(self.registration.state(), RegistrationState::Superseded | RegistrationState::Refused(_)) {
@@ -110,24 +138,53 @@ impl RosterWatcher {
         true
     }
 
+    fn handle_probe_reply(&mut self, now: Now, slot: usize, reply: ProbeReply, is_datagram: bool) {
+        self.registration.handle_incarnation(now, slot, reply.incarnation, reply.is_vacant);
+        if let Some(page) = reply.page {
+            // A manifest that the publisher lacks may revoke the administrator who issued a viewer's ticket.
+            let send_time = self.view.get_send_time(reply.nonce).filter(|_| self.links.has_manifests(reply.manifest));
+            self.view.handle_page(slot, send_time, page, !is_datagram);
+        }
+    }
+
+    fn create_probe(&self, now: Instant, feed: Option<FeedRequest>) -> Request {
+        let heartbeat = self.registration.get_incarnation().map(|incarnation| Heartbeat {
+            incarnation_number: incarnation.number,
+            view_age: self.view.view_time().map(|time| now - time),
+            input_idle: self.input_time.map(|time| now - time),
+        });
+        Request::Probe(ProbeRequest { nonce: self.view.nonce(), heartbeat, feed })
+    }
+
+    /// A standby has no feeds, so it queues no revocations while it waits.
+    fn requires_feeds(&self) -> bool {
+        self.registration.get_incarnation().is_some()
+    }
+
+    fn get_probe_time(&self) -> Instant {
+        if self.requires_feeds() && !self.has_requested_feeds { Instant::ZERO } else { self.next_probe }
+    }
+
     /// Sends what is due. Call it after the events of a turn, and before the endpoint's own `advance`.
     pub fn advance(&mut self, now: Now, endpoint: &mut Endpoint) {
         if self.is_closed {
             return;
         }
         self.links.advance(now.instant, endpoint);
-        if self.next_probe <= now.instant {
-            self.next_probe = now.instant + PROBE_INTERVAL;
-            self.view.start_probe(now.instant);
-            for slot in 0..self.links.get_node_count() {
-                self.links.send_datagram(endpoint, slot, &Request::Probe(self.view.create_request(slot)));
-            }
-        }
         while let Some((slot, request)) = self.registration.poll_request() {
             self.links.send_request(endpoint, slot, &request);
         }
-        while let Some((slot, request)) = self.view.poll_fetch(now.instant) {
-            self.links.send_request(endpoint, slot, &Request::Probe(request));
+        if self.get_probe_time() <= now.instant {
+            self.next_probe = now.instant + PROBE_INTERVAL;
+            self.has_requested_feeds = self.requires_feeds();
+            self.view.start_probe(now.instant);
+            for slot in 0..self.links.get_node_count() {
+                let feed = self.requires_feeds().then(|| self.view.create_request(slot, DATAGRAM_LOOKUP_COUNT));
+                self.links.send_datagram(endpoint, slot, &self.create_probe(now.instant, feed));
+            }
+        }
+        while let Some((slot, feed)) = self.view.poll_fetch() {
+            self.links.send_request(endpoint, slot, &self.create_probe(now.instant, Some(feed)));
         }
     }
 
@@ -139,11 +196,18 @@ impl RosterWatcher {
 
     /// Returns when [`advance`](Self::advance) must run next.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.links.poll_timeout(), (!self.is_closed).then_some(self.next_probe)])
+        if self.is_closed {
+            return None;
+        }
+        let fetch_time = self.view.find_due_fetch().map(|_| Instant::ZERO);
+        find_earliest([self.links.poll_timeout(), Some(self.get_probe_time()), fetch_time])
     }
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<WatcherEvent> {
+        if let Some(manifest) = self.manifests.pop_front() {
+            return Some(WatcherEvent::Manifest(Box::new(manifest)));
+        }
         let state = self.registration.state();
         let has_changed = std::mem::replace(&mut self.reported_state, state) != state;
         match state {
@@ -153,6 +217,7 @@ impl RosterWatcher {
             RegistrationState::Registered(_) => self.view.poll_event().map(|event| match event {
                 ViewEvent::Revocations(revocations) => WatcherEvent::Revocations(revocations),
                 ViewEvent::ViewTime(view_time) => WatcherEvent::ViewTime(view_time),
+                ViewEvent::LookupsCompleted => WatcherEvent::LookupsCompleted,
             }),
             _ => None,
         }

@@ -9,7 +9,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Serial, Signed, SubscriberId, Trust};
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{
-    AdminEvent, AdminNode, MemoryStorage, Records, RosterConfig, RosterNode, RosterWatcher, WatcherEvent,
+    AdminEvent, AdminNode, MemoryStorage, Records, RosterConfig, RosterNode, RosterWatcher, Takeover, WatcherEvent,
 };
 use blindrelay_transport::{Endpoint, EndpointConfig};
 
@@ -118,11 +118,15 @@ impl Member for AdminNode {
         match step {
             0 => drop(self.start_issue(now, CHANNEL, subscribers())),
             10 => drop(self.start_removal(now, CHANNEL, subscribers())),
-            15 => drop(self.start_status(now)),
+            12 => drop(self.start_listing(now, CHANNEL)),
+            15 => drop(self.start_status(now, Some(CHANNEL))),
             20 => {
                 let mut manifest = FIXTURE.roster_trust.manifest().unwrap().clone();
                 manifest.version += 1;
-                let _ = self.push_manifest(now, Signed::new(manifest, &FIXTURE.organization));
+                let mut trust = FIXTURE.roster_trust.clone();
+                trust.update_manifest(Signed::new(manifest, &FIXTURE.organization), now.wall).unwrap();
+                self.merge_trust(now, &trust);
+                self.start_push(now);
             }
             _ => {}
         }
@@ -145,6 +149,8 @@ impl Node for Watcher {
         while let Some(event) = self.0.poll_event() {
             self.1.handle_event(now, &mut self.0, &event);
         }
+        self.1.start_registration(now, Takeover::Immediate);
+        self.1.check_subscriber(SubscriberId([1; _]), Serial(2));
         self.1.advance(now, &mut self.0);
         self.0.advance(now, outbox);
     }
@@ -211,8 +217,7 @@ pub fn run_roster_cluster(mutator: &Mutator) -> bool {
     let mut members: Vec<(_, Box<dyn Member>)> = Vec::new();
     for (index, (_, contact)) in FIXTURE.roster.iter().enumerate() {
         // More than a probe datagram holds, so that the watcher also fetches pages as messages.
-        let revocations = (0..30 * index as u8).map(|byte| (CHANNEL, (SubscriberId([byte; _]), Serial(1)))).collect();
-        let stored = Records { revocations, ..Records::default() };
+        let stored = Records::from_removals((0..30 * index as u8).map(|byte| (CHANNEL, SubscriberId([byte; _]))));
         add_member!(members, mutator, contact.address, create_roster_node(index, trust, stored, entropy.fork()));
     }
     add_member!(

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use blindrelay_client::admin::{ClusterStatus, RelayReport, RosterReport};
+use blindrelay_client::admin::{ClusterStatus, RelayReport, RosterReport, RosterState};
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
@@ -123,14 +123,13 @@ pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
         address: node.address,
         zone: String::new(),
         state: match node.status {
-            Some(status) if status.has_storage_error => "storage-error",
+            Some(status) if status.state != RosterState::Serving => status.state.into(),
             Some(status) if status.entry_count >= status.max_entry_count => "full",
-            Some(status) if status.is_serving => "serving",
-            Some(_) => "recovering",
+            Some(_) => "serving",
             None if node.refusal.is_some() => "refused",
             None => "unreachable",
         },
-        manifest_version: node.status.map(|status| status.manifest_version),
+        manifest_version: node.status.map(|status| status.stored_manifest.version),
         viewer_count: None,
         call_count: None,
     };

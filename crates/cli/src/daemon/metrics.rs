@@ -29,7 +29,9 @@ pub enum Health {
     Serving,
     Recovering,
     Draining,
+    DataLoss,
     StorageError,
+    StorageStalled,
     ManifestExpired,
     Unresponsive,
     /// A publisher has no fresh view of the roster.

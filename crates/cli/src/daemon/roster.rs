@@ -1,17 +1,21 @@
 //! `roster`.
 
+use std::cell::Cell;
+use std::fs::OpenOptions;
+use std::io::Write as _;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use blindrelay_net::{Socket, get_now};
-use blindrelay_proto::{Identity, Manifest, ManifestId, Reachable, Signed, Trust};
-use blindrelay_roster::RosterConfig;
+use blindrelay_proto::{Identity, ManifestId, Reachable, Trust};
 use blindrelay_roster::server::{self, ServerConfig, ServerError, ServerHandle};
+use blindrelay_roster::storage::{DiskStorage, StorageError};
+use blindrelay_roster::{NodeState, Provenance, RosterConfig};
 use clap::Args;
-use tracing::info;
+use serde_json::json;
+use tracing::{error, info, warn};
 
 use super::metrics::{Health, Sample};
 use super::{Monitor, NodeOptions, Service};
@@ -20,41 +24,40 @@ use crate::context::Context;
 /// The default path of the database.
 pub const DATABASE_PATH: &str = "roster.redb";
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Follows the record in a key file that has had a database. Readers of keys ignore text around the record.
+const USED_KEY_MARKER: &str = "# This key has run a roster node. Keep this line: it detects a lost database.";
+const DATA_LOSS_MESSAGE: &str = "too many roster databases are missing, so removed tickets could play again; \
+    start the nodes with their databases, or stop each node that reports this and run it once with --accept-data-loss";
 
 #[derive(Args)]
 pub struct RosterOptions {
     #[command(flatten)]
     node: NodeOptions,
-    /// The database of removals; it is created if it does not exist
+    /// The database of subscribers; it is created if it does not exist
     #[arg(long, value_name = "FILE", default_value = DATABASE_PATH)]
     database: PathBuf,
+    /// Record that the database may serve although confirmed removals may be lost, and exit
+    #[arg(long)]
+    accept_data_loss: bool,
 }
 
 /// A roster node on a thread of its own.
 pub struct RosterService {
     handle: ServerHandle,
-    trust: Arc<Mutex<Trust>>,
+    has_reported_loss: Cell<bool>,
     thread: JoinHandle<Result<(), ServerError>>,
 }
 
 impl RosterService {
     /// Returns once the node has opened its database.
     pub fn start(identity: Identity, trust: Trust, socket: Socket, database_path: &Path) -> Result<Self> {
-        let config =
-            ServerConfig { node: RosterConfig::new(identity, trust.clone()), database_path: database_path.to_owned() };
-        let (handle, trust) = (ServerHandle::default(), Arc::new(Mutex::new(trust)));
-        let (thread_handle, thread_trust) = (handle.clone(), trust.clone());
-        let share_manifest = move |manifest: &Signed<Manifest>| {
-            // The node has verified the manifest, so this fails only if it has expired since.
-            let _ = thread_trust
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner)
-                .update_manifest(manifest.clone(), get_now().wall);
-        };
-        let run_server = move || server::run(config, socket, &thread_handle, share_manifest);
-        let service = Self { handle, trust, thread: thread::Builder::new().name("roster".into()).spawn(run_server)? };
-        // The node publishes its limit once it has opened the database.
-        while service.handle.get_stats().status.max_entry_count == 0 {
+        let config = ServerConfig { node: RosterConfig::new(identity, trust), database_path: database_path.to_owned() };
+        let handle = ServerHandle::default();
+        let thread_handle = handle.clone();
+        let run_server = move || server::run(config, socket, &thread_handle);
+        let thread = thread::Builder::new().name("roster".into()).spawn(run_server)?;
+        let service = Self { handle, has_reported_loss: Cell::new(false), thread };
+        while service.handle.get_trust().is_none() {
             if service.thread.is_finished() {
                 return service.stop().and(Err(anyhow!("the roster thread has exited")));
             }
@@ -74,20 +77,27 @@ impl Service for RosterService {
     fn get_sample(&self) -> Result<Sample> {
         ensure!(!self.thread.is_finished(), "the roster thread has exited");
         let stats = self.handle.get_stats();
+        let has_lost_data = stats.status.state == NodeState::DataLoss;
+        let has_reported_loss = self.has_reported_loss.replace(has_lost_data);
+        if has_lost_data && !has_reported_loss {
+            error!("{DATA_LOSS_MESSAGE}");
+        }
         let sample = Sample {
-            health: match stats.status {
-                status if status.has_storage_error => Health::StorageError,
-                status if status.is_serving => Health::Serving,
+            health: match stats.status.state {
+                NodeState::Serving => Health::Serving,
+                NodeState::DataLoss => Health::DataLoss,
+                NodeState::StorageFailed => Health::StorageError,
+                NodeState::StorageStalled => Health::StorageStalled,
                 _ => Health::Recovering,
             },
             gauges: vec![
-                ("roster_entries", "Removals that the node holds", stats.status.entry_count),
+                ("roster_entries", "Subscribers that the node has a record of", stats.status.entry_count),
                 (
                     "roster_entry_limit",
-                    "The number of removals at which the node refuses more",
+                    "The most subscribers that the node records; issues stop at nine tenths of it",
                     stats.status.max_entry_count,
                 ),
-                ("roster_channels", "Channels with a removal or a publisher", stats.status.channel_count),
+                ("roster_channels", "Channels with a subscriber or a publisher", stats.status.channel_count),
                 ("roster_sessions", "Authenticated links", stats.session_count as u64),
             ],
             totals: vec![
@@ -101,23 +111,64 @@ impl Service for RosterService {
     }
 
     fn get_trust(&self) -> Trust {
-        self.trust.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        self.handle.get_trust().expect("`start` waits for the node's manifests")
     }
 
     fn merge_trust(&self, trust: &Trust) {
-        self.trust.lock().unwrap_or_else(PoisonError::into_inner).merge(trust);
+        self.handle.merge_trust(trust);
     }
 
-    fn set_stored_manifest(&self, _manifest: ManifestId) {}
+    fn set_stored_manifest(&self, manifest: ManifestId) {
+        self.handle.set_stored_manifest(manifest);
+    }
+}
+
+/// Creates the database if there is none, and marks the key file as used.
+///
+/// A new database belongs to a new node only if the key has no mark and can be given one. Otherwise the key may have
+/// acknowledged removals that are in another database.
+fn prepare_database(key_path: &Path, database_path: &Path) -> Result<()> {
+    let contents = std::fs::read(key_path).with_context(|| format!("cannot read {key_path:?}"))?;
+    let is_marked = String::from_utf8_lossy(&contents).contains(USED_KEY_MARKER);
+    let unmarked_key = if is_marked || !key_path.is_file() {
+        None
+    } else {
+        let result = OpenOptions::new().append(true).open(key_path);
+        result.inspect_err(|cause| warn!(%cause, "cannot mark the key as used, so a new database counts as lost")).ok()
+    };
+    let provenance = if unmarked_key.is_some() { Provenance::New } else { Provenance::Lost };
+    DiskStorage::create_if_absent(database_path, provenance).map_err(describe_storage_error(database_path))?;
+    if let Some(mut file) = unmarked_key {
+        let result = file.write_all(format!("\n{USED_KEY_MARKER}\n").as_bytes()).and_then(|()| file.sync_all());
+        result.with_context(|| format!("cannot mark {key_path:?} as used"))?;
+    }
+    Ok(())
+}
+
+fn describe_storage_error(path: &Path) -> impl Fn(StorageError) -> ServerError {
+    |error| ServerError::Storage { path: path.to_owned(), error }
+}
+
+/// Exits instead of serving, so that the flag cannot stay in a service's command line and accept the next loss too.
+fn accept_data_loss(context: &Context, path: &Path) -> Result<()> {
+    let (mut storage, stored) = DiskStorage::open(path).map_err(describe_storage_error(path))?;
+    storage.append(&stored.create_loss_acceptance(get_now().wall)).map_err(describe_storage_error(path))?;
+    let text = "Accepted the data loss. Start the node without this flag, then repeat every earlier removal.";
+    Ok(context.output.print_result(json!({ "database": path.display().to_string() }), text)?)
 }
 
 pub fn run_roster(context: &Context, options: RosterOptions) -> Result<()> {
     let setup = options
         .node
         .load_setup("roster node", |manifest| manifest.roster.iter().flat_map(Reachable::list_contacts).collect())?;
+    if options.accept_data_loss {
+        prepare_database(&options.node.key, &options.database)?;
+        return accept_data_loss(context, &options.database);
+    }
     let socket =
         Socket::bind(setup.bind_address).with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
+    prepare_database(&options.node.key, &options.database)?;
     let service = RosterService::start(setup.identity, setup.trust, socket, &options.database)?;
     info!(port = setup.bind_address.port(), "the roster node started");
     let result = monitor.run_until_signal(&service);

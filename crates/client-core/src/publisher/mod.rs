@@ -18,7 +18,7 @@ use blindrelay_proto::{
     Counters, Delegated, Entropy, Identity, Instant, Node, Now, Outbox, Role, Signer, StreamHeader, StreamId, Trust,
     TrustError,
 };
-use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, WatcherEvent};
+use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, Takeover, WatcherEvent};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message};
 use blindrelay_transport::{LinkId, MediaProfile, Tap};
@@ -114,6 +114,7 @@ impl PublisherNode {
     pub fn send_renditions(&mut self, now: Now, frames: Vec<OutgoingFrame>) -> Result<u64, SealError> {
         let frame_count = frames.len() as u64;
         let byte_count: usize = frames.iter().map(|frame| frame.frame.payload.len()).sum();
+        self.watcher.report_input(now.instant);
         let has_ended = self.has_ended();
         let result = match &mut self.broadcast {
             Some(broadcast) if !has_ended => broadcast.seal_frames(now, frames),
@@ -141,6 +142,10 @@ impl PublisherNode {
 
     /// Applies the result of a job.
     pub fn handle_job_result(&mut self, now: Now, result: HandshakeResult) {
+        if let Some((subscriber, serial)) = result.get_subscriber() {
+            // Starts the lookup while earlier handshakes wait for theirs.
+            self.watcher.check_subscriber(subscriber, serial);
+        }
         if let Some(broadcast) = &mut self.broadcast {
             broadcast.sender.handle_job_result(result);
         }
@@ -264,20 +269,19 @@ impl PublisherNode {
             return self.end(now.instant, PublisherEnd::Refused(error));
         }
         self.connection.select_ranked_relays(&[]);
-        if let Some(manifest) = self.connection.trust.signed_manifest()
-            && self.watcher.update_manifest(now, &mut self.connection.endpoint, manifest.clone()).is_err()
-        {
-            self.connection.endpoint.counters_mut().increment("invalid_manifest");
-        }
         if let Some(broadcast) = &mut self.broadcast {
             broadcast.sender.revoke_issuers(now, self.connection.trust.list_revoked_keys());
         }
+        self.watcher.set_trust(now, &mut self.connection.endpoint, &self.connection.trust);
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         let endpoint = &mut self.connection.endpoint;
         match (message, &mut self.broadcast) {
-            (Message::Welcome { .. }, _) => self.connection.report_progress(now.instant, link),
+            (Message::Welcome { .. }, _) => {
+                self.connection.report_progress(now.instant, link);
+                self.watcher.start_registration(now, Takeover::Immediate);
+            }
             (Message::Join(join), broadcast) => self.joins.handle_join(now, endpoint, link, join, broadcast.as_mut()),
             (Message::Announce(header), _) => self.handle_announcement(now, &header),
             (message, Some(broadcast)) => broadcast.handle_message(now, endpoint, link, message),
@@ -306,17 +310,21 @@ impl PublisherNode {
                     broadcast.sender.handle_view_time(now, view_time)
                 }
                 (WatcherEvent::Revocations(_) | WatcherEvent::ViewTime(_), None) => {}
+                // `process_sender_output` asks again for the handshakes that wait.
+                (WatcherEvent::LookupsCompleted, _) => {}
+                (WatcherEvent::Manifest(manifest), _) => {
+                    match self.connection.trust.update_manifest(*manifest, now.wall) {
+                        Ok(true) => self.handle_manifest_change(now),
+                        Ok(false) => {}
+                        Err(_) => self.connection.endpoint.counters_mut().increment("invalid_manifest"),
+                    }
+                }
                 (WatcherEvent::Superseded, _) => self.end(now.instant, PublisherEnd::Superseded),
                 (WatcherEvent::Refused(RosterRefusal::Untrusted(error)), _) => {
                     self.end(now.instant, PublisherEnd::Refused(error))
                 }
                 (WatcherEvent::Refused(refusal), _) => self.end(now.instant, PublisherEnd::NotRegistered(refusal)),
             }
-        }
-        let trust = self.watcher.trust();
-        if trust.manifest_version() > self.connection.trust.manifest_version() {
-            self.connection.trust = trust.clone();
-            self.handle_manifest_change(now);
         }
     }
 
@@ -336,7 +344,8 @@ impl PublisherNode {
     fn process_sender_output(&mut self, now: Now) {
         if let Some(broadcast) = &mut self.broadcast {
             if let Some(link) = self.ingest.link() {
-                broadcast.send_replies(now, &mut self.connection.endpoint, link, |_, _| true);
+                let is_covered = |subscriber, serial| self.watcher.check_subscriber(subscriber, serial);
+                broadcast.send_replies(now, &mut self.connection.endpoint, link, is_covered);
             }
             broadcast.send_output(now.instant, &mut self.connection);
             while let Some(SenderEvent::KeyframeRequested) = broadcast.sender.poll_event() {

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use blindrelay_net::get_now;
 use blindrelay_proto::{Role, Signer, StreamId, SubscriberId, Trust, TrustError, UnixTime};
-use blindrelay_roster::{AdminEvent, AdminNode, DEFAULT_REQUEST_TIMEOUT};
+use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 pub use blindrelay_roster::{
-    NodeReport as RosterReport, NodeStatus as RosterStatus, Refusal as RosterRefusal, RequestError,
+    NodeReport as RosterReport, NodeState as RosterState, NodeStatus as RosterStatus,
+    PublisherStatus as RosterPublisherStatus, Refusal as RosterRefusal, RequestError,
 };
 pub use blindrelay_session::message::{Refusal as RelayRefusal, RelayStatus};
 use zeroize::Zeroizing;
@@ -124,10 +125,9 @@ impl Admin {
         expiry: UnixTime,
     ) -> Result<Vec<TicketFile>, AdminError> {
         let ids = self.list_ids(subscribers.iter().map(|subscriber| subscriber.name.as_str()));
-        let request_ids = ids.clone();
-        let event =
-            self.roster.submit_request(self.timeout, move |node, now| node.start_issue(now, channel, request_ids));
-        let AdminEvent::Issued { serials, .. } = event.await? else { unreachable!("an issue ends with its serials") };
+        let request_ids: Vec<_> = ids.iter().copied().map(Into::into).collect();
+        let issuances = self.roster.readmit_subscribers(self.timeout, &channel.into(), &request_ids).await?;
+        let serials = issuances.into_iter().filter_map(|issuance| issuance.serial);
         let batch = tickets::Batch {
             signer: self.signer.clone(),
             // The roster may have supplied a newer manifest, with the relays that exist now.
@@ -143,7 +143,8 @@ impl Admin {
     /// They cannot decrypt a frame that is sent more than 3 s later. Letter case and surrounding spaces are ignored.
     pub async fn remove_subscribers(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
         let ids = self.list_ids(names.iter().map(AsRef::as_ref));
-        self.roster.submit_request(self.timeout, move |node, now| node.start_removal(now, channel, ids)).await.map(drop)
+        let ids: Vec<_> = ids.into_iter().map(Into::into).collect();
+        self.roster.remove_subscribers(self.timeout, &channel.into(), &ids).await
     }
 
     /// Asks every node for its state, and every relay about `channel`. A node that does not answer has no status.
@@ -169,10 +170,15 @@ impl Admin {
             timeout: self.timeout.min(MAX_PROBE_DURATION),
         };
         let probe = Driver::spawn(&NetworkOptions::default(), |now, entropy| RelayProbe::new(config, now, entropy))?;
-        // A roster link passes a newer manifest on when it connects, so a push is a status request there.
-        let (roster_event, _) =
-            tokio::join!(self.roster.submit_request(self.timeout, AdminNode::start_status), probe.next_event(),);
-        let AdminEvent::Status { nodes, .. } = roster_event? else { unreachable!("a survey ends with its reports") };
+        let survey_roster = async {
+            if is_pushing {
+                self.roster.push_manifests(self.timeout).await
+            } else {
+                self.roster.get_status(self.timeout, channel).await
+            }
+        };
+        let (nodes, _) = tokio::join!(survey_roster, probe.next_event());
+        let nodes = nodes?;
         let relays = probe.call(|probe, _| probe.list_reports()).await?;
         probe.close().await;
         Ok(ClusterStatus { relays, roster: nodes })

@@ -1,19 +1,67 @@
-//! Runs an [`AdminNode`] on a thread and matches its events to the callers that wait for them.
+//! Runs an [`AdminNode`] on a thread, and resolves the aliases of channels and subscribers in its requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, Node, Now, Outbox, Signer, Trust};
-use blindrelay_roster::{AdminEvent, AdminNode, RequestId};
+use blindrelay_proto::{Instant, Node, Now, Outbox, Signer, StreamId, SubscriberId, Trust};
+use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_completeness_marker};
+use blindrelay_roster::{AdminEvent, AdminNode, Issuance, NodeReport, Register, RequestId, SubscriberState};
 use tokio::sync::oneshot;
 
 use super::AdminError;
 use crate::sdk::driver::{Driven, Driver, QueuedEvent};
 use crate::{Error, NetworkOptions};
 
+/// The ID of a name, and the other IDs that an earlier release may have stored for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Aliased<T> {
+    /// The ID under which tickets are issued.
+    pub canonical: T,
+    /// IDs that an issue checks and a removal writes as well.
+    pub aliases: Vec<T>,
+}
+
+impl<T> From<T> for Aliased<T> {
+    fn from(canonical: T) -> Self {
+        Self { canonical, aliases: Vec::new() }
+    }
+}
+
+impl<T: Copy> Aliased<T> {
+    fn iterate_ids(&self) -> impl Iterator<Item = T> {
+        std::iter::once(self.canonical).chain(self.aliases.iter().copied())
+    }
+}
+
+/// The subscribers of a channel who may hold a valid ticket.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holders {
+    /// The IDs in ascending order, each [`SubscriberState::Active`] or [`SubscriberState::Unknown`].
+    pub subscribers: Vec<(SubscriberId, SubscriberState)>,
+    /// False if others may hold tickets that were issued before a migration or a loss of the roster's data.
+    pub is_complete: bool,
+}
+
+/// Returns the state of a subscriber whose IDs have `states`, with the canonical ID first.
+///
+/// Every issue and removal by name writes the canonical ID, so the aliases decide only until the first of those.
+fn combine_states(states: &[SubscriberState]) -> SubscriberState {
+    use SubscriberState::{Absent, Active, Removed, Unknown};
+    match states.first() {
+        Some(&state @ (Active | Removed)) => state,
+        _ => [Unknown, Removed, Active].into_iter().find(|state| states.contains(state)).unwrap_or(Absent),
+    }
+}
+
+fn list_all_ids(subscribers: &[Aliased<SubscriberId>]) -> Vec<SubscriberId> {
+    subscribers.iter().flat_map(Aliased::iterate_ids).collect()
+}
+
+/// Results are in the order of a request's subscribers. `timeout` is how long a request may make no progress.
 pub(super) struct RosterClient(Driver<Dispatcher>);
 
+#[allow(dead_code, reason = "the subscriber commands do not use every request yet")]
 impl RosterClient {
     pub fn start(trust: Trust, signer: Signer) -> Result<Self, Error> {
         let create_dispatcher = |now, entropy| Dispatcher {
@@ -25,7 +73,7 @@ impl RosterClient {
     }
 
     /// Runs `start_request` on the node's thread, and returns the event that ends that request unless it is a failure.
-    pub async fn submit_request(
+    async fn submit_request(
         &self,
         timeout: Duration,
         start_request: impl FnOnce(&mut AdminNode, Now) -> RequestId + Send + 'static,
@@ -40,6 +88,149 @@ impl RosterClient {
             AdminEvent::Failed { error, .. } => Err(error.into()),
             event => Ok(event),
         }
+    }
+
+    /// Records an issue for each of `subscribers` who needs no readmission, and returns the serials for their tickets.
+    pub async fn issue_serials(
+        &self,
+        timeout: Duration,
+        channel: &Aliased<StreamId>,
+        subscribers: &[Aliased<SubscriberId>],
+    ) -> Result<Vec<Issuance>, AdminError> {
+        self.request_serials(timeout, channel, subscribers, false).await
+    }
+
+    /// Undoes the removals of `subscribers`, and returns a serial for each. Their removed tickets stay void.
+    pub async fn readmit_subscribers(
+        &self,
+        timeout: Duration,
+        channel: &Aliased<StreamId>,
+        subscribers: &[Aliased<SubscriberId>],
+    ) -> Result<Vec<Issuance>, AdminError> {
+        self.request_serials(timeout, channel, subscribers, true).await
+    }
+
+    async fn request_serials(
+        &self,
+        timeout: Duration,
+        channel: &Aliased<StreamId>,
+        subscribers: &[Aliased<SubscriberId>],
+        is_readmission: bool,
+    ) -> Result<Vec<Issuance>, AdminError> {
+        // A removal after this read also writes the canonical ID, which the issue itself checks.
+        let has_aliases = |subscriber: &&Aliased<_>| !channel.aliases.is_empty() || !subscriber.aliases.is_empty();
+        let aliased: Vec<_> = subscribers.iter().filter(has_aliases).cloned().collect();
+        let mut aliased_states = self.read_states(timeout, channel, &aliased).await?.into_iter();
+        let mut issuances = Vec::new();
+        for subscriber in subscribers {
+            let state = if has_aliases(&subscriber) { aliased_states.next() } else { None };
+            issuances.push(Issuance { previous_state: state.unwrap_or_default(), serial: None });
+        }
+
+        let is_allowed = |issuance: &Issuance| is_readmission || !issuance.previous_state.requires_readmission();
+        let allowed = subscribers.iter().zip(&issuances).filter(|(_, issuance)| is_allowed(issuance));
+        let ids = allowed.map(|(subscriber, _)| subscriber.canonical).collect();
+        let start_request = if is_readmission { AdminNode::start_readmission } else { AdminNode::start_issue };
+        let channel = channel.canonical;
+        let event = self.submit_request(timeout, move |node, now| start_request(node, now, channel, ids)).await?;
+        let AdminEvent::Issued { issuances: results, .. } = event else { unreachable!("an issue ends with serials") };
+        for (issuance, result) in issuances.iter_mut().filter(|issuance| is_allowed(issuance)).zip(results) {
+            issuance.previous_state = combine_states(&[result.previous_state, issuance.previous_state]);
+            issuance.serial = result.serial;
+        }
+        Ok(issuances)
+    }
+
+    /// Voids every ticket of `subscribers`, under each of their IDs and each ID of `channel`.
+    pub async fn remove_subscribers(
+        &self,
+        timeout: Duration,
+        channel: &Aliased<StreamId>,
+        subscribers: &[Aliased<SubscriberId>],
+    ) -> Result<(), AdminError> {
+        for channel in channel.iterate_ids() {
+            let ids = list_all_ids(subscribers);
+            self.submit_request(timeout, move |node, now| node.start_removal(now, channel, ids)).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_registers(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        ids: Vec<SubscriberId>,
+    ) -> Result<Vec<Register>, AdminError> {
+        let event = self.submit_request(timeout, move |node, now| node.start_read(now, channel, ids)).await?;
+        let AdminEvent::Read { registers, .. } = event else { unreachable!("a read ends with registers") };
+        Ok(registers)
+    }
+
+    pub async fn read_states(
+        &self,
+        timeout: Duration,
+        channel: &Aliased<StreamId>,
+        subscribers: &[Aliased<SubscriberId>],
+    ) -> Result<Vec<SubscriberState>, AdminError> {
+        let mut channel_registers = Vec::new();
+        for channel in channel.iterate_ids() {
+            channel_registers.push(self.read_registers(timeout, channel, list_all_ids(subscribers)).await?.into_iter());
+        }
+        let mut states = Vec::new();
+        for subscriber in subscribers {
+            let id_count = 1 + subscriber.aliases.len();
+            let registers = channel_registers.iter_mut().flat_map(|registers| registers.take(id_count));
+            states.push(combine_states(&registers.map(|register| register.state).collect::<Vec<_>>()));
+        }
+        Ok(states)
+    }
+
+    pub async fn list_holders(&self, timeout: Duration, channel: &Aliased<StreamId>) -> Result<Holders, AdminError> {
+        // The marker is read first, so that the listing includes every issue that was recorded before it was written.
+        let markers = vec![GAP_SUBSCRIBER, get_completeness_marker(channel.canonical)];
+        let markers = self.read_registers(timeout, METADATA_CHANNEL, markers).await?;
+        let mut candidates = BTreeSet::new();
+        for channel in channel.iterate_ids() {
+            let event = self.submit_request(timeout, move |node, now| node.start_listing(now, channel)).await?;
+            let AdminEvent::Listed { subscribers, .. } = event else { unreachable!("a listing ends with subscribers") };
+            candidates.extend(subscribers);
+        }
+        let ids: Vec<_> = candidates.iter().copied().map(Aliased::from).collect();
+        let states = self.read_states(timeout, channel, &ids).await?;
+        Ok(Holders {
+            subscribers: candidates.into_iter().zip(states).filter(|(_, state)| state.may_hold_ticket()).collect(),
+            is_complete: markers[1].revoked_serial >= markers[0].revoked_serial,
+        })
+    }
+
+    /// Records the operator's statement that the roster knows every ticket holder of `channel`.
+    pub async fn mark_complete(&self, timeout: Duration, channel: &Aliased<StreamId>) -> Result<(), AdminError> {
+        let marker = get_completeness_marker(channel.canonical);
+        self.remove_subscribers(timeout, &METADATA_CHANNEL.into(), &[marker.into()]).await
+    }
+
+    /// Asks every node for its state, and about the publisher of `channel`.
+    pub async fn get_status(
+        &self,
+        timeout: Duration,
+        channel: Option<StreamId>,
+    ) -> Result<Vec<NodeReport>, AdminError> {
+        self.survey_nodes(timeout, move |node, now| node.start_status(now, channel)).await
+    }
+
+    /// Sends the manifests to every node, and returns the nodes' states once they have stored them or a timeout ends.
+    pub async fn push_manifests(&self, timeout: Duration) -> Result<Vec<NodeReport>, AdminError> {
+        self.survey_nodes(timeout, AdminNode::start_push).await
+    }
+
+    async fn survey_nodes(
+        &self,
+        timeout: Duration,
+        start_request: impl FnOnce(&mut AdminNode, Now) -> RequestId + Send + 'static,
+    ) -> Result<Vec<NodeReport>, AdminError> {
+        let event = self.submit_request(timeout, start_request).await?;
+        let AdminEvent::Status { nodes, .. } = event else { unreachable!("a survey ends with its reports") };
+        Ok(nodes)
     }
 
     pub async fn get_trust(&self) -> Result<Trust, Error> {

@@ -71,7 +71,7 @@ impl Cluster {
             let database_path = directory.path().join(socket.local_address().port().to_string());
             let config = roster::ServerConfig { node: RosterConfig::new(identity, trust.clone()), database_path };
             let handle = roster::ServerHandle::default();
-            (handle.clone(), std::thread::spawn(move || roster::run(config, socket, &handle, |_| {}).unwrap()))
+            (handle.clone(), std::thread::spawn(move || roster::run(config, socket, &handle).unwrap()))
         });
         Self { trust, relays, organization, roster: roster.into(), _directory: directory }
     }

@@ -9,6 +9,7 @@ use blindrelay_proto::{Delegated, Instant, Serial, Signer, StreamId, SubscriberI
 use super::quorum::{SlotSet, get_majority};
 use super::write::QuorumWrite;
 use crate::message::{Batch, BootId, MAX_BATCH_ENTRY_COUNT, MembershipHash, Refusal, Request, Update, WriteTag};
+use crate::register::{Register, SubscriberState};
 
 const MAX_PENDING_REQUEST_COUNT: usize = 1 << 20;
 /// The limits on operations in flight. Requests beyond them wait, and are merged into larger batches.
@@ -35,25 +36,42 @@ pub enum RequestError {
     Refused(Refusal),
 }
 
-/// What a request does with each revoked serial r that it reads.
+/// What a request writes after it has read the registers from a majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// Returns r.
     Read,
-    /// Writes r back, so that every later removal reads at least r, and returns r + 1.
+    /// Marks the subscribers who need no readmission as active.
     Issue,
-    /// Writes and returns r + 1.
+    /// Marks all subscribers as active.
+    Readmission,
+    /// Revokes the next serial.
     Removal,
 }
 
-/// The end of a request.
-pub type Outcome = (RequestId, Result<(Kind, Vec<Serial>), RequestError>);
+impl Kind {
+    /// Returns whether the request yields a ticket for a subscriber whose register was `register`.
+    pub fn issues_ticket(self, register: Register) -> bool {
+        self == Self::Readmission || (self == Self::Issue && !register.state.requires_readmission())
+    }
+
+    /// Returns the value to write over `register`. An issue writes the revoked serial back, so that every later removal
+    /// reads at least that serial. `gap_serial` exceeds the serials of tickets whose records were lost.
+    fn get_new_register(self, register: Register, gap_serial: Serial) -> Option<Register> {
+        match self {
+            Self::Removal => Some(Register::removed(register.get_next_serial().max(gap_serial))),
+            _ => self.issues_ticket(register).then_some(Register { state: SubscriberState::Active, ..register }),
+        }
+    }
+}
+
+/// The end of a request, with the registers that it read.
+pub type Outcome = (RequestId, Result<(Kind, Vec<Register>), RequestError>);
 
 struct PendingRequest {
     kind: Kind,
     channel: StreamId,
     subscribers: Vec<SubscriberId>,
-    serials: Vec<Serial>,
+    registers: Vec<Register>,
     /// The number of leading `subscribers` that are part of an operation.
     started_count: usize,
     finished_count: usize,
@@ -71,8 +89,9 @@ struct Operation {
     channel: StreamId,
     parts: Vec<(RequestId, Range<usize>)>,
     subscribers: Vec<SubscriberId>,
-    /// The highest revoked serials that nodes have reported.
-    serials: Vec<Serial>,
+    /// The highest values that nodes have reported.
+    registers: Vec<Register>,
+    gap_serial: Serial,
     stage: Stage,
 }
 
@@ -89,11 +108,6 @@ impl Operation {
             }
         }
     }
-}
-
-/// No ticket exceeds the highest serial, so a removal is still complete when it saturates.
-fn increment_serial(serial: Serial) -> Serial {
-    Serial(serial.0.saturating_add(1))
 }
 
 pub struct Coordinator {
@@ -130,10 +144,14 @@ impl Coordinator {
 
     /// Starts all pending requests over with another membership.
     pub fn set_membership(&mut self, membership: MembershipHash, node_count: usize) {
-        (self.membership, self.node_count) = (membership, node_count);
+        self.membership = membership;
+        self.node_count = node_count;
         self.operations.clear();
         self.output.clear();
-        self.requests.values_mut().for_each(|request| (request.started_count, request.finished_count) = (0, 0));
+        for request in self.requests.values_mut() {
+            request.started_count = 0;
+            request.finished_count = 0;
+        }
         self.waiting = self.requests.keys().copied().collect();
     }
 
@@ -151,9 +169,10 @@ impl Coordinator {
         if self.requests.len() >= MAX_PENDING_REQUEST_COUNT {
             return self.outcomes.push_back((id, Err(RequestError::Refused(Refusal::Busy))));
         }
-        let (serials, deadline) = (vec![Serial::default(); subscribers.len()], now + self.timeout);
+        let registers = vec![Register::default(); subscribers.len()];
+        let deadline = now + self.timeout;
         let request =
-            PendingRequest { kind, channel, subscribers, serials, started_count: 0, finished_count: 0, deadline };
+            PendingRequest { kind, channel, subscribers, registers, started_count: 0, finished_count: 0, deadline };
         self.requests.insert(id, request);
         self.deadlines.insert((deadline, id));
         self.waiting.insert(id);
@@ -195,9 +214,15 @@ impl Coordinator {
                 self.waiting.remove(&id);
             }
         }
-        let (serials, stage) =
-            (vec![Serial::default(); subscribers.len()], Stage::Reading { replied: Default::default() });
-        let mut operation = Operation { kind, channel, parts, subscribers, serials, stage };
+        let mut operation = Operation {
+            kind,
+            channel,
+            parts,
+            registers: vec![Register::default(); subscribers.len()],
+            subscribers,
+            gap_serial: Serial::default(),
+            stage: Stage::Reading { replied: SlotSet::default() },
+        };
         operation.send_requests(self.next_operation, 0..self.node_count, &mut self.output);
         self.operations.insert(self.next_operation, operation);
         self.next_operation += 1;
@@ -210,26 +235,29 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_serials(&mut self, now: Instant, slot: usize, id: u64, serials: &[Serial]) {
-        let Some(operation) = self.operations.get_mut(&id).filter(|found| found.serials.len() == serials.len()) else {
+    pub fn handle_registers(&mut self, now: Instant, slot: usize, id: u64, registers: &[Register], gap_serial: Serial) {
+        let operation = self.operations.get_mut(&id);
+        let Some(operation) = operation.filter(|operation| operation.registers.len() == registers.len()) else {
             return;
         };
         let Stage::Reading { replied } = &mut operation.stage else { return };
         replied.set(slot, true);
-        operation.serials.iter_mut().zip(serials).for_each(|(highest, serial)| *highest = (*highest).max(*serial));
+        operation.gap_serial = operation.gap_serial.max(gap_serial);
+        for (highest, register) in operation.registers.iter_mut().zip(registers) {
+            *highest = (*highest).max(*register);
+        }
         if replied.len() < get_majority(self.node_count) {
             return;
         }
-        let read = operation.subscribers.iter().copied().zip(operation.serials.iter().copied());
-        let revocations: Vec<_> = match operation.kind {
-            Kind::Read => Vec::new(),
-            Kind::Issue => read.filter(|(_, serial)| *serial > Serial::default()).collect(),
-            Kind::Removal => read.map(|(subscriber, serial)| (subscriber, increment_serial(serial))).collect(),
-        };
-        if revocations.is_empty() {
+        let mut entries = Vec::new();
+        for (subscriber, register) in operation.subscribers.iter().zip(&operation.registers) {
+            let new_register = operation.kind.get_new_register(*register, operation.gap_serial);
+            entries.extend(new_register.map(|register| (*subscriber, register)));
+        }
+        if entries.is_empty() {
             return self.finish_operation(now, id);
         }
-        let update = Update::Revocations(revocations);
+        let update = Update::Subscribers(entries);
         let batch = self.signer.sign(Batch { membership: self.membership, channel: operation.channel, update });
         operation.stage = Stage::Writing { batch: Box::new(batch), write: QuorumWrite::new(self.node_count) };
         operation.send_requests(id, 0..0, &mut self.output);
@@ -255,20 +283,19 @@ impl Coordinator {
     }
 
     fn finish_operation(&mut self, now: Instant, id: u64) {
-        let Some(Operation { kind, parts, serials, .. }) = self.operations.remove(&id) else { return };
-        let mut serials =
-            serials.into_iter().map(|read| if kind == Kind::Read { read } else { increment_serial(read) });
+        let Some(Operation { kind, parts, registers, .. }) = self.operations.remove(&id) else { return };
+        let mut registers = registers.into_iter();
         for (id, range) in parts {
-            let results: Vec<_> = serials.by_ref().take(range.len()).collect();
+            let results: Vec<_> = registers.by_ref().take(range.len()).collect();
             let Some(request) = self.requests.get_mut(&id) else { continue };
             request.finished_count += range.len();
-            request.serials[range].copy_from_slice(&results);
+            request.registers[range].copy_from_slice(&results);
             self.deadlines.remove(&(request.deadline, id));
             if request.finished_count < request.subscribers.len() {
                 request.deadline = now + self.timeout;
                 self.deadlines.insert((request.deadline, id));
             } else {
-                self.outcomes.extend(self.requests.remove(&id).map(|request| (id, Ok((kind, request.serials)))));
+                self.outcomes.extend(self.requests.remove(&id).map(|request| (id, Ok((kind, request.registers)))));
             }
         }
     }

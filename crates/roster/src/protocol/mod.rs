@@ -3,16 +3,15 @@
 //! They name nodes by slot. They assume that a request and its reply are either both delivered, or that the owner
 //! reports a new connection to the node. Only probe datagrams may be lost silently.
 
-mod commit;
 pub mod coordinator;
-mod log;
+pub mod listing;
+mod lookups;
 pub mod quorum;
 pub mod registration;
+#[cfg(feature = "server")]
 pub mod replica;
-mod set_hash;
-mod table;
 pub mod view;
 pub mod write;
 
-#[cfg(test)]
+#[cfg(all(test, feature = "server"))]
 mod model;

@@ -12,6 +12,13 @@ pub fn get_blocking_count(node_count: usize) -> usize {
     node_count + 1 - get_majority(node_count)
 }
 
+/// Returns the highest value that a majority of `node_count` nodes reach, given the `values` of some of them.
+pub fn find_majority_value<T: Ord>(node_count: usize, values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(get_majority(node_count) - 1)
+}
+
 /// A set of slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SlotSet(u16);
@@ -91,7 +98,8 @@ impl TwoRounds {
         if boot.is_some() && boot == voter.boot {
             voter.confirmed = witnesses;
         } else if boot.is_some() {
-            (voter.boot, voter.confirmed) = (boot, SlotSet::default());
+            voter.boot = boot;
+            voter.confirmed = SlotSet::default();
             // Second rounds that began before this reply say nothing about the node's new instance.
             for other in &mut self.0 {
                 other.confirmed.set(slot, false);

@@ -1,6 +1,8 @@
 //! The registration of a publisher's incarnation: read the highest from a majority, and write a higher one.
 
-use blindrelay_proto::{Delegated, Incarnation, Signer, StreamId, VerifyingKey};
+use std::time::Duration;
+
+use blindrelay_proto::{Delegated, Incarnation, Instant, Now, Signer, StreamId, TrustError, VerifyingKey};
 
 use super::quorum::{SlotSet, get_majority};
 use super::write::QuorumWrite;
@@ -9,6 +11,17 @@ use crate::message::{Batch, BootId, MembershipHash, Refusal, Request, Update, Wr
 /// A predecessor that died while it registered can leave a higher incarnation on a minority, so a registration that
 /// meets one tries again. The limit keeps two live publishers from outbidding each other forever.
 const MAX_ATTEMPT_COUNT: u64 = 3;
+/// A report of a vacancy counts for this long after it arrives.
+const VACANCY_VALIDITY: Duration = Duration::from_millis(300);
+
+/// When a publisher replaces the channel's current one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Takeover {
+    /// At once.
+    Immediate,
+    /// Once a majority of the roster has not heard from the current one for 1 s. This makes a standby.
+    AfterSilence,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RegistrationState {
@@ -34,6 +47,10 @@ pub struct Registration {
     /// The nodes that have reported their incarnation, and the highest of those.
     replied: SlotSet,
     highest: Option<Incarnation>,
+    /// By slot, when the node's latest reply arrived, if that reported the channel as vacant.
+    vacancy_times: Vec<Option<Instant>>,
+    /// `None` until the owner starts the registration.
+    takeover: Option<Takeover>,
     attempt: Option<Attempt>,
     attempt_count: u64,
 }
@@ -55,6 +72,8 @@ impl Registration {
             state: RegistrationState::Pending,
             replied: SlotSet::default(),
             highest: None,
+            vacancy_times: vec![None; node_count],
+            takeover: None,
             attempt: None,
             attempt_count: 0,
         }
@@ -64,10 +83,27 @@ impl Registration {
         self.state
     }
 
+    /// Returns the incarnation that is registered or being written.
+    pub fn get_incarnation(&self) -> Option<Incarnation> {
+        match self.state {
+            RegistrationState::Registered(incarnation) => Some(incarnation),
+            _ => self.attempt.as_ref().map(|attempt| attempt.incarnation),
+        }
+    }
+
+    /// Allows the registration to write.
+    pub fn start(&mut self, now: Now, takeover: Takeover) {
+        self.takeover = Some(takeover);
+        self.update_attempt(now);
+    }
+
     /// Starts a pending registration over with another membership.
     pub fn set_membership(&mut self, membership: MembershipHash, node_count: usize) {
-        (self.membership, self.node_count, self.replied, self.attempt) =
-            (membership, node_count, SlotSet::default(), None);
+        self.membership = membership;
+        self.node_count = node_count;
+        self.replied = SlotSet::default();
+        self.vacancy_times = vec![None; node_count];
+        self.attempt = None;
     }
 
     /// Reports that the node in `slot` may have missed the requests so far.
@@ -77,27 +113,50 @@ impl Registration {
         }
     }
 
-    /// Takes note of the `incarnation` that the node in `slot` holds.
-    pub fn handle_incarnation(&mut self, slot: usize, incarnation: Option<Incarnation>) {
+    /// Records the `incarnation` that the node in `slot` holds, and whether that node reports the channel as vacant.
+    pub fn handle_incarnation(&mut self, now: Now, slot: usize, incarnation: Option<Incarnation>, is_vacant: bool) {
         self.replied.set(slot, true);
-        self.highest = self.highest.max(incarnation);
+        if incarnation > self.highest {
+            // The earlier reports of a vacancy are about another publisher.
+            self.vacancy_times.fill(None);
+            self.highest = incarnation;
+        }
+        self.vacancy_times[slot] = is_vacant.then_some(now.instant);
         match self.state {
             RegistrationState::Registered(own) if self.highest > Some(own) => {
                 self.state = RegistrationState::Superseded
             }
-            RegistrationState::Pending if self.replied.len() >= get_majority(self.node_count) => self.update_attempt(),
-            _ => {}
+            _ => self.update_attempt(now),
         }
     }
 
-    fn update_attempt(&mut self) {
-        if self.attempt.as_ref().is_some_and(|attempt| Some(attempt.incarnation) >= self.highest) {
+    fn is_vacant(&self, now: Instant) -> bool {
+        let fresh_reports = self.vacancy_times.iter().flatten().filter(|time| now < **time + VACANCY_VALIDITY);
+        fresh_reports.count() >= get_majority(self.node_count)
+    }
+
+    fn update_attempt(&mut self, now: Now) {
+        let is_pending = self.state == RegistrationState::Pending;
+        let has_majority = self.replied.len() >= get_majority(self.node_count);
+        let is_attempt_highest = self.attempt.as_ref().is_some_and(|attempt| Some(attempt.incarnation) >= self.highest);
+        if !is_pending || !has_majority || is_attempt_highest {
             return;
         }
-        let number = self.highest.map_or(0, |highest| highest.number).checked_add(1);
-        let Some(number) = number.filter(|_| self.attempt_count < MAX_ATTEMPT_COUNT) else {
+        self.attempt = None;
+        match self.takeover {
+            Some(Takeover::Immediate) if self.attempt_count < MAX_ATTEMPT_COUNT => self.start_attempt(now),
+            Some(Takeover::Immediate) => self.finish(RegistrationState::Superseded),
+            Some(Takeover::AfterSilence) if self.is_vacant(now.instant) => self.start_attempt(now),
+            Some(Takeover::AfterSilence) | None => {}
+        }
+    }
+
+    fn start_attempt(&mut self, now: Now) {
+        let Some(number) = self.highest.map_or(0, |highest| highest.number).checked_add(1) else {
             return self.finish(RegistrationState::Superseded);
         };
+        // Relays and viewers remember incarnations that a roster has lost with its data. The clock exceeds those.
+        let number = number.max(now.wall.0);
         let incarnation = Incarnation { number, signing_key: self.signing_key };
         let update = Update::Incarnation(incarnation);
         let batch = self.signer.sign(Batch { membership: self.membership, channel: self.channel, update });
@@ -110,15 +169,16 @@ impl Registration {
         let incarnation = attempt.incarnation;
         match attempt.write.handle_acknowledgement(slot, tag.nonce, result) {
             Some(Ok(())) => self.finish(RegistrationState::Registered(incarnation)),
-            // Nodes announce when they accept writes again.
-            None | Some(Err(Refusal::StorageFailed)) => {}
+            // Nodes announce when they accept writes again, and close the link of an expired credential.
+            None | Some(Err(Refusal::StorageFailed | Refusal::Untrusted(TrustError::Expired))) => {}
             Some(Err(refusal)) => self.finish(RegistrationState::Refused(refusal)),
         }
     }
 
     /// Ends in `state`.
     pub fn finish(&mut self, state: RegistrationState) {
-        (self.state, self.attempt) = (state, None);
+        self.state = state;
+        self.attempt = None;
     }
 
     pub fn poll_request(&mut self) -> Option<(usize, Request)> {

@@ -1,60 +1,94 @@
 //! A publisher's probes of one channel, and the view time that follows from them.
+//!
+//! The tracker reports a view time v and a count c of ready lookups only if a majority of nodes have each answered, at
+//! or after v, with a feed that covers the first c lookups and that the publisher has received in full. That majority
+//! includes a node of every removal that was confirmed before v. `docs/protocol-roster.md` has the whole argument.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::Instant;
+use blindrelay_proto::{Instant, Serial, SubscriberId};
 
-use super::quorum::get_majority;
-use crate::message::{Cursor, Digest, MAX_DIGEST_COUNT, Page, PageRequest, Revocation};
+use super::lookups::LookupLog;
+use super::quorum::find_majority_value;
+use crate::message::{Coverage, FeedId, FeedPage, FeedRequest, Lookups, Revocation};
 
 /// The number of most recent probes whose replies can still complete.
 const PROBE_HISTORY_LENGTH: usize = 64;
-/// A longer backlog is fetched from one node at a time, because a digest then usually replaces the other fetches.
-const LARGE_BACKLOG: u64 = 8192;
-/// How long a page of a large backlog may take before another node is asked as well.
-const EXCLUSIVE_FETCH_DURATION: Duration = Duration::from_secs(1);
+/// The backlog that a feed may have without any lookup. It takes 70 ms for each node at 2 Mbit/s.
+const BASE_BACKLOG: usize = 1024;
+/// The most lookups in a reliable request.
+pub const MAX_LOOKUP_COUNT: usize = 8192;
+/// A node that is this far behind a majority makes no lookup ready. Otherwise a dead node that covered all subscribers
+/// would keep the ready lookups ahead of a live node that must be sent each one, and the view time would stop.
+const MAX_READINESS_LAG: Duration = Duration::from_millis(500);
 
-/// What a node held when it answered a probe.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// What a feed held when the node answered a probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Snapshot {
     send_time: Option<Instant>,
-    log_length: u64,
-    digest: Digest,
+    length: u64,
+    coverage: Coverage,
+}
+
+/// The publisher's state of one node's current feed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Feed {
+    id: FeedId,
+    received_count: u64,
+    /// The highest coverage that the node has reported.
+    reported_coverage: Coverage,
+    /// The snapshots that extend beyond `received_count`.
+    incomplete: VecDeque<Snapshot>,
+    /// The maxima over the completed snapshots. A feed only grows, so both hold for the one that was answered last.
+    completed_time: Option<Instant>,
+    completed_coverage: Coverage,
+}
+
+impl Feed {
+    fn new(id: FeedId) -> Self {
+        Self {
+            id,
+            received_count: 0,
+            reported_coverage: Coverage::Lookups(0),
+            incomplete: VecDeque::new(),
+            completed_time: None,
+            completed_coverage: Coverage::Lookups(0),
+        }
+    }
+
+    fn complete_snapshots(&mut self) {
+        for snapshot in self.incomplete.iter().filter(|snapshot| snapshot.length <= self.received_count) {
+            self.completed_time = self.completed_time.max(snapshot.send_time);
+            self.completed_coverage = self.completed_coverage.max(snapshot.coverage);
+        }
+        self.incomplete.retain(|snapshot| snapshot.length > self.received_count);
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Source {
-    cursor: Option<Cursor>,
-    /// The snapshots that extend beyond `cursor`.
-    incomplete: VecDeque<Snapshot>,
-    /// The send time of the newest completed probe.
-    completed_time: Option<Instant>,
-    /// The send time of the fetch in flight.
-    fetch_time: Option<Instant>,
-}
-
-impl Source {
-    fn get_backlog(&self) -> u64 {
-        let log_length = self.incomplete.iter().map(|snapshot| snapshot.log_length).max().unwrap_or(0);
-        log_length.saturating_sub(self.cursor.map_or(0, |cursor| cursor.index))
-    }
+    feed: Option<Feed>,
+    /// Whether a reliable request is in flight.
+    is_fetching: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ViewTracker {
+    watcher: u64,
     sources: Vec<Source>,
     /// The nonce of the newest probe.
     nonce: u64,
     /// Element `i` is the send time of the probe with nonce `nonce - i`.
     send_times: VecDeque<Instant>,
-    /// The digests of the latest completed snapshots, newest first.
-    digests: VecDeque<Digest>,
-    /// The source that sent the latest fetched page, which is the first to be asked for the next.
-    preferred_slot: usize,
+    lookups: LookupLog,
+    /// The lookups with lower numbers are ready: every view time covers their subscribers.
+    ready_count: u64,
+    /// Whether a lookup that was not ready at once has become ready since the last event about that.
+    has_completed_lookups: bool,
     /// Revocations that the owner has not taken yet.
     revocations: VecDeque<Vec<Revocation>>,
-    reported_time: Option<Instant>,
+    view_time: Option<Instant>,
 }
 
 /// The output of a [`ViewTracker`].
@@ -62,19 +96,31 @@ pub struct ViewTracker {
 pub enum ViewEvent {
     Revocations(Vec<Revocation>),
     ViewTime(Instant),
+    LookupsCompleted,
 }
 
 impl ViewTracker {
-    pub fn new(node_count: usize, nonce_base: u64) -> Self {
+    /// `watcher` is a random value, which names the publisher's feeds and starts its nonces.
+    pub fn new(node_count: usize, watcher: u64) -> Self {
         Self {
+            watcher,
             sources: vec![Source::default(); node_count],
-            nonce: nonce_base,
+            nonce: watcher,
             send_times: VecDeque::new(),
-            digests: VecDeque::new(),
-            preferred_slot: 0,
+            lookups: LookupLog::default(),
+            ready_count: 0,
+            has_completed_lookups: false,
             revocations: VecDeque::new(),
-            reported_time: None,
+            view_time: None,
         }
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.nonce
+    }
+
+    pub fn view_time(&self) -> Option<Instant> {
+        self.view_time
     }
 
     /// Starts over with the `node_count` nodes of another membership.
@@ -89,75 +135,125 @@ impl ViewTracker {
         self.send_times.truncate(PROBE_HISTORY_LENGTH);
     }
 
-    /// Returns the current probe for the node in `slot`.
-    pub fn create_request(&self, slot: usize) -> PageRequest {
-        PageRequest { nonce: self.nonce, cursor: self.sources[slot].cursor, digests: self.digests.clone().into() }
+    /// Returns the time at or after which the probe with `nonce` was sent, if that probe is recent.
+    pub fn get_send_time(&self, nonce: u64) -> Option<Instant> {
+        let age = usize::try_from(self.nonce.wrapping_sub(nonce)).ok()?;
+        self.send_times.get(age).copied()
+    }
+
+    /// Tracks `subscriber` until `serial` is revoked, and returns whether the view times cover it yet.
+    pub fn check_subscriber(&mut self, subscriber: SubscriberId, serial: Serial) -> bool {
+        self.update_pending_lookups();
+        let number = self.lookups.insert_ticket(subscriber, serial);
+        self.update_ready_count();
+        number < self.ready_count
+    }
+
+    /// Returns the request for the node in `slot`, with up to `max_lookup_count` lookups.
+    pub fn create_request(&self, slot: usize, max_lookup_count: usize) -> FeedRequest {
+        let feed = self.sources[slot].feed.as_ref();
+        let lookups = match feed.map(|feed| feed.reported_coverage) {
+            Some(Coverage::Lookups(count)) => self.lookups.read_lookups(count, max_lookup_count),
+            Some(Coverage::All) | None => Lookups::default(),
+        };
+        FeedRequest {
+            watcher: self.watcher,
+            acknowledgement: feed.map(|feed| (feed.id, feed.received_count)),
+            // Beyond this, it takes fewer bytes to repeat the lookups on a new feed.
+            max_backlog: (BASE_BACKLOG + self.lookups.get_subscriber_count() / 2) as u64,
+            lookups,
+        }
     }
 
     /// Reports a new connection to the node in `slot`.
     pub fn handle_connection(&mut self, slot: usize) {
-        self.sources[slot].fetch_time = None;
+        self.sources[slot].is_fetching = false;
     }
 
-    /// Returns a request to send reliably, for a backlog that did not fit a datagram.
-    pub fn poll_fetch(&mut self, now: Instant) -> Option<(usize, PageRequest)> {
-        let is_exclusive = self.sources.iter().any(|source| {
-            source.fetch_time.is_some_and(|time| now - time < EXCLUSIVE_FETCH_DURATION)
-                && source.get_backlog() > LARGE_BACKLOG
-        });
-        let max_backlog = if is_exclusive { LARGE_BACKLOG } else { u64::MAX };
-        let node_count = self.sources.len();
-        let slot = (0..node_count).map(|offset| (self.preferred_slot + offset) % node_count).find(|slot| {
-            self.sources[*slot].fetch_time.is_none() && (1..=max_backlog).contains(&self.sources[*slot].get_backlog())
-        })?;
-        self.sources[slot].fetch_time = Some(now);
-        Some((slot, self.create_request(slot)))
+    /// Returns the slot of a node that has revocations or lacks lookups, and has no reliable request in flight.
+    pub fn find_due_fetch(&self) -> Option<usize> {
+        let required_coverage = Coverage::Lookups(self.lookups.next_number());
+        let is_due = |feed: &Feed| !feed.incomplete.is_empty() || feed.reported_coverage < required_coverage;
+        self.sources.iter().position(|source| !source.is_fetching && source.feed.as_ref().is_some_and(is_due))
+    }
+
+    /// Returns the next request to send reliably.
+    pub fn poll_fetch(&mut self) -> Option<(usize, FeedRequest)> {
+        let slot = self.find_due_fetch()?;
+        self.sources[slot].is_fetching = true;
+        Some((slot, self.create_request(slot, MAX_LOOKUP_COUNT)))
     }
 
     /// Merges a reply of the node in `slot`. `is_fetched` tells whether it answers [`poll_fetch`](Self::poll_fetch).
-    pub fn handle_page(&mut self, slot: usize, page: Page<Revocation>, is_fetched: bool) {
+    /// Without a `send_time` the reply advances no view time.
+    pub fn handle_page(&mut self, slot: usize, send_time: Option<Instant>, mut page: FeedPage, is_fetched: bool) {
         let source = &mut self.sources[slot];
         if is_fetched {
-            (source.fetch_time, self.preferred_slot) = (None, slot);
+            source.is_fetching = false;
         }
-        if source.cursor.is_some_and(|cursor| cursor.boot != page.cursor.boot) {
-            source.cursor = None;
-            source.incomplete.clear();
+        source.feed.take_if(|feed| feed.id != page.feed);
+        let feed = source.feed.get_or_insert_with(|| Feed::new(page.feed));
+        // A page starts at an index that this publisher has acknowledged, so it holds all revocations before the page.
+        let end = page.start.saturating_add(page.revocations.len() as u64);
+        if end > feed.received_count {
+            page.revocations.drain(..feed.received_count.saturating_sub(page.start) as usize);
+            feed.received_count = end;
+            self.revocations.extend(Some(page.revocations).filter(|revocations| !revocations.is_empty()));
         }
-        let held_index = source.cursor.map_or(0, |cursor| cursor.index);
-        if page.cursor.index > held_index && !page.entries.is_empty() {
-            self.revocations.push_back(page.entries);
+        feed.reported_coverage = feed.reported_coverage.max(page.coverage);
+        if feed.incomplete.len() == PROBE_HISTORY_LENGTH {
+            feed.incomplete.pop_front();
         }
-        let index = page.cursor.index.max(held_index);
-        source.cursor = Some(Cursor { index, ..page.cursor });
-
-        let age = usize::try_from(self.nonce.wrapping_sub(page.nonce)).ok();
-        let send_time = age.and_then(|age| self.send_times.get(age)).copied();
-        if source.incomplete.len() == PROBE_HISTORY_LENGTH {
-            source.incomplete.pop_front();
-        }
-        source.incomplete.push_back(Snapshot { send_time, log_length: page.log_length, digest: page.digest });
-        for snapshot in source.incomplete.iter().filter(|snapshot| snapshot.log_length <= index) {
-            source.completed_time = source.completed_time.max(snapshot.send_time);
-            if !self.digests.contains(&snapshot.digest) {
-                self.digests.push_front(snapshot.digest);
-                self.digests.truncate(MAX_DIGEST_COUNT);
-            }
-        }
-        source.incomplete.retain(|snapshot| snapshot.log_length > index);
+        feed.incomplete.push_back(Snapshot { send_time, length: page.length, coverage: page.coverage });
+        feed.complete_snapshots();
     }
 
-    /// Returns all merged revocations before any view time that relies on them.
+    /// Returns the completed time and coverage of each node that has them.
+    fn iterate_completed(&self) -> impl Iterator<Item = (Instant, Coverage)> {
+        let feeds = self.sources.iter().filter_map(|source| source.feed.as_ref());
+        feeds.filter_map(|feed| Some((feed.completed_time?, feed.completed_coverage)))
+    }
+
+    /// Returns the newest time that a majority has completed with at least `min_coverage`.
+    fn find_majority_time(&self, min_coverage: Coverage) -> Option<Instant> {
+        let completed = self.iterate_completed().filter(|(_, coverage)| *coverage >= min_coverage);
+        find_majority_value(self.sources.len(), completed.map(|(time, _)| time))
+    }
+
+    fn update_ready_count(&mut self) {
+        if self.ready_count == self.lookups.next_number() || !self.revocations.is_empty() {
+            return;
+        }
+        let Some(newest_time) = self.find_majority_time(Coverage::Lookups(0)) else { return };
+        let is_fresh = |time: Instant| Some(time) >= self.view_time && time + MAX_READINESS_LAG >= newest_time;
+        let coverages = self.iterate_completed().filter(|(time, _)| is_fresh(*time)).map(|(_, coverage)| coverage);
+        let covered_count = match find_majority_value(self.sources.len(), coverages) {
+            Some(Coverage::All) => u64::MAX,
+            Some(Coverage::Lookups(count)) => count,
+            None => 0,
+        };
+        self.ready_count = covered_count.clamp(self.ready_count, self.lookups.next_number());
+    }
+
+    /// Updates `ready_count` for lookups that the owner was told to wait for.
+    fn update_pending_lookups(&mut self) {
+        let old_count = self.ready_count;
+        self.update_ready_count();
+        self.has_completed_lookups |= self.ready_count > old_count;
+    }
+
+    /// Returns all merged revocations before any view time or ready lookup that relies on them.
     pub fn poll_event(&mut self) -> Option<ViewEvent> {
         if let Some(revocations) = self.revocations.pop_front() {
+            self.lookups.remove_revoked(&revocations, self.ready_count);
             return Some(ViewEvent::Revocations(revocations));
         }
-        let times = || self.sources.iter().filter_map(|source| source.completed_time);
-        let view_time = times()
-            .filter(|time| Some(*time) > self.reported_time)
-            .filter(|time| times().filter(|other| other >= time).count() >= get_majority(self.sources.len()))
-            .max()?;
-        self.reported_time = Some(view_time);
-        Some(ViewEvent::ViewTime(view_time))
+        let view_time = self.find_majority_time(Coverage::Lookups(self.ready_count));
+        if view_time > self.view_time {
+            self.view_time = view_time;
+            return view_time.map(ViewEvent::ViewTime);
+        }
+        self.update_pending_lookups();
+        std::mem::take(&mut self.has_completed_lookups).then_some(ViewEvent::LookupsCompleted)
     }
 }

@@ -1,24 +1,29 @@
-//! The database file. Revocations are appended in chunks, so the cost of a commit does not depend on earlier ones.
+//! The database file. It has one row for each register, so its size follows the number of subscribers.
 
 use std::fs::File;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::{DecodeError, StreamId};
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::de::DeserializeOwned;
 
 use super::Records;
-use crate::message::Revocation;
+use super::migration::take_version_1_records;
+use crate::message::Provenance;
 
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
 const VERSION_KEY: &str = "version";
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
-/// Chunk number to an encoded channel and list of revocations.
-const REVOCATIONS: TableDefinition<u64, &[u8]> = TableDefinition::new("revocations");
+/// One row with the encoded header.
+const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+/// Log index to an encoded entry.
+const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 /// Channel to an encoded incarnation.
 const INCARNATIONS: TableDefinition<[u8; 16], &[u8]> = TableDefinition::new("incarnations");
-/// The node reads the file only when it starts, so the cache has to hold little.
+/// The node reads the whole file only when it starts, so the cache has to hold little.
 const CACHE_LENGTH: usize = 16 << 20;
 const TEMPORARY_FILE_PREFIX: &str = ".roster-incomplete-";
 
@@ -29,11 +34,14 @@ pub enum StorageError {
     #[error("{0}")]
     Database(Box<redb::Error>),
     /// Another release wrote the file.
-    #[error("format version {0} is not supported (expected {FORMAT_VERSION})")]
+    #[error("format version {0} is not supported (expected 1 to {FORMAT_VERSION})")]
     UnsupportedVersion(u64),
     /// A record does not decode.
     #[error("a stored record is malformed")]
     Malformed,
+    /// The path no longer leads to the open file, so the next start would lack what is written to that.
+    #[error("the file was moved, replaced or deleted while the node ran")]
+    Replaced,
 }
 
 impl<E: Into<redb::Error>> From<E> for StorageError {
@@ -45,96 +53,139 @@ impl<E: Into<redb::Error>> From<E> for StorageError {
 /// A roster node's redb file, locked against other processes while it is open.
 pub struct DiskStorage {
     path: PathBuf,
+    /// Identifies the file that `path` led to at the start. Its inode number is not reused while it is open.
+    file: File,
     /// `None` after a failed write, because redb refuses transactions until it is reopened.
     database: Option<Database>,
 }
 
 impl DiskStorage {
-    /// Opens or creates the file at `path`, and returns it with its contents, which are durable.
-    pub fn open(path: &Path) -> Result<(Self, Records), StorageError> {
-        let database = open_database(path)?;
-        let records = read_records(&database)?;
-        Ok((Self { path: path.to_owned(), database: Some(database) }, records))
+    /// Creates an empty database with `provenance` and mode 0600, unless a file exists at `path`.
+    pub fn create_if_absent(path: &Path, provenance: Provenance) -> Result<(), StorageError> {
+        if path.try_exists()? { Ok(()) } else { create_database(&std::path::absolute(path)?, provenance) }
     }
 
-    /// Adds `records` atomically, and returns once they are durable. After an error they may or may not be stored.
+    /// Opens the file at `path`, migrates it if it has an earlier format, and returns its contents, which are durable.
+    pub fn open(path: &Path) -> Result<(Self, Records), StorageError> {
+        let file = File::open(path)?;
+        let database = open_database(path)?;
+        let records = read_records(&database)?;
+        let storage = Self { path: path.to_owned(), file, database: Some(database) };
+        storage.check_path()?;
+        Ok((storage, records))
+    }
+
+    /// Fails with [`StorageError::Replaced`] if the path leads to another file than at the start, or to none.
+    pub fn check_path(&self) -> Result<(), StorageError> {
+        let expected = self.file.metadata()?;
+        match self.path.metadata() {
+            Ok(actual) if actual.dev() == expected.dev() && actual.ino() == expected.ino() => Ok(()),
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Err(StorageError::Replaced),
+        }
+    }
+
+    /// Applies `records` atomically, and returns once they are durable. After an error they may or may not be stored.
     pub fn append(&mut self, records: &Records) -> Result<(), StorageError> {
-        let database = self.database.take().map_or_else(|| open_database(&self.path), Ok)?;
+        let database = match self.database.take() {
+            Some(database) => database,
+            None => self.check_path().and_then(|()| open_database(&self.path))?,
+        };
         let transaction = begin_durable_write(&database)?;
         write_records(&transaction, records)?;
         transaction.commit()?;
         self.database = Some(database);
-        Ok(())
+        self.check_path()
     }
 }
 
+/// After a one-phase commit, redb takes a damaged page for an interrupted commit, and silently rolls that back.
 fn begin_durable_write(database: &Database) -> Result<WriteTransaction, StorageError> {
     let mut transaction = database.begin_write()?;
     transaction.set_durability(Durability::Immediate)?;
+    transaction.set_two_phase_commit(true);
     Ok(transaction)
 }
 
-/// Creates an empty database with mode 0600 at the absolute `path`, unless another process does so first.
+/// Creates a database at the absolute `path`, unless another process does so first.
 ///
-/// redb writes its magic number after its first sync, and refuses a file without one, so the file gets its name last.
-fn create_database(path: &Path) -> Result<(), StorageError> {
+/// The file gets its name last, so a file at `path` that lacks any part of a database is damaged.
+fn create_database(path: &Path, provenance: Provenance) -> Result<(), StorageError> {
     let directory = path.parent().unwrap_or(path);
     if let Ok(target) = path.read_link() {
-        return create_database(&directory.join(target));
+        return create_database(&directory.join(target), provenance);
     }
     let file = tempfile::Builder::new().prefix(TEMPORARY_FILE_PREFIX).tempfile_in(directory)?;
-    drop(Database::create(file.path())?);
+    let database = Database::create(file.path())?;
+    let transaction = begin_durable_write(&database)?;
+    transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?;
+    write_records(&transaction, &Records::from_provenance(provenance))?;
+    transaction.commit()?;
+    drop(database);
     file.as_file().sync_all()?;
     match file.persist_noclobber(path) {
         Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error.into()),
-        _ => Ok(()),
+        _ => sync_directory_entry(path),
     }
+}
+
+fn sync_directory_entry(path: &Path) -> Result<(), StorageError> {
+    if let Some(directory) = path.canonicalize()?.parent() {
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(())
 }
 
 /// The commit here also syncs whatever a killed process left in the page cache, which the node will treat as durable.
 fn open_database(path: &Path) -> Result<Database, StorageError> {
-    if !path.try_exists()? {
-        create_database(&std::path::absolute(path)?)?;
-    }
-    let database = Database::builder().set_cache_size(CACHE_LENGTH).set_check_integrity_on_open(true).create(path)?;
+    let database = Database::builder().set_cache_size(CACHE_LENGTH).set_check_integrity_on_open(true).open(path)?;
     let transaction = begin_durable_write(&database)?;
     let stored_version = transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?.map(|old| old.value());
-    if let Some(version) = stored_version.filter(|version| *version != FORMAT_VERSION) {
-        return Err(StorageError::UnsupportedVersion(version));
+    match stored_version {
+        Some(FORMAT_VERSION) => {}
+        Some(1) => write_records(&transaction, &take_version_1_records(&transaction)?)?,
+        Some(version) => return Err(StorageError::UnsupportedVersion(version)),
+        None => return Err(StorageError::Malformed),
     }
-    write_records(&transaction, &Records::default())?;
     transaction.commit()?;
-    // redb syncs the file but not its directory entry.
-    if let Some(directory) = path.canonicalize()?.parent() {
-        File::open(directory)?.sync_all()?;
-    }
+    sync_directory_entry(path)?;
     Ok(database)
 }
 
 fn write_records(transaction: &WriteTransaction, records: &Records) -> Result<(), StorageError> {
-    let mut chunks = transaction.open_table(REVOCATIONS)?;
-    let first_number = chunks.last()?.map_or(0, |(number, _)| number.value() + 1);
-    for (number, entries) in (first_number..).zip(records.revocations.chunk_by(|left, right| left.0 == right.0)) {
-        let revocations: Vec<Revocation> = entries.iter().map(|(_, revocation)| *revocation).collect();
-        chunks.insert(number, encode(&(entries[0].0, revocations)).as_slice())?;
+    let mut log = transaction.open_table(LOG)?;
+    for index in &records.replaced_indices {
+        log.remove(index)?;
+    }
+    for (index, entry) in &records.entries {
+        log.insert(index, encode(entry).as_slice())?;
     }
     let mut incarnations = transaction.open_table(INCARNATIONS)?;
     for (channel, incarnation) in &records.incarnations {
         incarnations.insert(channel.0, encode(incarnation).as_slice())?;
     }
+    if let Some(header) = &records.header {
+        transaction.open_table(HEADER)?.insert((), encode(header).as_slice())?;
+    }
     Ok(())
 }
 
+fn decode_row<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StorageError> {
+    decode(bytes).map_err(|DecodeError| StorageError::Malformed)
+}
+
 fn read_records(database: &Database) -> Result<Records, StorageError> {
-    let (transaction, mut records) = (database.begin_read()?, Records::default());
-    let to_error = |DecodeError| StorageError::Malformed;
-    for row in transaction.open_table(REVOCATIONS)?.iter()? {
-        let (channel, revocations): (StreamId, Vec<Revocation>) = decode(row?.1.value()).map_err(to_error)?;
-        records.revocations.extend(revocations.into_iter().map(|revocation| (channel, revocation)));
+    let transaction = database.begin_read()?;
+    let header_table = transaction.open_table(HEADER)?;
+    let header = header_table.get(())?.ok_or(StorageError::Malformed)?;
+    let mut records = Records { header: Some(decode_row(header.value())?), ..Records::default() };
+    for row in transaction.open_table(LOG)?.iter()? {
+        let (index, entry) = row?;
+        records.entries.insert(index.value(), decode_row(entry.value())?);
     }
     for row in transaction.open_table(INCARNATIONS)?.iter()? {
         let (channel, incarnation) = row?;
-        records.incarnations.insert(StreamId(channel.value()), decode(incarnation.value()).map_err(to_error)?);
+        records.incarnations.insert(StreamId(channel.value()), decode_row(incarnation.value())?);
     }
     Ok(records)
 }

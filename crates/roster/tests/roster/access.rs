@@ -2,17 +2,15 @@
 
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::id::{hash_parts, truncate};
-use blindrelay_proto::{
-    Identity, Incarnation, Node, Outbox, Role, Serial, Signed, Signer, StreamId, TrustError, UnixTime,
-};
+use blindrelay_proto::{Identity, Incarnation, Node, Outbox, Role, Serial, Signer, StreamId, TrustError, UnixTime};
 use blindrelay_roster::message::{
-    Batch, HELLO_CONTEXT, Hello, MembershipHash, PageRequest, Principal, Reply, Request, SyncRequest, Update, WriteTag,
+    Batch, HELLO_CONTEXT, Hello, MembershipHash, Principal, Reply, Request, SyncRequest, Update, WriteTag,
 };
-use blindrelay_roster::{AdminEvent, MemoryStorage, Refusal, RequestError, WatcherEvent};
+use blindrelay_roster::{AdminEvent, Refusal, Register, RequestError, SubscriberState, WatcherEvent};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 
 use crate::cluster::{Cluster, get_address};
-use crate::fixture::{CHANNEL, NEVER, create_entry, create_subscribers};
+use crate::fixture::{CHANNEL, NEVER, create_subscribers};
 
 fn expect_refusal(cluster: &mut Cluster, error: TrustError) {
     let request = cluster.start_removal(100..101);
@@ -54,52 +52,6 @@ fn revocations_outlive_their_authors_credential() {
         cluster.wait_until_serving();
     }
     assert_eq!(cluster.start_publisher().revoked.len(), 1);
-}
-
-#[test]
-fn pushed_manifest_reaches_every_node_and_client_and_ends_revoked_sessions() {
-    let mut cluster = Cluster::start(3);
-    let signer = cluster.organization.create_signer(Role::Publisher(CHANNEL), NEVER);
-    cluster.add_publisher_with(signer.clone());
-    cluster.admin.set_peer(get_address(2), blindrelay_net::Direction::Outbound, blindrelay_net::Impairment::Blocked);
-    cluster.run_for(200);
-    cluster.organization.manifest.version = 2;
-    cluster.organization.manifest.revoked.push(signer.identity.public().signing);
-    let forged = Signed::new(cluster.organization.manifest.clone(), &signer.identity);
-    assert_eq!(cluster.admin.node_mut().push_manifest(cluster.now, forged), Err(TrustError::InvalidSignature));
-    let request = cluster.admin.node_mut().push_manifest(cluster.now, cluster.organization.sign_manifest()).unwrap();
-    let AdminEvent::Status { nodes, .. } = cluster.wait_for_result(request) else { panic!("expected a status") };
-    let versions: Vec<_> = nodes.iter().map(|node| node.status.map(|status| status.manifest_version)).collect();
-    assert_eq!(versions, [Some(2), Some(2), None]);
-    assert_eq!(cluster.get_node(2).trust().manifest_version(), 2);
-    let publisher = cluster.publishers[0].node();
-    assert_eq!(publisher.watcher.trust().manifest_version(), 2);
-    assert_eq!(publisher.last_event, Some(WatcherEvent::Refused(Refusal::Untrusted(TrustError::Revoked))));
-}
-
-#[test]
-fn dead_node_is_replaced_in_its_slot_by_one_with_new_keys() {
-    let mut cluster = Cluster::start(3);
-    cluster.start_publisher();
-    cluster.remove_subscribers(0..1);
-    cluster.cut_power(1);
-    let organization = &mut cluster.organization;
-    organization.nodes[1] = Identity::generate(&mut organization.entropy);
-    organization.manifest.roster[1] = create_entry(&organization.nodes[1], get_address(1));
-    organization.manifest.version = 2;
-    cluster.machines[1].disk = MemoryStorage::default();
-    cluster.start_node(1);
-    cluster.run_for(500);
-    assert!(!cluster.is_serving(1), "its peers do not know its key");
-
-    let request = cluster.start_removal(1..2);
-    cluster.admin.node_mut().push_manifest(cluster.now, cluster.organization.sign_manifest()).unwrap();
-    assert_eq!(cluster.wait_for_result(request), AdminEvent::Removed { request });
-    cluster.wait_until_serving();
-    cluster.cut_power(0);
-    let now = cluster.now.instant;
-    cluster.wait_until(|cluster| cluster.publishers[0].node().view_time > Some(now));
-    assert_eq!(cluster.issue_serials(0..2), [Serial(2), Serial(2)]);
 }
 
 /// A link to the node of a one-node roster, for requests that no correct client sends.
@@ -155,7 +107,7 @@ impl RawClient {
         self.send_request(&Request::Hello(Box::new(Hello {
             principal: Principal::Client(Box::new(signer.credential.clone())),
             membership: self.membership,
-            manifest_version: 1,
+            manifest: self.cluster.organization.create_trust().manifest_id(),
             signature: signer.identity.sign(HELLO_CONTEXT, &[&binding, &self.membership.0]),
         })))
     }
@@ -168,7 +120,7 @@ impl RawClient {
     }
 
     fn send_removal(&mut self, signer: &Signer, membership: MembershipHash) -> Vec<Reply> {
-        let update = Update::Revocations(vec![(create_subscribers(0..1)[0], Serial(1))]);
+        let update = Update::Subscribers(vec![(create_subscribers(0..1)[0], Register::removed(Serial(1)))]);
         let batch = Box::new(signer.sign(Batch { membership, channel: CHANNEL, update }));
         let replies = self.send_request(&Request::Write { tag: WriteTag { operation: 0, nonce: 0 }, batch });
         assert_eq!(self.cluster.get_node(0).get_status().entry_count, 0);
@@ -183,7 +135,7 @@ impl RawClient {
 #[test]
 fn link_gets_no_service_without_a_signature_over_its_own_binding() {
     let mut client = RawClient::connect();
-    assert!(client.send_request(&Request::Status { operation: 0 }).is_empty());
+    assert!(client.send_request(&Request::Status { operation: 0, channel: None }).is_empty());
     assert_eq!(client.get_count("roster_unauthenticated_request"), 1);
     client.endpoint.send_message(client.link, Flow::Control, vec![0xff; 9].into());
     assert!(client.collect_replies().is_empty());
@@ -199,10 +151,17 @@ fn publisher_cannot_remove_read_serials_or_sync() {
     let replies = client.send_removal(&signer, client.membership);
     let expected = Err(Refusal::Untrusted(TrustError::Unauthorized));
     assert!(matches!(replies[..], [Reply::Acknowledgement { result, .. }] if result == expected));
-    let page = PageRequest { nonce: 0, cursor: None, digests: Vec::new() };
-    assert!(client.send_request(&Request::Sync(SyncRequest { page, incarnation_digest: [0; 32] })).is_empty());
+    let request = SyncRequest {
+        nonce: 0,
+        cursor: None,
+        checkpoints: Vec::new(),
+        is_catching_up: false,
+        incarnation_digest: [0; 32],
+    };
+    assert!(client.send_request(&Request::Sync(request)).is_empty());
+    assert!(client.send_request(&Request::List { operation: 0, channel: CHANNEL, start: 0 }).is_empty());
     assert!(client.send_request(&Request::Read { operation: 0, channel: CHANNEL, subscribers: Vec::new() }).is_empty());
-    assert_eq!(client.get_count("roster_unauthorized_request"), 2);
+    assert_eq!(client.get_count("roster_unauthorized_request"), 3);
 }
 
 #[test]
@@ -225,4 +184,14 @@ fn publisher_cannot_register_a_number_that_no_successor_can_exceed() {
     let batch = Box::new(signer.sign(Batch { membership: client.membership, channel: CHANNEL, update }));
     client.send_request(&Request::Write { tag: WriteTag { operation: 0, nonce: 0 }, batch });
     assert_eq!(client.cluster.start_publisher().incarnation.unwrap().number, 1);
+}
+
+#[test]
+fn monitor_reads_states_and_cannot_remove() {
+    let mut cluster = Cluster::start(3);
+    cluster.remove_subscribers(0..1);
+    let signer = cluster.organization.create_signer(Role::Monitor, NEVER);
+    cluster.replace_admin(signer);
+    assert_eq!(cluster.read_states(0..1), [SubscriberState::Removed]);
+    expect_refusal(&mut cluster, TrustError::Unauthorized);
 }

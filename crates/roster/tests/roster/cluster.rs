@@ -1,19 +1,22 @@
 //! Roster nodes, an administrator and publishers on virtual time, with real links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_net::{Direction, Impaired, Impairment, LinkProfile};
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Role, Serial, Signer, SubscriberId, UnixTime};
-use blindrelay_roster::{AdminEvent, AdminNode, MAX_ENTRY_COUNT, MemoryStorage, RequestId, RosterConfig, RosterNode};
+use blindrelay_roster::{
+    AdminEvent, AdminNode, MAX_ENTRY_COUNT, MemoryStorage, NodeState, RequestId, RosterConfig, RosterNode,
+    SubscriberState,
+};
 
-use crate::fixture::{CHANNEL, NEVER, Organization, Publisher, create_subscribers};
+use crate::fixture::{CHANNEL, NEVER, Organization, Publisher, create_records, create_subscribers};
 
 const TICK: Duration = Duration::from_millis(1);
 const ADMIN_PORT: usize = 100;
-const FIRST_PUBLISHER_PORT: usize = 101;
+pub const FIRST_PUBLISHER_PORT: usize = 101;
 
 pub fn get_address(port: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], port as u16))
@@ -28,6 +31,8 @@ pub struct Machine {
     pub node: Option<Impaired<RosterNode>>,
     pub disk: MemoryStorage,
     pub fsync_end: Option<Instant>,
+    /// Whether the machine fails to store new manifests.
+    pub is_manifest_read_only: bool,
 }
 
 pub struct Cluster {
@@ -43,9 +48,15 @@ pub struct Cluster {
     pub results: BTreeMap<RequestId, (Instant, AdminEvent)>,
     link: Impairment,
     removals: BTreeMap<RequestId, Vec<SubscriberId>>,
+    /// The bytes that each port has sent and received.
+    pub traffic: HashMap<usize, usize>,
     confirmed: Vec<(Instant, SubscriberId)>,
-    /// For each publisher, the number of `confirmed` removals that it was found to hold.
+    /// For each publisher, the number of `confirmed` removals that are older than its view.
     checked_counts: Vec<usize>,
+    /// For each publisher, the subscribers of those removals whose revocation it lacked when they were last checked.
+    unknown_removals: Vec<Vec<SubscriberId>>,
+    /// For each publisher, the number of its admitted subscribers at that check.
+    admitted_counts: Vec<usize>,
     in_transit: Vec<(usize, SocketAddr, Vec<u8>)>,
 }
 
@@ -76,7 +87,10 @@ impl Cluster {
             link,
             removals: BTreeMap::new(),
             confirmed: Vec::new(),
+            traffic: HashMap::new(),
             checked_counts: Vec::new(),
+            unknown_removals: Vec::new(),
+            admitted_counts: Vec::new(),
             in_transit: Vec::new(),
         }
     }
@@ -84,6 +98,15 @@ impl Cluster {
     /// Returns a roster that is serving, on clean links.
     pub fn start(node_count: usize) -> Self {
         let mut cluster = Self::new(node_count, Impairment::Clean, 1);
+        cluster.start_all_nodes();
+        cluster
+    }
+
+    /// Returns a serving roster on which the subscribers with the indices below `removal_count` are removed.
+    pub fn start_with_history(node_count: usize, link: Impairment, seed: u64, removal_count: usize) -> Self {
+        let mut cluster = Self::new(node_count, link, seed);
+        let disk = MemoryStorage::from(create_records(0..removal_count));
+        cluster.machines.iter_mut().for_each(|machine| machine.disk = disk.clone());
         cluster.start_all_nodes();
         cluster
     }
@@ -107,6 +130,7 @@ impl Cluster {
         self.machines[slot].disk.drop_unsynced();
     }
 
+    /// Restarts the node in `slot` from an empty disk that it cannot tell from a current one, as with an old backup.
     pub fn wipe_node(&mut self, slot: usize) {
         self.machines[slot] = Machine::default();
         self.start_node(slot);
@@ -131,6 +155,17 @@ impl Cluster {
         self.machines[slot].node.is_some() && self.get_node(slot).get_status().is_serving
     }
 
+    pub fn get_state(&self, slot: usize) -> NodeState {
+        self.get_node(slot).get_status().state
+    }
+
+    /// Signs the organization's manifest with the next version, and starts to push it.
+    pub fn push_manifest(&mut self) -> RequestId {
+        self.organization.manifest.version += 1;
+        self.admin.node_mut().merge_trust(self.now, &self.organization.create_trust());
+        self.admin.node_mut().start_push(self.now)
+    }
+
     pub fn replace_admin(&mut self, signer: Signer) {
         let organization = &mut self.organization;
         let admin = AdminNode::new(organization.create_trust(), signer, self.now, organization.entropy.fork());
@@ -144,6 +179,8 @@ impl Cluster {
         let publisher = self.organization.create_publisher(signer, CHANNEL);
         self.publishers.push(impair_node(publisher, self.link, &mut self.organization.entropy));
         self.checked_counts.push(0);
+        self.unknown_removals.push(Vec::new());
+        self.admitted_counts.push(0);
         self.publishers.len() - 1
     }
 
@@ -176,10 +213,27 @@ impl Cluster {
         assert_eq!(self.wait_for_result(request), AdminEvent::Removed { request });
     }
 
-    pub fn issue_serials(&mut self, indices: Range<usize>) -> Vec<Serial> {
-        let request = self.admin.node_mut().start_issue(self.now, CHANNEL, create_subscribers(indices));
+    fn wait_for_serials(&mut self, request: RequestId) -> Vec<Option<Serial>> {
         match self.wait_for_result(request) {
-            AdminEvent::Issued { serials, .. } => serials,
+            AdminEvent::Issued { issuances, .. } => issuances.iter().map(|issuance| issuance.serial).collect(),
+            event => panic!("unexpected event {event:?}"),
+        }
+    }
+
+    pub fn issue_serials(&mut self, indices: Range<usize>) -> Vec<Option<Serial>> {
+        let request = self.admin.node_mut().start_issue(self.now, CHANNEL, create_subscribers(indices));
+        self.wait_for_serials(request)
+    }
+
+    pub fn readmit_subscribers(&mut self, indices: Range<usize>) -> Vec<Serial> {
+        let request = self.admin.node_mut().start_readmission(self.now, CHANNEL, create_subscribers(indices));
+        self.wait_for_serials(request).into_iter().map(Option::unwrap).collect()
+    }
+
+    pub fn read_states(&mut self, indices: Range<usize>) -> Vec<SubscriberState> {
+        let request = self.admin.node_mut().start_read(self.now, CHANNEL, create_subscribers(indices));
+        match self.wait_for_result(request) {
+            AdminEvent::Read { registers, .. } => registers.iter().map(|register| register.state).collect(),
             event => panic!("unexpected event {event:?}"),
         }
     }
@@ -218,6 +272,9 @@ impl Cluster {
         let (now, mut receivers, mut outbox) = (self.now, Vec::new(), Outbox::default());
         for (source, destination, mut datagram) in std::mem::take(&mut self.in_transit) {
             receivers.push(usize::from(destination.port()));
+            for port in [source, destination.port().into()] {
+                *self.traffic.entry(port).or_default() += datagram.len();
+            }
             if let Some(node) = self.find_node(destination.port().into()) {
                 node.handle_datagram(now, get_address(source), &mut datagram);
             }
@@ -232,8 +289,11 @@ impl Cluster {
             }
             outbox.clear();
         }
-        for Machine { node, disk, fsync_end } in &mut self.machines {
+        for Machine { node, disk, fsync_end, is_manifest_read_only } in &mut self.machines {
             let Some(node) = node.as_mut().map(Impaired::node_mut) else { continue };
+            if !*is_manifest_read_only {
+                node.set_stored_manifest(node.trust().manifest_id());
+            }
             if fsync_end.take_if(|end| *end <= now.instant).is_some() {
                 disk.finish_write(now, node);
             }
@@ -250,17 +310,24 @@ impl Cluster {
         self.check_views();
     }
 
-    /// Asserts that each publisher holds every removal that was confirmed before its view time.
+    /// Asserts that each publisher holds every removal of an admitted subscriber that was confirmed before its view time.
     fn check_views(&mut self) {
-        for (publisher, checked_count) in self.publishers.iter().map(Impaired::node).zip(&mut self.checked_counts) {
+        for (index, publisher) in self.publishers.iter().map(Impaired::node).enumerate() {
             let Some(view_time) = publisher.view_time.filter(|_| publisher.last_event.is_none()) else { continue };
             self.max_view_age = self.max_view_age.max(self.now.instant - view_time);
-            while let Some((time, subscriber)) =
-                self.confirmed.get(*checked_count).filter(|(time, _)| *time < view_time)
-            {
-                assert!(publisher.revoked.contains_key(subscriber), "view {view_time:?} lacks a removal of {time:?}");
-                *checked_count += 1;
+            let is_unknown = |subscriber: &SubscriberId| {
+                let is_unknown = !publisher.revoked.contains_key(subscriber);
+                assert!(!is_unknown || !publisher.admitted.contains(subscriber), "view {view_time:?} lacks a removal");
+                is_unknown
+            };
+            if self.admitted_counts[index] != publisher.admitted.len() {
+                self.admitted_counts[index] = publisher.admitted.len();
+                self.unknown_removals[index].retain(is_unknown);
             }
+            let unchecked = &self.confirmed[self.checked_counts[index]..];
+            let older = &unchecked[..unchecked.partition_point(|(time, _)| *time < view_time)];
+            self.unknown_removals[index].extend(older.iter().map(|(_, subscriber)| *subscriber).filter(is_unknown));
+            self.checked_counts[index] += older.len();
         }
     }
 }

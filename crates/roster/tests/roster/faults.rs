@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use blindrelay_net::{Direction, Impairment};
 use blindrelay_proto::{Entropy, Serial};
-use blindrelay_roster::{AdminEvent, MemoryStorage, Refusal, RequestError};
+use blindrelay_roster::{AdminEvent, MemoryStorage, NodeState, Refusal, RequestError};
 
 use crate::cluster::{Cluster, get_address, get_lossy_link};
-use crate::fixture::create_subscribers;
+use crate::fixture::{create_records, create_subscribers};
 
 #[test]
 fn five_nodes_keep_a_removal_when_two_disks_are_wiped_and_a_third_while_they_recover() {
@@ -61,10 +61,10 @@ fn removal_is_not_confirmed_while_a_majority_of_disks_is_full() {
     assert!(cluster.max_view_age < Duration::from_millis(150), "nodes with a full disk answer probes");
 
     cluster.machines[0].disk.set_full(false);
-    cluster.wait_until(|cluster| !cluster.get_node(0).get_status().has_storage_error);
+    cluster.wait_until(|cluster| cluster.get_state(0) == NodeState::Serving);
     cluster.remove_subscribers(2..3);
-    let stored = cluster.machines[0].disk.load().revocations;
-    assert!(create_subscribers(0..3).iter().all(|expected| stored.iter().any(|(_, (id, _))| id == expected)));
+    let stored = cluster.machines[0].disk.load().entries;
+    assert!(create_subscribers(0..3).iter().all(|expected| stored.values().any(|entry| entry.subscriber == *expected)));
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn stale_node_serves_nothing_until_it_has_caught_up() {
 
     cluster.start_node(1);
     cluster.wait_until(|cluster| cluster.publishers[0].node().view_time.is_some());
-    assert_eq!(cluster.issue_serials(0..2), [Serial(2), Serial(1)]);
+    assert_eq!(cluster.readmit_subscribers(0..2), [Serial(2), Serial(1)]);
 }
 
 #[test]
@@ -152,6 +152,7 @@ fn confirmed_removals_survive_random_crashes_and_stale_disks_on_a_minority() {
         cluster.fsync_duration = Duration::from_millis(60);
         cluster.start_all_nodes();
         cluster.add_publisher();
+        cluster.publishers[0].node_mut().add_joiners(0..600);
         let (mut backups, mut stale_slots) = (vec![MemoryStorage::default(); node_count], Vec::new());
         for index in 0..600 {
             cluster.start_removal(index..index + 1);
@@ -175,6 +176,60 @@ fn confirmed_removals_survive_random_crashes_and_stale_disks_on_a_minority() {
         let confirmed_count =
             cluster.results.values().filter(|(_, event)| matches!(event, AdminEvent::Removed { .. })).count();
         assert!(confirmed_count >= 300, "seed {seed} confirmed {confirmed_count}");
-        assert!(cluster.start_publisher().revoked.len() >= confirmed_count);
+        let index = cluster.add_publisher();
+        cluster.publishers[index].node_mut().add_joiners(0..600);
+        cluster.wait_until(|cluster| cluster.publishers[index].node().joining.is_empty());
+        assert!(cluster.publishers[index].node().revoked.len() >= confirmed_count);
     }
+}
+
+#[test]
+fn stalled_fsync_is_reported_after_5_s() {
+    let mut cluster = Cluster::start(3);
+    cluster.fsync_duration = Duration::from_secs(20);
+    cluster.start_removal(0..1);
+    let delay = cluster.wait_until(|cluster| cluster.get_state(0) == NodeState::StorageStalled);
+    assert_eq!(delay.as_secs(), 5);
+    cluster.wait_until(|cluster| cluster.get_state(0) == NodeState::Serving);
+}
+
+/// A removal takes 18 bytes in a message. The traffic of the same period without a backlog is subtracted.
+#[test]
+fn catch_up_costs_less_than_three_times_the_missed_removals() {
+    const MISSED_COUNT: usize = 9_000;
+    for node_count in [3, 5] {
+        let mut cluster = Cluster::start_with_history(node_count, Impairment::Clean, 1, 100_000);
+        let mut next_index = 100_000;
+        let mut remove_steadily = |cluster: &mut Cluster, removal_count: usize| {
+            cluster.traffic.clear();
+            for _ in 0..removal_count / 10 {
+                cluster.start_removal(next_index..next_index + 10);
+                next_index += 10;
+                cluster.run_for(50);
+            }
+            cluster.traffic[&0]
+        };
+        let usual_length = remove_steadily(&mut cluster, 600);
+        cluster.cut_power(0);
+        remove_steadily(&mut cluster, MISSED_COUNT);
+        cluster.start_node(0);
+        let catch_up_length = remove_steadily(&mut cluster, 600) - usual_length;
+        println!("{node_count} nodes: {catch_up_length} B sent and received for {} B", 18 * MISSED_COUNT);
+        assert!(catch_up_length < 3 * 18 * MISSED_COUNT);
+        cluster.run_for(500);
+        assert_eq!(cluster.get_node(0).get_status().entry_count, 100_000 + 1_200 + MISSED_COUNT as u64);
+    }
+}
+
+#[test]
+fn restored_backup_does_not_hide_new_entries_behind_old_checkpoints() {
+    let mut cluster = Cluster::start(3);
+    let mut records = cluster.machines[0].disk.load();
+    cluster.remove_subscribers(0..100);
+    cluster.run_for(500);
+    // The restored log reuses the indices that the peers have read, for removals that only this node has.
+    records.entries = create_records(100..110).entries;
+    cluster.machines[0].disk = records.into();
+    cluster.start_node(0);
+    cluster.wait_until(|cluster| (0..3).all(|slot| cluster.get_node(slot).get_status().entry_count == 110));
 }

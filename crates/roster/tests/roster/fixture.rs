@@ -1,6 +1,6 @@
 //! An organization and a minimal publisher, for the tests and the `measure` example.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use blindrelay_proto::{
     Contact, Entropy, Identity, Incarnation, Instant, Manifest, Node, Now, Outbox, Role, RosterEntry, Serial, Signed,
     Signer, StreamId, SubscriberId, Trust, UnixTime,
 };
-use blindrelay_roster::{Records, RosterWatcher, WatcherEvent};
+use blindrelay_roster::{Records, RosterWatcher, Takeover, WatcherEvent};
 use blindrelay_transport::{Endpoint, EndpointConfig};
 
 pub const CHANNEL: StreamId = StreamId([7; 16]);
@@ -23,8 +23,7 @@ pub fn create_subscribers(indices: Range<usize>) -> Vec<SubscriberId> {
 
 /// Returns the contents of a disk on which the subscribers with `indices` were removed once.
 pub fn create_records(indices: Range<usize>) -> Records {
-    let revocations = create_subscribers(indices).into_iter().map(|id| (CHANNEL, (id, Serial(1)))).collect();
-    Records { revocations, ..Records::default() }
+    Records::from_removals(create_subscribers(indices).into_iter().map(|subscriber| (CHANNEL, subscriber)))
 }
 
 pub struct Organization {
@@ -67,6 +66,11 @@ impl Organization {
         Publisher {
             endpoint: Endpoint::new(EndpointConfig::default(), self.entropy.fork()),
             watcher: RosterWatcher::new(self.create_trust(), signer, channel, signing_key, self.entropy.fork()),
+            trust: self.create_trust(),
+            takeover: Takeover::Immediate,
+            joining: Vec::new(),
+            admitted: HashSet::new(),
+            has_new_joiners: false,
             incarnation: None,
             revoked: HashMap::new(),
             received_count: 0,
@@ -80,6 +84,13 @@ impl Organization {
 pub struct Publisher {
     endpoint: Endpoint,
     pub watcher: RosterWatcher,
+    pub trust: Trust,
+    pub takeover: Takeover,
+    /// The subscribers whose lookups are pending.
+    pub joining: Vec<SubscriberId>,
+    /// The subscribers that the view covers, whether or not they are revoked.
+    pub admitted: HashSet<SubscriberId>,
+    has_new_joiners: bool,
     pub incarnation: Option<Incarnation>,
     pub revoked: HashMap<SubscriberId, Serial>,
     /// The revocations received, with repetitions.
@@ -87,6 +98,18 @@ pub struct Publisher {
     pub view_time: Option<Instant>,
     /// `Superseded` or `Refused`.
     pub last_event: Option<WatcherEvent>,
+}
+
+impl Publisher {
+    pub fn add_joiners(&mut self, indices: Range<usize>) {
+        self.joining.extend(create_subscribers(indices));
+        self.has_new_joiners = true;
+    }
+
+    fn admit_joiners(&mut self) {
+        let is_covered = |subscriber: &mut SubscriberId| self.watcher.check_subscriber(*subscriber, Serial(1));
+        self.admitted.extend(self.joining.extract_if(.., is_covered));
+    }
 }
 
 impl Node for Publisher {
@@ -98,6 +121,10 @@ impl Node for Publisher {
         while let Some(event) = self.endpoint.poll_event() {
             assert!(self.watcher.handle_event(now, &mut self.endpoint, &event));
         }
+        if std::mem::take(&mut self.has_new_joiners) {
+            self.admit_joiners();
+        }
+        self.watcher.start_registration(now, self.takeover);
         self.watcher.advance(now, &mut self.endpoint);
         self.endpoint.advance(now, outbox);
         while let Some(event) = self.watcher.poll_event() {
@@ -115,12 +142,21 @@ impl Node for Publisher {
                 WatcherEvent::ViewTime(time) => {
                     assert!(self.view_time.replace(time) < Some(time) && time <= now.instant)
                 }
+                WatcherEvent::LookupsCompleted => self.admit_joiners(),
+                WatcherEvent::Manifest(manifest) => {
+                    self.trust.update_manifest(*manifest, now.wall).unwrap();
+                    self.watcher.set_trust(now, &mut self.endpoint, &self.trust);
+                }
                 event => self.last_event = Some(event),
             }
         }
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.endpoint.poll_timeout(), self.watcher.poll_timeout()])
+        find_earliest([
+            self.endpoint.poll_timeout(),
+            self.watcher.poll_timeout(),
+            self.has_new_joiners.then_some(Instant::ZERO),
+        ])
     }
 }

@@ -1,9 +1,13 @@
 //! The roster through its public interface. All but `server` run on virtual time, where every step also checks that no
-//! publisher's view time passes a confirmed removal that it lacks.
+//! publisher's view time passes a confirmed removal of an admitted subscriber that it lacks.
 
 mod access;
 mod cluster;
+mod data_loss;
 mod faults;
 mod fixture;
+mod history;
+mod manifests;
 mod operations;
 mod server;
+mod standby;

@@ -4,23 +4,40 @@ use std::time::Duration;
 
 use blindrelay_net::Impairment;
 use blindrelay_proto::Serial;
-use blindrelay_roster::{AdminEvent, Refusal, RequestError, WatcherEvent};
+use blindrelay_roster::SubscriberState::{Absent, Active, Removed};
+use blindrelay_roster::{AdminEvent, NodeState, Refusal, RequestError, WatcherEvent};
 
 use crate::cluster::{Cluster, get_lossy_link};
-use crate::fixture::{CHANNEL, create_records, create_subscribers};
+use crate::fixture::{CHANNEL, create_subscribers};
 
 #[test]
-fn readmission_gets_a_serial_above_the_revoked_one() {
+fn only_a_readmission_undoes_a_removal() {
     for node_count in [1, 2, 3, 5] {
         let mut cluster = Cluster::start(node_count);
-        assert_eq!(cluster.issue_serials(0..2), [Serial(1), Serial(1)]);
+        assert_eq!(cluster.issue_serials(0..2), [Some(Serial(1)); 2]);
+        cluster.remove_subscribers(1..3);
+        assert_eq!(cluster.issue_serials(0..3), [Some(Serial(1)), None, None]);
+        assert_eq!(cluster.read_states(0..4), [Active, Removed, Removed, Absent]);
+        assert_eq!(cluster.readmit_subscribers(1..2), [Serial(2)]);
+        assert_eq!(cluster.issue_serials(1..3), [Some(Serial(2)), None]);
         cluster.remove_subscribers(1..2);
-        assert_eq!(cluster.issue_serials(0..2), [Serial(1), Serial(2)]);
-        cluster.remove_subscribers(1..2);
-        let request = cluster.admin.node_mut().start_read(cluster.now, CHANNEL, create_subscribers(0..2));
-        assert_eq!(cluster.wait_for_result(request), AdminEvent::Read { request, serials: vec![Serial(0), Serial(2)] });
-        assert_eq!(cluster.start_publisher().revoked, [(create_subscribers(1..2)[0], Serial(2))].into());
+        assert_eq!(cluster.read_states(1..2), [Removed]);
+        let expected = create_subscribers(1..3).into_iter().zip([Serial(2), Serial(1)]).collect();
+        assert_eq!(cluster.start_publisher().revoked, expected, "the feed has no issues");
         assert_eq!(cluster.issue_serials(0..0), []);
+    }
+}
+
+#[test]
+fn issue_that_races_with_a_removal_leaves_the_subscriber_removed() {
+    for delay_ms in 0..20 {
+        let mut cluster = Cluster::start(3);
+        cluster.read_states(0..1);
+        let issue = cluster.admin.node_mut().start_issue(cluster.now, CHANNEL, create_subscribers(0..1));
+        cluster.run_for(delay_ms);
+        cluster.remove_subscribers(0..1);
+        cluster.wait_for_result(issue);
+        assert_eq!(cluster.read_states(0..1), [Removed], "delay of {delay_ms} ms");
     }
 }
 
@@ -29,12 +46,31 @@ fn serials_keep_their_order_across_split_and_merged_batches() {
     let mut cluster = Cluster::start(3);
     cluster.remove_subscribers(8_000..17_000);
     let requests = [0..3, 3..20_000, 16_999..17_001].map(|indices| {
-        (cluster.admin.node_mut().start_issue(cluster.now, CHANNEL, create_subscribers(indices.clone())), indices)
+        (cluster.admin.node_mut().start_readmission(cluster.now, CHANNEL, create_subscribers(indices.clone())), indices)
     });
     for (request, indices) in requests {
-        let serials = indices.map(|index| Serial(1 + u32::from((8_000..17_000).contains(&index)))).collect();
-        assert!(cluster.wait_for_result(request) == AdminEvent::Issued { request, serials });
+        let AdminEvent::Issued { issuances, .. } = cluster.wait_for_result(request) else { panic!("expected serials") };
+        let expected = indices.map(|index| Some(Serial(1 + u32::from((8_000..17_000).contains(&index)))));
+        assert!(issuances.iter().map(|issuance| issuance.serial).eq(expected));
     }
+}
+
+#[test]
+fn listing_pages_through_the_logs_of_a_majority() {
+    let mut cluster = Cluster::start_with_history(3, Impairment::Clean, 1, 70_000);
+    cluster.cut_power(2);
+    cluster.issue_serials(70_000..70_010);
+    cluster.remove_subscribers(70_005..70_010);
+    cluster.start_node(2);
+    cluster.wait_until_serving();
+    cluster.cut_power(0);
+    let request = cluster.admin.node_mut().start_listing(cluster.now, CHANNEL);
+    let mut subscribers = create_subscribers(70_000..70_005);
+    subscribers.sort();
+    assert_eq!(cluster.wait_for_result(request), AdminEvent::Listed { request, subscribers });
+    cluster.cut_power(1);
+    let request = cluster.admin.node_mut().start_listing(cluster.now, CHANNEL);
+    assert!(matches!(cluster.wait_for_result(request), AdminEvent::Failed { .. }));
 }
 
 #[test]
@@ -45,6 +81,7 @@ fn publisher_never_pauses_with_100_removals_a_second_at_20_percent_loss() {
         let start = cluster.now.instant;
         cluster.start_publisher();
         let start_duration = cluster.now.instant - start;
+        cluster.publishers[0].node_mut().add_joiners(0..6_000);
         let mut requests = Vec::new();
         for index in 0..6_000 {
             requests.push((cluster.now.instant, cluster.start_removal(index..index + 1)));
@@ -83,35 +120,11 @@ fn slow_fsync_delays_confirmation_but_no_probe() {
 }
 
 #[test]
-fn publisher_fetches_a_large_roster_once_while_removals_continue() {
-    let mut cluster = Cluster::new(3, Impairment::Clean, 1);
-    for (slot, machine) in cluster.machines.iter_mut().enumerate() {
-        let mut records = create_records(0..200_000);
-        records.revocations.rotate_left(slot * 50_000);
-        machine.disk = records.into();
-    }
-    cluster.start_all_nodes();
-    cluster.add_publisher();
-    for index in 200_000..200_500 {
-        cluster.start_removal(index..index + 1);
-        cluster.run_for(10);
-        if index == 200_300 {
-            assert!(cluster.publishers[0].node().view_time.is_some());
-            cluster.start_node(0);
-        }
-    }
-    cluster.run_for(1_000);
-    let publisher = cluster.publishers[0].node();
-    assert_eq!(publisher.revoked.len(), 200_500);
-    assert!(publisher.received_count < 210_000, "received {} revocations", publisher.received_count);
-}
-
-#[test]
 fn restarted_publisher_supersedes_its_predecessor() {
     let mut cluster = Cluster::start(3);
-    assert_eq!(cluster.start_publisher().incarnation.unwrap().number, 1);
+    let first = cluster.start_publisher().incarnation.unwrap();
     cluster.start_all_nodes();
-    assert_eq!(cluster.start_publisher().incarnation.unwrap().number, 2);
+    assert_eq!(cluster.start_publisher().incarnation.unwrap().number, first.number + 1);
     cluster.run_for(1_000);
     assert_eq!(cluster.publishers[0].node().last_event, Some(WatcherEvent::Superseded));
     assert_eq!(cluster.publishers[1].node().last_event, None);
@@ -132,16 +145,22 @@ fn exactly_one_of_two_simultaneous_publishers_remains() {
 }
 
 #[test]
-fn full_roster_refuses_removals_and_serves_everything_else() {
+fn full_roster_refuses_issues_first_and_never_the_removal_of_a_recorded_subscriber() {
     let mut cluster = Cluster::new(3, Impairment::Clean, 1);
     cluster.max_entry_count = 10;
     cluster.start_all_nodes();
-    cluster.remove_subscribers(0..10);
-    let request = cluster.start_removal(10..11);
     let error = RequestError::Refused(Refusal::Full);
+    cluster.issue_serials(0..9);
+    let request = cluster.admin.node_mut().start_issue(cluster.now, CHANNEL, create_subscribers(9..10));
     assert_eq!(cluster.wait_for_result(request), AdminEvent::Failed { request, error });
-    assert_eq!(cluster.issue_serials(9..11), [Serial(2), Serial(1)]);
+    for _ in 0..20 {
+        cluster.remove_subscribers(0..10);
+    }
+    let request = cluster.start_removal(10..11);
+    assert_eq!(cluster.wait_for_result(request), AdminEvent::Failed { request, error });
+    assert_eq!(cluster.readmit_subscribers(9..10), [Serial(21)]);
     assert_eq!(cluster.start_publisher().revoked.len(), 10);
+    assert_eq!(cluster.machines[0].disk.load().entries.len(), 10, "a repeated removal replaces its entry");
 }
 
 #[test]
@@ -150,9 +169,9 @@ fn status_tells_serving_recovering_and_unreachable_nodes_apart() {
     cluster.remove_subscribers(0..4);
     cluster.cut_power(2);
     cluster.wipe_node(1);
-    let request = cluster.admin.node_mut().start_status(cluster.now);
+    let request = cluster.admin.node_mut().start_status(cluster.now, None);
     let AdminEvent::Status { nodes, .. } = cluster.wait_for_result(request) else { panic!("expected a status") };
-    let states: Vec<_> = nodes.iter().map(|node| node.status.map(|status| status.is_serving)).collect();
-    assert_eq!(states, [Some(true), Some(false), None]);
+    let states: Vec<_> = nodes.iter().map(|node| node.status.map(|status| status.state)).collect();
+    assert_eq!(states, [Some(NodeState::Serving), Some(NodeState::Recovering), None]);
     assert_eq!(nodes[0].status.unwrap().entry_count, 4);
 }

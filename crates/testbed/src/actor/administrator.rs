@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Node, Now, Outbox, Serial};
-use blindrelay_roster::{AdminEvent, AdminNode, RequestId};
+use blindrelay_roster::{AdminEvent, AdminNode, Register, RequestId};
 
 use super::Context;
 use super::client::{Client, Exit, Shared, Task};
@@ -78,14 +78,14 @@ impl Administrator {
                     self.removed_viewers.entry(stream).or_default().extend(request.viewers);
                 }
             }
-            AdminEvent::Read { serials, .. } => {
-                let create_read = |(viewer, revoked_serial): (u32, Serial)| RosterRead {
+            AdminEvent::Read { registers, .. } => {
+                let create_read = |(viewer, register): (u32, Register)| RosterRead {
                     stream,
                     subscriber: viewer.into(),
                     start_time,
-                    revoked_serial,
+                    revoked_serial: register.revoked_serial,
                 };
-                shared.recorder.record.roster_reads.extend(request.viewers.into_iter().zip(serials).map(create_read));
+                shared.recorder.record.roster_reads.extend(request.viewers.into_iter().zip(registers).map(create_read));
             }
             // A user repeats a request that has failed.
             _ => self.start_request(&shared.context, now, request),

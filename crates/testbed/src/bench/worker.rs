@@ -19,7 +19,7 @@ use blindrelay_relay::RelayNode;
 use blindrelay_relay::server::{Server, ServerConfig};
 use blindrelay_roster::server::{self as roster_server, ServerHandle};
 use blindrelay_roster::storage::DiskStorage;
-use blindrelay_roster::{RosterConfig, RosterNode};
+use blindrelay_roster::{Provenance, RosterConfig, RosterNode};
 use rand::RngExt;
 
 use super::generator_loop::run_generator;
@@ -64,9 +64,9 @@ fn run_job() -> anyhow::Result<()> {
     };
     if matches!(config.job, Job::Roster(_)) && config.instance == 0 {
         let history = deployment.create_roster_history(&plan);
-        if !history.is_empty() {
-            DiskStorage::open(&config.directory.join(ROSTER_DATABASE_NAME))?.0.append(&history)?;
-        }
+        let path = config.directory.join(ROSTER_DATABASE_NAME);
+        DiskStorage::create_if_absent(&path, Provenance::New)?;
+        DiskStorage::open(&path)?.0.append(&history)?;
     }
     write_message(&mut io::stdout(), &Status::Ready)?;
 
@@ -249,7 +249,7 @@ impl Worker {
         let handle = ServerHandle::default();
         let wrap_node =
             |node| RosterDriver { actor: self.wrap_server(member, 0, node, None), faults, handle: handle.clone() };
-        roster_server::run_with(config, socket, &handle, |_| {}, wrap_node)?;
+        roster_server::run_with(config, socket, &handle, wrap_node)?;
         let mut record = Record::default();
         record.add_counters("roster", &handle.get_stats().counters);
         Ok(self.save_record(&record)?)

@@ -122,16 +122,16 @@ impl Deployment {
 
     /// Returns what each roster node holds before the run: the `earlier_removal_count` of each broadcast.
     pub fn create_roster_history(&self, plan: &Plan) -> Records {
-        let mut records = Records::default();
+        let mut removals = Vec::new();
         let mut generator = create_generator(self.secret, "earlier removals", 0);
         for (index, stream) in (0..).zip(&plan.streams) {
             let total_count = plan.scenario.broadcasts[usize::from(stream.broadcast)].earlier_removal_count;
             let channel = self.get_channel(index);
             for _ in 0..(f64::from(total_count) * stream.share).round() as u32 {
-                records.revocations.push((channel, (SubscriberId(generator.random()), Serial(1))));
+                removals.push((channel, SubscriberId(generator.random())));
             }
         }
-        records
+        Records::from_removals(removals)
     }
 
     /// Returns the indices of the relays in the rendezvous order of `stream`.

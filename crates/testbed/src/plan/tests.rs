@@ -92,7 +92,7 @@ fn blocked_relays_and_earlier_removals_follow_the_scenario() {
     assert_eq!([0, 1].map(|link| plan.get_blocked_relays(link).len()), [4, 0]);
     let [relays, rosters] = [1, 2].map(|port| vec![([127, 0, 0, 1], port).into()]);
     let deployment = Deployment::new(Topology { relays, rosters, zone_count: 0 }, 1);
-    assert_eq!(deployment.create_roster_history(&plan).revocations.len(), 300);
+    assert_eq!(deployment.create_roster_history(&plan).entries.len(), 300);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use super::quorum::get_majority;
 
 const DURABLE: &str = "every majority of serving nodes has a confirmed removal";
 const LOCKED_OUT: &str = "the removed subscriber's generation expires within 2.5 s of the confirmation";
+const ADMITTED: &str = "the subscriber is admitted, and then its generation freezes";
 const RECOVERED: &str = "the removal is confirmed, and all nodes serve after the last crash";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +23,12 @@ enum Defect {
     OneRoundWrite,
     /// The publisher extends a generation after a revocation.
     NoFreeze,
+    /// The publisher admits the subscriber without waiting for its lookup.
+    AdmissionBeforeLookup,
+    /// A new feed counts for the subscribers that the publisher looked up on other feeds.
+    NoRepeatedLookup,
+    /// A wiped node takes itself for a new one.
+    UndetectedLoss,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +44,11 @@ struct RosterModel {
     has_slow_disks: bool,
     /// Starts with the removal confirmed on the lowest majority, whose nodes are then wiped in slot order.
     is_confirmed: bool,
+    /// Whether a majority of the disks can be wiped at the same time.
+    has_majority_wipes: bool,
+    /// With a value, the channel has earlier removals, of which an empty feed gets this many with each probe, and the
+    /// subscriber joins at any time. Otherwise it joins at the start.
+    history_page_count: Option<usize>,
     defect: Option<Defect>,
 }
 
@@ -67,14 +79,16 @@ impl Model for RosterModel {
             let is_next = if self.is_confirmed { slot == state.crash_count } else { slot <= state.crash_count };
             if is_next && state.crash_count < self.max_crash_count {
                 let is_minority = stale_count + usize::from(!machine.is_stale) < get_majority(self.node_count);
-                actions.extend(is_minority.then_some(Action::Crash { slot, is_wiped: true }));
+                actions
+                    .extend((is_minority || self.has_majority_wipes).then_some(Action::Crash { slot, is_wiped: true }));
                 actions.extend(self.has_slow_disks.then_some(Action::Crash { slot, is_wiped: false }));
             }
             if state.publisher.probes[slot].is_some() && !state.publisher.is_frozen {
-                actions.extend([0, 1].map(|max_entry_count| Action::AnswerProbe { slot, max_entry_count }));
+                actions.extend([0, 3].map(|max_entry_count| Action::AnswerProbe { slot, max_entry_count }));
             }
         }
         actions.extend((state.publisher.probe_count < self.max_probe_count).then_some(Action::SendProbes));
+        actions.extend((!state.publisher.has_joined).then_some(Action::Join));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -91,19 +105,22 @@ impl Model for RosterModel {
         vec![
             Property::<Self>::always(DURABLE, |model, state| {
                 let hiding_count = state.machines.iter().filter(|machine| machine.is_hiding_removal()).count();
-                let is_stored = state.machines.iter().any(|machine| !machine.disk.is_empty());
+                let is_stored =
+                    model.has_majority_wipes || state.machines.iter().any(|machine| machine.has_stored_removal());
                 state.confirmation_time.is_none() || (is_stored && hiding_count < get_majority(model.node_count))
             }),
             Property::<Self>::always(LOCKED_OUT, |_, state| {
-                state.confirmation_time.is_none_or(|time| state.publisher.valid_until <= time + VALIDITY)
+                let valid_until = state.publisher.valid_until;
+                !state.publisher.is_admitted
+                    || state.confirmation_time.is_none_or(|time| valid_until <= time + VALIDITY)
             }),
             Property::<Self>::sometimes(RECOVERED, |model, state| {
                 state.confirmation_time.is_some()
                     && state.crash_count == model.max_crash_count
                     && state.machines.iter().all(|machine| machine.is_serving())
             }),
-            Property::<Self>::sometimes("probes extend and then freeze the generation", |model, state| {
-                model.max_probe_count == 0 || (state.publisher.is_frozen && state.publisher.valid_until.as_micros() > 0)
+            Property::<Self>::sometimes(ADMITTED, |model, state| {
+                model.max_probe_count == 0 || (state.publisher.is_frozen && state.publisher.is_admitted)
             }),
         ]
     }
@@ -132,11 +149,24 @@ const THREE_NODES: RosterModel = RosterModel {
     has_slow_replies: false,
     has_slow_disks: false,
     is_confirmed: false,
+    has_majority_wipes: false,
+    history_page_count: None,
     defect: None,
 };
 const THREE_WIPES_OF_FIVE: RosterModel =
     RosterModel { node_count: 5, max_crash_count: 3, is_confirmed: true, ..THREE_NODES };
 const PROBED: RosterModel = RosterModel { max_probe_count: 2, ..THREE_NODES };
+const LOOKED_UP: RosterModel =
+    RosterModel { max_probe_count: 3, max_crash_count: 0, history_page_count: Some(0), ..THREE_NODES };
+const RESTARTED: RosterModel = RosterModel {
+    node_count: 1,
+    first_passive_slot: 1,
+    max_crash_count: 1,
+    max_probe_count: 6,
+    has_slow_disks: true,
+    ..LOOKED_UP
+};
+const MAJORITY_WIPES: RosterModel = RosterModel { max_crash_count: 2, has_majority_wipes: true, ..THREE_NODES };
 
 #[test]
 fn write_to_three_nodes_survives_two_crashes_with_unsynced_writes() {
@@ -193,4 +223,50 @@ fn one_round_write_loses_a_removal() {
 #[test]
 fn generation_without_a_freeze_outlives_the_removal() {
     PROBED.expect_violation(Defect::NoFreeze, LOCKED_OUT);
+}
+
+#[test]
+fn lookups_lock_out_a_subscriber_who_joins_at_any_time() {
+    LOOKED_UP.check_all_states();
+}
+
+#[test]
+fn lookups_lock_out_a_subscriber_while_the_history_arrives() {
+    RosterModel { history_page_count: Some(1), max_probe_count: 5, ..RESTARTED }.check_all_states();
+}
+
+#[test]
+fn lookups_are_repeated_after_a_restart_of_the_only_node() {
+    RESTARTED.check_all_states();
+}
+
+#[test]
+fn random_histories_with_lookups_and_wipes_keep_both_properties() {
+    for history_page_count in [Some(0), Some(1)] {
+        let model = RosterModel { max_crash_count: 3, max_probe_count: 12, history_page_count, ..THREE_NODES };
+        let checker = model.checker().target_state_count(200_000).spawn_simulation(1, UniformChooser).join();
+        checker.assert_no_discovery(DURABLE);
+        checker.assert_no_discovery(LOCKED_OUT);
+        checker.assert_any_discovery(ADMITTED);
+    }
+}
+
+#[test]
+fn admission_before_the_lookup_outlives_the_removal() {
+    LOOKED_UP.expect_violation(Defect::AdmissionBeforeLookup, LOCKED_OUT);
+}
+
+#[test]
+fn new_feed_without_the_earlier_lookups_hides_the_removal() {
+    RESTARTED.expect_violation(Defect::NoRepeatedLookup, LOCKED_OUT);
+}
+
+#[test]
+fn roster_with_a_majority_of_wiped_disks_never_hides_a_removal() {
+    MAJORITY_WIPES.check_all_states();
+}
+
+#[test]
+fn undetected_loss_of_a_majority_hides_a_removal() {
+    MAJORITY_WIPES.expect_violation(Defect::UndetectedLoss, DURABLE);
 }

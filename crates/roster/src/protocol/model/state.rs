@@ -6,14 +6,19 @@ use std::time::Duration;
 use blindrelay_proto::{Instant, Serial, StreamId, SubscriberId};
 
 use super::{Defect, RosterModel};
-use crate::message::{BootId, PageRequest, SyncReply, SyncRequest, Update};
-use crate::protocol::replica::{Completion, Replica};
+use crate::message::{
+    Assignment, BootId, Coverage, FeedRequest, MembershipHash, Provenance, SyncReply, SyncRequest, Update,
+};
+use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
 use crate::protocol::view::{ViewEvent, ViewTracker};
 use crate::protocol::write::{QuorumWrite, Round};
+use crate::register::Register;
 use crate::storage::Records;
 
 const CHANNEL: StreamId = StreamId([1; 16]);
 const SUBSCRIBER: SubscriberId = SubscriberId([2; 16]);
+/// Their IDs lie on both sides of `SUBSCRIBER`, so a feed can have part of the history, with or without it.
+const EARLIER_SUBSCRIBERS: [SubscriberId; 2] = [SubscriberId([1; 16]), SubscriberId([3; 16])];
 pub const VALIDITY: Duration = Duration::from_millis(2500);
 /// The nodes' clock stands still, so anti-entropy never helps a removal to survive.
 const NODE_TIME: Instant = Instant::ZERO;
@@ -41,9 +46,18 @@ pub struct Machine {
     first_replies: Vec<Option<SyncReply>>,
 }
 
+fn create_replica(model: &RosterModel, boot: BootId, slot: usize, node_count: usize, disk: Records) -> Replica<u64> {
+    let membership = MembershipHash([0; 16]);
+    let assignment = Assignment { membership, generation: 0, node_count: node_count as u8, slot: slot as u8 };
+    let history = HistoryLimits { max_initial_count: 1, page_count: model.history_page_count.unwrap_or(0) };
+    Replica::new(boot, assignment, disk, Limits { max_entry_count: 3, history })
+}
+
 impl Machine {
-    fn new(slot: usize, node_count: usize, instance: u8, disk: Records, is_stale: bool) -> Self {
-        let mut replica = Replica::new(BootId([slot as u8 * 16 + instance; 16]), node_count, disk.clone(), 1);
+    fn new(model: &RosterModel, slot: usize, instance: u8, disk: Records, is_stale: bool) -> Self {
+        let node_count = model.node_count;
+        let boot = BootId([slot as u8 * 16 + instance; 16]);
+        let mut replica = create_replica(model, boot, slot, node_count, disk.clone());
         (0..node_count).filter(|peer| *peer != slot).for_each(|peer| replica.handle_connection(peer));
         let (syncs, first_replies) = (vec![Exchange::Idle; node_count], vec![None; node_count]);
         Self { replica, instance, disk, unsynced: None, is_stale, syncs, first_replies }
@@ -55,7 +69,13 @@ impl Machine {
 
     /// Returns whether the node would tell a reader that the subscriber was never removed.
     pub fn is_hiding_removal(&self) -> bool {
-        self.replica.read_serials(&CHANNEL, &[SUBSCRIBER]) == Some(vec![Serial(0)])
+        self.replica
+            .read_registers(&CHANNEL, &[SUBSCRIBER])
+            .is_some_and(|(registers, _)| registers == [Register::default()])
+    }
+
+    pub fn has_stored_removal(&self) -> bool {
+        self.disk.entries.values().any(|entry| entry.subscriber == SUBSCRIBER)
     }
 }
 
@@ -63,10 +83,35 @@ impl Machine {
 pub struct Publisher {
     view: ViewTracker,
     pub probe_count: u8,
-    pub probes: Vec<Option<PageRequest>>,
-    /// The state of the generation that the removed subscriber holds.
+    pub probes: Vec<Option<FeedRequest>>,
+    /// Whether the subscriber has presented its ticket.
+    pub has_joined: bool,
+    pub is_admitted: bool,
+    /// The end of the current generation, which the subscriber holds once it is admitted.
     pub valid_until: Instant,
+    /// Whether the revocation has arrived, after which no generation that the subscriber can hold is extended.
     pub is_frozen: bool,
+}
+
+impl Publisher {
+    /// Applies the publisher's rules: a revocation freezes the generation, a view time extends it until then, and the
+    /// subscriber is admitted once the view covers it.
+    fn process_events(&mut self, model: &RosterModel) {
+        while let Some(event) = self.view.poll_event() {
+            match event {
+                ViewEvent::Revocations(revocations) => {
+                    let is_revoked = revocations.iter().any(|(subscriber, _)| *subscriber == SUBSCRIBER);
+                    self.is_frozen |= is_revoked && model.defect != Some(Defect::NoFreeze);
+                }
+                ViewEvent::ViewTime(view_time) if !self.is_frozen => self.valid_until = view_time + VALIDITY,
+                ViewEvent::ViewTime(_) | ViewEvent::LookupsCompleted => {}
+            }
+        }
+        if self.has_joined && !self.is_admitted && !self.is_frozen {
+            let is_covered = self.view.check_subscriber(SUBSCRIBER, Serial(1));
+            self.is_admitted = is_covered || model.defect == Some(Defect::AdmissionBeforeLookup);
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -92,6 +137,8 @@ pub enum Action {
         is_wiped: bool,
     },
     SendProbes,
+    /// The subscriber presents its ticket to the publisher.
+    Join,
     /// A limit of 0 entries stands for a backlog that does not fit the reply.
     AnswerProbe {
         slot: usize,
@@ -100,10 +147,14 @@ pub enum Action {
 }
 
 impl State {
-    /// Returns a roster that has come up from empty disks, with the write's first requests in flight.
+    /// Returns a roster that has come up, with the write's first requests in flight.
     pub fn new(model: &RosterModel) -> Self {
         let node_count = model.node_count;
-        let create_machine = |slot| Arc::new(Machine::new(slot, node_count, 0, Records::default(), false));
+        let disk = match model.history_page_count {
+            Some(_) => Records::from_removals(EARLIER_SUBSCRIBERS.map(|subscriber| (CHANNEL, subscriber))),
+            None => Records::default(),
+        };
+        let create_machine = |slot| Arc::new(Machine::new(model, slot, 0, disk.clone(), false));
         let mut state = Self {
             machines: (0..node_count).map(create_machine).collect(),
             write: Some(QuorumWrite::new(node_count)),
@@ -115,13 +166,17 @@ impl State {
                 view: ViewTracker::new(node_count, 0),
                 probe_count: 0,
                 probes: vec![None; node_count],
+                has_joined: model.history_page_count.is_none(),
+                is_admitted: false,
                 valid_until: Instant::ZERO,
                 is_frozen: false,
             }),
         };
         (0..node_count).for_each(|slot| state.drain_outputs(model, slot));
-        while let Some((slot, peer)) = state.list_syncs().first().copied() {
-            state.apply_action(model, Action::DeliverSync(slot, peer));
+        while !state.machines.iter().all(|machine| machine.is_serving()) || !state.list_syncs().is_empty() {
+            let unsynced_slot = state.machines.iter().position(|machine| machine.unsynced.is_some());
+            let sync = state.list_syncs().first().map(|(slot, peer)| Action::DeliverSync(*slot, *peer));
+            state.apply_action(model, sync.or(unsynced_slot.map(Action::Fsync)).expect("the recovery makes progress"));
         }
         state.send_write_requests();
         state
@@ -154,8 +209,11 @@ impl State {
             }
             Action::Crash { slot, is_wiped } => {
                 let old = &self.machines[slot];
-                let disk = if is_wiped { Records::default() } else { old.disk.clone() };
-                let machine = Machine::new(slot, model.node_count, old.instance + 1, disk, is_wiped || old.is_stale);
+                // A minority's wipes stand for restored backups too, which no node can detect.
+                let is_detected = model.has_majority_wipes && model.defect != Some(Defect::UndetectedLoss);
+                let provenance = if is_detected { Provenance::Lost } else { Provenance::New };
+                let disk = if is_wiped { Records::from_provenance(provenance) } else { old.disk.clone() };
+                let machine = Machine::new(model, slot, old.instance + 1, disk, is_wiped || old.is_stale);
                 self.machines[slot] = Arc::new(machine);
                 self.crash_count += 1;
                 self.drain_outputs(model, slot);
@@ -166,7 +224,12 @@ impl State {
                 let (now, publisher) = (self.get_probe_time(), Arc::make_mut(&mut self.publisher));
                 publisher.view.start_probe(now);
                 publisher.probes =
-                    (0..model.node_count).map(|slot| Some(publisher.view.create_request(slot))).collect();
+                    (0..model.node_count).map(|slot| Some(publisher.view.create_request(slot, 1))).collect();
+            }
+            Action::Join => {
+                let publisher = Arc::make_mut(&mut self.publisher);
+                publisher.has_joined = true;
+                publisher.process_events(model);
             }
             Action::AnswerProbe { slot, max_entry_count } => self.answer_probe(model, slot, max_entry_count),
         }
@@ -207,8 +270,13 @@ impl State {
         // has the same ones merges the states that differ only in how the recovery went.
         let Machine { instance, disk, unsynced, replica, .. } = &*self.machines[slot];
         if unsynced.is_none() {
-            let mut machine = Machine::new(slot, model.node_count, *instance, disk.clone(), false);
-            machine.replica = Replica::new(replica.get_serving_boot().expect("it has recovered"), 1, disk.clone(), 1);
+            let boot = replica.get_serving_boot().expect("it has recovered");
+            let mut disk = disk.clone();
+            disk.header.iter_mut().for_each(|header| header.checkpoints.clear());
+            let mut machine = Machine::new(model, slot, *instance, disk.clone(), false);
+            machine.replica = create_replica(model, boot, 0, 1, disk);
+            machine.replica.poll_storage_write(NODE_TIME);
+            machine.replica.finish_storage_write(NODE_TIME, true);
             machine.replica.take_completions();
             self.machines[slot] = Arc::new(machine);
         }
@@ -227,7 +295,7 @@ impl State {
                 let machine = self.get_machine_mut(slot);
                 if model.defect == Some(Defect::OneRoundRecovery) {
                     reply = machine.first_replies[peer].get_or_insert(reply).clone();
-                    reply.page.nonce = request.page.nonce;
+                    reply.nonce = request.nonce;
                 }
                 if model.has_slow_replies {
                     machine.syncs[peer] = Exchange::Reply(reply);
@@ -251,7 +319,7 @@ impl State {
     fn deliver_write(&mut self, model: &RosterModel, slot: usize) {
         match std::mem::replace(&mut self.write_exchanges[slot], Exchange::Idle) {
             Exchange::Request((Round::Write, nonce)) => {
-                let update = Update::Revocations(vec![(SUBSCRIBER, Serial(1))]);
+                let update = Update::Subscribers(vec![(SUBSCRIBER, Register::removed(Serial(1)))]);
                 assert_eq!(self.get_machine_mut(slot).replica.start_write(nonce, CHANNEL, &update), Some(Ok(())));
                 self.drain_outputs(model, slot);
             }
@@ -280,18 +348,16 @@ impl State {
         }
     }
 
-    /// Applies the publisher's rule: a revocation freezes the generation, and a view time extends it until then.
     fn answer_probe(&mut self, model: &RosterModel, slot: usize, max_entry_count: usize) {
+        let send_time = self.get_probe_time();
         let publisher = Arc::make_mut(&mut self.publisher);
         let request = publisher.probes[slot].take().expect("a probe is in flight");
-        let Some(reply) = self.machines[slot].replica.answer_probe(&CHANNEL, &request, max_entry_count) else { return };
-        publisher.view.handle_page(slot, reply.page, false);
-        while let Some(event) = publisher.view.poll_event() {
-            match event {
-                ViewEvent::Revocations(_) => publisher.is_frozen = model.defect != Some(Defect::NoFreeze),
-                ViewEvent::ViewTime(view_time) if !publisher.is_frozen => publisher.valid_until = view_time + VALIDITY,
-                ViewEvent::ViewTime(_) => {}
-            }
+        let replica = &mut Arc::make_mut(&mut self.machines[slot]).replica;
+        let Some(mut page) = replica.read_feed(NODE_TIME, &CHANNEL, &request, max_entry_count) else { return };
+        if model.defect == Some(Defect::NoRepeatedLookup) && publisher.is_admitted {
+            page.coverage = page.coverage.max(Coverage::Lookups(1));
         }
+        publisher.view.handle_page(slot, Some(send_time), page, false);
+        publisher.process_events(model);
     }
 }

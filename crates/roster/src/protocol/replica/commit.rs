@@ -9,6 +9,8 @@ use crate::storage::Records;
 
 /// The delay before a failed storage write is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A storage write that takes this long is reported as stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Group<W> {
@@ -27,6 +29,8 @@ impl<W> Default for Group<W> {
 pub struct GroupCommit<W> {
     next: Group<W>,
     in_flight: Option<Group<W>>,
+    /// When the write in flight began.
+    write_time: Instant,
     released: Vec<W>,
     /// Set from a failure until the next success.
     retry_time: Option<Instant>,
@@ -34,7 +38,13 @@ pub struct GroupCommit<W> {
 
 impl<W> GroupCommit<W> {
     pub fn new() -> Self {
-        Self { next: Group::default(), in_flight: None, released: Vec::new(), retry_time: None }
+        Self {
+            next: Group::default(),
+            in_flight: None,
+            write_time: Instant::ZERO,
+            released: Vec::new(),
+            retry_time: None,
+        }
     }
 
     /// Returns the records of the next write, for the caller to add to.
@@ -68,6 +78,10 @@ impl<W> GroupCommit<W> {
         self.retry_time.is_some()
     }
 
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.in_flight.is_some() && now >= self.write_time + STALL_TIMEOUT
+    }
+
     /// Returns when [`poll_write`](Self::poll_write) has something to return.
     pub fn poll_timeout(&self) -> Option<Instant> {
         (self.in_flight.is_none() && !self.next.records.is_empty()).then(|| self.retry_time.unwrap_or(Instant::ZERO))
@@ -75,6 +89,7 @@ impl<W> GroupCommit<W> {
 
     pub fn poll_write(&mut self, now: Instant) -> Option<Records> {
         self.poll_timeout().filter(|timeout| *timeout <= now)?;
+        self.write_time = now;
         Some(self.in_flight.insert(take(&mut self.next)).records.clone())
     }
 

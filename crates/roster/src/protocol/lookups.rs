@@ -1,0 +1,63 @@
+//! The subscribers that a publisher has asked about, and whose revocations it therefore needs.
+
+use std::collections::BTreeMap;
+
+use blindrelay_proto::{Serial, SubscriberId};
+
+use crate::message::{Lookups, Prefix, Revocation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Lookup {
+    number: u64,
+    /// The highest serial of the subscriber's tickets that the publisher has asked about.
+    serial: Serial,
+}
+
+/// Numbers lookups consecutively, and forgets a subscriber once all of its tickets are revoked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct LookupLog {
+    subscribers: BTreeMap<SubscriberId, Lookup>,
+    prefixes: BTreeMap<u64, Prefix>,
+    next_number: u64,
+}
+
+impl LookupLog {
+    pub fn next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    pub fn get_subscriber_count(&self) -> usize {
+        self.subscribers.len()
+    }
+
+    /// Returns the number of the lookup of `subscriber`, which is added if there is none.
+    pub fn insert_ticket(&mut self, subscriber: SubscriberId, serial: Serial) -> u64 {
+        let lookup = self.subscribers.entry(subscriber).or_insert(Lookup { number: self.next_number, serial });
+        lookup.serial = lookup.serial.max(serial);
+        if lookup.number == self.next_number {
+            self.prefixes.insert(lookup.number, Prefix::from(&subscriber));
+            self.next_number += 1;
+        }
+        lookup.number
+    }
+
+    /// Forgets the subscribers whose tickets `revocations` void, unless their lookup has a number from `ready_count` on.
+    pub fn remove_revoked(&mut self, revocations: &[Revocation], ready_count: u64) {
+        for (subscriber, revoked_serial) in revocations {
+            if let Some(&Lookup { number, serial }) = self.subscribers.get(subscriber)
+                && serial <= *revoked_serial
+                && number < ready_count
+            {
+                self.subscribers.remove(subscriber);
+                self.prefixes.remove(&number);
+            }
+        }
+    }
+
+    /// Returns the lookups from the number `start` on, with up to `max_count` prefixes.
+    pub fn read_lookups(&self, start: u64, max_count: usize) -> Lookups {
+        let mut remaining = self.prefixes.range(start..);
+        let prefixes = remaining.by_ref().take(max_count).map(|(_, prefix)| *prefix).collect();
+        Lookups { start, end: remaining.next().map_or(self.next_number, |(number, _)| *number), prefixes }
+    }
+}

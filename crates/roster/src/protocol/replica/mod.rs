@@ -1,0 +1,397 @@
+//! One node's part of the protocol: recovery, anti-entropy, and answers to reads, probes and writes.
+
+mod commit;
+mod feed;
+mod progress;
+mod provenance;
+mod schedule;
+mod table;
+
+use blindrelay_proto::id::truncate;
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Incarnation, Instant, Serial, StreamId, SubscriberId};
+
+use self::commit::GroupCommit;
+use self::feed::Feeds;
+pub use self::feed::HistoryLimits;
+use self::progress::Progress;
+use self::schedule::SyncSchedule;
+use self::table::Table;
+use super::quorum::{SlotSet, TwoRounds, get_blocking_count};
+use crate::MAX_CHANNEL_COUNT;
+use crate::message::{
+    Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, NodeState, NodeStatus, Provenance, Refusal, SyncReply,
+    SyncRequest, Update,
+};
+use crate::register::{Register, SubscriberState};
+use crate::storage::{Header, Records};
+
+/// The most entries in the reply to a periodic sync.
+const SYNC_PAGE_ENTRY_COUNT: usize = 256;
+/// The most entries in a page of a backlog. Merging one holds the event loop for tens of milliseconds.
+const BACKLOG_PAGE_ENTRY_COUNT: usize = 16_384;
+/// The number of log entries that one page of a listing examines.
+const LISTING_SCAN_COUNT: usize = 65_536;
+const MAX_WAITING_WRITE_COUNT: usize = 65_536;
+/// The last tenth of the limits on subscribers and channels is reserved for removals.
+const REMOVAL_RESERVE_DIVISOR: usize = 10;
+
+/// The size limits of a [`Replica`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Limits {
+    pub max_entry_count: usize,
+    pub history: HistoryLimits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    /// The disk may be stale, and the node merges the state of its peers.
+    Merging,
+    /// The merged state is complete, and not yet durable.
+    Storing,
+    Serving,
+    /// The membership does not include this node.
+    Retired,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Peer {
+    /// The cursor of the latest reply.
+    cursor: Option<Cursor>,
+    /// The provenance in the latest reply that reached the end of the peer's log.
+    provenance: Option<Provenance>,
+}
+
+/// What became durable.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Completion<T> {
+    /// The write that was accepted with this token may be acknowledged.
+    Write(T),
+    /// The node has begun to serve.
+    Recovery,
+}
+
+/// One instance of a node. `T` tells the owner where to send a write's acknowledgement.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica<T> {
+    boot: BootId,
+    /// `None` if the membership does not include this node.
+    assignment: Option<Assignment>,
+    phase: Phase,
+    provenance: Provenance,
+    limits: Limits,
+    table: Table,
+    feeds: Feeds,
+    commit: GroupCommit<Completion<T>>,
+    progress: Progress,
+    schedule: SyncSchedule,
+    /// By slot. The element of this node's own slot is unused.
+    peers: Vec<Peer>,
+    rounds: TwoRounds,
+    /// The peers that were serving when they sent their latest complete state.
+    serving_peers: SlotSet,
+}
+
+impl<T> Replica<T> {
+    /// Returns a node with the `stored` contents of its disk.
+    pub fn new(boot: BootId, assignment: Assignment, stored: Records, limits: Limits) -> Self {
+        let Header { provenance, instances, checkpoints } = stored.header.unwrap_or_default();
+        let mut replica = Self {
+            boot,
+            assignment: None,
+            phase: Phase::Retired,
+            provenance: if provenance == Provenance::Accepted { Provenance::Recovered(assignment) } else { provenance },
+            limits,
+            table: Table::new(stored.entries, stored.incarnations),
+            feeds: Feeds::new(boot, limits.history),
+            commit: GroupCommit::new(),
+            progress: Progress::new(instances, checkpoints),
+            schedule: SyncSchedule::new(0),
+            peers: Vec::new(),
+            rounds: TwoRounds::new(0, 0),
+            serving_peers: SlotSet::default(),
+        };
+        replica.start_instance(boot, Some(assignment));
+        replica
+    }
+
+    /// Begins a new instance with the same registers. Without an `assignment` the node never serves.
+    pub fn restart(&mut self, boot: BootId, assignment: Option<Assignment>) {
+        self.progress.end_instance(self.get_log_end());
+        self.start_instance(boot, assignment);
+    }
+
+    fn start_instance(&mut self, boot: BootId, assignment: Option<Assignment>) {
+        let node_count = assignment.map_or(0, |assignment| assignment.node_count.into());
+        self.boot = boot;
+        self.assignment = assignment;
+        self.phase = if assignment.is_some() { Phase::Merging } else { Phase::Retired };
+        self.feeds = Feeds::new(boot, self.limits.history);
+        self.commit.clear_waiters();
+        self.progress.checkpoints.resize(node_count, None);
+        self.schedule = SyncSchedule::new(node_count);
+        self.peers = vec![Peer::default(); node_count];
+        self.rounds = TwoRounds::new(node_count, u64::from_be_bytes(truncate(&boot.0)));
+        self.serving_peers = SlotSet::default();
+        self.check_recovery();
+    }
+
+    fn get_log_end(&self) -> Cursor {
+        Cursor { boot: self.boot, index: self.table.log_length() }
+    }
+
+    /// Returns the boot ID if the node is serving.
+    pub fn get_serving_boot(&self) -> Option<BootId> {
+        (self.phase == Phase::Serving).then_some(self.boot)
+    }
+
+    pub fn has_storage_failed(&self) -> bool {
+        self.commit.has_failed()
+    }
+
+    /// Returns the status without the fields that only the owner knows.
+    pub fn get_status(&self, now: Instant) -> NodeStatus {
+        let state = match self.phase {
+            _ if self.commit.is_stalled(now) => NodeState::StorageStalled,
+            _ if self.commit.has_failed() => NodeState::StorageFailed,
+            Phase::Serving => NodeState::Serving,
+            Phase::Merging if self.is_roster_intact() == Some(false) => NodeState::DataLoss,
+            Phase::Merging | Phase::Storing | Phase::Retired => NodeState::Recovering,
+        };
+        NodeStatus {
+            state,
+            is_serving: self.phase == Phase::Serving,
+            entry_count: self.table.get_entry_count() as u64,
+            max_entry_count: self.limits.max_entry_count as u64,
+            channel_count: self.table.get_channel_count() as u64,
+            ..NodeStatus::default()
+        }
+    }
+
+    pub fn get_incarnation(&self, channel: &StreamId) -> Option<Incarnation> {
+        self.table.get_incarnation(channel)
+    }
+
+    /// Answers from memory, so a probe never waits for the disk. Returns `None` unless the node is serving.
+    pub fn read_feed(
+        &mut self,
+        now: Instant,
+        channel: &StreamId,
+        request: &FeedRequest,
+        max_count: usize,
+    ) -> Option<FeedPage> {
+        self.get_serving_boot()?;
+        Some(self.feeds.read_page(now, &self.table, channel, request, max_count))
+    }
+
+    pub fn discard_idle_feeds(&mut self, now: Instant) {
+        self.feeds.discard_idle_feeds(now);
+    }
+
+    /// Returns the registers of `subscribers` and the gap serial, or `None` unless the node is serving.
+    pub fn read_registers(&self, channel: &StreamId, subscribers: &[SubscriberId]) -> Option<(Vec<Register>, Serial)> {
+        self.get_serving_boot()?;
+        let registers = subscribers.iter().map(|subscriber| self.table.get_register(channel, subscriber));
+        Some((registers.collect(), self.table.get_gap_serial()))
+    }
+
+    /// Returns subscribers who may hold a ticket and the start of the next page, or `None` unless the node is serving.
+    pub fn list_holders(&self, channel: &StreamId, start: u64) -> Option<(Vec<SubscriberId>, Option<u64>)> {
+        self.get_serving_boot()?;
+        let mut entries = self.table.iterate_log(start..self.table.log_length());
+        let page = entries.by_ref().take(LISTING_SCAN_COUNT).map(|(_, entry)| entry);
+        let holders = page.filter(|entry| entry.channel == *channel && entry.register.state.may_hold_ticket());
+        let subscribers = holders.map(|entry| entry.subscriber).collect();
+        Some((subscribers, entries.next().map(|(index, _)| index)))
+    }
+
+    /// Merges `update` and completes `token` when it is durable. Returns `None` unless the node is serving.
+    pub fn start_write(&mut self, token: T, channel: StreamId, update: &Update) -> Option<Result<(), Refusal>> {
+        self.get_serving_boot()?;
+        if let Err(refusal) = self.check_capacity(&channel, update) {
+            return Some(Err(refusal));
+        }
+        match update {
+            Update::Subscribers(entries) => self.merge_entries(channel, entries),
+            Update::Incarnation(incarnation) => {
+                self.table.merge_incarnations([(channel, *incarnation)].into(), self.commit.records_mut());
+            }
+        }
+        self.update_pending_header();
+        self.commit.add_waiter(Completion::Write(token));
+        Some(Ok(()))
+    }
+
+    /// A write that only changes existing registers always fits, so a recorded subscriber can always be removed.
+    fn check_capacity(&self, channel: &StreamId, update: &Update) -> Result<(), Refusal> {
+        let entries = match update {
+            Update::Subscribers(entries) => entries.as_slice(),
+            Update::Incarnation(_) => &[],
+        };
+        let is_removal = entries.first().is_some_and(|(_, register)| register.state == SubscriberState::Removed);
+        let get_limit = |limit: usize| if is_removal { limit } else { limit - limit / REMOVAL_RESERVE_DIVISOR };
+        let free_count = get_limit(self.limits.max_entry_count).saturating_sub(self.table.get_entry_count());
+        let is_new = |(subscriber, _): &&Entry| self.table.get_register(channel, subscriber) == Register::default();
+        let do_entries_fit = entries.len() <= free_count || entries.iter().filter(is_new).count() <= free_count;
+        let does_channel_fit =
+            self.table.has_channel(channel) || self.table.get_channel_count() < get_limit(MAX_CHANNEL_COUNT);
+        if !do_entries_fit || !does_channel_fit {
+            Err(Refusal::Full)
+        } else if self.commit.has_failed() {
+            Err(Refusal::StorageFailed)
+        } else if self.commit.get_waiter_count() >= MAX_WAITING_WRITE_COUNT {
+            Err(Refusal::Busy)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn merge_entries(&mut self, channel: StreamId, entries: &[Entry]) {
+        let revocations = self.table.merge_entries(channel, entries, self.commit.records_mut());
+        self.feeds.push_revocations(&channel, &revocations);
+    }
+
+    /// Adds the header to the next storage write, which also holds or follows every entry that the header refers to.
+    fn store_header(&mut self) {
+        self.commit.records_mut().header = Some(Header {
+            provenance: self.provenance,
+            instances: self.progress.list_instances(self.get_log_end()),
+            checkpoints: self.progress.checkpoints.clone(),
+        });
+    }
+
+    fn update_pending_header(&mut self) {
+        if !self.commit.records_mut().is_empty() {
+            self.store_header();
+        }
+    }
+
+    /// Answers in every phase, because a roster in which all nodes recover must come up.
+    pub fn answer_sync(&self, request: &SyncRequest) -> SyncReply {
+        let max_count = if request.is_catching_up { BACKLOG_PAGE_ENTRY_COUNT } else { SYNC_PAGE_ENTRY_COUNT };
+        let log_end = self.get_log_end();
+        let (entries, index) = self.progress.read_page(&self.table, log_end, request, max_count);
+        let has_same_incarnations = request.incarnation_digest == self.table.incarnation_digest();
+        SyncReply {
+            nonce: request.nonce,
+            is_serving: self.phase == Phase::Serving,
+            provenance: self.provenance,
+            incarnations: if has_same_incarnations { Default::default() } else { self.table.get_incarnations() },
+            entries,
+            cursor: Cursor { index, ..log_end },
+            checkpoints: (index == log_end.index).then(|| self.progress.checkpoints.clone()),
+        }
+    }
+
+    /// Reports a new connection to the peer in `slot`.
+    pub fn handle_connection(&mut self, slot: usize) {
+        self.schedule.handle_connection(slot);
+    }
+
+    /// Returns whether the databases of all nodes hold every confirmed write, or `None` until all peers have replied.
+    fn is_roster_intact(&self) -> Option<bool> {
+        let assignment = self.assignment?;
+        let get_provenance = |(slot, peer): (usize, &Peer)| {
+            if slot == usize::from(assignment.slot) { Some(self.provenance) } else { peer.provenance }
+        };
+        let provenances: Vec<_> = self.peers.iter().enumerate().map(get_provenance).collect::<Option<_>>()?;
+        Some(provenance::is_intact(&assignment, &provenances))
+    }
+
+    /// Returns a test for a set of peers whose state together includes every confirmed write.
+    fn get_quorum_test(&self) -> impl Fn(SlotSet) -> bool + Copy + use<T> {
+        let node_count = self.peers.len();
+        let serving_peers = self.serving_peers;
+        let is_merging = self.phase == Phase::Merging;
+        let is_intact = is_merging && self.is_roster_intact() == Some(true);
+        move |slots| {
+            (is_intact && slots.len() + 1 == node_count)
+                || (is_merging && slots.intersect(serving_peers).len() >= get_blocking_count(node_count))
+        }
+    }
+
+    fn check_recovery(&mut self) {
+        if let Some(assignment) = self.assignment
+            && self.rounds.is_complete(self.get_quorum_test())
+        {
+            self.phase = Phase::Storing;
+            self.provenance = Provenance::Recovered(assignment);
+            self.store_header();
+            self.commit.add_waiter(Completion::Recovery);
+        }
+    }
+
+    /// Returns the next request for a peer.
+    pub fn poll_sync(&mut self, now: Instant) -> Option<(usize, SyncRequest)> {
+        let is_quorum = self.get_quorum_test();
+        let slot = (0..self.peers.len()).find(|slot| {
+            self.schedule.get_sync_time(*slot).is_some_and(|time| time <= now)
+                || self.rounds.is_second_round_due(*slot, is_quorum)
+        })?;
+        self.schedule.start_request(now, slot);
+        let request = SyncRequest {
+            nonce: self.rounds.start_request(slot, is_quorum),
+            cursor: self.peers[slot].cursor,
+            checkpoints: self.progress.list_checkpoints(self.get_log_end()),
+            is_catching_up: self.schedule.has_backlog(slot),
+            incarnation_digest: self.table.incarnation_digest(),
+        };
+        Some((slot, request))
+    }
+
+    pub fn handle_sync_reply(&mut self, now: Instant, slot: usize, reply: SyncReply) {
+        let SyncReply { nonce, is_serving, provenance, incarnations, entries, cursor, checkpoints } = reply;
+        let is_complete = checkpoints.is_some();
+        if !self.rounds.finish_request(slot, nonce, is_complete.then_some(cursor.boot)) {
+            return;
+        }
+        let old_length = self.table.log_length();
+        for (channel, entries) in &entries {
+            self.merge_entries(*channel, entries);
+        }
+        self.table.merge_incarnations(incarnations, self.commit.records_mut());
+        self.progress.record_import(old_length..self.table.log_length(), cursor);
+        self.peers[slot].cursor = Some(cursor);
+        let had_backlog = self.schedule.has_backlog(slot);
+        self.schedule.finish_request(now, slot, !is_complete, self.phase == Phase::Serving);
+        if let Some(checkpoints) = checkpoints {
+            for (other_slot, (peer, checkpoint)) in self.peers.iter().zip(checkpoints).enumerate() {
+                if let Some(checkpoint) = checkpoint {
+                    self.progress.adopt_checkpoint(other_slot, checkpoint, peer.cursor.map(|cursor| cursor.boot));
+                }
+            }
+            self.progress.checkpoints[slot] = Some(cursor);
+            self.peers[slot].provenance = Some(provenance);
+            self.serving_peers.set(slot, is_serving);
+            if had_backlog {
+                // The stored checkpoint would make the next instance fetch the backlog again.
+                self.store_header();
+            }
+            self.check_recovery();
+        }
+        self.update_pending_header();
+    }
+
+    /// Returns records to make durable. It returns no more until [`finish_storage_write`](Self::finish_storage_write).
+    pub fn poll_storage_write(&mut self, now: Instant) -> Option<Records> {
+        self.commit.poll_write(now)
+    }
+
+    pub fn finish_storage_write(&mut self, now: Instant, is_durable: bool) {
+        self.commit.finish_write(now, is_durable);
+    }
+
+    /// Returns what has become durable since the last call.
+    pub fn take_completions(&mut self) -> Vec<Completion<T>> {
+        let completions = self.commit.take_released();
+        if completions.iter().any(|completion| matches!(completion, Completion::Recovery)) {
+            self.phase = Phase::Serving;
+        }
+        completions
+    }
+
+    /// Returns when a request for a peer or a storage write is due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        find_earliest([self.schedule.poll_timeout(), self.commit.poll_timeout()])
+    }
+}

@@ -1,0 +1,153 @@
+//! A node's max-registers in memory, and the log that orders them by their latest change.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeBounds};
+
+use blindrelay_proto::codec::encode;
+use blindrelay_proto::id::hash_parts;
+use blindrelay_proto::{Incarnation, Serial, StreamId, SubscriberId};
+
+use crate::message::{Entry, Revocation};
+use crate::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, Register};
+use crate::storage::{LogEntry, Records};
+
+/// The maps lead to indices of the log. They are B-trees, because growing a hash table would stall the event loop.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Channel {
+    /// The subscribers with a revoked serial.
+    revoked: BTreeMap<SubscriberId, u64>,
+    /// The other subscribers, whom no feed contains.
+    unrevoked: BTreeMap<SubscriberId, u64>,
+    incarnation: Option<Incarnation>,
+}
+
+impl Channel {
+    fn get_index(&self, subscriber: &SubscriberId) -> Option<u64> {
+        self.revoked.get(subscriber).or_else(|| self.unrevoked.get(subscriber)).copied()
+    }
+
+    fn set_index(&mut self, entry: &LogEntry, index: u64) {
+        if entry.register.revoked_serial == Serial::default() {
+            self.unrevoked.insert(entry.subscriber, index);
+        } else {
+            self.unrevoked.remove(&entry.subscriber);
+            self.revoked.insert(entry.subscriber, index);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Table {
+    channels: BTreeMap<StreamId, Channel>,
+    /// One entry for each register. A change moves the entry to the index `log_length`.
+    log: BTreeMap<u64, LogEntry>,
+    log_length: u64,
+    incarnation_digest: [u8; 32],
+}
+
+impl Table {
+    pub fn new(log: BTreeMap<u64, LogEntry>, incarnations: BTreeMap<StreamId, Incarnation>) -> Self {
+        let mut table = Self::default();
+        for (index, entry) in &log {
+            table.channels.entry(entry.channel).or_default().set_index(entry, *index);
+            table.log_length = index + 1;
+        }
+        table.log = log;
+        table.merge_incarnations(incarnations, &mut Records::default());
+        table
+    }
+
+    pub fn log_length(&self) -> u64 {
+        self.log_length
+    }
+
+    pub fn incarnation_digest(&self) -> [u8; 32] {
+        self.incarnation_digest
+    }
+
+    /// Returns the number of subscribers over all channels.
+    pub fn get_entry_count(&self) -> usize {
+        self.log.len() - self.get_revocation_count(&METADATA_CHANNEL)
+    }
+
+    pub fn get_channel_count(&self) -> usize {
+        self.channels.len() - usize::from(self.has_channel(&METADATA_CHANNEL))
+    }
+
+    pub fn get_revocation_count(&self, channel: &StreamId) -> usize {
+        self.channels.get(channel).map_or(0, |state| state.revoked.len())
+    }
+
+    pub fn has_channel(&self, channel: &StreamId) -> bool {
+        self.channels.contains_key(channel)
+    }
+
+    pub fn get_register(&self, channel: &StreamId, subscriber: &SubscriberId) -> Register {
+        let index = self.channels.get(channel).and_then(|state| state.get_index(subscriber));
+        index.map(|index| self.log[&index].register).unwrap_or_default()
+    }
+
+    pub fn get_gap_serial(&self) -> Serial {
+        self.get_register(&METADATA_CHANNEL, &GAP_SUBSCRIBER).revoked_serial
+    }
+
+    pub fn get_incarnation(&self, channel: &StreamId) -> Option<Incarnation> {
+        self.channels.get(channel)?.incarnation
+    }
+
+    pub fn get_incarnations(&self) -> BTreeMap<StreamId, Incarnation> {
+        self.channels.iter().filter_map(|(channel, state)| Some((*channel, state.incarnation?))).collect()
+    }
+
+    /// Returns the revocations of the `subscribers` of `channel`, in the order of their IDs.
+    pub fn iterate_revocations(
+        &self,
+        channel: &StreamId,
+        subscribers: impl RangeBounds<SubscriberId>,
+    ) -> impl Iterator<Item = Revocation> {
+        let indices = self.channels.get(channel).map(|state| state.revoked.range(subscribers));
+        indices.into_iter().flatten().map(|(subscriber, index)| (*subscriber, self.log[index].register.revoked_serial))
+    }
+
+    pub fn iterate_log(&self, indices: Range<u64>) -> impl Iterator<Item = (u64, &LogEntry)> {
+        self.log.range(indices.start..indices.end.max(indices.start)).map(|(index, entry)| (*index, entry))
+    }
+
+    /// Raises registers of `channel`, and adds the changes to `changes`. Returns the revoked serials that rose.
+    pub fn merge_entries(&mut self, channel: StreamId, entries: &[Entry], changes: &mut Records) -> Vec<Revocation> {
+        let mut revocations = Vec::new();
+        for &(subscriber, register) in entries {
+            let old_index = self.channels.get(&channel).and_then(|state| state.get_index(&subscriber));
+            let old_register = old_index.map(|index| self.log[&index].register).unwrap_or_default();
+            if register <= old_register {
+                continue;
+            }
+            if let Some(index) = old_index {
+                self.log.remove(&index);
+                changes.remove_entry(index);
+            }
+            let entry = LogEntry { channel, subscriber, register };
+            self.channels.entry(channel).or_default().set_index(&entry, self.log_length);
+            self.log.insert(self.log_length, entry);
+            changes.entries.insert(self.log_length, entry);
+            self.log_length += 1;
+            if register.revoked_serial > old_register.revoked_serial {
+                revocations.push((subscriber, register.revoked_serial));
+            }
+        }
+        revocations
+    }
+
+    /// Raises the incarnations of channels, and adds the changes to `changes`.
+    pub fn merge_incarnations(&mut self, mut incarnations: BTreeMap<StreamId, Incarnation>, changes: &mut Records) {
+        incarnations.retain(|channel, incarnation| Some(*incarnation) > self.get_incarnation(channel));
+        if incarnations.is_empty() {
+            return;
+        }
+        for (channel, incarnation) in &incarnations {
+            self.channels.entry(*channel).or_default().incarnation = Some(*incarnation);
+        }
+        self.incarnation_digest = hash_parts("blindrelay incarnations", &[&encode(&self.get_incarnations())]);
+        changes.incarnations.extend(incarnations);
+    }
+}

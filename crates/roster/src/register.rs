@@ -1,0 +1,65 @@
+//! What the roster records about one subscriber of one channel.
+
+use blindrelay_proto::{Serial, StreamId, SubscriberId};
+use serde::{Deserialize, Serialize};
+
+/// A reserved channel whose registers describe gaps in the roster's own records.
+///
+/// The register of [`GAP_SUBSCRIBER`] rises whenever tickets may exist that the roster does not know. The register of
+/// [`get_completeness_marker`] reaches that value when an administrator has recorded all ticket holders of a channel.
+pub const METADATA_CHANNEL: StreamId = StreamId([0; 16]);
+/// The key of the gap serial in [`METADATA_CHANNEL`]. No removal writes a lower serial than the gap serial.
+pub const GAP_SUBSCRIBER: SubscriberId = SubscriberId([0; 16]);
+
+/// Returns the key in [`METADATA_CHANNEL`] that an administrator removes to mark the records of `channel` as complete.
+pub fn get_completeness_marker(channel: StreamId) -> SubscriberId {
+    SubscriberId(channel.0)
+}
+
+/// Whether a subscriber may hold a valid ticket. At the same revoked serial, a later variant replaces an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[non_exhaustive]
+pub enum SubscriberState {
+    /// The roster has no record of the subscriber.
+    #[default]
+    Absent,
+    /// A database of format version 1 holds a removal. That format does not record whether a readmission followed.
+    Unknown,
+    /// All tickets are void, and only a readmission issues another.
+    Removed,
+    /// A ticket was issued after the latest removal.
+    Active,
+}
+
+/// A max-register, ordered by `revoked_serial` and then by `state`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Register {
+    /// Tickets with this serial or a lower one are void.
+    pub revoked_serial: Serial,
+    /// What followed the revocation of that serial.
+    pub state: SubscriberState,
+}
+
+impl Register {
+    /// Returns the register of a subscriber whose tickets up to `revoked_serial` were removed.
+    pub fn removed(revoked_serial: Serial) -> Self {
+        Self { revoked_serial, state: SubscriberState::Removed }
+    }
+
+    /// Returns the lowest serial that is not revoked. No ticket exceeds `u32::MAX`, so saturation leaves none valid.
+    pub fn get_next_serial(self) -> Serial {
+        Serial(self.revoked_serial.0.saturating_add(1))
+    }
+}
+
+impl SubscriberState {
+    /// Returns whether only a readmission issues a ticket in this state.
+    pub fn requires_readmission(self) -> bool {
+        matches!(self, Self::Unknown | Self::Removed)
+    }
+
+    /// Returns whether the roster knows of a ticket that may be valid.
+    pub fn may_hold_ticket(self) -> bool {
+        matches!(self, Self::Unknown | Self::Active)
+    }
+}

@@ -1,0 +1,111 @@
+//! Standby publishers, and what nodes report about the active one.
+
+use std::time::Duration;
+
+use blindrelay_net::{Direction, Impairment};
+use blindrelay_roster::{AdminEvent, Takeover, WatcherEvent};
+
+use crate::cluster::{Cluster, get_address, get_lossy_link};
+use crate::fixture::CHANNEL;
+
+fn add_standby(cluster: &mut Cluster) -> usize {
+    let index = cluster.add_publisher();
+    cluster.publishers[index].node_mut().takeover = Takeover::AfterSilence;
+    index
+}
+
+fn set_outbound(cluster: &mut Cluster, index: usize, impairment: Impairment) {
+    cluster.publishers[index].set_default(Direction::Outbound, impairment);
+}
+
+fn has_view(cluster: &Cluster, index: usize) -> bool {
+    cluster.publishers[index].node().view_time.is_some()
+}
+
+#[test]
+fn standby_takes_an_unused_channel_at_once() {
+    let mut cluster = Cluster::start(3);
+    let standby = add_standby(&mut cluster);
+    assert!(cluster.wait_until(|cluster| has_view(cluster, standby)) < Duration::from_millis(100));
+}
+
+#[test]
+fn standby_takes_over_1_s_after_a_majority_last_heard_the_publisher() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_publisher();
+    let standby = add_standby(&mut cluster);
+    cluster.publishers[0].set_peer(get_address(0), Direction::Outbound, Impairment::Blocked);
+    cluster.run_for(3_000);
+    assert!(!has_view(&cluster, standby), "only a minority has lost the publisher");
+    cluster.publishers[0].set_peer(get_address(1), Direction::Outbound, Impairment::Blocked);
+    let delay = cluster.wait_until(|cluster| has_view(cluster, standby));
+    assert!((900..1_150).contains(&delay.as_millis()), "took {delay:?}");
+    cluster.wait_until(|cluster| cluster.publishers[0].node().last_event == Some(WatcherEvent::Superseded));
+}
+
+#[test]
+fn standby_waits_through_loss_and_restarts_of_the_roster() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(3, get_lossy_link(), seed);
+        cluster.start_all_nodes();
+        cluster.start_publisher();
+        let standby = add_standby(&mut cluster);
+        for slot in 0..3 {
+            cluster.run_for(5_000);
+            cluster.start_node(slot);
+        }
+        cluster.run_for(5_000);
+        cluster.start_all_nodes();
+        cluster.run_for(5_000);
+        assert_eq!(cluster.publishers[standby].node().incarnation, None, "seed {seed}");
+    }
+}
+
+/// Each superseded publisher becomes a standby, as its owner would make it.
+#[test]
+fn publishers_settle_on_one_after_each_partition() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(3, get_lossy_link(), seed);
+        cluster.start_all_nodes();
+        let mut running: Vec<_> = (0..3).map(|_| add_standby(&mut cluster)).collect();
+        let mut run_with_restarts = |cluster: &mut Cluster, duration_ms: u64| {
+            for _ in 0..duration_ms / 10 {
+                cluster.run_for(10);
+                for index in &mut running {
+                    if cluster.publishers[*index].node().last_event.is_some() {
+                        *index = add_standby(cluster);
+                    }
+                }
+            }
+            running.iter().copied().filter(|index| has_view(cluster, *index)).collect::<Vec<_>>()
+        };
+        for _ in 0..3 {
+            let active = run_with_restarts(&mut cluster, 3_000);
+            assert_eq!(active.len(), 1, "seed {seed}");
+            assert_eq!(run_with_restarts(&mut cluster, 5_000), active, "seed {seed}");
+            set_outbound(&mut cluster, active[0], Impairment::Blocked);
+            run_with_restarts(&mut cluster, 2_000);
+            set_outbound(&mut cluster, active[0], get_lossy_link());
+        }
+    }
+}
+
+#[test]
+fn status_tells_a_publisher_without_input_from_one_without_a_view() {
+    let mut cluster = Cluster::start(3);
+    let get_status = |cluster: &mut Cluster| {
+        cluster.run_for(3_000);
+        let request = cluster.admin.node_mut().start_status(cluster.now, Some(CHANNEL));
+        let AdminEvent::Status { nodes, .. } = cluster.wait_for_result(request) else { panic!("expected a status") };
+        let status = nodes[0].status.unwrap().publisher?;
+        Some([status.silence, status.view_age?, status.input_idle?].map(|age| age > Duration::from_secs(2)))
+    };
+    assert_eq!(get_status(&mut cluster), None);
+    cluster.start_publisher();
+    cluster.publishers[0].node_mut().watcher.report_input(cluster.now.instant);
+    assert_eq!(get_status(&mut cluster), Some([false, false, true]));
+    (1..3).for_each(|slot| cluster.cut_power(slot));
+    assert_eq!(get_status(&mut cluster), Some([false, true, true]));
+    set_outbound(&mut cluster, 0, Impairment::Blocked);
+    assert_eq!(get_status(&mut cluster), Some([true, true, true]));
+}
