@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use blindrelay_transport::Backoff;
-
 /// Just below the interval of two audio frames.
 pub const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(39);
 /// Each percent of the relay's utilization above the threshold adds this much.
@@ -12,10 +10,9 @@ const UTILIZATION_THRESHOLD_PERCENT: u8 = 60;
 /// Each adjustment shortens the interval by at most this much, so that the queue drains before the load returns.
 const MAX_DECREMENT: Duration = Duration::from_micros(500);
 
-/// Returns the successor of `interval`, which is lengthened by the `backoff` of the link, or by the
-/// `utilization_percent` of its relay.
-pub fn adjust_bundle_interval(interval: Duration, backoff: Backoff, utilization_percent: u8) -> Duration {
+/// Returns the successor of `interval`, which is lengthened by the `utilization_percent` of its relay.
+pub fn adjust_bundle_interval(interval: Duration, utilization_percent: u8) -> Duration {
     let excess_percent = utilization_percent.min(100).saturating_sub(UTILIZATION_THRESHOLD_PERCENT);
-    let added_delay = (backoff.get_delay() / 2).max(DELAY_PER_PERCENT * excess_percent.into());
+    let added_delay = DELAY_PER_PERCENT * u32::from(excess_percent);
     (interval - MAX_DECREMENT).max(MIN_BUNDLE_INTERVAL + added_delay)
 }

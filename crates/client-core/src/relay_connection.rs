@@ -8,8 +8,8 @@ use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, Reachable, StreamId, Trust, TrustError};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal, get_home_steering};
-use blindrelay_session::{Candidate, FailoverReason, RelaySelector, SelectorEvent, SelectorPolicy};
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile};
+use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, SelectorEvent, SelectorPolicy};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 
 /// A client reports a fault once no relay has served it for this long, which no failover takes.
@@ -46,7 +46,7 @@ pub struct Membership {
     pub stream: StreamId,
     pub admission: Admission,
     pub identity: Identity,
-    pub profile: MediaProfile,
+    pub profile: LinkRole,
 }
 
 pub enum ConnectionEvent {
@@ -177,7 +177,7 @@ impl RelayConnection {
             match self.selector.poll_event() {
                 Some(SelectorEvent::Activated(link)) => {
                     let Membership { stream, admission, identity, profile } = &self.membership;
-                    self.endpoint.set_media_profile(link, *profile);
+                    self.endpoint.set_link_config(link, profile.get_config());
                     self.endpoint.send_hello(link, *stream, &self.trust, admission.clone(), identity);
                     let header = self.selector.take_header(link);
                     self.pending_event = header.map(|header| ConnectionEvent::Message(link, Message::Announce(header)));
@@ -245,7 +245,7 @@ impl RelayConnection {
                     self.welcomed_links.push(link);
                 }
                 // Relays accept only small messages from viewers.
-                if self.membership.profile != MediaProfile::Viewer {
+                if self.membership.profile != LinkRole::Viewer {
                     self.endpoint.send_missing_manifests(link, &self.trust, manifest);
                 }
                 Some(ConnectionEvent::Message(link, message))

@@ -78,10 +78,10 @@ fn empty_and_oversized_datagrams_are_dropped_and_counted() {
         let mut receiver = bind_loopback();
         receiver.set_receive_offload(has_receive_offload);
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
-        for length in [0, 1201, 9000, 1200] {
+        for length in [0, 1453, 9000, 1452] {
             sender.send_to(&vec![1; length], receiver.local_address()).unwrap();
         }
-        assert_eq!(receive_datagrams(&mut receiver, 1).1, [vec![1; 1200]]);
+        assert_eq!(receive_datagrams(&mut receiver, 1).1, [vec![1; 1452]]);
         assert_eq!(receiver.get_counters().get("socket_bad_length"), 3);
     }
 }

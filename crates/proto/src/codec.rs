@@ -12,6 +12,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_vec(value).expect("protocol types have known lengths and infallible serializers")
 }
 
+/// Encodes `value` into the start of `buffer`, and returns that part, or `None` if `buffer` is too short.
+pub fn encode_into<'a, T: Serialize + ?Sized>(value: &T, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+    postcard::to_slice(value, buffer).ok().map(|encoding| &*encoding)
+}
+
 /// Decodes a value that occupies all of `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match decode_prefix(bytes)? {

@@ -4,10 +4,12 @@ use std::net::SocketAddr;
 
 use crate::time::{Instant, Now};
 
-/// The largest UDP payload that any node sends or accepts.
-pub const MAX_DATAGRAM_LENGTH: usize = 1200;
-/// The most datagrams in one [`Transmit`]. Linux limits a segmented send to 64 segments and 65,507 bytes.
-pub const MAX_SEGMENT_COUNT: usize = 54;
+/// The largest UDP payload that any node sends or accepts. It fits an MTU of 1,500 with IPv6.
+pub const MAX_DATAGRAM_LENGTH: usize = 1452;
+/// The most datagrams in one [`Transmit`], which is the limit of a segmented send on Linux.
+pub const MAX_SEGMENT_COUNT: usize = 64;
+/// The most bytes in one [`Transmit`], which is the limit of a UDP payload.
+const MAX_TRANSMIT_LENGTH: usize = 65_507;
 /// An outbox reports that it is full at this size, so that its buffer stays in the CPU cache.
 const FULL_LENGTH: usize = 128 * 1024;
 
@@ -82,7 +84,8 @@ impl Outbox {
                 if entry.destination == destination
                     && length <= entry.segment_length
                     && entry.length.is_multiple_of(entry.segment_length)
-                    && entry.length < entry.segment_length * MAX_SEGMENT_COUNT =>
+                    && entry.length < entry.segment_length * MAX_SEGMENT_COUNT
+                    && entry.length + length <= MAX_TRANSMIT_LENGTH =>
             {
                 entry.length += length;
             }

@@ -12,6 +12,8 @@ pub struct Instant(u64);
 impl Instant {
     /// The clock's origin. As a deadline it means "at once".
     pub const ZERO: Self = Self(0);
+    /// As a deadline it means "never".
+    pub const MAX: Self = Self(u64::MAX);
 
     /// Returns the instant that lies `micros` after the origin.
     pub const fn from_micros(micros: u64) -> Self {

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Bundle, Instant, StreamId};
-use blindrelay_session::Fanout;
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Message, Presence, Start};
-use blindrelay_transport::{LinkId, MediaProfile};
+use blindrelay_session::{Fanout, LinkRole};
+use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
 use crate::admission::PeerRole;
@@ -66,7 +66,7 @@ impl Line {
 
     pub fn add_peer(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole) {
         context.endpoint.set_authorized(link);
-        context.endpoint.set_media_profile(link, MediaProfile::Call);
+        context.endpoint.set_link_config(link, LinkRole::Call.get_config());
         if role == PeerRole::Reporter {
             self.reporters.drain(..(self.reporters.len() + 1).saturating_sub(MAX_REPORTER_LINK_COUNT));
             self.reporters.push(link);
@@ -159,7 +159,7 @@ impl Line {
     pub fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         find_earliest(self.directions.iter_mut().map(|direction| {
             direction.fanout.advance(context.now.instant, context.endpoint);
-            direction.fanout.discard_sent();
+            direction.fanout.discard_sent(context.now.instant);
             direction.fanout.poll_timeout()
         }))
     }

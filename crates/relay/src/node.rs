@@ -10,9 +10,9 @@ use blindrelay_proto::{
     Entropy, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
     VerifyingKey, codec,
 };
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal, RelayStatus};
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile, RateLimit, Tap};
+use blindrelay_session::{LinkRole, MessageEndpoint};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLimit, Tap};
 use bytes::Bytes;
 
 use crate::admission::{Grant, PeerRole};
@@ -104,6 +104,7 @@ impl RelayNode {
             identity: Some(config.identity.clone()),
             max_link_count: config.max_viewer_count.saturating_add(MAX_NON_VIEWER_LINK_COUNT),
             steering: config.worker_index,
+            max_egress_rate: None,
         };
         Self {
             manifest_schedule: ManifestSchedule::default(),
@@ -197,9 +198,9 @@ impl RelayNode {
             stream_count: self.streams.len(),
             child_count: count_peers(PeerRole::Child),
             publisher_count: count_peers(PeerRole::Publisher),
-            viewer_bytes: self.endpoint.get_sent_length(MediaProfile::Viewer),
-            backbone_bytes: self.endpoint.get_sent_length(MediaProfile::Backbone),
-            call_bytes: self.endpoint.get_sent_length(MediaProfile::Call),
+            viewer_bytes: self.endpoint.get_sent_length(LinkRole::Viewer.get_config().traffic_class),
+            backbone_bytes: self.endpoint.get_sent_length(LinkRole::Backbone.get_config().traffic_class),
+            call_bytes: self.endpoint.get_sent_length(LinkRole::Call.get_config().traffic_class),
             counters: self.endpoint.counters().clone(),
         }
     }
@@ -499,6 +500,7 @@ impl Node for RelayNode {
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
         self.manifest_schedule.send_due_manifests(now.instant, &self.config.trust, &mut self.endpoint);
         self.manifest_responder.flush_responses(outbox);
+        self.endpoint.record_utilization(now.instant, f64::from(self.load_meter.get_utilization_percent()) / 100.0);
         self.endpoint.advance(now, outbox);
         self.process_events(now);
         self.load_meter.record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));

@@ -10,13 +10,15 @@
 mod fanout;
 pub mod join;
 mod link_monitor;
+mod link_role;
 pub mod message;
 mod relay_selector;
 mod stream_cache;
 mod stream_monitor;
 
-pub use fanout::Fanout;
+pub use fanout::{Fanout, RenditionRequest};
 pub use link_monitor::FailoverReason;
+pub use link_role::LinkRole;
 pub use message::MessageEndpoint;
 pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy};
 pub use stream_monitor::{Delivery, StreamMonitor};

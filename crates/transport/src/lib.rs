@@ -4,32 +4,30 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod arrivals;
-mod backoff;
 mod cipher;
+mod config;
 mod congestion;
 mod endpoint;
 mod flow;
 mod handshake;
 mod link;
 mod packet;
-mod path;
 mod rate_limit;
-mod shared_loss;
 mod tap;
 
-pub use backoff::Backoff;
-pub use endpoint::{Endpoint, EndpointConfig, Event, LinkId};
-pub use flow::{Batch, Flow, MediaProfile};
+pub use config::{EndpointConfig, LinkConfig, TRAFFIC_CLASS_COUNT};
+pub use congestion::{MediaDemand, SendPolicy};
+pub use endpoint::{Endpoint, Event, LinkId};
+pub use flow::{Batch, BatchShape, Flow};
 pub use handshake::MAX_ANSWER_LENGTH;
-pub use link::LinkStatus;
+pub use link::{LinkStatus, MediaStatus, PacketCounts};
 pub use rate_limit::RateLimit;
 pub use tap::Tap;
 
 /// The longest message that [`Endpoint::send_message`] accepts.
 pub const MAX_MESSAGE_LENGTH: usize = 4 * 1024 * 1024;
 /// The longest payload that [`Endpoint::send_datagram`] accepts.
-pub const MAX_DATAGRAM_PAYLOAD_LENGTH: usize = 1100;
+pub const MAX_DATAGRAM_PAYLOAD_LENGTH: usize = 900;
 
 /// Why input was discarded or a link was closed. Each is counted under its name in `snake_case`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
@@ -50,5 +48,6 @@ enum DropReason {
     MessageTooLong,
     SendQueueFull,
     MediaBlockSkipped,
+    RetryBudgetExhausted,
     LinkTimeout,
 }

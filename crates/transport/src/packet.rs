@@ -3,8 +3,9 @@
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{DecodeError, Instant, codec};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{Backoff, Flow};
+use crate::Flow;
 
 pub const PROTOCOL_VERSION: u8 = 2;
 pub const TAG_LENGTH: usize = 16;
@@ -17,7 +18,11 @@ pub const PREAMBLE_LENGTH: usize = 3;
 /// Everything in a data packet but its feedback and body.
 pub const DATA_OVERHEAD: usize = DATA_HEADER_LENGTH + PREAMBLE_LENGTH + TAG_LENGTH;
 pub const SYMBOL_HEADER_LENGTH: usize = 4;
-pub const MAX_SYMBOL_LENGTH: usize = MAX_DATAGRAM_LENGTH - DATA_OVERHEAD - SYMBOL_HEADER_LENGTH;
+/// Everything in a packet but its symbol.
+pub const SYMBOL_OVERHEAD: usize = DATA_OVERHEAD + SYMBOL_HEADER_LENGTH;
+/// The longest datagram until the path has carried a longer one. It fits an MTU of 1,000 with IPv6.
+pub const BASE_DATAGRAM_LENGTH: usize = 952;
+pub const MAX_REQUEST_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
@@ -52,76 +57,116 @@ pub fn decode_prefix(datagram: &[u8]) -> Option<(PacketType, ConnectionId)> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
 pub enum BodyType {
-    ControlSymbol = 0,
-    BulkSymbol = 1,
-    MediaSymbol = 2,
+    MediaSymbol = 0,
+    ControlSymbol = 1,
+    BulkSymbol = 2,
+    BackgroundSymbol = 3,
     /// Ignored bytes, possibly none.
-    Padding = 3,
-    Datagram = 4,
-    PathChallenge = 5,
-    PathResponse = 6,
-    Close = 7,
+    Padding = 4,
+    Datagram = 5,
+    Signal = 6,
 }
 
 impl From<Flow> for BodyType {
     fn from(flow: Flow) -> Self {
-        [Self::ControlSymbol, Self::BulkSymbol, Self::MediaSymbol][flow as usize]
+        [Self::MediaSymbol, Self::ControlSymbol, Self::BulkSymbol, Self::BackgroundSymbol][flow as usize]
+    }
+}
+
+/// A message about the link itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    /// Asks for feedback at once, in `copy_count` packets.
+    Ping {
+        copy_count: u8,
+    },
+    PathChallenge([u8; 8]),
+    PathResponse([u8; 8]),
+    Close,
+}
+
+/// Where a packet is in its burst. The halves have equal counts, and all other packets are in neither.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub enum BurstHalf {
+    Neither = 0,
+    First = 1,
+    Second = 2,
+}
+
+impl BurstHalf {
+    /// Returns the half of the packet at `index` in a burst of `count` packets.
+    pub fn from_index(index: usize, count: usize) -> Self {
+        if index < count / 2 {
+            Self::First
+        } else if index >= count.div_ceil(2) && index < count {
+            Self::Second
+        } else {
+            Self::Neither
+        }
+    }
+
+    /// Returns what the packet's arrival adds to [`ArrivalTotals::tail_loss_count`].
+    pub fn get_sign(self) -> i16 {
+        [0, 1, -1][self as usize]
     }
 }
 
 /// The start of every data packet's plaintext.
 #[derive(Clone, Copy, Debug)]
 pub struct Preamble {
-    /// The sender's clock in milliseconds, modulo 65,536.
+    /// The sender's clock in milliseconds, modulo 65,536. The packets of one burst have the same.
     pub timestamp: u16,
     pub body_type: BodyType,
     pub has_feedback: bool,
-    /// The sender asks for feedback soon.
-    pub requests_feedback: bool,
+    /// The sender's controller needs reports at the short interval.
+    pub requests_report: bool,
     /// The sender has no more symbols of this block to send until it is asked.
-    pub ends_burst: bool,
-    pub backoff: Backoff,
+    pub ends_block: bool,
+    pub half: BurstHalf,
 }
 
 impl Preamble {
-    pub fn new(now: Instant, body_type: BodyType) -> Self {
+    pub fn new(timestamp: u16, body_type: BodyType) -> Self {
         Self {
-            timestamp: to_timestamp(now),
+            timestamp,
             body_type,
             has_feedback: false,
-            requests_feedback: false,
-            ends_burst: false,
-            backoff: Backoff::None,
+            requests_report: false,
+            ends_block: false,
+            half: BurstHalf::Neither,
         }
     }
 
     pub fn encode(self) -> [u8; PREAMBLE_LENGTH] {
         let [high, low] = self.timestamp.to_be_bytes();
         let flags =
-            u8::from(self.has_feedback) << 7 | u8::from(self.requests_feedback) << 6 | u8::from(self.ends_burst) << 5;
-        [high, low, flags | (self.backoff as u8) << 3 | self.body_type as u8]
+            u8::from(self.has_feedback) << 7 | u8::from(self.requests_report) << 6 | u8::from(self.ends_block) << 5;
+        [high, low, flags | (self.half as u8) << 3 | self.body_type as u8]
     }
 
-    /// Splits `plaintext` into the preamble, the feedback and the body.
-    pub fn decode(plaintext: &[u8]) -> Result<(Self, Option<Feedback>, &[u8]), DecodeError> {
+    /// Splits `plaintext` into the preamble and the rest.
+    pub fn decode(plaintext: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         let (&[high, low, flags], remainder) = plaintext.split_first_chunk().ok_or(DecodeError)?;
         let preamble = Self {
             timestamp: u16::from_be_bytes([high, low]),
             body_type: BodyType::from_repr(flags & 0x07).ok_or(DecodeError)?,
             has_feedback: flags & 0x80 != 0,
-            requests_feedback: flags & 0x40 != 0,
-            ends_burst: flags & 0x20 != 0,
-            backoff: Backoff::from_repr(flags >> 3 & 0x03).ok_or(DecodeError)?,
+            requests_report: flags & 0x40 != 0,
+            ends_block: flags & 0x20 != 0,
+            half: BurstHalf::from_repr(flags >> 3 & 0x03).ok_or(DecodeError)?,
         };
-        if !preamble.has_feedback {
-            return Ok((preamble, None, remainder));
-        }
-        codec::decode_prefix(remainder).map(|(feedback, body)| (preamble, Some(feedback), body))
+        Ok((preamble, remainder))
     }
 }
 
 pub fn to_timestamp(now: Instant) -> u16 {
     (now.as_micros() / 1000) as u16
+}
+
+/// Returns the milliseconds by which `later` follows `earlier`, which are less than 32 s apart.
+pub fn subtract_timestamps(later: u16, earlier: u16) -> i32 {
+    (later.wrapping_sub(earlier) as i16).into()
 }
 
 /// Precedes a symbol.
@@ -161,46 +206,89 @@ impl SymbolHeader {
 pub struct Feedback {
     pub arrivals: ArrivalReport,
     /// For each flow, the first block that the reporter has neither delivered nor skipped.
-    pub next_blocks: [u16; 3],
+    pub next_blocks: [u16; Flow::ALL.len()],
     /// The oldest block of the reporter's own media flow that it can still repair.
     pub oldest_media_block: u16,
-    pub requests: Vec<RepairRequest>,
+    pub requests: SmallVec<[RepairRequest; 4]>,
 }
 
-/// The input of the sender's path estimates.
+impl Feedback {
+    /// The longest encoding with `MAX_REQUEST_COUNT` requests.
+    pub const MAX_LENGTH: usize = 80 + 5 * MAX_REQUEST_COUNT;
+
+    /// Splits `bytes` into the feedback and the body.
+    pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        codec::decode_prefix::<Self>(bytes)
+            .ok()
+            .filter(|(feedback, _)| feedback.requests.len() <= MAX_REQUEST_COUNT)
+            .ok_or(DecodeError)
+    }
+}
+
+/// The input of the sender's controller.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArrivalReport {
-    /// The timestamp of the packet with the highest counter, plus the milliseconds since it arrived.
-    pub echoed_timestamp: u16,
-    /// The highest counter received, plus 1; 0 before the first packet.
-    pub expected_count: u32,
-    pub received_count: u32,
-    /// The bytes received, modulo 2^32.
-    pub received_length: u32,
-    /// The least and the greatest one-way delay since the last report, above the path's minimum.
-    pub queue_delays_ms: Option<(u16, u16)>,
-    /// The packet train with the highest rate since the last report.
-    pub train: Train,
+    pub totals: ArrivalTotals,
+    /// The one-way delays since the last report, if a packet has arrived.
+    pub delay_range: Option<DelayRange>,
+    /// The longest train since the last report, complete or not.
+    pub longest_train: Train,
+    /// The packets of padding that had the greatest length, modulo 256.
+    pub size_probe_count: u8,
 }
 
-/// Packets that were sent back to back, as they arrived.
+/// Cumulative counts, so that a lost report loses no information. Lengths and durations wrap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrivalTotals {
+    /// The highest counter, plus 1; 0 before the first packet.
+    pub expected_count: u32,
+    pub received_count: u32,
+    /// The lost packets that were beyond the 16th of their run.
+    pub outage_count: u32,
+    pub received_length: u32,
+    /// Over completed bursts, the arrivals from first halves minus those from second halves.
+    pub tail_loss_count: i16,
+    /// The bytes after each burst's first arrival up to its last, lost packets included, and the time between the two.
+    pub train_length: u32,
+    pub train_duration_us: u32,
+    /// The timestamp of the packet with the highest counter, and its arrival on the reporter's clock.
+    pub send_timestamp: u16,
+    pub arrival_timestamp: u16,
+}
+
+impl ArrivalTotals {
+    /// Returns the timestamp of a packet that would have arrived just as the report left at `report_timestamp`.
+    pub fn get_echo(&self, report_timestamp: u16) -> u16 {
+        self.send_timestamp.wrapping_add(report_timestamp.wrapping_sub(self.arrival_timestamp))
+    }
+}
+
+/// The packets of one burst from the first arrival to the latest, lost ones included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Train {
-    /// The bytes after the first packet that arrived, up to the last, lost packets included.
     pub length: u32,
-    /// The time between those two arrivals.
-    pub spread_ms: u16,
+    pub duration_ms: u16,
 }
 
 impl Train {
-    pub fn select_faster(self, other: Self) -> Self {
-        if other.get_rate_bound() > self.get_rate_bound() { other } else { self }
+    /// Returns a lower bound of the bottleneck's bytes per second. The first packet took none of `duration_ms`.
+    pub fn get_rate_bound(self) -> f64 {
+        (f64::from(self.length) - MAX_DATAGRAM_LENGTH as f64).max(0.0) * 1000.0 / (f64::from(self.duration_ms) + 1.0)
     }
 
-    /// Returns a lower bound of the bottleneck's rate in bytes per second, allowing for 10 ms of jitter.
-    pub fn get_rate_bound(self) -> f64 {
-        f64::from(self.length) * 1000.0 / (f64::from(self.spread_ms) + 10.0)
+    pub fn keep_longer(&mut self, other: Self) {
+        if other.length > self.length {
+            *self = other;
+        }
     }
+}
+
+/// Arrival timestamps minus send timestamps. They include the offset between the two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelayRange {
+    pub least: u16,
+    /// The greatest minus the least.
+    pub spread_ms: u16,
 }
 
 /// Asks for more symbols of one block.
@@ -210,6 +298,4 @@ pub struct RepairRequest {
     pub block: u16,
     /// How many symbols are missing; 0 if none has arrived.
     pub missing_count: u8,
-    /// Copies of one request have the same round, and the sender answers a round once.
-    pub round: u8,
 }

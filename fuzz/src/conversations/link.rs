@@ -5,9 +5,9 @@ use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{Bundle, Entropy, Node, Now, Track};
-use blindrelay_session::Fanout;
+use blindrelay_session::{LinkRole, Fanout};
 use blindrelay_session::message::Start;
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, MediaProfile};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 
 use super::advance_until_idle;
@@ -48,7 +48,7 @@ impl Peer {
                     Event::Connected { link } | Event::Accepted { link } if self.link.is_none() => {
                         self.link = Some(link);
                         endpoint.set_authorized(link);
-                        endpoint.set_media_profile(link, MediaProfile::Viewer);
+                        endpoint.set_link_config(link, LinkRole::Viewer.get_config());
                         endpoint.send_datagram(link, b"datagram");
                         for (flow, length) in MESSAGES {
                             endpoint.send_message(link, flow, create_payload(length));

@@ -20,9 +20,9 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Route, Signer, StreamId, Track, Trust, UnixTime,
 };
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Presence};
-use blindrelay_transport::{LinkId, MediaProfile, Tap};
+use blindrelay_session::{LinkRole, MessageEndpoint};
+use blindrelay_transport::{LinkId, Tap};
 use zeroize::Zeroizing;
 
 use self::caller::Caller;
@@ -82,7 +82,7 @@ impl CallNode {
         let trust = Trust::new(organization);
         let validity = trust.verify(&pass, now.wall).map(drop);
         let membership =
-            Membership { stream, admission: Admission::Pass(pass.clone()), identity, profile: MediaProfile::Call };
+            Membership { stream, admission: Admission::Pass(pass.clone()), identity, profile: LinkRole::Call };
         let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
         connection.select_ranked_relays(&bootstrap.list_contacts());
         let mut node = Self::new(Role::Caller(Box::new(Caller::new(now.instant, pass))), connection, session, now);
@@ -108,7 +108,7 @@ impl CallNode {
         let session = CallSession::new_listener(now, signer.identity.clone(), answer_mode, entropy.fork());
         let stream = StreamId::for_line(&signer.identity.public().signing);
         let admission = Admission::Credential(signer.credential);
-        let membership = Membership { stream, admission, identity: signer.identity, profile: MediaProfile::Call };
+        let membership = Membership { stream, admission, identity: signer.identity, profile: LinkRole::Call };
         let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
         connection.select_ranked_relays(&[]);
         Self::new(Role::Listener(Listener::default()), connection, session, now)

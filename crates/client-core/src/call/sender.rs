@@ -108,7 +108,7 @@ impl MediaSender {
     /// Returns the bits per second to report for the link with `status`, if the estimate has changed enough.
     pub fn update_bitrate(&mut self, now: Instant, status: &LinkStatus) -> Option<u64> {
         self.outgoing.bundle_interval =
-            adjust_bundle_interval(self.outgoing.bundle_interval, status.backoff, self.relay_utilization_percent);
+            adjust_bundle_interval(self.outgoing.bundle_interval, self.relay_utilization_percent);
         let path_rate = status.get_media_rate().min(self.peer_rate.unwrap_or(f64::INFINITY));
         let is_congested = status.is_congested || self.is_peer_congested;
         let rate = self.congestion_limit.limit_rate(now, path_rate, is_congested);

@@ -19,9 +19,9 @@ use blindrelay_proto::{
     TrustError,
 };
 use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, Takeover, WatcherEvent};
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message};
-use blindrelay_transport::{LinkId, MediaProfile, Tap};
+use blindrelay_session::{LinkRole, MessageEndpoint};
+use blindrelay_transport::{LinkId, Tap};
 
 use self::broadcast::{Broadcast, JoinReceivers};
 pub use self::event::{InputStats, PublisherEnd, PublisherEvent, PublisherState, PublisherStatus, UplinkStatus};
@@ -75,7 +75,7 @@ impl PublisherNode {
         let identity = Identity::generate(&mut entropy);
         let admission = Admission::Credential(signer.credential.clone());
         let membership =
-            Membership { stream, admission, identity: signer.identity.clone(), profile: MediaProfile::Backbone };
+            Membership { stream, admission, identity: signer.identity.clone(), profile: LinkRole::Backbone };
         let mut publisher = Self {
             watcher: RosterWatcher::new(
                 trust.clone(),
@@ -186,7 +186,7 @@ impl PublisherNode {
         PublisherStatus {
             state: self.state,
             input: self.input,
-            sent_byte_count: endpoint.get_sent_length(MediaProfile::Backbone),
+            sent_byte_count: endpoint.get_sent_length(LinkRole::Backbone.get_config().traffic_class),
             uplink,
             audience: self.get_stats(),
             admission_delay: sender.map_or(Duration::ZERO, |sender| sender.get_admission_delay(now)),

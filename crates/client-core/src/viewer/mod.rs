@@ -18,11 +18,10 @@ use blindrelay_proto::{
     Bootstrap, Bundle, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader,
     Trust, TrustError, ViewerAccess,
 };
-use blindrelay_session::FailoverReason;
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, Message, Start};
-use blindrelay_transport::{LinkId, MediaProfile, Tap};
+use blindrelay_session::{FailoverReason, LinkRole, MessageEndpoint};
+use blindrelay_transport::{LinkId, Tap};
 use bytes::Bytes;
 
 use self::relay_candidates::select_candidates;
@@ -160,7 +159,7 @@ impl ViewerNode {
             stream,
             admission: Admission::Ticket(ticket.clone()),
             identity: identity.clone(),
-            profile: MediaProfile::Viewer,
+            profile: LinkRole::Viewer,
         };
         let mut viewer = Self {
             connection: RelayConnection::new(membership, trust.clone(), VIEWER_POLICY, entropy.fork()),

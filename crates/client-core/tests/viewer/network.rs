@@ -13,10 +13,10 @@ use blindrelay_proto::{
     Bundle, Contact, Delegated, Entropy, Identity, Manifest, Node, Now, Outbox, Role, Route, Serial, Signed, Signer,
     StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, VerifyingKey, ViewerAccess,
 };
-use blindrelay_session::Fanout;
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Message, Start};
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId, MediaProfile};
+use blindrelay_session::{Fanout, LinkRole};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 use bytes::Bytes;
 
 pub const CHANNEL: StreamId = StreamId([7; 16]);
@@ -241,7 +241,7 @@ impl Network {
                     relay.viewer_link = Some(link);
                     relay.endpoint.set_authorized(link);
                     // This profile sends bundles without batching.
-                    relay.endpoint.set_media_profile(link, MediaProfile::Backbone);
+                    relay.endpoint.set_link_config(link, LinkRole::Backbone.get_config());
                     relay.endpoint.send(link, &Message::Announce(self.header.clone()));
                 }
                 Message::Subscribe { start, .. } if !relay.fanout.is_subscribed(link) => {

@@ -1,9 +1,9 @@
 //! A broadcast's viewers at one worker, and the slices of key updates that each is owed.
 
 use blindrelay_proto::key_update::KeyCursor;
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{FULL_LOAD, Message};
-use blindrelay_transport::{Endpoint, Flow, LinkId, MediaProfile};
+use blindrelay_session::{LinkRole, MessageEndpoint};
+use blindrelay_transport::{Endpoint, Flow, LinkId};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
@@ -27,7 +27,7 @@ impl Audience {
 
     pub fn add_viewer(&mut self, endpoint: &mut Endpoint, link: LinkId) {
         endpoint.set_authorized_for_small_messages(link);
-        endpoint.set_media_profile(link, MediaProfile::Viewer);
+        endpoint.set_link_config(link, LinkRole::Viewer.get_config());
         self.viewers.insert(link, None);
     }
 

@@ -259,9 +259,17 @@ impl Broadcast {
         let is_new =
             |content: &&mut Content| content.incarnation() == incarnation && !content.fanout.is_subscribed(link);
         let Some(content) = self.content.as_mut().filter(is_new) else { return };
-        content.fanout.subscribe(context.now.instant, link, start);
-        if matches!(start, Start::After(_)) && self.audience.contains(link) {
-            content.fanout.resume_viewer(context.now.instant, link, context.endpoint);
+        let now = context.now.instant;
+        if self.audience.contains(link) {
+            content.fanout.subscribe_viewer(
+                now,
+                link,
+                start,
+                blindrelay_session::RenditionRequest { current: 1, ..Default::default() },
+            );
+            content.fanout.serve_link(now, link, context.endpoint);
+        } else {
+            content.fanout.subscribe(now, link, start);
         }
         for update in next_generation.into_iter().flat_map(|generation| content.iterate_updates(generation)) {
             context.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));

@@ -1,178 +1,351 @@
-//! One subscription: its position, its send interval, and the choice between all tracks and no video.
+//! One subscription: its position in the cache, and the layers that it carries.
 
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::bundle::LayerSet;
+use blindrelay_proto::bundle::{LayerSet, MAX_LAYER_COUNT};
+use blindrelay_transport::{Endpoint, LinkId, MediaDemand, MediaStatus};
+use serde::{Deserialize, Serialize};
 
 use crate::message::Start;
-use crate::stream_cache::{Cache, CachedBundle};
-use blindrelay_transport::{Endpoint, LinkId, LinkStatus};
+use crate::stream_cache::{BatchKey, Cache, LayerRates, RETENTION};
 
-/// A peer that has been silent for this long has probably vanished, and gets no more until it speaks.
-const SILENCE_LIMIT: Duration = Duration::from_secs(2);
-/// Video is dropped when a link that is too slow for the stream is this far behind.
-const SLOW_LINK_LAG: Duration = Duration::from_millis(300);
-/// Video is dropped when any link is this far behind after its time to catch up.
-const MAX_LAG: Duration = Duration::from_millis(1500);
-const CATCH_UP_DURATION: Duration = Duration::from_secs(3);
-/// `MAX_LAG` does not apply to a link whose rate exceeds the stream's by this factor.
-const LAGGING_HEADROOM: f64 = 2.0;
-/// Video returns when the link's rate exceeds the stream's by this factor.
-const RESUME_HEADROOM: f64 = 1.08;
-/// Below this factor a link gets less redundancy.
-const CONSTRAINED_HEADROOM: f64 = 2.5;
-const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// A rate probe occupies the bottleneck for this long.
-const PROBE_DURATION_S: f64 = 0.05;
-const MIN_PROBE_LENGTH: f64 = 500.0;
-const MAX_PROBE_LENGTH: f64 = 24_000.0;
-/// A backlog that is sent in batches of this length forms trains that measure the rate without a probe.
-const MIN_TRAIN_BATCH_LENGTH: usize = 3600;
-/// A batch, or the queue ahead of it, occupies the bottleneck for at most this long.
+/// After this much silence, plus a round trip, a peer gets no media until a packet arrives from it.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A feed that cannot send checks its link again within these limits.
+const MIN_POLL_INTERVAL_S: f64 = 0.002;
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// A feed keeps one burst in its link's queue, plus this much of the pacing rate, which outlasts a late poll.
+const QUEUE_MARGIN_S: f64 = 0.02;
+/// A batch occupies the pacer for at most this long, because none of it is delivered before all has arrived.
 const MAX_BATCH_DURATION_S: f64 = 0.2;
-const MAX_BATCH_LENGTH: f64 = 90_000.0;
+const MAX_BATCH_LENGTH: f64 = 120_000.0;
+/// The cached bundles from a joiner's keyframe on must arrive within this time, or the feed skips them.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// It then goes on with the bundles of this period, without video.
+const LIVE_DURATION: Duration = Duration::from_millis(200);
+/// A link that is too narrow for the video still gets the keyframe if it takes no longer than this.
+const MAX_KEYFRAME_DURATION_S: f64 = 1.0;
+const TOP_LAYER: u8 = MAX_LAYER_COUNT as u8 - 1;
 
-/// Returns whether a feed sends nothing to the link with this `status` until its peer speaks again.
-pub fn exceeds_silence_limit(now: Instant, status: &LinkStatus) -> bool {
-    now - status.last_received > SILENCE_LIMIT + status.rtt
+/// Which rendition a viewer gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenditionRequest {
+    /// The rendition that a resuming viewer is playing, which continues without a keyframe, or 0.
+    pub current: u8,
+    /// The highest rendition that the viewer wants, or 0 for no video.
+    pub max: u8,
+}
+
+impl Default for RenditionRequest {
+    fn default() -> Self {
+        Self { current: 0, max: TOP_LAYER }
+    }
+}
+
+/// Returns whether a feed sends nothing to a link with this `last_received` and `rtt`.
+pub fn is_silent(now: Instant, last_received: Instant, rtt: Duration) -> bool {
+    now > last_received + SILENCE_TIMEOUT + rtt
+}
+
+/// The start of a feed at a cached keyframe.
+struct Join {
+    keyframe_index: u64,
+    /// The backlog ends here.
+    end_index: u64,
+    deadline: Instant,
+    /// Whether the feed skips the backlog after the keyframe.
+    is_skipping: bool,
+}
+
+/// What a turn of a feed did.
+pub struct Turn {
+    pub has_sent: bool,
+    /// When the next turn is due, provided that there are bundles to send.
+    pub next_time: Instant,
 }
 
 pub struct Feed {
     /// The cache index of the next bundle to send.
     pub next_index: u64,
-    pub next_send: Instant,
-    started: Instant,
-    /// Until this time congestion does not stop the video, because a joiner shows nothing before its first keyframe.
-    join_end: Instant,
+    /// The feed carries layer 0 and this one if it `is_selective`, and otherwise every layer up to this one.
+    layer: u8,
+    is_selective: bool,
+    /// The highest layer that the peer wants, and the highest that the link's controller last allowed.
+    requested_layer: u8,
+    allowed_layer: u8,
+    is_started: bool,
+    /// Whether the last turn left bundles unsent.
+    is_behind: bool,
+    /// The bundles before this index were cached when the feed started, so they are no sign of a slow link.
+    live_index: u64,
+    /// No layer starts before this index, because the peer may have accepted later frames already (I6).
+    min_switch_index: u64,
     /// The peer holds the bundles up to this sequence number, which may not have reached the cache yet.
     held_sequence: u64,
-    /// Set while video is omitted: when the next rate probe is due.
-    next_probe: Option<Instant>,
+    join: Option<Box<Join>>,
 }
 
 impl Feed {
-    pub fn new(now: Instant, start: Start, cache: &Cache) -> Self {
-        let held_sequence = if let Start::After(sequence) = start { sequence } else { 0 };
-        let join_end = if start == Start::Keyframe { now + CATCH_UP_DURATION } else { now };
+    /// Returns a feed of one rendition if there is a `request`, and otherwise one of all layers.
+    pub fn new(now: Instant, start: Start, request: Option<RenditionRequest>, cache: &Cache) -> Self {
+        let next_index = cache.find_start(now, start);
+        let keyframe = cache.find_keyframe(now).filter(|_| matches!(start, Start::Keyframe | Start::Backfill));
+        let requested_layer = request.map_or(TOP_LAYER, |request| request.max.min(TOP_LAYER));
+        let layer = match (request, start) {
+            (None, _) => TOP_LAYER,
+            (Some(request), Start::After(_)) if request.current <= requested_layer => request.current,
+            (Some(_), Start::Keyframe) if requested_layer > 0 => keyframe.map_or(0, |(_, layer)| layer),
+            (Some(_), _) => 0,
+        };
+        let create_join = |(keyframe_index, _)| {
+            let end_index = cache.get_end_index();
+            Box::new(Join { keyframe_index, end_index, deadline: now + BACKLOG_TIMEOUT, is_skipping: layer == 0 })
+        };
         Self {
-            next_index: cache.find_start(now, start),
-            held_sequence,
-            next_send: now,
-            started: now,
-            join_end,
-            next_probe: None,
+            next_index,
+            layer,
+            is_selective: request.is_some(),
+            requested_layer,
+            allowed_layer: layer.max(cache.get_lowest_rendition()),
+            is_started: false,
+            is_behind: false,
+            live_index: cache.get_end_index(),
+            min_switch_index: 0,
+            held_sequence: if let Start::After(sequence) = start { sequence } else { 0 },
+            join: keyframe.map(create_join),
         }
     }
 
-    /// Omits video until a keyframe at which the link has room for it.
-    pub fn omit_video(&mut self, now: Instant) {
-        self.next_probe = Some(now + PROBE_INTERVAL);
+    pub fn set_max_rendition(&mut self, rendition: u8) {
+        if self.is_selective {
+            self.requested_layer = rendition.min(TOP_LAYER);
+        }
+    }
+
+    /// Returns whether the feed carries the highest layer that is on offer and that its peer wants.
+    pub fn is_complete(&self, cache: &Cache) -> bool {
+        self.layer >= find_offered_layer(&self.get_layer_rates(cache), TOP_LAYER)
     }
 
     /// Returns the length of the cached bundles that this feed has yet to send.
     pub fn get_unsent_length(&self, cache: &Cache) -> usize {
-        cache.get_length_from(self.next_index, self.get_layers())
+        cache.get_length(self.next_index..cache.get_end_index(), self.get_layers())
     }
 
-    pub fn get_layers(&self) -> LayerSet {
-        if self.next_probe.is_some() { LayerSet::WITHOUT_VIDEO } else { LayerSet::ALL }
-    }
-
-    /// Sends the next bundles to `link` if it has room, and returns whether it did.
-    pub fn send_batch(&mut self, now: Instant, link: LinkId, cache: &mut Cache, endpoint: &mut Endpoint) -> bool {
-        let end_index = cache.get_end_index();
-        let (Some(status), Some(profile)) = (endpoint.get_status(link), endpoint.get_media_profile(link)) else {
-            self.next_index = end_index;
-            return false;
+    /// Sends the next bundles to `link` if it has room. The turn was due at `due_time`.
+    pub fn run_turn(
+        &mut self,
+        now: Instant,
+        due_time: Instant,
+        link: LinkId,
+        cache: &mut Cache,
+        endpoint: &mut Endpoint,
+    ) -> Turn {
+        let demand = self.get_demand(cache);
+        if !std::mem::replace(&mut self.is_started, true) {
+            endpoint.start_media(now, link, &demand, self.allowed_layer.into());
+        }
+        let Some(mut status) = endpoint.update_media(now, link, &demand) else {
+            self.next_index = cache.get_end_index();
+            return Turn { has_sent: false, next_time: now };
         };
-        if exceeds_silence_limit(now, &status) {
-            self.next_send = now + PROBE_INTERVAL;
-            return false;
+        if is_silent(now, status.last_received, status.rtt) {
+            return Turn { has_sent: false, next_time: now + MAX_POLL_INTERVAL };
         }
-        if self.next_index < cache.first_index() {
-            endpoint.counters_mut().add("bundle_expired_unsent", cache.first_index() - self.next_index);
-            self.next_index = cache.first_index();
+        let max_layer = status.policy.max_layer as u8;
+        let is_lowered = max_layer < std::mem::replace(&mut self.allowed_layer, max_layer) && max_layer < self.layer;
+        if is_lowered || status.needs_resend {
+            self.resend_bundles(link, &status, cache, endpoint);
+            status.queued_length = 0;
         }
-        let is_held = |bundle: &CachedBundle| bundle.origin == Some(link) || bundle.sequence <= self.held_sequence;
-        while self.next_index < end_index && is_held(cache.get(self.next_index)) {
+        let target_layer = self.get_target_layer(&demand.layer_rates);
+        let max_queued_length = status.policy.burst_length + status.policy.pacing_rate * QUEUE_MARGIN_S;
+        let mut queued_length = status.queued_length as f64;
+        let mut has_sent = false;
+        while queued_length < max_queued_length && self.skip_bundles(now, link, &status, cache, endpoint) {
+            queued_length += self.send_batch(now, link, target_layer, &status, cache, endpoint) as f64;
+            has_sent = true;
+        }
+        self.is_behind = self.next_index < cache.get_end_index();
+        let next_time = if self.is_behind {
+            let drain_s = (queued_length - max_queued_length) / status.policy.pacing_rate;
+            now + Duration::from_secs_f64(drain_s.max(MIN_POLL_INTERVAL_S)).min(MAX_POLL_INTERVAL)
+        } else {
+            get_next_send(now, due_time, status.send_interval)
+        };
+        Turn { has_sent, next_time }
+    }
+
+    fn get_layers(&self) -> LayerSet {
+        if self.is_selective { LayerSet::with_rendition(self.layer) } else { (0..=self.layer).collect() }
+    }
+
+    fn get_layer_rates(&self, cache: &Cache) -> LayerRates {
+        let mut rates = *if self.is_selective { cache.rendition_rates() } else { cache.cumulative_rates() };
+        if self.requested_layer < TOP_LAYER {
+            // A viewer that wants video gets the lowest rendition on offer even if that exceeds its maximum.
+            let max_layer = if self.requested_layer == 0 { 0 } else { cache.get_lowest_rendition() };
+            rates[usize::from(self.requested_layer.max(max_layer)) + 1..].fill(0.0);
+        }
+        rates
+    }
+
+    fn get_demand(&self, cache: &Cache) -> MediaDemand {
+        let indexes = self.next_index.max(self.live_index)..cache.get_end_index();
+        let backlog_length = if self.is_behind { cache.get_length(indexes, self.get_layers()) } else { 0 };
+        MediaDemand { layer_rates: self.get_layer_rates(cache), backlog_length: backlog_length as u32 }
+    }
+
+    /// Returns the layer to which the feed switches at that layer's next keyframe.
+    fn get_target_layer(&mut self, rates: &LayerRates) -> u8 {
+        if self.requested_layer == 0 {
+            self.layer = 0;
+        }
+        match find_offered_layer(rates, self.allowed_layer) {
+            layer if self.is_selective && layer > 0 => layer,
+            _ if self.is_selective => self.layer,
+            _ => self.allowed_layer,
+        }
+    }
+
+    /// Abandons the batches that the peer has not acknowledged, and goes back to their bundles. After a step down they
+    /// are sent without the layer, so that their audio does not wait behind video that cannot arrive in time.
+    fn resend_bundles(&mut self, link: LinkId, status: &MediaStatus, cache: &Cache, endpoint: &mut Endpoint) {
+        let resend_index = endpoint.abandon_media(link).unwrap_or(self.next_index).max(cache.first_index());
+        let sent_index = std::mem::replace(&mut self.next_index, resend_index);
+        if self.layer <= self.allowed_layer {
+            return;
+        }
+        endpoint.counters_mut().increment("layer_lowered");
+        self.min_switch_index = self.min_switch_index.max(sent_index);
+        if let Some(join) = &mut self.join {
+            join.is_skipping = true;
+            let keyframe_length =
+                cache.get_length(resend_index..resend_index + 1, LayerSet::with_rendition(self.layer));
+            let is_affordable = keyframe_length as f64 <= status.media_rate * MAX_KEYFRAME_DURATION_S;
+            if self.is_selective && resend_index == join.keyframe_index && is_affordable {
+                return;
+            }
+        }
+        self.lower_layer();
+    }
+
+    fn lower_layer(&mut self) {
+        self.layer = if self.is_selective { 0 } else { self.layer.min(self.allowed_layer) };
+    }
+
+    /// Moves past the bundles that the feed does not send, and returns whether any others remain.
+    fn skip_bundles(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        status: &MediaStatus,
+        cache: &Cache,
+        endpoint: &mut Endpoint,
+    ) -> bool {
+        let end_index = cache.get_end_index();
+        if self.join.is_some() {
+            self.follow_join(now, status, cache, endpoint);
+        }
+        let is_expired =
+            |index| index < cache.first_index() || (self.join.is_none() && cache.get(index).arrival + RETENTION < now);
+        if self.next_index < end_index && is_expired(self.next_index) {
+            let index = cache.find_since(now, RETENTION);
+            endpoint.counters_mut().add("bundle_expired_unsent", index - self.next_index);
+            self.next_index = index;
+            self.layer = 0;
+        }
+        while self.next_index < end_index
+            && let bundle = cache.get(self.next_index)
+            && (bundle.origin == Some(link) || bundle.sequence <= self.held_sequence)
+        {
             self.next_index += 1;
         }
-        if self.next_index == end_index {
-            return false;
-        }
-        let max_length = (status.rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;
-        if status.queued_media_length > max_length / 2 {
-            self.next_send = now;
-            return false;
-        }
+        self.next_index < end_index
+    }
 
-        let is_path_full = status.is_congested || endpoint.has_shared_loss(now);
-        let can_resume_video = self.select_tracks(now, &status, is_path_full, cache);
-        let omits_video = self.next_probe.is_some();
+    /// Skips a joiner's backlog after its keyframe if that cannot arrive in time.
+    fn follow_join(&mut self, now: Instant, status: &MediaStatus, cache: &Cache, endpoint: &mut Endpoint) {
         let layers = self.get_layers();
+        let Some(join) = &mut self.join else { return };
+        if self.next_index >= join.end_index {
+            self.join.take_if(|join| now >= join.deadline);
+            return;
+        }
+        let backlog_length = cache.get_length(self.next_index..join.end_index, layers) as f64;
+        let is_too_long = backlog_length > status.media_rate * (join.deadline - now).as_secs_f64();
+        join.is_skipping |= is_too_long && (status.is_rate_measured || now >= join.deadline);
+        if join.is_skipping && (self.next_index > join.keyframe_index || self.layer == 0) {
+            self.next_index = self.next_index.max(cache.find_since(now, LIVE_DURATION).min(cache.get_end_index() - 1));
+            self.layer = 0;
+            self.join = None;
+            endpoint.counters_mut().increment("join_backlog_skipped");
+        }
+    }
+
+    /// Returns the layer with which the feed goes on at the bundle at `index`.
+    fn get_layer_at(&self, index: u64, target_layer: u8, cache: &Cache) -> u8 {
+        let keyframe_layers = cache.get(index).keyframe_layers;
+        if keyframe_layers.is_empty() || index < self.min_switch_index {
+            return self.layer;
+        }
+        let has_keyframe = |layer: &u8| keyframe_layers.contains(*layer);
+        if self.is_selective {
+            return ((self.layer + 1).min(target_layer)..=target_layer).rfind(has_keyframe).unwrap_or(self.layer);
+        }
+        // A layer that is on offer joins only together with those below it.
+        let can_start = |layer: &u8| has_keyframe(layer) || cache.cumulative_rates()[usize::from(*layer)] == 0.0;
+        (self.layer + 1..=target_layer).take_while(can_start).last().unwrap_or(self.layer)
+    }
+
+    /// Returns the length of the batch.
+    fn send_batch(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        target_layer: u8,
+        status: &MediaStatus,
+        cache: &mut Cache,
+        endpoint: &mut Endpoint,
+    ) -> usize {
         let start_index = self.next_index;
-        let mut length = 0;
-        while self.next_index < end_index {
-            let bundle = cache.get(self.next_index);
-            length += bundle.get_length(layers);
-            let ends_before = length > max_length
-                || bundle.origin == Some(link)
-                || (can_resume_video && !bundle.keyframe_layers.is_empty());
-            if ends_before && self.next_index > start_index {
-                break;
-            }
-            self.next_index += 1;
+        self.layer = self.get_layer_at(start_index, target_layer, cache);
+        let layers = self.get_layers();
+        let max_length = (status.policy.pacing_rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;
+        let mut end_index = cache.get_end_index();
+        if self.join.as_ref().is_some_and(|join| join.keyframe_index == start_index) {
+            end_index = start_index + 1;
         }
-        let indexes = start_index..self.next_index;
-        let position = cache.prepare_batch(indexes.clone(), layers);
-        let is_constrained =
-            omits_video || status.get_media_rate() < cache.get_rate() * CONSTRAINED_HEADROOM && status.is_rate_measured;
-        endpoint.send_media(link, cache.get_batch(position), is_constrained, || cache.encode_bundles(indexes, layers));
-
-        if let Some(next_probe) = &mut self.next_probe {
-            endpoint.counters_mut().add("bundle_video_omitted", self.next_index - start_index);
-            let needs_probe = self.next_index == end_index || length < MIN_TRAIN_BATCH_LENGTH;
-            if *next_probe <= now && needs_probe && !can_resume_video && !is_path_full {
-                *next_probe = now + PROBE_INTERVAL;
-                endpoint.send_rate_probe(
-                    link,
-                    (status.rate * PROBE_DURATION_S).clamp(MIN_PROBE_LENGTH, MAX_PROBE_LENGTH) as usize,
-                );
-            }
+        let mut length = cache.get_length(start_index..end_index, layers);
+        if length > max_length || self.layer != target_layer || !self.is_selective {
+            let ends_batch = |index: &u64| {
+                cache.get_length(start_index..index + 1, layers) > max_length
+                    || cache.get(*index).origin == Some(link)
+                    || self.get_layer_at(*index, target_layer, cache) != self.layer
+            };
+            end_index = (start_index + 1..end_index).find(ends_batch).unwrap_or(end_index);
+            length = cache.get_length(start_index..end_index, layers);
         }
-        if self.next_index == end_index {
-            self.schedule_next_send(now, profile.get_send_interval(status.base_rtt, status.loss, status.backoff));
+        let key = BatchKey { indexes: start_index..end_index, layers, shape: status.shape.simplify(length / 2) };
+        let position = cache.prepare_batch(&key);
+        let batch = cache.get_batch(position);
+        endpoint.send_media(now, link, batch, start_index, || cache.encode_bundles(key.indexes, layers));
+        self.next_index = end_index;
+        if self.layer > self.allowed_layer {
+            self.lower_layer();
         }
-        true
+        batch.get_length()
     }
+}
 
-    /// Starts or stops omitting video. Returns whether omitted video resumes at the next keyframe.
-    fn select_tracks(&mut self, now: Instant, status: &LinkStatus, is_path_full: bool, cache: &Cache) -> bool {
-        let next_bundle = cache.get(self.next_index);
-        let lag = now - next_bundle.arrival;
-        let headroom = status.get_media_rate() / cache.get_rate();
-        if self.next_probe.is_none() {
-            let is_too_slow = status.is_rate_measured && headroom < 1.0 && lag > SLOW_LINK_LAG;
-            if is_too_slow
-                || (status.is_congested && now >= self.join_end)
-                || (lag > MAX_LAG && now > self.started + CATCH_UP_DURATION && headroom < LAGGING_HEADROOM)
-            {
-                self.omit_video(now);
-            }
-            return false;
-        }
-        let can_resume_video = headroom >= RESUME_HEADROOM && !is_path_full;
-        if can_resume_video && !next_bundle.keyframe_layers.is_empty() {
-            self.next_probe = None;
-            return false;
-        }
-        can_resume_video
-    }
+/// Returns the highest layer up to `max_layer` that `rates` offers, or 0.
+fn find_offered_layer(rates: &LayerRates, max_layer: u8) -> u8 {
+    (1..=max_layer).rfind(|layer| rates[usize::from(*layer)] > 0.0).unwrap_or(0)
+}
 
-    /// Keeps the feed's phase, so that feeds that a stall made due together spread out again.
-    fn schedule_next_send(&mut self, now: Instant, interval: Duration) {
-        let elapsed_count = (now - self.next_send).as_micros().checked_div(interval.as_micros());
-        self.next_send = elapsed_count.map_or(now, |count| self.next_send + interval * (count as u32 + 1));
-    }
+/// Keeps the feed's phase, so that feeds that a stall made due together spread out again.
+fn get_next_send(now: Instant, due_time: Instant, interval: Duration) -> Instant {
+    let elapsed_count = ((now - due_time).as_micros() as u64).checked_div(interval.as_micros() as u64);
+    elapsed_count.map_or(now, |count| due_time.min(now + interval) + interval * (count as u32 + 1))
 }

@@ -5,24 +5,25 @@ mod feed;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::LayerSet;
-use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Bundle, Instant, StreamId};
+use blindrelay_transport::{Endpoint, LinkId};
 use bytes::Bytes;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 
-use self::feed::{Feed, exceeds_silence_limit};
+pub use self::feed::RenditionRequest;
+use self::feed::{Feed, is_silent};
 use crate::message::Start;
 use crate::stream_cache::{Cache, MAX_CACHED_LENGTH};
-use blindrelay_transport::{Endpoint, LinkId};
 
 /// A new bundle triggers the feeds that are due within this time, so that they need not wait for the next.
-const EARLY_MARGIN: Duration = Duration::from_millis(20);
+const EARLY_MARGIN: Duration = Duration::from_millis(5);
 /// One call serves this many links even if the endpoint is busy, and more until this many wait there.
 const MIN_TURN_COUNT: usize = 2;
 const MAX_READY_COUNT: usize = 6;
-/// The owner is falling behind when a scan takes this long, which is more than a publisher's bundle interval.
-const MAX_SCAN_DURATION: Duration = Duration::from_millis(50);
+/// [`Fanout::discard_sent`] keeps the bundles of this period, which a feed may have to resend.
+const RESEND_DURATION: Duration = Duration::from_secs(1);
 /// The backlog of a link that has not subscribed yet consists of the bundles of this period.
 const UNSUBSCRIBED_BACKLOG_MS: u16 = 500;
 
@@ -32,13 +33,12 @@ const UNSUBSCRIBED_BACKLOG_MS: u16 = 500;
 pub struct Fanout {
     cache: Cache,
     feeds: IndexMap<LinkId, Feed, FxBuildHasher>,
-    /// When the feeds are examined next.
-    next_scan: Option<Instant>,
+    /// When each of `feeds` is due. A scan reads only this for the feeds that are not.
+    due_times: Vec<Instant>,
+    /// When the feeds are examined next, or `Instant::MAX`.
+    next_scan: Instant,
     /// The next feed of the scan that is in progress.
     scan_index: Option<usize>,
-    scan_start: Instant,
-    /// How long the latest complete scan took.
-    scan_duration: Duration,
 }
 
 impl Fanout {
@@ -47,17 +47,16 @@ impl Fanout {
         Self {
             cache: Cache::new(stream),
             feeds: IndexMap::default(),
-            next_scan: None,
+            due_times: Vec::new(),
+            next_scan: Instant::MAX,
             scan_index: None,
-            scan_start: Instant::ZERO,
-            scan_duration: Duration::ZERO,
         }
     }
 
     /// Appends `bytes`, which decode to `bundle`. It is never sent back to the link of its `origin`.
     pub fn append(&mut self, now: Instant, bytes: Bytes, bundle: &Bundle<'_>, origin: Option<LinkId>) {
         self.cache.append(now, bytes, bundle, origin);
-        self.next_scan = Some(now);
+        self.next_scan = now;
     }
 
     /// Returns the sequence number of the newest bundle.
@@ -70,28 +69,43 @@ impl Fanout {
         self.cache.contains(sequence, bytes)
     }
 
-    /// Starts or restarts feeding `link`.
+    /// Starts or restarts feeding `link` with every layer that fits its rate.
     pub fn subscribe(&mut self, now: Instant, link: LinkId, start: Start) {
-        self.feeds.insert(link, Feed::new(now, start, &self.cache));
-        self.next_scan = Some(now);
+        self.insert_feed(now, link, Feed::new(now, start, None, &self.cache));
+    }
+
+    /// Starts or restarts feeding `link` with layer 0 and one rendition: at first the lowest or the one that the viewer
+    /// is playing, and then the highest that fits its rate.
+    pub fn subscribe_viewer(&mut self, now: Instant, link: LinkId, start: Start, request: RenditionRequest) {
+        self.insert_feed(now, link, Feed::new(now, start, Some(request), &self.cache));
+    }
+
+    /// Sets the highest rendition of the viewer at `link`, or 0 for no video.
+    pub fn set_max_rendition(&mut self, link: LinkId, rendition: u8) {
+        if let Some(feed) = self.feeds.get_mut(&link) {
+            feed.set_max_rendition(rendition);
+        }
     }
 
     /// Stops feeding `link`.
     pub fn unsubscribe(&mut self, link: LinkId) {
-        // The feed that fills the gap may be one that the current scan has yet to reach.
-        if self.feeds.swap_remove(&link).is_some() && self.scan_index.is_some() {
-            self.next_scan = Some(Instant::ZERO);
+        if let Some((index, ..)) = self.feeds.swap_remove_full(&link) {
+            self.due_times.swap_remove(index);
+            // The feed that fills the gap may be one that the current scan has yet to reach.
+            if self.scan_index.is_some() {
+                self.next_scan = Instant::ZERO;
+            }
         }
+    }
+
+    /// Returns whether `link` is being fed with the highest layer that is on offer and that its peer wants.
+    pub fn is_complete(&self, link: LinkId) -> bool {
+        self.feeds.get(&link).is_some_and(|feed| feed.is_complete(&self.cache))
     }
 
     /// Returns whether `link` is being fed.
     pub fn is_subscribed(&self, link: LinkId) -> bool {
         self.feeds.contains_key(&link)
-    }
-
-    /// Returns whether `link` is being fed with every layer.
-    pub fn is_complete(&self, link: LinkId) -> bool {
-        self.feeds.get(&link).is_some_and(|feed| feed.get_layers() == blindrelay_proto::bundle::LayerSet::ALL)
     }
 
     /// Returns how long `link` needs for the media that it has not sent and for `extra_length` more bytes, or `None`
@@ -105,12 +119,13 @@ impl Fanout {
         extra_length: usize,
         endpoint: &Endpoint,
     ) -> Option<Duration> {
-        let status = endpoint.get_status(link).filter(|status| !exceeds_silence_limit(now, status))?;
+        let status = endpoint.get_status(link).filter(|status| !is_silent(now, status.last_received, status.rtt))?;
         let unsent_length = match self.feeds.get(&link) {
             Some(feed) => feed.get_unsent_length(&self.cache) + status.queued_media_length,
-            None => self
-                .cache
-                .get_length_from(self.cache.find_start(now, Start::Recent(UNSUBSCRIBED_BACKLOG_MS)), LayerSet::ALL),
+            None => {
+                let start_index = self.cache.find_start(now, Start::Recent(UNSUBSCRIBED_BACKLOG_MS));
+                self.cache.get_length(start_index..self.cache.get_end_index(), LayerSet::ALL)
+            }
         };
         let rate = status.get_media_rate().min(MAX_CACHED_LENGTH as f64);
         Some(Duration::from_secs_f64((unsent_length + extra_length) as f64 / rate))
@@ -120,61 +135,68 @@ impl Fanout {
     ///
     /// Taking few at a time keeps their state in the CPU cache until they send, and lets repairs pass between them.
     /// When the owner falls behind, the remaining feeds get larger batches instead of more, which costs less.
-    pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) -> Vec<LinkId> {
-        if self.scan_index.is_none() && self.next_scan.take_if(|next_scan| *next_scan <= now).is_some() {
-            (self.scan_index, self.scan_start) = (Some(0), now);
+    pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) -> SmallVec<[LinkId; MAX_READY_COUNT]> {
+        let mut served_links = SmallVec::new();
+        if self.scan_index.is_none() && self.next_scan <= now {
+            self.scan_index = Some(0);
+            self.next_scan = Instant::MAX;
         }
-        let mut served_links = Vec::new();
-        let end_index = self.cache.get_end_index();
-        while let Some(index) = self.scan_index
+        while let Some(start_index) = self.scan_index
             && (served_links.len() < MIN_TURN_COUNT || endpoint.get_ready_count() < MAX_READY_COUNT)
         {
-            let Some((link, feed)) = self.feeds.get_index_mut(index) else {
-                (self.scan_index, self.scan_duration) = (None, now - self.scan_start);
-                break;
-            };
-            self.scan_index = Some(index + 1);
-            if feed.next_index < end_index
-                && feed.next_send <= now + EARLY_MARGIN
-                && feed.send_batch(now, *link, &mut self.cache, endpoint)
-            {
-                served_links.push(*link);
-            }
-            if feed.next_index < end_index {
-                // The next bundle normally triggers the feed first. The timer covers a stream that stops.
-                self.next_scan = find_earliest([self.next_scan, Some(feed.next_send + EARLY_MARGIN)]);
-            }
+            let due_index = self.find_due_feed(now, start_index);
+            self.scan_index = due_index.map(|index| index + 1);
+            served_links.extend(due_index.and_then(|index| self.serve_feed(now, index, endpoint)));
         }
         served_links
     }
 
     /// Hands a batch to `link` ahead of its turn, if it is subscribed and lacks bundles.
     pub fn serve_link(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
-        if let Some(feed) = self.feeds.get_mut(&link).filter(|feed| feed.next_index < self.cache.get_end_index()) {
-            feed.send_batch(now, link, &mut self.cache, endpoint);
+        if let Some(index) = self.feeds.get_index_of(&link) {
+            self.serve_feed(now, index, endpoint);
         }
     }
 
-    /// Serves the subscribed viewer at `link` ahead of its turn, after it has lost another relay.
-    ///
-    /// A crowd of such viewers can saturate the owner or its network. They then get no video until the next keyframe.
-    pub fn resume_viewer(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
-        let current_duration = self.scan_index.map_or(Duration::ZERO, |_| now - self.scan_start);
-        if (endpoint.has_shared_loss(now) || self.scan_duration.max(current_duration) >= MAX_SCAN_DURATION)
-            && let Some(feed) = self.feeds.get_mut(&link)
-        {
-            feed.omit_video(now);
-        }
-        self.serve_link(now, link, endpoint);
-    }
-
-    /// Drops the bundles that every feed has sent, for an owner that expects no more subscriptions.
-    pub fn discard_sent(&mut self) {
-        self.cache.discard_before(self.feeds.values().map(|feed| feed.next_index).min().unwrap_or(u64::MAX));
+    /// Drops the bundles that every feed has sent and will not resend, for an owner that expects no more subscriptions.
+    pub fn discard_sent(&mut self, now: Instant) {
+        let next_indexes = self.feeds.values().map(|feed| feed.next_index);
+        self.cache.discard_before(next_indexes.fold(self.cache.find_since(now, RESEND_DURATION), u64::min));
     }
 
     /// Returns when [`advance`](Self::advance) has work.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.scan_index.map(|_| Instant::ZERO).or(self.next_scan)
+        self.scan_index.map(|_| Instant::ZERO).or(Some(self.next_scan).filter(|time| *time != Instant::MAX))
+    }
+
+    fn insert_feed(&mut self, now: Instant, link: LinkId, feed: Feed) {
+        let (index, _) = self.feeds.insert_full(link, feed);
+        self.due_times.resize(self.feeds.len(), now);
+        self.due_times[index] = now;
+        self.next_scan = now;
+    }
+
+    /// Returns the first feed from `start_index` on that is due, and schedules a scan for those before it.
+    fn find_due_feed(&mut self, now: Instant, start_index: usize) -> Option<usize> {
+        let due_times = self.due_times.get(start_index..)?;
+        let max_time = now + EARLY_MARGIN;
+        let offset = due_times.iter().position(|time| *time <= max_time);
+        if let Some(&earliest_time) = due_times[..offset.unwrap_or(due_times.len())].iter().min() {
+            // The next bundle normally triggers the feed first. The timer covers a stream that stops.
+            self.next_scan = self.next_scan.min(earliest_time + EARLY_MARGIN);
+        }
+        offset.map(|offset| start_index + offset)
+    }
+
+    /// Returns the link of the feed at `index` if it got a batch.
+    fn serve_feed(&mut self, now: Instant, index: usize, endpoint: &mut Endpoint) -> Option<LinkId> {
+        let end_index = self.cache.get_end_index();
+        let (&link, feed) = self.feeds.get_index_mut(index).filter(|(_, feed)| feed.next_index < end_index)?;
+        let turn = feed.run_turn(now, self.due_times[index], link, &mut self.cache, endpoint);
+        self.due_times[index] = turn.next_time;
+        if feed.next_index < end_index {
+            self.next_scan = self.next_scan.min(turn.next_time);
+        }
+        turn.has_sent.then_some(link)
     }
 }

@@ -55,7 +55,7 @@ impl Output {
                 self.events.push_back(Event::Message { link, flow, payload });
             }
             Delivery::Datagram(payload) => self.events.push_back(Event::Datagram { link, payload }),
-            Delivery::PeerClosed => {}
+            Delivery::PeerClosed | Delivery::Vote(_) => {}
         }
     }
 

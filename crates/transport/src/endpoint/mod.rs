@@ -1,29 +1,29 @@
 //! The links of one socket: their table, their timers, and the interface that nodes use.
 
 mod event;
+mod media;
 mod receive;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use blindrelay_proto::{Contact, Counters, Entropy, Identity, Instant, Node, Now, Outbox};
+use blindrelay_proto::{Contact, Counters, Entropy, Instant, Node, Now, Outbox};
 use bytes::Bytes;
 use slab::Slab;
 
 pub use self::event::Event;
 use self::event::Output;
-use crate::flow::{Batch, Flow, MediaProfile, ReceiveLimits, Urgency};
+use crate::congestion::{EgressBudget, SendInterval};
+use crate::flow::{Flow, ReceiveLimits, Urgency};
 use crate::handshake::{Initiator, Responder};
 use crate::link::{Link, LinkStatus};
-use crate::packet::{BodyType, ConnectionId};
-use crate::shared_loss::SharedLoss;
-use crate::{DropReason, MAX_DATAGRAM_PAYLOAD_LENGTH, Tap};
+use crate::packet::ConnectionId;
+use crate::{DropReason, EndpointConfig, LinkConfig, MAX_DATAGRAM_PAYLOAD_LENGTH, TRAFFIC_CLASS_COUNT, Tap};
 
 /// The low bits of a connection token and of a [`LinkId`] hold the slot index.
 const INDEX_BIT_COUNT: u32 = 20;
-const MIN_PROBE_PACKET_COUNT: usize = 4;
-static PADDING: [u8; MAX_DATAGRAM_PAYLOAD_LENGTH] = [0; MAX_DATAGRAM_PAYLOAD_LENGTH];
 
 /// Names a link of one endpoint. Identifiers are never reused, and operations on an ended link do nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,23 +36,6 @@ impl LinkId {
 
     fn token(self) -> [u8; 4] {
         (self.0 as u32).to_be_bytes()
-    }
-}
-
-/// The settings of an [`Endpoint`].
-#[derive(Clone, Debug)]
-pub struct EndpointConfig {
-    /// With an identity the endpoint accepts links.
-    pub identity: Option<Identity>,
-    /// Initiations are dropped while the endpoint has this many links, unfinished ones included.
-    pub max_link_count: usize,
-    /// The steering byte that brings a packet to this endpoint's socket.
-    pub steering: u8,
-}
-
-impl Default for EndpointConfig {
-    fn default() -> Self {
-        Self { identity: None, max_link_count: 65_536, steering: 0 }
     }
 }
 
@@ -86,9 +69,12 @@ pub struct Endpoint {
     replies: Vec<(SocketAddr, Vec<u8>)>,
     output: Output,
     counters: Counters,
-    shared_loss: SharedLoss,
-    /// The UDP payload bytes that ended links had sent, by [`MediaProfile`].
-    ended_sent_lengths: [u64; 3],
+    budget: EgressBudget,
+    send_interval: SendInterval,
+    /// The established links whose configuration [`is_batched`](LinkConfig::is_batched).
+    batched_count: usize,
+    /// The UDP payload bytes sent so far, by [`LinkConfig::traffic_class`].
+    sent_lengths: [u64; TRAFFIC_CLASS_COUNT],
 }
 
 impl Endpoint {
@@ -97,6 +83,7 @@ impl Endpoint {
         Self {
             responder: config.identity.clone().map(|identity| Responder::new(identity, &mut entropy)),
             next_serial: entropy.generate_u64() >> 40,
+            budget: EgressBudget::new(config.max_egress_rate),
             config,
             entropy,
             peer_versions: None,
@@ -106,8 +93,9 @@ impl Endpoint {
             replies: Vec::new(),
             output: Output { now: Instant::ZERO, events: VecDeque::new(), tap: None },
             counters: Counters::default(),
-            shared_loss: SharedLoss::default(),
-            ended_sent_lengths: [0; 3],
+            send_interval: SendInterval::default(),
+            batched_count: 0,
+            sent_lengths: [0; TRAFFIC_CLASS_COUNT],
         }
     }
 
@@ -169,24 +157,26 @@ impl Endpoint {
         }
     }
 
-    /// Sets how `link` sends and awaits media. The default is [`MediaProfile::Backbone`].
-    pub fn set_media_profile(&mut self, link: LinkId, profile: MediaProfile) {
+    /// Sets how `link` sends and awaits media.
+    pub fn set_link_config(&mut self, link: LinkId, config: &'static LinkConfig) {
         if let Some(link) = self.get_link_mut(link) {
-            link.profile = profile;
+            let previous = std::mem::replace(&mut link.config, config);
+            self.batched_count = self.batched_count + usize::from(config.is_batched) - usize::from(previous.is_batched);
         }
     }
 
-    /// Sets the silence after which the initiator of `link` starts to send pings.
-    pub fn set_ping_delay(&mut self, link: LinkId, ping_delay: std::time::Duration) {
+    /// Sets after how much silence the initiator of `link` sends its first ping.
+    pub fn set_ping_delay(&mut self, link: LinkId, delay: Duration) {
         if let Some(link) = self.get_link_mut(link) {
-            link.ping_delay = ping_delay;
+            link.set_ping_delay(delay);
         }
     }
 
     /// Raises the rate estimate of a new `link` to the `rate` that is known from elsewhere, up to 1.5 MB/s.
     pub fn apply_rate_hint(&mut self, link: LinkId, rate: u32) {
+        let now = self.output.now;
         if let Some(link) = self.get_link_mut(link) {
-            link.apply_rate_hint(rate.into());
+            link.controller.apply_rate_hint(now, rate.into());
         }
     }
 
@@ -202,7 +192,7 @@ impl Endpoint {
         self.output.tap = Some(tap);
     }
 
-    /// Sends `payload` reliably and in order on the control or bulk `flow`. A payload over
+    /// Sends `payload` reliably and in order on `flow`, which is not the media flow. A payload over
     /// [`MAX_MESSAGE_LENGTH`](crate::MAX_MESSAGE_LENGTH), or a full queue, closes the link.
     pub fn send_message(&mut self, link: LinkId, flow: Flow, payload: Bytes) {
         assert_ne!(flow, Flow::Media, "media is sent through a Fanout");
@@ -219,12 +209,19 @@ impl Endpoint {
         if payload.len() > MAX_DATAGRAM_PAYLOAD_LENGTH {
             return self.counters.increment(DropReason::MessageTooLong);
         }
-        self.queue_packet(link, BodyType::Datagram, Bytes::copy_from_slice(payload));
+        if let Some(Err(reason)) = self.get_link_mut(link).map(|link| link.push_datagram(payload)) {
+            self.counters.increment(reason);
+        }
     }
 
     /// Returns the bytes that wait to be sent on `link`.
     pub fn get_queued_length(&self, link: LinkId) -> usize {
-        self.get_link(link).map_or(0, Link::get_queued_length)
+        Flow::ALL.into_iter().map(|flow| self.get_flow_queued_length(link, flow)).sum()
+    }
+
+    /// Returns the bytes of `flow` that wait to be sent on `link`.
+    pub fn get_flow_queued_length(&self, link: LinkId, flow: Flow) -> usize {
+        self.get_link(link).map_or(0, |link| link.get_queued_length(flow))
     }
 
     /// Returns a value that only the two ends of `link` share. A signature over it proves an identity on this link.
@@ -237,11 +234,14 @@ impl Endpoint {
         self.get_link(link).map(Link::get_status)
     }
 
-    /// Returns the UDP payload bytes sent so far on all links with `profile`.
-    pub fn get_sent_length(&self, profile: MediaProfile) -> u64 {
-        let links =
-            self.slots.iter().filter_map(|(_, slot)| self.get_link(slot.id)).filter(|link| link.profile == profile);
-        self.ended_sent_lengths[profile as usize] + links.map(|link| link.get_status().sent_length).sum::<u64>()
+    /// Returns the UDP payload bytes sent so far on all links with this [`LinkConfig::traffic_class`].
+    pub fn get_sent_length(&self, traffic_class: usize) -> u64 {
+        self.sent_lengths[traffic_class]
+    }
+
+    /// Returns the UDP payload bytes sent so far on all links.
+    pub fn get_total_sent_length(&self) -> u64 {
+        self.sent_lengths.iter().sum()
     }
 
     /// Returns the next event.
@@ -257,59 +257,6 @@ impl Endpoint {
     /// Returns the counters, so that the owner can count its own drops in the same table.
     pub fn counters_mut(&mut self) -> &mut Counters {
         &mut self.counters
-    }
-
-    /// Sends the bundles that `batch` was made of. A rewriting tap gets them from `get_bundles`.
-    pub fn send_media(
-        &mut self,
-        link: LinkId,
-        batch: &Batch,
-        is_constrained: bool,
-        get_bundles: impl FnOnce() -> Vec<Bytes>,
-    ) {
-        let now = self.output.now;
-        let rewritten = self.output.get_rewriting_tap().map(|tap| {
-            let bundles: Vec<_> =
-                get_bundles().into_iter().flat_map(|bundle| tap.rewrite(now, link, Flow::Media, bundle)).collect();
-            Batch::new(bundles.iter())
-        });
-        self.mark_ready(link);
-        if let Some(link) = find_link_mut(&mut self.slots, link) {
-            link.update_shared_loss(now, &mut self.shared_loss);
-            if link.get_backoff().is_active() {
-                self.counters.increment("batch_backed_off");
-            }
-            link.push_media(now, rewritten.as_ref().unwrap_or(batch), is_constrained);
-        }
-    }
-
-    /// Sends a train of about `length` bytes of padding, which measures the rate of `link`.
-    pub fn send_rate_probe(&mut self, link: LinkId, length: usize) {
-        let packet_count = length.div_ceil(PADDING.len()).max(MIN_PROBE_PACKET_COUNT);
-        for _ in 0..packet_count {
-            self.queue_packet(link, BodyType::Padding, Bytes::from_static(&PADDING[..length / packet_count]));
-        }
-    }
-
-    /// Returns whether the uplink drops datagrams of all links.
-    pub fn has_shared_loss(&self, now: Instant) -> bool {
-        self.shared_loss.is_overflowing(now)
-    }
-
-    /// Returns how many links wait for the next `advance`.
-    pub fn get_ready_count(&self) -> usize {
-        self.ready.len()
-    }
-
-    /// Returns how the established `link` sends media.
-    pub fn get_media_profile(&self, link: LinkId) -> Option<MediaProfile> {
-        self.get_link(link).map(|link| link.profile)
-    }
-
-    fn queue_packet(&mut self, link: LinkId, body_type: BodyType, body: Bytes) {
-        if let Some(Err(reason)) = self.get_link_mut(link).map(|link| link.push_packet(body_type, body, None)) {
-            self.counters.increment(reason);
-        }
     }
 
     fn queue_message(&mut self, id: LinkId, flow: Flow, payload: Bytes, urgency: Urgency) {
@@ -368,7 +315,7 @@ impl Endpoint {
         if self.slots.get(id.index()).is_some_and(|slot| slot.id == id)
             && let State::Established(link) = self.slots.remove(id.index()).state
         {
-            self.ended_sent_lengths[link.profile as usize] += link.get_status().sent_length;
+            self.batched_count -= usize::from(link.config.is_batched);
         }
     }
 
@@ -398,7 +345,12 @@ impl Endpoint {
                         self.output.deliver(id, delivery);
                     }
                 };
-                link.advance(now, outbox, &mut self.counters, &mut deliver).then(|| link.poll_timeout())
+                let previous_length = link.sent_length();
+                let is_open = link.advance(now, outbox, &mut self.counters, &mut deliver);
+                let sent_length = link.sent_length() - previous_length;
+                self.sent_lengths[link.config.traffic_class] += sent_length;
+                self.budget.record_send(now, sent_length as usize);
+                is_open.then(|| link.poll_timeout())
             }
         };
         match deadline {
@@ -450,8 +402,9 @@ impl Node for Endpoint {
         self.output.now = now.instant;
         self.replies.drain(..).for_each(|(destination, reply)| outbox.push(destination, &reply));
         self.expire_timers(now.instant);
+        self.update_budget(now.instant);
         for _ in 0..self.ready.len() {
-            match self.ready.pop_front_if(|_| !outbox.is_full()) {
+            match self.ready.pop_front_if(|_| !outbox.is_full() && self.budget.get_release_time() <= now.instant) {
                 Some(id) => self.advance_link(now.instant, id, outbox),
                 None => break,
             }
@@ -459,9 +412,12 @@ impl Node for Endpoint {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        if self.ready.is_empty() && self.replies.is_empty() && self.output.events.is_empty() {
-            return self.timers.peek().map(|Reverse((deadline, _))| *deadline);
+        if !self.replies.is_empty() || !self.output.events.is_empty() {
+            Some(Instant::ZERO)
+        } else if !self.ready.is_empty() {
+            Some(self.budget.get_release_time())
+        } else {
+            self.timers.peek().map(|Reverse((deadline, _))| *deadline)
         }
-        Some(Instant::ZERO)
     }
 }

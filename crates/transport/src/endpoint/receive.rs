@@ -127,6 +127,7 @@ impl Endpoint {
             link.handle_datagram(now, source, datagram, &mut self.entropy, &mut self.counters, &mut |delivery| {
                 match delivery {
                     Delivery::PeerClosed => has_peer_closed = true,
+                    Delivery::Vote(vote) => self.budget.record_vote(vote),
                     _ if is_closing => {}
                     _ => self.output.deliver(id, delivery),
                 }

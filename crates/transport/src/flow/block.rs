@@ -6,34 +6,114 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use blindrelay_erasure::{MAX_REPAIR_COUNT, MAX_SOURCE_COUNT, encode_repair};
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{DecodeError, codec};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
-use crate::packet::{MAX_SYMBOL_LENGTH, SymbolHeader};
+use crate::packet::{BASE_DATAGRAM_LENGTH, SYMBOL_OVERHEAD, SymbolHeader};
 
 /// The most messages in a batch. Each costs its receiver an event, however short it is.
 pub const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
+const MAX_VARINT_LENGTH: usize = 10;
+/// The least symbols of a batch that [`BatchShape::is_split`].
+const MIN_SPLIT_COUNT: usize = 4;
 
-/// Source symbols of one length, with the repair symbols that any link has asked for so far.
-pub struct Block {
-    source: Bytes,
+/// How a batch is cut into symbols. There are few shapes, so that links still share batches and repair symbols.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BatchShape {
+    /// Whether datagrams may exceed the length that every path carries.
+    pub(crate) has_long_datagrams: bool,
+    /// Whether even a short batch has several symbols, so that a run of lost packets lasts less long.
+    pub(crate) is_split: bool,
+}
+
+impl BatchShape {
+    pub(crate) fn get_max_datagram_length(self) -> usize {
+        if self.has_long_datagrams { MAX_DATAGRAM_LENGTH } else { BASE_DATAGRAM_LENGTH }
+    }
+
+    /// Returns the simplest shape that cuts a batch of at least `length` bytes as this one does.
+    pub fn simplify(self, length: usize) -> Self {
+        Self { is_split: self.is_split && length < MIN_SPLIT_COUNT * self.get_max_datagram_length(), ..self }
+    }
+}
+
+struct Contents {
+    source: Vec<u8>,
     symbol_length: usize,
-    starts_batch: bool,
-    ends_batch: bool,
-    repair: Mutex<Vec<u8>>,
+    symbol_count: usize,
+    block_count: usize,
+    /// For each block, the repair symbols that any link has asked for so far.
+    repair: Mutex<SmallVec<[Vec<u8>; 2]>>,
+}
+
+/// The blocks of some messages. All their symbols have one length, so they fit one segmented send.
+#[derive(Clone)]
+pub struct Batch(Arc<Contents>);
+
+impl Batch {
+    /// Cuts `messages` into blocks.
+    pub fn new<'a>(messages: impl Iterator<Item = &'a Bytes> + Clone, shape: BatchShape) -> Self {
+        let max_symbol_length = shape.get_max_datagram_length() - SYMBOL_OVERHEAD;
+        let capacity: usize = messages.clone().map(|message| message.len() + MAX_VARINT_LENGTH).sum();
+        let mut source = Vec::with_capacity(capacity + capacity / max_symbol_length + MIN_SPLIT_COUNT);
+        for message in messages {
+            let mut prefix = [0; MAX_VARINT_LENGTH];
+            source.extend_from_slice(codec::encode_into(&(message.len() + 1), &mut prefix).expect("a varint fits"));
+            source.extend_from_slice(message);
+        }
+        let min_count = if shape.is_split { MIN_SPLIT_COUNT.min(source.len()) } else { 0 };
+        let symbol_count = source.len().div_ceil(max_symbol_length).max(min_count);
+        let symbol_length = source.len().div_ceil(symbol_count.max(1));
+        source.resize(symbol_count * symbol_length, 0);
+        let block_count = symbol_count.div_ceil(MAX_SOURCE_COUNT);
+        let repair = Mutex::new(SmallVec::from_elem(Vec::new(), block_count));
+        Self(Arc::new(Contents { source, symbol_length, symbol_count, block_count, repair }))
+    }
+
+    /// Returns the bytes of the source symbols.
+    pub fn get_length(&self) -> usize {
+        self.0.source.len()
+    }
+
+    pub(crate) fn get_datagram_length(&self) -> usize {
+        SYMBOL_OVERHEAD + self.0.symbol_length
+    }
+
+    pub(crate) fn iterate_blocks(&self) -> impl Iterator<Item = Block> {
+        let Contents { symbol_count, block_count, symbol_length, .. } = *self.0;
+        let get_first_symbol = move |index: usize| symbol_count * index / block_count;
+        (0..block_count).map(move |index| Block {
+            batch: self.clone(),
+            first_symbol: get_first_symbol(index) as u32,
+            index: index as u16,
+            symbol_length: symbol_length as u16,
+            source_count: (get_first_symbol(index + 1) - get_first_symbol(index)) as u8,
+        })
+    }
+}
+
+/// Up to `MAX_SOURCE_COUNT` consecutive source symbols of a batch.
+pub struct Block {
+    batch: Batch,
+    first_symbol: u32,
+    index: u16,
+    symbol_length: u16,
+    source_count: u8,
 }
 
 impl Block {
-    pub fn symbol_length(&self) -> usize {
-        self.symbol_length
+    pub fn get_datagram_length(&self) -> usize {
+        SYMBOL_OVERHEAD + usize::from(self.symbol_length)
     }
 
     pub fn get_length(&self) -> usize {
-        self.source.len()
+        self.source_count() * usize::from(self.symbol_length)
     }
 
     pub fn source_count(&self) -> usize {
-        self.source.len() / self.symbol_length
+        self.source_count.into()
     }
 
     /// Calls `visit` with each symbol at `positions` in the sending order, which repeats after the last repair symbol.
@@ -43,62 +123,36 @@ impl Block {
         positions: Range<usize>,
         mut visit: impl FnMut(usize, SymbolHeader, &[u8]),
     ) {
-        let (source_count, length) = (self.source_count(), self.symbol_length);
-        // Repair symbols stay in memory, so their number is proportional to the block.
-        let repair_count = MAX_REPAIR_COUNT.min(4 * source_count + 8);
-        let mut repair = self.repair.lock().unwrap_or_else(PoisonError::into_inner);
-        for position in positions {
-            // A single source symbol is simply repeated.
-            let index = if source_count == 1 { 0 } else { position % (source_count + repair_count) };
-            let symbol = match index.checked_sub(source_count) {
-                None => &self.source[index * length..][..length],
-                Some(repair_index) => {
-                    for missing_index in repair.len() / length..=repair_index {
-                        repair.resize((missing_index + 1) * length, 0);
-                        encode_repair(&self.source, missing_index as u8, &mut repair[missing_index * length..]);
-                    }
-                    &repair[repair_index * length..][..length]
-                }
-            };
-            let header = SymbolHeader {
-                block: sequence,
-                source_count: source_count as u8,
-                starts_batch: self.starts_batch,
-                ends_batch: self.ends_batch,
-                index: index as u8,
-            };
-            visit(position, header, symbol);
-        }
-    }
-}
-
-/// The blocks of some messages. All their symbols have one length, so they fit one segmented send.
-#[derive(Clone)]
-pub struct Batch(pub(super) Vec<Arc<Block>>);
-
-impl Batch {
-    /// Cuts `messages` into blocks.
-    pub fn new<'a>(messages: impl Iterator<Item = &'a Bytes> + Clone) -> Self {
-        let capacity: usize = messages.clone().map(|message| message.len() + 5).sum();
-        let mut contents = Vec::with_capacity(capacity + capacity / MAX_SYMBOL_LENGTH + 1);
-        for message in messages {
-            contents.extend(codec::encode(&(message.len() + 1)));
-            contents.extend_from_slice(message);
-        }
-        let symbol_count = contents.len().div_ceil(MAX_SYMBOL_LENGTH);
-        let symbol_length = contents.len().div_ceil(symbol_count.max(1));
-        contents.resize(symbol_count * symbol_length, 0);
-        let contents = Bytes::from(contents);
-        let block_count = symbol_count.div_ceil(MAX_SOURCE_COUNT);
-        let get_offset = |block_index: usize| symbol_count * block_index / block_count * symbol_length;
-        let create_block = |block_index| Block {
-            source: contents.slice(get_offset(block_index)..get_offset(block_index + 1)),
-            symbol_length,
-            starts_batch: block_index == 0,
-            ends_batch: block_index + 1 == block_count,
-            repair: Mutex::default(),
+        let contents = &*self.batch.0;
+        let (source_count, length) = (self.source_count(), contents.symbol_length);
+        let source = &contents.source[self.first_symbol as usize * length..][..source_count * length];
+        // Repair symbols stay in memory, so their number is proportional to the block. A single symbol is repeated.
+        let period = if source_count == 1 { 1 } else { source_count + MAX_REPAIR_COUNT.min(4 * source_count + 8) };
+        let mut header = SymbolHeader {
+            block: sequence,
+            source_count: self.source_count,
+            starts_batch: self.index == 0,
+            ends_batch: usize::from(self.index) + 1 == contents.block_count,
+            index: 0,
         };
-        Self((0..block_count).map(create_block).map(Arc::new).collect())
+        let mut repair_guard = None;
+        for position in positions {
+            let index = if position < period { position } else { position % period };
+            header.index = index as u8;
+            let Some(repair_index) = index.checked_sub(source_count) else {
+                visit(position, header, &source[index * length..][..length]);
+                continue;
+            };
+            let guard =
+                repair_guard.get_or_insert_with(|| contents.repair.lock().unwrap_or_else(PoisonError::into_inner));
+            let repair = &mut guard[usize::from(self.index)];
+            while repair.len() <= repair_index * length {
+                let offset = repair.len();
+                repair.resize(offset + length, 0);
+                encode_repair(source, (offset / length) as u8, &mut repair[offset..]);
+            }
+            visit(position, header, &repair[repair_index * length..][..length]);
+        }
     }
 }
 

@@ -9,15 +9,16 @@ use bytes::Bytes;
 
 use super::block::split_messages;
 use super::{Flow, WINDOW_BLOCK_COUNT};
-use crate::packet::{RepairRequest, SymbolHeader};
-use crate::{Backoff, DropReason, MAX_MESSAGE_LENGTH};
+use crate::packet::{Feedback, MAX_REQUEST_COUNT, RepairRequest, SymbolHeader};
+use crate::{DropReason, MAX_MESSAGE_LENGTH};
 
-/// A request may be lost too, so each round is sent several times, and once less for each step of backoff.
+/// A request may be lost too, so each round begins with several copies.
 const REQUEST_COPY_COUNT: u8 = 3;
 const REQUEST_COPY_INTERVAL: Duration = Duration::from_millis(12);
+/// Further copies follow at this interval, which matters on a long round trip.
+const LATE_COPY_INTERVAL: Duration = Duration::from_millis(70);
 /// Added to the round trip before a new round of requests.
 const ROUND_MARGIN: Duration = Duration::from_millis(25);
-const MAX_REQUEST_COUNT: usize = 64;
 
 /// The memory that a peer may occupy with one flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +35,15 @@ impl ReceiveLimits {
         max_buffered_length: MAX_MESSAGE_LENGTH,
         max_block_count: WINDOW_BLOCK_COUNT,
     };
+}
+
+/// When requests become due after the arrival of a symbol.
+#[derive(Clone, Copy)]
+pub struct RequestTiming {
+    /// For the rest of the symbol's block.
+    pub block: Instant,
+    /// For earlier blocks that the symbol reveals as incomplete.
+    pub gap: Instant,
 }
 
 /// A block of which at least one symbol has arrived.
@@ -104,9 +114,10 @@ struct Slot {
     /// When the block was first known to exist, or when it last got a new symbol as the newest block.
     wait_start: Instant,
     next_request: Instant,
-    round: u8,
-    /// Copies of the current round that are still to be sent; at 0 the next request starts a new round.
-    remaining_copy_count: u8,
+    /// When the answer to the current round of requests is overdue.
+    round_end: Instant,
+    /// The requests of that round so far.
+    copy_count: u8,
 }
 
 impl Slot {
@@ -121,6 +132,8 @@ pub struct FlowReceiver {
     slots: VecDeque<Slot>,
     next_sequence: u16,
     buffered_length: usize,
+    /// When the oldest block last got a new symbol.
+    last_progress: Instant,
     /// The delivered blocks of an unfinished batch. `None` after a skip, until the next batch starts.
     partial_batch: Option<Vec<u8>>,
 }
@@ -130,18 +143,22 @@ impl FlowReceiver {
         self.next_sequence
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.slots.is_empty()
+    }
+
     /// Returns how far `sequence` is ahead of the next block, or `None` if it is behind.
     pub fn get_offset(&self, sequence: u16) -> Option<usize> {
         usize::try_from(sequence.wrapping_sub(self.next_sequence) as i16).ok()
     }
 
-    /// Stores `symbol`. If its block is still incomplete at `request_time`, the rest is requested.
+    /// Stores `symbol`. What is still missing at the times in `timing` is requested.
     pub fn handle_symbol(
         &mut self,
         now: Instant,
         header: SymbolHeader,
         symbol: &[u8],
-        request_time: Instant,
+        timing: RequestTiming,
         limits: ReceiveLimits,
     ) -> Result<(), DropReason> {
         let source_count = usize::from(header.source_count);
@@ -156,13 +173,12 @@ impl FlowReceiver {
             return Err(DropReason::ReceiveBufferFull);
         }
         while self.slots.len() <= offset {
-            self.slots.push_back(Slot {
-                block: None,
-                wait_start: now,
-                next_request: now,
-                round: 0,
-                remaining_copy_count: 0,
-            });
+            // The sender finishes a block's first burst before it starts the next block.
+            if let Some(previous) = self.slots.back_mut().filter(|slot| slot.copy_count == 0) {
+                previous.next_request = previous.next_request.min(timing.gap);
+            }
+            let next_request = timing.gap;
+            self.slots.push_back(Slot { block: None, wait_start: now, next_request, round_end: now, copy_count: 0 });
         }
         let is_newest = offset + 1 == self.slots.len();
         let slot = &mut self.slots[offset];
@@ -185,12 +201,17 @@ impl FlowReceiver {
         if block.symbol_length != symbol.len() || block.header.source_count != header.source_count {
             return Err(DropReason::MalformedDatagram);
         }
-        slot.next_request = request_time;
-        slot.remaining_copy_count = 0;
+        slot.next_request = timing.block;
+        slot.round_end = now;
+        slot.copy_count = 0;
         let missing_count = block.get_missing_count();
         block.insert_symbol(header.index, symbol)?;
-        if is_newest && block.get_missing_count() < missing_count {
+        let is_new = block.get_missing_count() < missing_count;
+        if is_new && is_newest {
             slot.wait_start = now;
+        }
+        if is_new && offset == 0 {
+            self.last_progress = now;
         }
         Ok(())
     }
@@ -233,45 +254,35 @@ impl FlowReceiver {
         self.slots.pop_front()?.block.inspect(|block| self.buffered_length -= block.get_length())
     }
 
-    /// Returns when the next block has been missing for `deadline`. One that delays no other block may still be in its
-    /// first burst, and gets `burst_allowance` more.
+    /// Returns when the next block has been missing for `deadline`. It gets up to `burst_allowance` more while a pacer
+    /// may be holding it back: while it delays no other block, or symbols for the oldest block keep arriving.
     pub fn get_skip_time(&self, deadline: Duration, burst_allowance: Duration) -> Option<Instant> {
-        let timeout = if self.slots.len() > 1 { deadline } else { deadline + burst_allowance };
-        self.slots.front().map(|slot| slot.wait_start + timeout)
+        let wait_start = self.slots.front()?.wait_start;
+        let progress_time = if self.slots.len() > 1 { self.last_progress } else { Instant::MAX };
+        Some(progress_time.clamp(wait_start, wait_start + burst_allowance) + deadline)
     }
 
     pub fn get_request_time(&self) -> Option<Instant> {
         self.slots.iter().filter(|slot| !slot.is_complete()).map(|slot| slot.next_request).min()
     }
 
-    /// Appends the requests that are due.
-    pub fn take_requests(
-        &mut self,
-        now: Instant,
-        flow: Flow,
-        rtt: Duration,
-        backoff: Backoff,
-        requests: &mut Vec<RepairRequest>,
-    ) {
+    /// Adds the requests that are due to `feedback`. The sender ignores those that crossed its answer.
+    pub fn take_requests(&mut self, now: Instant, flow: Flow, rtt: Duration, feedback: &mut Feedback) {
         let due_slots =
             self.slots.iter_mut().enumerate().filter(|(_, slot)| !slot.is_complete() && slot.next_request <= now);
-        for (offset, slot) in due_slots.take(MAX_REQUEST_COUNT - requests.len()) {
-            if slot.remaining_copy_count == 0 {
-                slot.round = slot.round % u8::MAX + 1;
-                slot.remaining_copy_count = REQUEST_COPY_COUNT.saturating_sub(backoff as u8).max(1);
+        for (offset, slot) in due_slots.take(MAX_REQUEST_COUNT - feedback.requests.len()) {
+            if now >= slot.round_end {
+                slot.round_end = now + rtt + ROUND_MARGIN;
+                slot.copy_count = 0;
             }
-            slot.remaining_copy_count -= 1;
-            slot.next_request = now
-                + if slot.remaining_copy_count > 0 {
-                    REQUEST_COPY_INTERVAL
-                } else {
-                    rtt + backoff.get_delay() / 2 + ROUND_MARGIN - REQUEST_COPY_INTERVAL
-                };
-            requests.push(RepairRequest {
+            slot.copy_count = slot.copy_count.saturating_add(1);
+            let interval =
+                if slot.copy_count < REQUEST_COPY_COUNT { REQUEST_COPY_INTERVAL } else { LATE_COPY_INTERVAL };
+            slot.next_request = (now + interval).min(slot.round_end);
+            feedback.requests.push(RepairRequest {
                 flow,
                 block: self.next_sequence.wrapping_add(offset as u16),
                 missing_count: slot.block.as_ref().map_or(0, |block| block.get_missing_count() as u8),
-                round: slot.round,
             });
         }
     }

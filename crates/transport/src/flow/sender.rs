@@ -1,31 +1,35 @@
 //! The sending half of a flow: which symbols of which blocks are due.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use bytes::Bytes;
 
 use super::WINDOW_BLOCK_COUNT;
-use super::block::{Batch, Block, MAX_BATCH_MESSAGE_COUNT};
+use super::block::{Batch, BatchShape, Block, MAX_BATCH_MESSAGE_COUNT};
 use super::redundancy::get_symbol_count;
-use crate::Backoff;
-use crate::packet::{DATA_OVERHEAD, RepairRequest, SYMBOL_HEADER_LENGTH, SymbolHeader};
-use crate::path::Path;
+use crate::packet::{BASE_DATAGRAM_LENGTH, RepairRequest, SymbolHeader};
 
-/// The accepted probability that the answer to a repair request does not complete the block.
+/// The accepted probability that the first answer to a repair request does not complete the block.
 const REPAIR_FAILURE_TARGET: f64 = 0.045;
+/// Each further answer has this many more symbols, because repeated failures point to runs of losses.
+const ESCALATION_COUNT: usize = 2;
 /// After this many answers for one block, further ones are `LATE_REPAIR_INTERVAL` apart. The peer controls the
 /// estimates of round trip and rate, so they do not limit what its requests cost.
 const MAX_PROMPT_ANSWER_COUNT: u8 = 6;
 const LATE_REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 /// Queued messages are joined into batches of up to this length.
-const MAX_JOINED_LENGTH: usize = 40_000;
+const MAX_JOINED_LENGTH: usize = 36_000;
 /// No more messages are encoded while this much is unacknowledged, which the peer's buffers can hold.
-const MAX_OUTSTANDING_LENGTH: usize = 1_500_000;
+const MAX_OUTSTANDING_LENGTH: usize = 3_000_000;
 /// Added to the round trip before an unacknowledged block is probed. It covers the receiver's acknowledgement delay.
 const PROBE_MARGIN: Duration = Duration::from_millis(30);
+/// A run of losses can outlast many datagrams, so on a lossy link an urgent flow does not wait for a round trip. It
+/// repeats its oldest blocks at this interval, this many times.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_REPEAT_COUNT: u16 = 16;
+const MAX_REPEATED_BLOCK_COUNT: usize = 3;
 
 /// When a reliable message is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,49 +41,50 @@ pub enum Urgency {
 }
 
 struct SentBlock {
-    block: Arc<Block>,
-    /// Symbols `sent_count..planned_count` of the sending order are due.
-    sent_count: usize,
-    planned_count: usize,
+    block: Block,
+    /// What the owner needs to make the block's batch again.
+    position: u64,
     last_sent: Instant,
-    queued: Instant,
-    first_burst_end: Option<Instant>,
-    answered_round: u8,
+    /// When the first burst ended, or when it counts as ended if it is still held back then.
+    repair_start: Instant,
+    /// Symbols `sent_count..planned_count` of the sending order are due.
+    sent_count: u32,
+    planned_count: u32,
     answer_count: u8,
+    /// Whether the peer has reported a part of the block.
+    has_arrived: bool,
 }
 
 impl SentBlock {
-    fn get_datagram_length(&self) -> usize {
-        DATA_OVERHEAD + SYMBOL_HEADER_LENGTH + self.block.symbol_length()
-    }
-
-    fn get_repair_start(&self, burst_allowance: Duration) -> Instant {
-        let latest_start = self.queued + burst_allowance;
-        self.first_burst_end.map_or(latest_start, |end| end.min(latest_start))
+    fn get_due_count(&self) -> usize {
+        (self.planned_count - self.sent_count) as usize
     }
 
     fn get_due_length(&self) -> usize {
-        (self.planned_count - self.sent_count) * self.get_datagram_length()
+        self.get_due_count() * self.block.get_datagram_length()
     }
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub struct FlowSender {
-    messages: VecDeque<Bytes>,
-    message_length: usize,
     /// Blocks that are neither acknowledged nor expired, from `oldest_sequence` on.
     blocks: VecDeque<SentBlock>,
-    /// The bytes of their source symbols.
-    block_length: usize,
-    oldest_sequence: u16,
-    has_sent: bool,
     /// The bytes of all due datagrams.
     due_length: usize,
+    /// The bytes of the source symbols of `blocks`.
+    block_length: usize,
+    last_sent: Instant,
+    oldest_sequence: u16,
+    /// The blocks before this offset have no due symbols.
+    first_due_offset: u16,
+    /// Probes since the last acknowledgement.
+    probe_count: u16,
+    has_sent: bool,
     /// Whether any unacknowledged message is [`Urgency::Immediate`].
     is_urgent: bool,
-    last_sent: Instant,
-    /// Probes since the last acknowledgement.
-    probe_count: u32,
+    message_length: usize,
+    messages: VecDeque<Bytes>,
 }
 
 impl FlowSender {
@@ -92,17 +97,24 @@ impl FlowSender {
         self.messages.push_back(message);
     }
 
-    pub fn push_batch(&mut self, now: Instant, batch: &Batch, loss: f64, failure_target: f64) {
-        for block in &batch.0 {
+    /// Queues the blocks of `batch`, with as many symbols as `get_count` returns for each block's source symbols.
+    pub fn push_batch(
+        &mut self,
+        batch: &Batch,
+        position: u64,
+        latest_repair_start: Instant,
+        mut get_count: impl FnMut(usize) -> usize,
+    ) {
+        for block in batch.iterate_blocks() {
             let block = SentBlock {
-                block: Arc::clone(block),
-                sent_count: 0,
-                planned_count: get_symbol_count(block.source_count(), loss, failure_target),
+                planned_count: get_count(block.source_count()) as u32,
+                block,
+                position,
                 last_sent: Instant::ZERO,
-                queued: now,
-                first_burst_end: None,
-                answered_round: 0,
+                repair_start: latest_repair_start,
+                sent_count: 0,
                 answer_count: 0,
+                has_arrived: false,
             };
             self.due_length += block.get_due_length();
             self.block_length += block.block.get_length();
@@ -110,9 +122,10 @@ impl FlowSender {
         }
     }
 
-    /// Turns queued messages into blocks while the window has room.
-    pub fn encode_messages(&mut self, now: Instant, loss: f64, failure_target: f64) {
-        while self.can_encode() {
+    /// Turns queued messages into blocks while the window has room and fewer than `max_due_length` bytes are due.
+    pub fn encode_messages(&mut self, loss: f64, failure_target: f64, max_due_length: usize) {
+        let failure_target = if self.is_urgent { failure_target } else { 1.0 };
+        while self.can_encode() && self.due_length < max_due_length {
             // The first message stands alone, so that it fits the receiver's limit for unauthorized links.
             let max_length = if std::mem::replace(&mut self.has_sent, true) { MAX_JOINED_LENGTH } else { 0 };
             let mut length = 0;
@@ -122,9 +135,9 @@ impl FlowSender {
             };
             let message_count =
                 self.messages.iter().take(MAX_BATCH_MESSAGE_COUNT).take_while(is_within_limit).count().max(1);
-            let batch = Batch::new(self.messages.range(..message_count));
+            let batch = Batch::new(self.messages.range(..message_count), BatchShape::default());
             self.message_length -= self.messages.drain(..message_count).map(|message| message.len()).sum::<usize>();
-            self.push_batch(now, &batch, loss, if self.is_urgent { failure_target } else { 1.0 });
+            self.push_batch(&batch, 0, Instant::ZERO, |count| get_symbol_count(count, loss, failure_target));
         }
     }
 
@@ -132,11 +145,10 @@ impl FlowSender {
         !self.messages.is_empty()
             && self.blocks.len() < WINDOW_BLOCK_COUNT
             && self.block_length < MAX_OUTSTANDING_LENGTH
-            && self.due_length < 4 * MAX_JOINED_LENGTH
     }
 
     pub fn is_idle(&self) -> bool {
-        self.messages.is_empty() && self.blocks.is_empty()
+        self.blocks.is_empty() && self.messages.is_empty()
     }
 
     pub fn is_urgent(&self) -> bool {
@@ -151,6 +163,10 @@ impl FlowSender {
         self.oldest_sequence
     }
 
+    pub fn get_block_count(&self) -> usize {
+        self.blocks.len()
+    }
+
     /// Returns the bytes that wait to be sent.
     pub fn get_queued_length(&self) -> usize {
         self.message_length + self.due_length
@@ -163,8 +179,10 @@ impl FlowSender {
 
     /// Returns the bytes that only the pacer holds back.
     pub fn get_sendable_length(&self) -> usize {
-        let blocked_length: usize = self.blocks.iter().skip(WINDOW_BLOCK_COUNT).map(SentBlock::get_due_length).sum();
-        self.due_length - blocked_length + if self.can_encode() { self.message_length.max(1) } else { 0 }
+        if self.blocks.len() > WINDOW_BLOCK_COUNT {
+            return self.blocks.range(..WINDOW_BLOCK_COUNT).map(SentBlock::get_due_length).sum();
+        }
+        self.due_length + if self.can_encode() { self.message_length.max(1) } else { 0 }
     }
 
     pub fn handle_acknowledgement(&mut self, next_sequence: u16) {
@@ -176,12 +194,36 @@ impl FlowSender {
         }
     }
 
-    /// Forgets the blocks whose first burst ended more than `repair_duration` ago. It counts as ended
-    /// `burst_allowance` after the block was queued.
-    pub fn expire_blocks(&mut self, now: Instant, repair_duration: Duration, burst_allowance: Duration) {
-        while self.blocks.front().is_some_and(|block| block.get_repair_start(burst_allowance) + repair_duration < now) {
+    /// Forgets the blocks whose first burst ended before `min_repair_start`. One whose repair the pacer still holds
+    /// back, or has sent since then, gets up to `burst_allowance` more.
+    pub fn expire_blocks(&mut self, min_repair_start: Instant, burst_allowance: Duration) {
+        let is_expired = |block: &SentBlock| {
+            let is_in_repair =
+                block.answer_count > 0 && (block.get_due_count() > 0 || block.last_sent >= min_repair_start);
+            block.repair_start + if is_in_repair { burst_allowance } else { Duration::ZERO } < min_repair_start
+        };
+        while self.blocks.front().is_some_and(is_expired) {
             self.remove_oldest_block();
         }
+    }
+
+    /// Forgets all blocks, and returns the position of the oldest.
+    pub fn abandon_blocks(&mut self) -> Option<u64> {
+        let position = self.blocks.front()?.position;
+        while !self.blocks.is_empty() {
+            self.remove_oldest_block();
+        }
+        Some(position)
+    }
+
+    /// Returns whether the oldest block has long datagrams, of which none has arrived although its first burst ended
+    /// before `max_repair_start`.
+    pub fn has_lost_long_block(&self, max_repair_start: Instant) -> bool {
+        self.blocks.front().is_some_and(|block| {
+            !block.has_arrived
+                && block.repair_start < max_repair_start
+                && block.block.get_datagram_length() > BASE_DATAGRAM_LENGTH
+        })
     }
 
     fn remove_oldest_block(&mut self) {
@@ -189,91 +231,122 @@ impl FlowSender {
             self.due_length -= block.get_due_length();
             self.block_length -= block.block.get_length();
             self.oldest_sequence = self.oldest_sequence.wrapping_add(1);
+            self.first_due_offset = self.first_due_offset.saturating_sub(1);
         }
     }
 
-    /// Plans more symbols for `request`. Returns false if the block is no longer held.
-    pub fn handle_request(&mut self, now: Instant, request: &RepairRequest, rtt: Duration, loss: f64) -> bool {
-        let Some(block) = self.blocks.get_mut(usize::from(request.block.wrapping_sub(self.oldest_sequence))) else {
-            return false;
-        };
-        let min_interval =
-            if block.answer_count < MAX_PROMPT_ANSWER_COUNT { Duration::ZERO } else { LATE_REPAIR_INTERVAL };
-        // A request that crossed the block's last symbols on the wire overstates what is missing.
-        let is_current = block.sent_count == block.planned_count && now - block.last_sent >= min_interval.max(rtt / 2);
-        if is_current && request.round != block.answered_round {
-            (block.answered_round, block.answer_count) = (request.round, block.answer_count.saturating_add(1));
-            let source_count = block.block.source_count();
-            let missing_count = match usize::from(request.missing_count) {
-                0 => source_count,
-                missing_count => missing_count.min(source_count),
-            };
-            block.planned_count += get_symbol_count(missing_count, loss, REPAIR_FAILURE_TARGET);
-            self.due_length += block.get_due_length();
-        }
-        true
+    /// Returns whether the block of `request` is still held.
+    pub fn holds_block(&self, request: &RepairRequest) -> bool {
+        self.get_offset(request) < self.blocks.len()
     }
 
-    /// Returns when a reliable flow sends a probe, which makes the receiver report what it lacks.
-    pub fn get_probe_time(&self, rtt: Duration) -> Option<Instant> {
-        let factor = 1 + self.probe_count / 8;
-        (!self.blocks.is_empty() && self.get_sendable_length() == 0)
-            .then(|| self.last_sent + (rtt + PROBE_MARGIN) * factor)
+    fn get_offset(&self, request: &RepairRequest) -> usize {
+        request.block.wrapping_sub(self.oldest_sequence).into()
     }
 
-    /// Plans one more symbol of the newest block, or two if the flow is urgent and has no `backoff`.
-    pub fn plan_probe(&mut self, backoff: Backoff) {
-        let newest_index = self.blocks.len().min(WINDOW_BLOCK_COUNT).saturating_sub(1);
-        if let Some(block) = self.blocks.get_mut(newest_index) {
-            let symbol_count = 1 + usize::from(self.is_urgent && !backoff.is_active());
-            block.planned_count += symbol_count;
-            self.due_length += symbol_count * block.get_datagram_length();
-            self.probe_count += 1;
-        }
-    }
-
-    /// Passes due symbols to `send`, oldest block first, with whether each ends its burst.
-    ///
-    /// It stops after `max_length` bytes and, if `is_paced`, when `path` has no tokens.
-    pub fn send_symbols(
+    /// Plans more symbols for `request`, which knows of everything that was sent until `covered_time`, if
+    /// `is_affordable` accepts their bytes.
+    pub fn handle_request(
         &mut self,
         now: Instant,
-        path: &mut Path,
-        is_paced: bool,
-        max_length: usize,
-        mut send: impl FnMut(SymbolHeader, &[u8], bool),
+        request: &RepairRequest,
+        covered_time: Instant,
+        loss: f64,
+        is_affordable: impl FnOnce(usize) -> bool,
     ) {
-        let final_due_length = self.due_length.saturating_sub(max_length);
-        for (offset, block) in self.blocks.iter_mut().take(WINDOW_BLOCK_COUNT).enumerate() {
-            if self.due_length <= final_due_length {
-                break;
-            }
-            if block.sent_count == block.planned_count {
-                continue;
-            }
-            let length = block.get_datagram_length();
-            let allowed_count = if is_paced { path.get_allowed_count(length) } else { usize::MAX };
-            let count = (block.planned_count - block.sent_count).min(allowed_count);
-            if count == 0 {
-                break;
-            }
-            let sequence = self.oldest_sequence.wrapping_add(offset as u16);
-            block.block.visit_symbols(
-                sequence,
-                block.sent_count..block.sent_count + count,
-                |position, header, symbol| {
-                    send(header, symbol, position + 1 == block.planned_count);
-                },
-            );
-            block.sent_count += count;
-            block.last_sent = now;
-            if block.sent_count == block.planned_count {
-                block.first_burst_end.get_or_insert(now);
-            }
+        let offset = self.get_offset(request);
+        let Some(block) = self.blocks.get_mut(offset).filter(|_| offset < WINDOW_BLOCK_COUNT) else { return };
+        block.has_arrived |= request.missing_count > 0;
+        let is_too_frequent =
+            block.answer_count >= MAX_PROMPT_ANSWER_COUNT && now < block.last_sent + LATE_REPAIR_INTERVAL;
+        // A request that crossed the block's last symbols on the wire overstates what is missing.
+        if block.get_due_count() > 0 || covered_time < block.last_sent || is_too_frequent {
+            return;
+        }
+        let source_count = block.block.source_count();
+        let missing_count = match usize::from(request.missing_count) {
+            0 => source_count,
+            missing_count => missing_count.min(source_count),
+        };
+        let extra_count = if block.answer_count < MAX_PROMPT_ANSWER_COUNT { block.answer_count.into() } else { 0 };
+        let count = get_symbol_count(missing_count, loss, REPAIR_FAILURE_TARGET) + ESCALATION_COUNT * extra_count;
+        if is_affordable(count * block.block.get_datagram_length()) {
+            block.answer_count = block.answer_count.saturating_add(1);
+            self.plan_symbols(offset, count);
+        }
+    }
 
-            path.consume_tokens(count * length);
-            self.due_length -= count * length;
-            self.last_sent = now;
+    fn plan_symbols(&mut self, offset: usize, count: usize) {
+        let block = &mut self.blocks[offset];
+        block.planned_count += count as u32;
+        self.due_length += count * block.block.get_datagram_length();
+        self.first_due_offset = self.first_due_offset.min(offset as u16);
+    }
+
+    fn is_repeating(&self, may_repeat: bool) -> bool {
+        may_repeat && self.is_urgent && self.probe_count < MAX_REPEAT_COUNT
+    }
+
+    /// Returns when a reliable flow sends a probe, which completes a block or makes the receiver report what it lacks.
+    pub fn get_probe_time(&self, rtt: Duration, may_repeat: bool) -> Option<Instant> {
+        if self.blocks.is_empty() || self.get_sendable_length() > 0 {
+            return None;
+        }
+        let factor = 1 + u32::from(self.probe_count) / 8;
+        Some(
+            self.last_sent
+                + if self.is_repeating(may_repeat) { REPEAT_INTERVAL } else { (rtt + PROBE_MARGIN) * factor },
+        )
+    }
+
+    /// Plans one more symbol of the newest block, or two if the flow is urgent. A repeat also covers the oldest blocks.
+    pub fn plan_probe(&mut self, may_repeat: bool) {
+        let Some(newest_offset) = self.blocks.len().min(WINDOW_BLOCK_COUNT).checked_sub(1) else { return };
+        let repeated_count = if self.is_repeating(may_repeat) { MAX_REPEATED_BLOCK_COUNT - 1 } else { 0 };
+        for offset in (0..repeated_count.min(newest_offset)).chain([newest_offset]) {
+            self.plan_symbols(offset, 1 + usize::from(self.is_urgent));
+        }
+        self.probe_count = self.probe_count.saturating_add(1);
+    }
+
+    /// Returns the count and the bytes of the first due datagrams that fit `max_length`.
+    pub fn measure_symbols(&self, max_length: usize) -> (usize, usize) {
+        let mut count = 0;
+        let mut length = 0;
+        for block in self.blocks.range(self.first_due_offset.into()..self.blocks.len().min(WINDOW_BLOCK_COUNT)) {
+            if length + block.get_due_length() > max_length {
+                let datagram_length = block.block.get_datagram_length();
+                let fitting_count = (max_length - length) / datagram_length;
+                return (count + fitting_count, length + fitting_count * datagram_length);
+            }
+            count += block.get_due_count();
+            length += block.get_due_length();
+        }
+        (count, length)
+    }
+
+    /// Passes the first `count` due symbols to `send`, oldest block first, with whether each is its block's last.
+    pub fn send_symbols(&mut self, now: Instant, mut count: usize, mut send: impl FnMut(SymbolHeader, &[u8], bool)) {
+        while count > 0
+            && let Some(block) = self.blocks.get_mut(self.first_due_offset.into())
+        {
+            let (start, end) = (block.sent_count as usize, block.planned_count as usize);
+            let sent_count = count.min(end - start);
+            if sent_count > 0 {
+                let sequence = self.oldest_sequence.wrapping_add(self.first_due_offset);
+                block.block.visit_symbols(sequence, start..start + sent_count, |position, header, symbol| {
+                    send(header, symbol, position + 1 == end);
+                });
+                block.sent_count += sent_count as u32;
+                block.last_sent = now;
+                self.due_length -= sent_count * block.block.get_datagram_length();
+                self.last_sent = now;
+                count -= sent_count;
+            }
+            if block.get_due_count() == 0 {
+                block.repair_start = block.repair_start.min(block.last_sent);
+                self.first_due_offset += 1;
+            }
         }
     }
 }

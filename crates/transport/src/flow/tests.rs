@@ -7,10 +7,11 @@ use blindrelay_proto::{DecodeError, Instant};
 use bytes::Bytes;
 
 use super::block::{MAX_BATCH_MESSAGE_COUNT, split_messages};
-use super::{Batch, Flow, FlowReceiver, FlowSender, ReceiveLimits};
+use super::{Batch, BatchShape, Flow, FlowReceiver, FlowSender, ReceiveLimits, RequestTiming};
 use crate::DropReason;
 use crate::packet::{RepairRequest, SymbolHeader};
-use crate::path::Path;
+
+const TIMING: RequestTiming = RequestTiming { block: Instant::ZERO, gap: Instant::ZERO };
 
 #[test]
 fn batch_of_empty_messages_delivers_a_bounded_number() {
@@ -23,7 +24,7 @@ fn batch_of_empty_messages_delivers_a_bounded_number() {
 fn distant_skip_takes_one_step_after_the_window() {
     let (mut receiver, now) = (FlowReceiver::default(), Instant::ZERO);
     let header = SymbolHeader { block: 2, source_count: 2, starts_batch: true, ends_batch: true, index: 0 };
-    receiver.handle_symbol(now, header, &[0], now, ReceiveLimits::LARGE).unwrap();
+    receiver.handle_symbol(now, header, &[0], TIMING, ReceiveLimits::LARGE).unwrap();
     let mut counts = Vec::new();
     while let Some(offset @ 1..) = receiver.get_offset(32_000) {
         counts.push(receiver.skip_blocks(offset));
@@ -37,14 +38,15 @@ fn block_is_skipped_a_timeout_after_its_last_new_symbol() {
     let mut get_skip_time_after = |time_ms: u64, block, index| {
         let now = Instant::from_micros(time_ms * 1000);
         let header = SymbolHeader { block, source_count: 4, starts_batch: true, ends_batch: true, index };
-        receiver.handle_symbol(now, header, &[0], now, ReceiveLimits::LARGE).unwrap();
+        receiver.handle_symbol(now, header, &[0], TIMING, ReceiveLimits::LARGE).unwrap();
         receiver.get_skip_time(deadline, Duration::from_millis(1600)).unwrap().as_micros() / 1000
     };
     assert_eq!(get_skip_time_after(0, 0, 0), 2000);
     assert_eq!(get_skip_time_after(100, 0, 1), 2100);
     assert_eq!(get_skip_time_after(200, 0, 1), 2100, "after a duplicate");
     assert_eq!(get_skip_time_after(300, 1, 0), 500, "after a later block");
-    assert_eq!(get_skip_time_after(400, 0, 2), 500, "after a repair");
+    assert_eq!(get_skip_time_after(400, 0, 2), 800, "after a repair");
+    assert_eq!(get_skip_time_after(500, 0, 2), 800, "after a duplicate repair");
 }
 
 #[test]
@@ -52,21 +54,23 @@ fn symbol_of_an_unauthorized_peer_allocates_no_large_window() {
     let (mut receiver, now) = (FlowReceiver::default(), Instant::ZERO);
     let header = SymbolHeader { block: 255, source_count: 1, starts_batch: true, ends_batch: true, index: 0 };
     assert_eq!(
-        receiver.handle_symbol(now, header, &[0], now, ReceiveLimits::SMALL),
+        receiver.handle_symbol(now, header, &[0], TIMING, ReceiveLimits::SMALL),
         Err(DropReason::ReceiveBufferFull)
     );
 }
 
 #[test]
 fn repair_request_in_every_millisecond_gets_a_bounded_answer() {
-    let (mut sender, mut path) = (FlowSender::default(), Path::new(Duration::from_millis(1)));
-    sender.push_batch(Instant::ZERO, &Batch::new([Bytes::from(vec![1; 2000])].iter()), 0.0, 0.01);
+    let mut sender = FlowSender::default();
+    let batch = Batch::new([Bytes::from(vec![1; 1500])].iter(), BatchShape::default());
+    sender.push_batch(&batch, 0, Instant::ZERO, |source_count| source_count);
     let mut indexes = Vec::new();
     for time_ms in 0..20_000 {
         let now = Instant::from_micros(time_ms * 1000);
-        let request = RepairRequest { flow: Flow::Control, block: 0, missing_count: 0, round: time_ms as u8 };
-        sender.handle_request(now, &request, path.rtt(), path.loss());
-        sender.send_symbols(now, &mut path, false, usize::MAX, |header, _, _| indexes.push(header.index));
+        let request = RepairRequest { flow: Flow::Control, block: 0, missing_count: 0 };
+        sender.handle_request(now, &request, now, 0.15, |_| true);
+        let (count, _) = sender.measure_symbols(usize::MAX);
+        sender.send_symbols(now, count, |header, _, _| indexes.push(header.index));
     }
     assert!((100..400).contains(&indexes.len()), "{} symbols", indexes.len());
     assert_eq!(indexes.iter().collect::<BTreeSet<_>>().len(), 2 + 16);

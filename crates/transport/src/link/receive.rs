@@ -3,25 +3,36 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::{Counters, Entropy, Instant};
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+use blindrelay_proto::{Counters, Entropy, Instant, codec};
 use bytes::Bytes;
 
-use super::Link;
+use super::transmit::MAX_FEEDBACK_COPY_COUNT;
+use super::{Link, QueuedPacket};
 use crate::DropReason;
-use crate::flow::{Flow, ReceiveLimits};
-use crate::packet::{BodyType, Feedback, Preamble, SymbolHeader};
+use crate::congestion::{ArrivedPacket, Vote};
+use crate::flow::{Flow, ReceiveLimits, RequestTiming, WINDOW_BLOCK_COUNT};
+use crate::packet::{BodyType, Feedback, Preamble, Signal, SymbolHeader, subtract_timestamps, to_timestamp};
 
 /// How long an acknowledgement waits for the rest of the burst, or for a packet that can carry it.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(10);
-/// A receiver of media reports at least this often.
+/// A receiver of media reports at the first interval, and at the second while the sender asks or the delays spread.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// A media block that is further ahead than this moves the window.
-const MAX_MEDIA_OFFSET: usize = 128;
+const SHORT_REPORT_INTERVAL: Duration = Duration::from_millis(120);
+/// The time within which a pacer continues a block that it has interrupted.
+const PACING_TIMEOUT: Duration = Duration::from_millis(120);
+/// A request knows of a packet that it does not report only if that was due this much earlier, because of jitter.
+const JITTER_MARGIN_MS: i32 = 15;
+/// The most that answers to repair requests take of the pacing rate, so that trouble never multiplies the load.
+const RETRY_SHARE: f64 = 0.5;
+/// Long datagrams have stopped arriving when none of a block has, although a packet that was sent this much later has.
+const LONG_BLOCK_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// What a link hands to its endpoint.
 pub(crate) enum Delivery {
     Message(Flow, Bytes),
     Datagram(Bytes),
+    Vote(Vote),
     PeerClosed,
 }
 
@@ -37,54 +48,92 @@ impl Link {
     ) -> Result<(), DropReason> {
         let length = datagram.len();
         let (counter, plaintext) = self.opener.open(datagram)?;
-        let (preamble, feedback, body) = Preamble::decode(plaintext).map_err(|_| DropReason::MalformedDatagram)?;
+        let (preamble, mut body) = Preamble::decode(plaintext).map_err(|_| DropReason::MalformedDatagram)?;
+        let Preamble { timestamp, half, .. } = preamble;
         self.last_received = now;
-        let skipped_count = self.arrivals.record(now, counter, preamble.timestamp, length, self.congestion.backoff());
-        if let Some(skipped_count) = skipped_count {
-            self.update_backoff(now, preamble.backoff, skipped_count);
+        let packet = ArrivedPacket { arrival: now, counter, timestamp, length: length as u16, half };
+        let is_newest = self.arrivals.record_packet(packet);
+        if preamble.requests_report || self.arrivals.is_delay_spread() {
+            self.schedule_report(now, SHORT_REPORT_INTERVAL);
         }
-        if preamble.requests_feedback {
-            self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY);
+        if preamble.has_feedback {
+            let (feedback, remainder) = Feedback::decode(body).map_err(|_| DropReason::MalformedDatagram)?;
+            body = remainder;
+            self.handle_feedback(now, &feedback, timestamp, is_newest, counters, deliver);
         }
-        if let Some(feedback) = feedback {
-            self.handle_feedback(now, &feedback, counters, deliver);
-        }
-        if source != self.address && !self.is_initiator {
-            self.validate_address(
-                source,
-                skipped_count.is_some(),
-                (preamble.body_type == BodyType::PathResponse).then_some(body),
-                entropy,
-            )?;
-        }
-        let flow = match preamble.body_type {
-            BodyType::ControlSymbol => Flow::Control,
-            BodyType::BulkSymbol => Flow::Bulk,
-            BodyType::MediaSymbol => Flow::Media,
-            BodyType::Padding | BodyType::PathResponse => return Ok(()),
-            BodyType::PathChallenge => {
-                return self.push_packet(BodyType::PathResponse, Bytes::copy_from_slice(body), None);
-            }
-            BodyType::Datagram => {
-                deliver(Delivery::Datagram(Bytes::copy_from_slice(body)));
-                return Ok(());
-            }
-            BodyType::Close => {
-                deliver(Delivery::PeerClosed);
-                return Ok(());
-            }
+        let signal = match preamble.body_type {
+            BodyType::Signal => Some(codec::decode(body).map_err(|_| DropReason::MalformedDatagram)?),
+            _ => None,
         };
+        if source != self.address && !self.is_initiator {
+            self.validate_address(source, is_newest, signal, entropy)?;
+        }
+        if let Some(signal) = signal {
+            return self.handle_signal(now, signal, deliver);
+        }
+        if let Some(&flow) = Flow::ALL.get(preamble.body_type as usize) {
+            return self.handle_symbol(now, flow, preamble, body, counters, deliver);
+        }
+        if preamble.body_type == BodyType::Datagram {
+            deliver(Delivery::Datagram(Bytes::copy_from_slice(body)));
+        } else if length == MAX_DATAGRAM_LENGTH {
+            self.arrivals.record_size_probe();
+        }
+        Ok(())
+    }
+
+    fn schedule_report(&mut self, now: Instant, interval: Duration) {
+        self.schedule_feedback((self.last_feedback + interval).max(now + ACKNOWLEDGEMENT_DELAY));
+    }
+
+    fn handle_signal(
+        &mut self,
+        now: Instant,
+        signal: Signal,
+        deliver: &mut impl FnMut(Delivery),
+    ) -> Result<(), DropReason> {
+        match signal {
+            Signal::Ping { copy_count } => {
+                self.feedback_copy_count = copy_count.clamp(1, MAX_FEEDBACK_COPY_COUNT);
+                self.schedule_feedback(now);
+            }
+            Signal::PathChallenge(challenge) => {
+                return self.push_packet(QueuedPacket::Signal(Signal::PathResponse(challenge), self.address));
+            }
+            Signal::PathResponse(_) => {}
+            Signal::Close => deliver(Delivery::PeerClosed),
+        }
+        Ok(())
+    }
+
+    fn handle_symbol(
+        &mut self,
+        now: Instant,
+        flow: Flow,
+        preamble: Preamble,
+        body: &[u8],
+        counters: &mut Counters,
+        deliver: &mut impl FnMut(Delivery),
+    ) -> Result<(), DropReason> {
         let (header, symbol) = SymbolHeader::decode(body).ok_or(DropReason::MalformedDatagram)?;
         if flow == Flow::Media {
-            self.schedule_feedback((self.last_feedback + REPORT_INTERVAL).max(now + ACKNOWLEDGEMENT_DELAY));
-            self.skip_media_before(header.block.wrapping_sub(MAX_MEDIA_OFFSET as u16), counters, deliver);
+            self.schedule_report(now, REPORT_INTERVAL);
+            self.skip_media_before(header.block.wrapping_sub(WINDOW_BLOCK_COUNT as u16 - 1), counters, deliver);
         } else {
             self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY);
         }
-        let request_time = if preamble.ends_burst { now } else { now + self.arrivals.get_burst_timeout(length) };
+        let gap = now + self.arrivals.get_reordering_window();
+        let block = match (preamble.ends_block, preamble.requests_report) {
+            (true, _) => gap,
+            (false, true) => gap + self.arrivals.get_burst_timeout() + PACING_TIMEOUT,
+            (false, false) => gap + self.arrivals.get_burst_timeout(),
+        };
         let receiver = &mut self.receivers[flow as usize];
-        receiver.handle_symbol(now, header, symbol, request_time, self.limits)?;
-        receiver.deliver_messages(self.limits, |message| deliver(Delivery::Message(flow, message)))
+        let result = receiver
+            .handle_symbol(now, header, symbol, RequestTiming { block, gap }, self.limits)
+            .and_then(|()| receiver.deliver_messages(self.limits, |message| deliver(Delivery::Message(flow, message))));
+        self.receiving_flows.set_flow(flow, !receiver.is_idle());
+        result
     }
 
     /// Moves the link to `source` once the peer has echoed a challenge from there, so a copied or spoofed packet
@@ -93,7 +142,7 @@ impl Link {
         &mut self,
         source: SocketAddr,
         is_newest: bool,
-        response: Option<&[u8]>,
+        signal: Option<Signal>,
         entropy: &mut Entropy,
     ) -> Result<(), DropReason> {
         let challenge = match self.pending_address {
@@ -101,37 +150,79 @@ impl Link {
             _ if is_newest => self.pending_address.insert((source, entropy.generate_array())).1,
             _ => return Ok(()),
         };
-        if response == Some(&challenge) {
+        if signal == Some(Signal::PathResponse(challenge)) {
             self.address = source;
             self.pending_address = None;
             // The feedback carries the peer's next repair requests sooner than the next batch would.
             self.schedule_feedback(Instant::ZERO);
             return Ok(());
         }
-        self.push_packet(BodyType::PathChallenge, Bytes::copy_from_slice(&challenge), Some(source))
+        self.push_packet(QueuedPacket::Signal(Signal::PathChallenge(challenge), source))
     }
 
+    /// `timestamp` is that of the packet with the `feedback`.
     fn handle_feedback(
         &mut self,
         now: Instant,
         feedback: &Feedback,
+        timestamp: u16,
+        is_newest: bool,
         counters: &mut Counters,
         deliver: &mut impl FnMut(Delivery),
     ) {
-        self.path.handle_report(now, feedback.arrivals, self.profile);
-        for (sender, next_block) in self.senders.iter_mut().zip(feedback.next_blocks) {
-            sender.handle_acknowledgement(next_block);
+        for flow in self.sending_flows.iter() {
+            let sender = &mut self.senders[flow as usize];
+            sender.handle_acknowledgement(feedback.next_blocks[flow as usize]);
+            self.sending_flows.set_flow(flow, !sender.is_idle());
         }
-        let (rtt, loss) = (self.path.rtt(), self.path.get_protected_loss(self.get_backoff()));
-        for request in &feedback.requests {
-            if !self.senders[request.flow as usize].handle_request(now, request, rtt, loss)
-                && request.flow == Flow::Media
-            {
-                // The reply's `oldest_media_block` tells the peer to stop waiting.
-                self.schedule_feedback(now);
+        let totals = &feedback.arrivals.totals;
+        // Timestamps are whole milliseconds, so each stands for the end of its millisecond.
+        let to_instant = |timestamp: u16, margin_ms: i32| {
+            let age_ms = (subtract_timestamps(to_timestamp(now), timestamp) + margin_ms).max(0);
+            Instant::from_micros(now.as_micros() / 1000 * 1000 + 999) - Duration::from_millis(age_ms as u64)
+        };
+        let newest_send_time = to_instant(totals.send_timestamp, 0);
+        if totals.expected_count > 0 && newest_send_time >= self.unanswered_since {
+            self.unanswered_since =
+                if newest_send_time >= self.last_request { Instant::MAX } else { self.last_request };
+        }
+        if !feedback.requests.is_empty() {
+            let covered_time = newest_send_time.max(to_instant(totals.get_echo(timestamp), JITTER_MARGIN_MS));
+            self.handle_requests(now, feedback, covered_time, counters);
+        }
+        if is_newest {
+            let queued_length = self.get_queued_length(Flow::Media);
+            let vote = self.controller.handle_report(now, &feedback.arrivals, timestamp, queued_length, self.config);
+            vote.into_iter().for_each(|vote| deliver(Delivery::Vote(vote)));
+            self.media.size.handle_report(feedback.arrivals.size_probe_count);
+            if self.senders[Flow::Media as usize].has_lost_long_block(newest_send_time - LONG_BLOCK_TIMEOUT) {
+                self.media.size.fall_back();
+                self.media.needs_resend = true;
             }
         }
         self.skip_media_before(feedback.oldest_media_block, counters, deliver);
+    }
+
+    fn handle_requests(&mut self, now: Instant, feedback: &Feedback, covered_time: Instant, counters: &mut Counters) {
+        let policy = *self.controller.policy();
+        for request in &feedback.requests {
+            let sender = &mut self.senders[request.flow as usize];
+            if request.flow == Flow::Media && !sender.holds_block(request) {
+                // The reply's `oldest_media_block` tells the peer to stop waiting.
+                self.schedule_feedback(now);
+                continue;
+            }
+            sender.handle_request(now, request, covered_time, policy.repair_loss, |length| {
+                let is_affordable = request.flow == Flow::Control
+                    || self.retry_limit.consume_token(now, RETRY_SHARE * policy.pacing_rate / length as f64);
+                if !is_affordable {
+                    counters.increment(DropReason::RetryBudgetExhausted);
+                } else if request.flow == Flow::Media {
+                    self.media.record_repair(length);
+                }
+                is_affordable
+            });
+        }
     }
 
     fn skip_media_before(&mut self, sequence: u16, counters: &mut Counters, deliver: &mut impl FnMut(Delivery)) {
@@ -156,5 +247,6 @@ impl Link {
         {
             counters.increment(reason);
         }
+        self.receiving_flows.set_flow(Flow::Media, !receiver.is_idle());
     }
 }

@@ -3,9 +3,9 @@
 use blindrelay_net::impairment::{Direction, LinkProfile};
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, StreamId, Track};
-use blindrelay_session::Fanout;
 use blindrelay_session::message::Start;
-use blindrelay_transport::{Event, MediaProfile};
+use blindrelay_session::{Fanout, LinkRole};
+use blindrelay_transport::Event;
 
 use crate::harness::{Pair, create_profile};
 
@@ -16,6 +16,8 @@ struct Session {
     pair: Pair,
     fanout: Fanout,
     sequence: u64,
+    /// The share of time in which the server's thread works.
+    utilization: f64,
 }
 
 /// What the viewer got during one call of `Session::play`.
@@ -30,8 +32,8 @@ impl Session {
     /// Returns a session whose viewer has just joined a stream that has run for 1.9 s.
     fn start(profile: LinkProfile, seed: u64) -> Self {
         let mut pair = Pair::connect(profile, seed);
-        pair.server.set_media_profile(pair.server_link, MediaProfile::Viewer);
-        let mut session = Self { pair, fanout: Fanout::new(StreamId([0; 16])), sequence: 0 };
+        pair.server.set_link_config(pair.server_link, LinkRole::Viewer.get_config());
+        let mut session = Self { pair, fanout: Fanout::new(StreamId([0; 16])), sequence: 0, utilization: 0.0 };
         session.play(1900);
         session.fanout.subscribe(session.pair.now.instant, session.pair.server_link, Start::Keyframe);
         session
@@ -40,7 +42,7 @@ impl Session {
     /// Publishes 32 kbit/s of audio and 1.2 Mbit/s of video, with a keyframe every 2 s.
     fn play(&mut self, duration_ms: u64) -> Outcome {
         let (mut outcome, mut media_length) = (Outcome::default(), 0);
-        let initial_length = self.pair.server.get_sent_length(MediaProfile::Viewer);
+        let initial_length = self.pair.server.get_sent_length(LinkRole::Viewer.get_config().traffic_class);
         let payload = vec![0x55; 40_000];
         for _ in 0..duration_ms {
             let now = self.pair.now.instant;
@@ -58,6 +60,7 @@ impl Session {
                 media_length += 160 + video_length;
                 self.fanout.append(now, bundle.encode().into(), &bundle, None);
             }
+            self.pair.server.record_utilization(now, self.utilization);
             self.fanout.advance(now, &mut self.pair.server);
             for event in self.pair.run_for(1) {
                 let Event::Message { payload, .. } = event else { panic!("unexpected {event:?}") };
@@ -68,8 +71,9 @@ impl Session {
             }
         }
         outcome.sorted_delays_ms.sort_unstable();
-        outcome.wire_ratio =
-            (self.pair.server.get_sent_length(MediaProfile::Viewer) - initial_length) as f64 / media_length as f64;
+        outcome.wire_ratio = (self.pair.server.get_sent_length(LinkRole::Viewer.get_config().traffic_class)
+            - initial_length) as f64
+            / media_length as f64;
         outcome
     }
 }
@@ -87,15 +91,20 @@ impl Outcome {
 
 #[test]
 fn lossy_links_deliver_everything_within_their_bounds() {
-    for (loss_percent, rtt_ms, max_wire_ratio, max_p99_ms) in [
-        (0.0, 0.0, 1.05, 400),
-        (5.0, 30.0, 1.2, 400),
-        (15.0, 60.0, 1.36, 420),
-        (20.0, 80.0, 1.45, 420),
-        (10.0, 600.0, 1.5, 1200),
+    for (utilization, loss_percent, rtt_ms, max_wire_ratio, max_p99_ms) in [
+        (1.0, 0.0, 0.0, 1.05, 400),
+        (1.0, 5.0, 30.0, 1.2, 400),
+        (1.0, 15.0, 60.0, 1.36, 420),
+        (1.0, 20.0, 80.0, 1.45, 420),
+        (1.0, 10.0, 600.0, 1.5, 1200),
+        (0.0, 0.0, 0.0, 1.05, 5),
+        (0.0, 5.0, 30.0, 1.25, 150),
+        (0.0, 15.0, 80.0, 1.5, 220),
+        (0.0, 20.0, 80.0, 1.5, 320),
     ] {
         let mut session = Session::start(create_profile(loss_percent, rtt_ms), 1);
-        session.play(3000);
+        session.utilization = utilization;
+        session.play(20_000);
         let outcome = session.play(300_000);
         let (p99_ms, wire_ratio) = (outcome.get_p99_ms(), outcome.wire_ratio);
         println!("loss {loss_percent}%, rtt {rtt_ms} ms: p99 {p99_ms} ms, wire ratio {wire_ratio:.3}");
@@ -133,7 +142,7 @@ fn video_of_a_call_returns_within_five_seconds_despite_jitter() {
     for seed in 0..5 {
         let profile = LinkProfile { jitter_ms: 60.0, ..create_profile(5.0, 60.0) };
         let mut session = Session::start(LinkProfile { bandwidth_kbps: 200.0, ..profile }, seed);
-        session.pair.server.set_media_profile(session.pair.server_link, MediaProfile::Call);
+        session.pair.server.set_link_config(session.pair.server_link, LinkRole::Call.get_config());
         session.play(10_000);
         session.pair.set_profile(profile);
         session.play(5000);
@@ -177,36 +186,4 @@ fn rate_hint_from_the_previous_link_shortens_the_catch_up() {
         session.play(150).video_count
     });
     assert!(hinted_count >= 2 * unhinted_count + 10, "{hinted_count} bundles with the hint, {unhinted_count} without");
-}
-
-#[test]
-fn a_viewer_that_resumes_at_a_busy_fanout_gets_audio_at_once_and_video_at_the_next_keyframe() {
-    for (scan_duration_ms, expects_video) in [(10, true), (80, false)] {
-        let mut session = Session::start(create_profile(0.0, 20.0), 1);
-        session.play(1000);
-        let Session { pair, fanout, sequence } = &mut session;
-        // A scan pauses while several links wait for the endpoint.
-        for _ in 0..8 {
-            pair.client.node_mut().connect(pair.now.instant, pair.contact, 0);
-        }
-        pair.run_for(500);
-        let other_links: Vec<_> = std::iter::from_fn(|| pair.server.poll_event()).map(|event| event.link()).collect();
-        for link in &other_links {
-            pair.server.set_authorized(*link);
-            fanout.subscribe(pair.now.instant, *link, Start::Recent(1000));
-        }
-        fanout.advance(pair.now.instant, &mut pair.server);
-        other_links.iter().for_each(|link| fanout.unsubscribe(*link));
-        pair.run_for(scan_duration_ms);
-
-        fanout.subscribe(pair.now.instant, pair.server_link, Start::After(*sequence - 1));
-        let sent_length = pair.server.get_status(pair.server_link).unwrap().sent_length;
-        fanout.resume_viewer(pair.now.instant, pair.server_link, &mut pair.server);
-        pair.step();
-        let batch_length = pair.server.get_status(pair.server_link).unwrap().sent_length - sent_length;
-        assert!(batch_length > 160 && (batch_length > 4400) == expects_video, "{batch_length} bytes");
-        pair.run_for(100);
-        session.play(2200);
-        assert!(session.play(1000).video_count >= 20);
-    }
 }

@@ -5,9 +5,8 @@ use std::time::Duration;
 use blindrelay_net::impairment::LinkProfile;
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, StreamId, Track};
-use blindrelay_session::Fanout;
 use blindrelay_session::message::Start;
-use blindrelay_transport::MediaProfile;
+use blindrelay_session::{Fanout, LinkRole};
 
 use crate::harness::{Pair, create_profile};
 
@@ -24,10 +23,10 @@ struct Transfer {
 }
 
 impl Transfer {
-    fn start(media_profile: MediaProfile, bandwidth_kbps: f64, seed: u64) -> Self {
+    fn start(role: LinkRole, bandwidth_kbps: f64, seed: u64) -> Self {
         let mut pair = Pair::connect(LinkProfile { bandwidth_kbps, ..create_profile(0.0, 30.0) }, seed);
-        pair.server.set_media_profile(pair.server_link, media_profile);
-        pair.client.node_mut().set_media_profile(pair.client_link, media_profile);
+        pair.server.set_link_config(pair.server_link, role.get_config());
+        pair.client.node_mut().set_link_config(pair.client_link, role.get_config());
         let mut fanout = Fanout::new(StreamId([0; 16]));
         fanout.subscribe(pair.now.instant, pair.server_link, Start::Recent(0));
         Self { pair, fanout, sent_count: 0, received_count: 0 }
@@ -80,7 +79,7 @@ fn stalls_of_the_receiver_lose_no_bundle() {
     for stalls_ms in [&[50][..], &[100], &[300], &[600], &[300, 300]] {
         for seed in 0..30 {
             let (bandwidth_kbps, start_ms) = if seed < 20 { (1600.0, 1000) } else { (400.0, 3000) };
-            let mut transfer = Transfer::start(MediaProfile::Call, bandwidth_kbps, seed);
+            let mut transfer = Transfer::start(LinkRole::Call, bandwidth_kbps, seed);
             transfer.run_for(start_ms + seed * 7, true);
             for stall_ms in stalls_ms {
                 transfer.stall_receiver(*stall_ms);
@@ -94,7 +93,7 @@ fn stalls_of_the_receiver_lose_no_bundle() {
 #[test]
 fn stall_before_the_first_measurement_loses_no_bundle() {
     for seed in 0..10 {
-        let mut transfer = Transfer::start(MediaProfile::Call, 1600.0, seed);
+        let mut transfer = Transfer::start(LinkRole::Call, 1600.0, seed);
         transfer.stall_receiver(300);
         assert_eq!(transfer.count_lost_bundles(), 0, "seed {seed}");
     }
@@ -102,29 +101,29 @@ fn stall_before_the_first_measurement_loses_no_bundle() {
 
 #[test]
 fn stall_of_both_ends_beyond_the_media_deadline_loses_no_bundle() {
-    for media_profile in [MediaProfile::Call, MediaProfile::Backbone] {
+    for role in [LinkRole::Call, LinkRole::Backbone] {
         for seed in 0..10 {
-            let mut transfer = Transfer::start(media_profile, 1600.0, seed);
+            let mut transfer = Transfer::start(role, 1600.0, seed);
             transfer.run_for(1000 + seed * 17, true);
             transfer.pair.now.instant += Duration::from_millis(1100);
-            assert_eq!(transfer.count_lost_bundles(), 0, "{media_profile:?}, seed {seed}");
+            assert_eq!(transfer.count_lost_bundles(), 0, "{role:?}, seed {seed}");
         }
     }
 }
 
 #[test]
 fn link_at_a_fifth_of_the_initial_rate_loses_no_bundle() {
-    for media_profile in [MediaProfile::Call, MediaProfile::Backbone] {
+    for role in [LinkRole::Call, LinkRole::Backbone] {
         for seed in 0..10 {
-            let transfer = Transfer::start(media_profile, 400.0, seed);
-            assert_eq!(transfer.count_lost_bundles(), 0, "{media_profile:?}, seed {seed}");
+            let transfer = Transfer::start(role, 400.0, seed);
+            assert_eq!(transfer.count_lost_bundles(), 0, "{role:?}, seed {seed}");
         }
     }
 }
 
 #[test]
 fn backlog_counts_until_the_peer_has_been_silent_for_two_seconds() {
-    let mut transfer = Transfer::start(MediaProfile::Backbone, 1600.0, 1);
+    let mut transfer = Transfer::start(LinkRole::Backbone, 1600.0, 1);
     transfer.run_for(1000, true);
     transfer.pair.is_client_stalled = true;
     for (duration_ms, expects_backlog) in [(1800, true), (600, false)] {

@@ -153,12 +153,15 @@ impl Broadcast {
         let (origin, start) = (self.origin, Instant::now());
         tokio::spawn(async move {
             let (mut join_duration, mut delays) = (None, Vec::new());
+            let mut has_keyframe = false;
             while let Some(event) = viewer.next_event().await {
                 let ViewerEvent::Frame(received) = event else { continue };
-                join_duration.get_or_insert_with(|| {
+                join_duration.get_or_insert_with(|| start.elapsed());
+                // A viewer gets no video before its first keyframe.
+                if received.frame.is_keyframe && !has_keyframe {
+                    has_keyframe = true;
                     playing_count.fetch_add(1, Ordering::Relaxed);
-                    start.elapsed()
-                });
+                }
                 let (phase, send_time) = received.frame.payload.split_first().unwrap();
                 if *phase == Phase::During as u8 {
                     delays.push(

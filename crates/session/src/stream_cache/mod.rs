@@ -1,0 +1,244 @@
+//! The recent bundles of a stream, and the batches that were made of them.
+
+mod rates;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use blindrelay_proto::bundle::{LayerSet, MAX_BUNDLE_LENGTH, MAX_LAYER_COUNT};
+use blindrelay_proto::{Bundle, Instant, StreamId};
+use blindrelay_transport::{Batch, BatchShape, LinkId};
+use bytes::Bytes;
+
+pub use self::rates::LayerRates;
+use self::rates::RateTable;
+use crate::message::Start;
+
+/// Bundles are kept for this long, and a subscription that resumes starts at most this far back.
+pub const RETENTION: Duration = Duration::from_secs(3);
+/// The bundles from the lowest rendition's newest keyframe on are kept for this long. It leaves 1 s of the 10 s
+/// within which a viewer accepts a frame (I7).
+const KEYFRAME_RETENTION: Duration = Duration::from_secs(9);
+pub const MAX_CACHED_LENGTH: usize = 16 * MAX_BUNDLE_LENGTH;
+const MAX_CACHED_COUNT: usize = 4096;
+/// A backfill covers the time that a viewer needs to leave a failed relay.
+const BACKFILL_DURATION: Duration = Duration::from_millis(1200);
+/// Bundles that arrived further apart are not merged, because the next relay cannot split them again.
+const MAX_MERGED_DURATION: Duration = Duration::from_millis(400);
+const MAX_SHARED_BATCH_COUNT: usize = 16 * MAX_LAYER_COUNT;
+
+pub struct CachedBundle {
+    pub sequence: u64,
+    pub keyframe_layers: LayerSet,
+    pub arrival: Instant,
+    pub origin: Option<LinkId>,
+    /// For each layer, the bytes of all earlier bundles, modulo 2^32. Headers count for layer 0.
+    offsets: [u32; MAX_LAYER_COUNT],
+    bytes: Bytes,
+}
+
+impl CachedBundle {
+    fn decode(&self) -> Bundle<'_> {
+        Bundle::decode(&self.bytes).expect("cached bundles were decoded before")
+    }
+}
+
+/// What a batch is made of.
+#[derive(Clone, PartialEq, Eq)]
+pub struct BatchKey {
+    pub indexes: Range<u64>,
+    pub layers: LayerSet,
+    pub shape: BatchShape,
+}
+
+/// Bundles are addressed by an index that counts every bundle ever appended.
+pub struct Cache {
+    stream: StreamId,
+    bundles: VecDeque<CachedBundle>,
+    first_index: u64,
+    cached_length: usize,
+    /// The `offsets` of the next bundle.
+    end_offsets: [u32; MAX_LAYER_COUNT],
+    /// For each layer, the index of its newest keyframe.
+    keyframe_indexes: [Option<u64>; MAX_LAYER_COUNT],
+    rates: RateTable,
+    /// The batches made since the last bundle arrived.
+    batches: Vec<(BatchKey, Batch)>,
+}
+
+impl Cache {
+    pub fn new(stream: StreamId) -> Self {
+        Self {
+            stream,
+            bundles: VecDeque::new(),
+            first_index: 0,
+            cached_length: 0,
+            end_offsets: [0; MAX_LAYER_COUNT],
+            keyframe_indexes: [None; MAX_LAYER_COUNT],
+            rates: RateTable::default(),
+            batches: Vec::new(),
+        }
+    }
+
+    pub fn append(&mut self, now: Instant, bytes: Bytes, bundle: &Bundle<'_>, origin: Option<LinkId>) {
+        let mut lengths = [0; MAX_LAYER_COUNT];
+        for (header, ciphertext) in bundle.frames().filter(|(header, _)| header.layer > 0) {
+            lengths[usize::from(header.layer)] += ciphertext.len() as u32;
+            if header.is_keyframe {
+                self.keyframe_indexes[usize::from(header.layer)] = Some(self.get_end_index());
+            }
+        }
+        lengths[0] = (bytes.len() as u32).saturating_sub(lengths.iter().sum());
+        self.rates.record_bundle(now, bundle, &lengths);
+        self.cached_length += bytes.len();
+        self.bundles.push_back(CachedBundle {
+            sequence: bundle.sequence,
+            keyframe_layers: bundle.get_keyframe_layers(),
+            arrival: now,
+            origin,
+            offsets: self.end_offsets,
+            bytes,
+        });
+        for (offset, length) in self.end_offsets.iter_mut().zip(lengths) {
+            *offset = offset.wrapping_add(length);
+        }
+        let keyframe_index = self.find_keyframe(now).map_or(u64::MAX, |(index, _)| index);
+        while let Some(oldest) = self.bundles.front()
+            && ((oldest.arrival + RETENTION < now && self.first_index < keyframe_index)
+                || self.cached_length > MAX_CACHED_LENGTH
+                || self.bundles.len() > MAX_CACHED_COUNT)
+        {
+            self.discard_before(self.first_index + 1);
+        }
+        self.batches.clear();
+    }
+
+    /// Drops the bundles before `index`.
+    pub fn discard_before(&mut self, index: u64) {
+        while let Some(oldest) = self.bundles.pop_front_if(|_| self.first_index < index) {
+            self.cached_length -= oldest.bytes.len();
+            self.first_index += 1;
+        }
+    }
+
+    pub fn first_index(&self) -> u64 {
+        self.first_index
+    }
+
+    pub fn get_end_index(&self) -> u64 {
+        self.first_index + self.bundles.len() as u64
+    }
+
+    pub fn get_last_sequence(&self) -> Option<u64> {
+        self.bundles.back().map(|bundle| bundle.sequence)
+    }
+
+    pub fn contains(&self, sequence: u64, bytes: &[u8]) -> bool {
+        self.bundles
+            .binary_search_by_key(&sequence, |bundle| bundle.sequence)
+            .is_ok_and(|offset| self.bundles[offset].bytes == bytes)
+    }
+
+    /// Returns the bundle at `index`, which must be cached.
+    pub fn get(&self, index: u64) -> &CachedBundle {
+        &self.bundles[(index - self.first_index) as usize]
+    }
+
+    /// Returns the rates of feeds that carry layer 0 and one rendition.
+    pub fn rendition_rates(&self) -> &LayerRates {
+        &self.rates.rendition_rates
+    }
+
+    /// Returns the rates of feeds that carry every layer up to one.
+    pub fn cumulative_rates(&self) -> &LayerRates {
+        &self.rates.cumulative_rates
+    }
+
+    /// Returns the lowest rendition that is on offer, or 1 if none is.
+    pub fn get_lowest_rendition(&self) -> u8 {
+        (1..MAX_LAYER_COUNT).find(|layer| self.rates.rendition_rates[*layer] > 0.0).unwrap_or(1) as u8
+    }
+
+    /// Returns the length of `layers` of the cached bundles at `indexes`, before merging.
+    pub fn get_length(&self, indexes: Range<u64>, layers: LayerSet) -> usize {
+        let get_offsets = |index: u64| {
+            let bundle = self.bundles.get(index.saturating_sub(self.first_index) as usize);
+            bundle.map_or(&self.end_offsets, |bundle| &bundle.offsets)
+        };
+        let offsets = (0..).zip(get_offsets(indexes.start).iter().zip(get_offsets(indexes.end.max(indexes.start))));
+        offsets
+            .map(|(layer, (start, end))| end.wrapping_sub(*start) as usize * usize::from(layers.contains(layer)))
+            .sum()
+    }
+
+    /// Returns the index of the first bundle that arrived at most `age` ago.
+    pub fn find_since(&self, now: Instant, age: Duration) -> u64 {
+        self.first_index + self.bundles.partition_point(|bundle| bundle.arrival + age < now) as u64
+    }
+
+    /// Returns the index and the rendition of the keyframe at which a viewer joins: the lowest rendition's newest.
+    pub fn find_keyframe(&self, now: Instant) -> Option<(u64, u8)> {
+        let layer = self.get_lowest_rendition();
+        let index = self.keyframe_indexes[usize::from(layer)]?;
+        (index >= self.first_index && now <= self.get(index).arrival + KEYFRAME_RETENTION).then_some((index, layer))
+    }
+
+    pub fn find_start(&self, now: Instant, start: Start) -> u64 {
+        let oldest_index = self.find_since(now, RETENTION);
+        let newest_index = self.get_end_index().saturating_sub(1).max(oldest_index);
+        let keyframe_index = self.find_keyframe(now).map_or(newest_index, |(index, _)| index);
+        match start {
+            Start::Keyframe => keyframe_index,
+            Start::Backfill => keyframe_index.min(self.find_since(now, BACKFILL_DURATION)),
+            Start::Recent(age_ms) => self.find_since(now, Duration::from_millis(age_ms.into())).max(oldest_index),
+            Start::After(sequence) => {
+                let offset = self.bundles.partition_point(|bundle| bundle.sequence <= sequence);
+                oldest_index.max(self.first_index + offset as u64)
+            }
+        }
+    }
+
+    /// Encodes `layers` of the bundles at `indexes`, merged into as few bundles as possible.
+    ///
+    /// A keyframe starts a new bundle, so that the next relay can start or switch a viewer there.
+    pub fn encode_bundles(&self, indexes: Range<u64>, layers: LayerSet) -> Vec<Bytes> {
+        let mut cached_bundles = indexes.map(|index| self.get(index)).peekable();
+        let mut encodings = Vec::new();
+        while let Some(first) = cached_bundles.next() {
+            let mut merged = first.decode();
+            while let Some(next) = cached_bundles.peek()
+                && !next.keyframe_layers.intersects(layers)
+                && next.arrival <= first.arrival + MAX_MERGED_DURATION
+                && let next = next.decode()
+                && merged.can_merge(&next, layers)
+            {
+                merged.merge(next, layers);
+                cached_bundles.next();
+            }
+            if merged.sequence == first.sequence
+                && merged.frames.iter().all(|frame| layers.contains(frame.header.layer))
+            {
+                encodings.push(first.bytes.clone());
+            } else {
+                merged.retain_layers(&self.stream, layers);
+                encodings.push(merged.encode().into());
+            }
+        }
+        encodings
+    }
+
+    /// Returns the position of the batch of `key` for [`get_batch`](Self::get_batch), and creates it on first use.
+    pub fn prepare_batch(&mut self, key: &BatchKey) -> usize {
+        self.batches.iter().position(|(existing_key, _)| existing_key == key).unwrap_or_else(|| {
+            let batch = Batch::new(self.encode_bundles(key.indexes.clone(), key.layers).iter(), key.shape);
+            self.batches.truncate(MAX_SHARED_BATCH_COUNT - 1);
+            self.batches.push((key.clone(), batch));
+            self.batches.len() - 1
+        })
+    }
+
+    pub fn get_batch(&self, position: usize) -> &Batch {
+        &self.batches[position].1
+    }
+}

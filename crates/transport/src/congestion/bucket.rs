@@ -1,0 +1,240 @@
+//! The rate and the burst length of the pacer.
+//!
+//! A policer and a drop-tail queue both drop what exceeds a token bucket. So the two limits are learned separately,
+//! and neither falls without evidence.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+
+use super::TARGET_DELAY_S;
+use super::pacer::TIMER_TICK_S;
+use super::sample::Sample;
+
+const INITIAL_RATE: f64 = 250_000.0;
+const MAX_HINTED_RATE: f64 = 1_500_000.0;
+const MIN_RATE: f64 = 6_000.0;
+const MAX_RATE: f64 = 125_000_000.0;
+/// A burst fills half of a common drop-tail queue, and fits a default socket buffer.
+const MAX_BURST_DURATION_S: f64 = 0.1;
+const MAX_BURST_LENGTH: f64 = 128_000.0;
+/// Multiples of the demand: a feed's first rate, which drains a joiner's backlog; the rate after an overflow, which
+/// still passes a keyframe; and the target of a probe.
+const INITIAL_HEADROOM: f64 = 1.5;
+const MAX_HEADROOM: f64 = 2.5;
+const PROBE_HEADROOM: f64 = 1.1;
+const DECREASE_FACTOR: f64 = 0.9;
+/// The rate grows to at most this share of the rate at which its trains arrive.
+const MAX_LINK_SHARE: f64 = 0.95;
+/// Jitter spreads a train by less than a burst's duration. One that takes this long has met a bottleneck.
+const SPREAD_TRAIN_DURATION_S: f64 = 0.85 * MAX_BURST_DURATION_S;
+/// A limit at most doubles in this time.
+const MIN_DOUBLING_DURATION_S: f64 = 0.2;
+/// At `t` after its decrease, a limit has doubled `(t / GROWTH_S)² / 2` times. A low rate costs video, and a low burst
+/// limit only sends.
+const RATE_GROWTH_S: f64 = 2.5;
+const BURST_GROWTH_S: f64 = 8.0;
+/// Before the first decrease, a sample raises the rate by up to this factor, as far as half of its train rate.
+const MAX_STARTUP_GROWTH: f64 = 4.0;
+/// The memory of the longest train.
+const TRAIN_WINDOW_S: f64 = 4.0;
+/// A path is narrow if the demand exceeds its rate by this factor. Jitter slows trains by less.
+const NARROW_RATIO: f64 = 1.5;
+/// For this long a new feed is tested like a probe, because its layer is as unproven.
+const START_DURATION: Duration = Duration::from_secs(1);
+/// The rate stops counting as measured when it has grown to this multiple of the last bottleneck.
+const MAX_MEASURED_RATIO: f64 = 2.0;
+
+/// Returns the rate at which a probe for a layer with `demand` sends.
+pub fn get_probe_target(demand: f64) -> f64 {
+    demand * PROBE_HEADROOM
+}
+
+/// What a sample lowered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    None,
+    BurstLimit,
+    Rate,
+    /// The rate, because trains show that the new or probed layer does not fit.
+    NarrowRate,
+}
+
+pub struct Input<'a> {
+    pub sample: &'a Sample,
+    /// The share of packets that passed the bottleneck, if it overflows.
+    pub passed_share: Option<f64>,
+    /// Whether the pacer has held bytes back.
+    pub is_limited: bool,
+    /// The wire rates of the present layer and of the probed one.
+    pub demand: f64,
+    pub probe_demand: Option<f64>,
+}
+
+pub struct BucketFit {
+    rate: f64,
+    /// The rate when it last met a limit, or 0.
+    bottleneck_rate: f64,
+    /// The last decrease of either limit.
+    decrease_time: Instant,
+    /// The last decrease that no train explained, unless a probe has followed. Without one, trains bound the growth.
+    rate_decrease_time: Option<Instant>,
+    /// The limit that overflows have put on the burst length, and the time of its last decrease.
+    burst_limit: Option<(f64, Instant)>,
+    /// A decaying maximum of the bytes that one burst has passed.
+    passed_length: f64,
+    start_end: Instant,
+}
+
+impl BucketFit {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            rate: INITIAL_RATE,
+            bottleneck_rate: 0.0,
+            decrease_time: now,
+            rate_decrease_time: None,
+            burst_limit: None,
+            passed_length: 0.0,
+            start_end: Instant::ZERO,
+        }
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.rate
+    }
+
+    pub fn decrease_time(&self) -> Instant {
+        self.decrease_time
+    }
+
+    pub fn is_rate_measured(&self) -> bool {
+        self.rate < self.bottleneck_rate * MAX_MEASURED_RATIO
+    }
+
+    pub fn get_burst_length(&self) -> f64 {
+        let limit = self.burst_limit.map_or(MAX_BURST_LENGTH, |(length, _)| length.min(MAX_BURST_LENGTH));
+        limit.min(self.rate * MAX_BURST_DURATION_S).max(self.get_min_burst_length())
+    }
+
+    /// A burst holds at least two datagrams, which make a train, and what accumulates in one timer tick.
+    fn get_min_burst_length(&self) -> f64 {
+        2.0 * MAX_DATAGRAM_LENGTH as f64 + self.rate * TIMER_TICK_S
+    }
+
+    pub fn apply_hint(&mut self, rate: f64) {
+        if self.has_no_limit() {
+            self.apply_floor(rate.min(MAX_HINTED_RATE));
+        }
+    }
+
+    pub fn start_media(&mut self, now: Instant, demand: f64) {
+        self.start_end = now + START_DURATION;
+        if self.has_no_limit() {
+            self.apply_floor(demand * INITIAL_HEADROOM);
+        }
+    }
+
+    pub fn apply_floor(&mut self, floor: f64) {
+        self.rate = self.rate.max(floor).clamp(MIN_RATE, MAX_RATE);
+    }
+
+    pub fn handle_sample(&mut self, input: &Input<'_>) -> Change {
+        let sample = input.sample;
+        let decay = TRAIN_WINDOW_S / (TRAIN_WINDOW_S + sample.duration_s);
+        self.passed_length = (self.passed_length * decay).max(sample.max_train_length);
+        let link_rate = sample.get_link_rate();
+        let mut change = Change::None;
+        if self.detect_narrow_path(input) {
+            change = Change::NarrowRate;
+        } else if sample.min_delay_s > TARGET_DELAY_S
+            && self.rate > link_rate * (DECREASE_FACTOR + MAX_LINK_SHARE) / 2.0
+        {
+            // A longer route or another flow's queue leaves trains fast, and so lowers nothing.
+            change = Change::Rate;
+        } else if sample.max_train_duration_s > MAX_BURST_DURATION_S && self.rate > link_rate {
+            change = Change::Rate;
+        }
+        if change != Change::None {
+            self.rate = self.rate.min(link_rate * DECREASE_FACTOR);
+        }
+        match input.passed_share {
+            Some(passed_share) => change = self.handle_overflow(input, passed_share, change),
+            None if change == Change::None => self.grow_limits(input),
+            None => {}
+        }
+        self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
+        if change != Change::None {
+            self.decrease_time = sample.now;
+            self.bottleneck_rate = self.rate;
+        }
+        change
+    }
+
+    fn has_no_limit(&self) -> bool {
+        self.bottleneck_rate == 0.0
+    }
+
+    /// Returns whether the trains of a probe or of a new feed show that its layer does not fit.
+    fn detect_narrow_path(&self, input: &Input<'_>) -> bool {
+        let sample = input.sample;
+        let link_rate = sample.get_link_rate();
+        let has_spread_train = sample.max_train_duration_s >= SPREAD_TRAIN_DURATION_S;
+        let has_delay = has_spread_train || (sample.max_delay_s > TARGET_DELAY_S && sample.train_rate > 0.0);
+        match input.probe_demand {
+            Some(demand) if has_spread_train => get_probe_target(demand) > link_rate * MAX_LINK_SHARE,
+            Some(demand) => has_delay && demand > link_rate * NARROW_RATIO,
+            None => has_delay && sample.start < self.start_end && input.demand > link_rate * NARROW_RATIO,
+        }
+    }
+
+    /// Blames the burst length if no recent burst of that length has passed, and otherwise the rate.
+    fn handle_overflow(&mut self, input: &Input<'_>, passed_share: f64, change: Change) -> Change {
+        let demand = input.probe_demand.unwrap_or(input.demand).max(input.sample.delivery_rate);
+        self.rate = self.rate.min(demand * MAX_HEADROOM);
+        let proven_length = self.passed_length + MAX_DATAGRAM_LENGTH as f64;
+        if self.get_burst_length() > proven_length.max(self.get_min_burst_length()) {
+            self.burst_limit = Some((self.passed_length * DECREASE_FACTOR, input.sample.now));
+            return if change == Change::None { Change::BurstLimit } else { change };
+        }
+        if change != Change::None {
+            return change;
+        }
+        self.rate *= passed_share * DECREASE_FACTOR;
+        self.rate_decrease_time = Some(input.sample.now);
+        Change::Rate
+    }
+
+    fn grow_limits(&mut self, input: &Input<'_>) {
+        let sample = input.sample;
+        let probe_target = input.probe_demand.map(get_probe_target);
+        if input.is_limited || probe_target.is_some_and(|target| self.rate < target) {
+            if probe_target.is_some() {
+                self.rate_decrease_time = None;
+            }
+            let mut rate = self.rate * get_growth(sample, self.rate_decrease_time, RATE_GROWTH_S);
+            if self.has_no_limit() {
+                rate = rate.max((self.rate * MAX_STARTUP_GROWTH).min(sample.train_rate / 2.0));
+            }
+            let max_rate = sample.get_proven_rate() * MAX_LINK_SHARE;
+            let has_full_train = sample.max_train_length > self.get_burst_length() / 2.0;
+            self.rate = self.rate.max(rate.min(max_rate));
+            if has_full_train && max_rate < rate {
+                self.bottleneck_rate = self.rate;
+            }
+            if let Some((length, time)) = &mut self.burst_limit {
+                *length = (*length * get_growth(sample, Some(*time), BURST_GROWTH_S)).min(MAX_BURST_LENGTH);
+            }
+        }
+        if let Some(target) = probe_target.filter(|_| !self.has_no_limit()) {
+            self.rate = self.rate.min(target.max(input.demand * MAX_HEADROOM));
+        }
+    }
+}
+
+/// Returns the factor by which a limit grows in `sample`.
+fn get_growth(sample: &Sample, decrease_time: Option<Instant>, growth_s: f64) -> f64 {
+    let max_doubling_count = (sample.duration_s / MIN_DOUBLING_DURATION_S).min(1.0);
+    let get_doubling_count = |time: Instant| sample.duration_s * (sample.now - time).as_secs_f64() / growth_s.powi(2);
+    decrease_time.map_or(max_doubling_count, get_doubling_count).min(max_doubling_count).exp2()
+}

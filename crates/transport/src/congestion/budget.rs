@@ -1,0 +1,178 @@
+//! The budget that the links of one endpoint share.
+//!
+//! A bottleneck that many links pass, such as a relay's uplink, spreads no single link's trains. So the links vote on
+//! whether they see it, and the budget takes layers from the newest links until the rest fit.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+use super::sample::Sample;
+use super::{Controller, Pacer, TARGET_DELAY_S};
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+/// Votes lose this share of their weight in each update.
+const VOTE_DECAY: f64 = 0.25;
+/// An overload needs this many links with media, this mean vote, and this many standard deviations of random votes.
+const MIN_LINK_COUNT: usize = 10;
+const MIN_MEAN_VOTE: f64 = 0.3;
+const MIN_DEVIATION_COUNT: f64 = 4.0;
+/// A link votes only if it has recently been free of decreases for this long.
+const VOTE_WINDOW: Duration = Duration::from_secs(5);
+/// One decrease for each round of reports.
+const DECREASE_INTERVAL: Duration = Duration::from_secs(1);
+/// The budget's share of a bottleneck. The rest is for keyframes, which all links send at once.
+const BOTTLENECK_SHARE: f64 = 0.8;
+/// At `t` after its decrease, a budget that is in use grows by the share `t / GROWTH_S²` each second.
+const GROWTH_S: f64 = 25.0;
+/// A learned budget ends when it exceeds the demand by this factor.
+const MAX_SPARE_RATIO: f64 = 1.5;
+/// The bucket of a configured limit holds this much of its rate.
+const LIMIT_BURST_S: f64 = 0.02;
+
+/// One link's evidence of a shared bottleneck: 1 for it, -1 against it, or 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Vote(i8);
+
+/// The part of a link's controller that votes.
+pub struct Voter {
+    next_vote: Instant,
+    vote_end: Instant,
+    last_delay_s: f64,
+    delivery_rate: f64,
+}
+
+impl Voter {
+    pub fn new(now: Instant) -> Self {
+        Self { next_vote: now, vote_end: now, last_delay_s: 0.0, delivery_rate: 0.0 }
+    }
+
+    /// A new link, and one that congests a bottleneck of its own again and again, vote 0. Random loss, jitter and a
+    /// longer route give as many votes against as for.
+    pub fn cast_vote(&mut self, sample: &Sample, decrease_time: Instant) -> Option<Vote> {
+        self.delivery_rate += (sample.delivery_rate - self.delivery_rate) * sample.duration_s.min(1.0);
+        if sample.now > decrease_time + VOTE_WINDOW {
+            self.vote_end = sample.now + VOTE_WINDOW;
+        }
+        if sample.now < self.next_vote {
+            return None;
+        }
+        self.next_vote = sample.now + UPDATE_INTERVAL.mul_f32(0.75);
+        let last_delay_s = std::mem::replace(&mut self.last_delay_s, sample.min_delay_s);
+        let has_queue = last_delay_s.min(sample.min_delay_s) > TARGET_DELAY_S;
+        let evidence = match sample.tail_loss_count {
+            0.0 if has_queue => sample.min_delay_s - last_delay_s,
+            _ if has_queue && sample.min_delay_s > last_delay_s + TARGET_DELAY_S / 4.0 => 1.0,
+            tail_loss_count => tail_loss_count,
+        };
+        let sign = i8::from(evidence > 0.0) - i8::from(evidence < 0.0);
+        Some(Vote(if sample.now < self.vote_end { sign } else { 0 }))
+    }
+}
+
+/// Exponentially decayed sums over votes.
+#[derive(Default)]
+struct Tally {
+    count: f64,
+    sum: f64,
+    variance: f64,
+}
+
+pub struct EgressBudget {
+    /// The configured limit, which `pacer` enforces.
+    max_rate: Option<f64>,
+    pacer: Pacer,
+    /// What the votes have shown; infinite without a shared bottleneck.
+    learned_rate: f64,
+    tally: Tally,
+    next_update: Instant,
+    decrease_time: Instant,
+    is_congested: bool,
+}
+
+impl EgressBudget {
+    pub fn new(max_rate: Option<f64>) -> Self {
+        Self {
+            max_rate,
+            pacer: Pacer::default(),
+            learned_rate: f64::INFINITY,
+            tally: Tally::default(),
+            next_update: Instant::ZERO,
+            decrease_time: Instant::ZERO,
+            is_congested: false,
+        }
+    }
+
+    /// Returns whether the budget keeps a link from a layer that it seeks.
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
+    }
+
+    pub fn record_vote(&mut self, vote: Vote) {
+        self.tally.count += 1.0;
+        self.tally.sum += f64::from(vote.0);
+        self.tally.variance += f64::from(vote.0.abs());
+    }
+
+    pub fn record_send(&mut self, now: Instant, length: usize) {
+        if let Some(max_rate) = self.max_rate {
+            self.pacer.refill_tokens(now, max_rate, f64::INFINITY);
+            self.pacer.consume_tokens(length);
+        }
+    }
+
+    /// Returns when the configured limit permits the next send.
+    pub fn get_release_time(&self) -> Instant {
+        self.max_rate.map_or(Instant::ZERO, |rate| self.pacer.get_release_time(0.0, rate, rate * LIMIT_BURST_S))
+    }
+
+    /// Returns whether `update_links` is due and has something to decide.
+    pub fn needs_update(&mut self, now: Instant) -> bool {
+        if now < self.next_update {
+            return false;
+        }
+        self.next_update = now + UPDATE_INTERVAL;
+        self.tally.count *= 1.0 - VOTE_DECAY;
+        self.tally.sum *= 1.0 - VOTE_DECAY;
+        self.tally.variance *= (1.0 - VOTE_DECAY).powi(2);
+        self.max_rate.is_some() || self.learned_rate.is_finite() || self.has_overload_votes()
+    }
+
+    fn has_overload_votes(&self) -> bool {
+        let Tally { count, sum, variance } = self.tally;
+        sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt()).max(1.0)
+    }
+
+    /// Adjusts the budget and divides it. The controllers that come first in `links` keep their layers.
+    pub fn update_links(&mut self, now: Instant, links: &mut [&mut Controller]) {
+        let next_update = self.next_update;
+        let demand: f64 = links.iter().map(|link| link.layers.get_sought_rate(next_update) / link.media_share).sum();
+        if links.len() >= MIN_LINK_COUNT && self.has_overload_votes() {
+            if now > self.decrease_time + DECREASE_INTERVAL {
+                let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
+                self.learned_rate = delivery_rate.min(demand) * BOTTLENECK_SHARE;
+                self.decrease_time = now;
+            }
+            self.tally = Tally::default();
+        } else if self.learned_rate > demand * MAX_SPARE_RATIO {
+            self.learned_rate = f64::INFINITY;
+        } else {
+            let elapsed_s = (now - self.decrease_time).as_secs_f64();
+            self.learned_rate *= 1.0 + UPDATE_INTERVAL.as_secs_f64() * elapsed_s / GROWTH_S.powi(2);
+        }
+        let rate = self.max_rate.map_or(self.learned_rate, |rate| self.learned_rate.min(rate * BOTTLENECK_SHARE));
+        self.is_congested = demand > rate;
+        if !self.is_congested {
+            links.iter_mut().for_each(|link| link.layers.remove_budget());
+            return;
+        }
+        let base_demand: f64 = links.iter().map(|link| link.layers.get_base_rate() / link.media_share).sum();
+        let mut spare_rate = rate - base_demand;
+        for link in links {
+            let base_rate = link.layers.get_base_rate();
+            let layer_rate = link.layers.apply_budget(now, next_update, base_rate + spare_rate * link.media_share);
+            spare_rate -= (layer_rate - base_rate) / link.media_share;
+            link.update_policy(now);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The choice of layer: down when the link lags, and up when a probe has carried the next layer's rate.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::bundle::MAX_LAYER_COUNT;
+
+use super::bucket::{Change, get_probe_target};
+use super::sample::Sample;
+use super::{TARGET_DELAY_S, get_media_share};
+use crate::LinkConfig;
+
+/// A probe succeeds once the layer's rate has arrived for this long, which outlasts a policer's bucket.
+const PROBE_HOLD_S: f64 = 0.5;
+/// The wait before a probe is this share of the time since the layer was first lowered, within limits.
+const PROBE_WAIT_SHARE: f64 = 0.25;
+const MIN_PROBE_WAIT_S: f64 = 0.4;
+const MAX_PROBE_WAIT_S: f64 = 4.0;
+/// The limit after a probe that its trains ended, before it caused a queue or loss.
+const MAX_HARMLESS_PROBE_WAIT_S: f64 = 1.0;
+/// That time starts anew if the link has kept a raised layer for this long.
+const STABLE_DURATION: Duration = Duration::from_secs(15);
+
+/// What a feed has to send.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct MediaDemand {
+    /// For each layer, the bytes per second of a feed on that layer, or 0 if it is not on offer. Layer 0 is
+    /// always sent.
+    pub layer_rates: [f32; MAX_LAYER_COUNT],
+    /// The bytes that are due and not yet handed to the link.
+    pub backlog_length: u32,
+}
+
+pub struct LayerInput<'a> {
+    pub sample: &'a Sample,
+    pub change: Change,
+    pub rate: f64,
+    pub is_rate_measured: bool,
+    pub link_loss: f64,
+    pub backlog_length: f64,
+}
+
+/// The arrivals since a probe reached its target.
+#[derive(Clone, Copy, Default)]
+struct Hold {
+    received_length: f64,
+    duration_s: f64,
+}
+
+#[repr(C)]
+pub struct LayerSelector {
+    demand: MediaDemand,
+    max_layer: u8,
+    /// The highest layer that the endpoint's budget has room for.
+    budget_layer: u8,
+    /// Whether the layer has been lowered since the feed started.
+    has_lowered: bool,
+    /// A low-discrepancy sequence, which scales the waits before probes.
+    wait_phase: u8,
+    probe_time: Instant,
+    hold: Option<Hold>,
+    /// When the layer was first lowered, and when it was last raised.
+    lower_time: Instant,
+    raise_time: Instant,
+}
+
+impl LayerSelector {
+    pub fn new(seed: u8) -> Self {
+        Self {
+            demand: MediaDemand::default(),
+            max_layer: 0,
+            budget_layer: u8::MAX,
+            has_lowered: false,
+            wait_phase: seed,
+            probe_time: Instant::ZERO,
+            hold: None,
+            lower_time: Instant::ZERO,
+            raise_time: Instant::ZERO,
+        }
+    }
+
+    pub fn start(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
+        *self = Self {
+            demand: *demand,
+            max_layer: layer.min(MAX_LAYER_COUNT - 1) as u8,
+            probe_time: now,
+            lower_time: now,
+            ..Self::new(self.wait_phase)
+        };
+    }
+
+    /// Returns whether a higher layer is on offer, so that a probe may be due.
+    pub fn set_demand(&mut self, demand: &MediaDemand) -> bool {
+        let had_next_layer = self.find_next_layer().is_some();
+        self.demand = *demand;
+        had_next_layer || self.find_next_layer().is_some()
+    }
+
+    pub fn max_layer(&self) -> usize {
+        self.max_layer.into()
+    }
+
+    pub fn backlog_length(&self) -> usize {
+        self.demand.backlog_length as usize
+    }
+
+    pub fn is_lowered(&self) -> bool {
+        self.has_lowered && self.find_next_layer().is_some()
+    }
+
+    pub fn is_base_layer_only(&self) -> bool {
+        self.find_layer(self.max_layer(), f64::INFINITY) == 0
+    }
+
+    pub fn get_base_rate(&self) -> f64 {
+        self.get_rate(0)
+    }
+
+    /// Returns the rate of the highest layer on offer up to `max_layer`.
+    pub fn get_source_rate(&self) -> f64 {
+        self.get_rate(self.find_layer(self.max_layer(), f64::INFINITY))
+    }
+
+    /// Returns the rate of the layer that a probe is testing at `now`.
+    pub fn get_probed_rate(&self, now: Instant) -> Option<f64> {
+        self.find_probed_layer(now).filter(|layer| *layer <= self.budget_layer.into()).map(|layer| self.get_rate(layer))
+    }
+
+    /// Returns the rate of the layer that the link sends, or that it would probe by `time`.
+    pub fn get_sought_rate(&self, time: Instant) -> f64 {
+        self.find_probed_layer(time).map_or(self.get_source_rate(), |layer| self.get_rate(layer))
+    }
+
+    /// Limits the link to the highest layer that it seeks by `time` and that fits `max_rate`. Returns that layer's rate.
+    pub fn apply_budget(&mut self, now: Instant, time: Instant, max_rate: f64) -> f64 {
+        let layer = self.find_layer(self.find_probed_layer(time).unwrap_or(self.max_layer()), max_rate);
+        self.budget_layer = layer as u8;
+        if layer < self.find_layer(self.max_layer(), f64::INFINITY) {
+            self.lower_layer(now, layer);
+        }
+        self.get_rate(layer)
+    }
+
+    pub fn remove_budget(&mut self) {
+        self.budget_layer = u8::MAX;
+    }
+
+    pub fn select_layer(&mut self, input: &LayerInput<'_>, config: &LinkConfig) {
+        let sample = input.sample;
+        let media_share = get_media_share(input.link_loss);
+        let layer = self.find_layer(self.max_layer(), f64::INFINITY);
+        let demand = self.get_rate(layer) / media_share;
+        let is_probing = self.get_probed_rate(sample.now).is_some();
+        let max_lag_s = config.max_lag.as_secs_f64();
+        let mut lag_s = sample.min_delay_s;
+        // A rate that has met no bottleneck is still growing, so its backlog proves nothing.
+        if input.is_rate_measured {
+            let catch_up_length = (input.rate - demand).max(0.0) * config.catch_up_duration.as_secs_f64();
+            lag_s += (input.backlog_length - catch_up_length).max(0.0) / input.rate;
+        }
+        let is_too_narrow = input.change == Change::NarrowRate && !is_probing;
+        if layer > 0 && (lag_s > max_lag_s || is_too_narrow) {
+            self.lower_layer(sample.now, self.find_layer(layer - 1, input.rate * media_share));
+        } else if is_probing {
+            let is_rate_lowered = matches!(input.change, Change::Rate | Change::NarrowRate);
+            if is_rate_lowered || sample.min_delay_s > max_lag_s {
+                let is_harmless = input.change == Change::NarrowRate && sample.min_delay_s <= TARGET_DELAY_S;
+                self.schedule_probe(sample.now, if is_harmless { MAX_HARMLESS_PROBE_WAIT_S } else { MAX_PROBE_WAIT_S });
+            } else {
+                self.continue_probe(input, media_share);
+            }
+        } else {
+            self.hold = None;
+        }
+    }
+
+    fn continue_probe(&mut self, input: &LayerInput<'_>, media_share: f64) {
+        let Some(layer) = self.find_next_layer() else { return };
+        let demand = self.get_rate(layer) / media_share;
+        let Some(hold) = self.hold.as_mut().filter(|_| input.change == Change::None) else {
+            // The tolerance covers the change of the loss estimate since the rate was capped at the target.
+            self.hold = (input.rate >= get_probe_target(demand) * 0.97).then(Hold::default);
+            return;
+        };
+        hold.received_length += input.sample.received_length;
+        hold.duration_s += input.sample.duration_s;
+        if hold.duration_s < PROBE_HOLD_S {
+            return;
+        }
+        if hold.received_length / hold.duration_s >= demand * (1.0 - input.link_loss) {
+            self.max_layer = layer as u8;
+            self.raise_time = input.sample.now;
+            self.hold = None;
+        } else {
+            *hold = Hold::default();
+        }
+    }
+
+    fn lower_layer(&mut self, now: Instant, layer: usize) {
+        if !self.has_lowered || now > self.raise_time.max(self.lower_time) + STABLE_DURATION {
+            self.lower_time = now;
+        }
+        self.max_layer = layer as u8;
+        self.has_lowered = true;
+        self.schedule_probe(now, MAX_PROBE_WAIT_S);
+    }
+
+    fn schedule_probe(&mut self, now: Instant, max_wait_s: f64) {
+        let wait_s = ((now - self.lower_time).as_secs_f64() * PROBE_WAIT_SHARE).clamp(MIN_PROBE_WAIT_S, max_wait_s);
+        self.wait_phase = self.wait_phase.wrapping_add(157);
+        self.probe_time = now + Duration::from_secs_f64(wait_s * (0.5 + f64::from(self.wait_phase) / 256.0));
+        self.hold = None;
+    }
+
+    fn get_rate(&self, layer: usize) -> f64 {
+        self.demand.layer_rates[layer].into()
+    }
+
+    /// Returns the highest layer up to `max_layer` that is on offer and fits `max_rate`, or 0.
+    fn find_layer(&self, max_layer: usize, max_rate: f64) -> usize {
+        (1..=max_layer).rfind(|layer| self.get_rate(*layer) > 0.0 && self.get_rate(*layer) <= max_rate).unwrap_or(0)
+    }
+
+    fn find_next_layer(&self) -> Option<usize> {
+        (self.max_layer() + 1..MAX_LAYER_COUNT).find(|layer| self.demand.layer_rates[*layer] > 0.0)
+    }
+
+    fn find_probed_layer(&self, time: Instant) -> Option<usize> {
+        self.find_next_layer().filter(|_| time >= self.probe_time)
+    }
+}

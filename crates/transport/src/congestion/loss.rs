@@ -1,0 +1,101 @@
+//! Tells the link's own loss, which gets repair, from the loss that the sender causes.
+
+use super::sample::Sample;
+
+/// The loss that P5 tolerates, plus a margin. Any more counts as an overflow.
+const MAX_LINK_LOSS: f64 = 0.25;
+/// Assumed with the weight of `PRIOR_COUNT` packets, so that a new link protects its first messages.
+const PRIOR_LOSS: f64 = 0.1;
+const PRIOR_COUNT: f64 = 10.0;
+const LOSS_WINDOW_S: f64 = 4.0;
+const OVERFLOW_WINDOW_S: f64 = 1.0;
+/// An overflow exceeds the noise of independent losses by this factor. Runs of three losses double that noise.
+const OVERFLOW_DEVIATION_COUNT: f64 = 6.0;
+
+/// Exponentially decayed packet counts.
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    expected: f64,
+    lost: f64,
+    tail_lost: f64,
+}
+
+impl Counts {
+    fn add_sample(&mut self, sample: &Sample, window_s: f64) {
+        let decay = window_s / (window_s + sample.duration_s);
+        self.expected = self.expected * decay + sample.expected_count;
+        self.lost = self.lost * decay + sample.lost_count;
+        self.tail_lost = self.tail_lost * decay + sample.tail_loss_count;
+    }
+}
+
+/// Random loss hits both halves of a burst alike, however bursty it is. A full queue or a policer drops the second.
+pub struct LossEstimator {
+    link_loss: f64,
+    recent: Counts,
+    /// The samples that showed no overflow.
+    baseline: Counts,
+}
+
+impl Default for LossEstimator {
+    fn default() -> Self {
+        let baseline = Counts { expected: PRIOR_COUNT, lost: PRIOR_COUNT * PRIOR_LOSS, tail_lost: 0.0 };
+        Self { link_loss: PRIOR_LOSS, recent: Counts::default(), baseline }
+    }
+}
+
+impl LossEstimator {
+    pub fn link_loss(&self) -> f64 {
+        self.link_loss
+    }
+
+    pub fn clear_recent_counts(&mut self) {
+        self.recent = Counts::default();
+    }
+
+    /// Returns the share of packets that passed the bottleneck if it overflows, and otherwise updates `link_loss`.
+    pub fn detect_overflow(&mut self, sample: &Sample) -> Option<f64> {
+        self.recent.add_sample(sample, OVERFLOW_WINDOW_S);
+        let Counts { expected, lost, tail_lost } = self.recent;
+        let excess_count = tail_lost.max(lost - MAX_LINK_LOSS * expected);
+        if excess_count > OVERFLOW_DEVIATION_COUNT * (self.link_loss * expected + 1.0).sqrt() {
+            return Some(((1.0 - lost / expected) / (1.0 - self.link_loss)).clamp(0.0, 1.0));
+        }
+        self.baseline.add_sample(sample, LOSS_WINDOW_S);
+        let own_lost = self.baseline.lost - self.baseline.tail_lost.max(0.0);
+        self.link_loss = (own_lost / self.baseline.expected.max(1.0)).clamp(0.0, MAX_LINK_LOSS);
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_sample(lost_count: f64, tail_loss_count: f64) -> Sample {
+        Sample { duration_s: 0.2, expected_count: 40.0, lost_count, tail_loss_count, ..Sample::default() }
+    }
+
+    #[test]
+    fn even_loss_of_20_percent_is_the_links_own() {
+        let mut estimator = LossEstimator::default();
+        for index in 0..100 {
+            assert_eq!(estimator.detect_overflow(&create_sample(8.0, [4.0, -4.0][index % 2])), None);
+        }
+        assert!((estimator.link_loss() - 0.2).abs() < 0.01, "link_loss is {}", estimator.link_loss());
+    }
+
+    #[test]
+    fn tail_loss_of_20_percent_is_an_overflow_and_gets_no_repair() {
+        let mut estimator = LossEstimator::default();
+        let sample_count = (1..10).find(|_| estimator.detect_overflow(&create_sample(8.0, 8.0)).is_some());
+        assert!(sample_count.is_some_and(|count| count <= 3), "sample_count is {sample_count:?}");
+        assert!(estimator.link_loss() < 0.03, "link_loss is {}", estimator.link_loss());
+    }
+
+    #[test]
+    fn even_loss_beyond_the_limit_is_an_overflow() {
+        let mut estimator = LossEstimator::default();
+        assert!((0..5).any(|_| estimator.detect_overflow(&create_sample(24.0, 0.0)).is_some()));
+    }
+}

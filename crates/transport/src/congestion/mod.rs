@@ -1,0 +1,257 @@
+//! The congestion controller. It fits the pacer's token bucket to the path's, and chooses the layer that fits.
+//!
+//! The receiver's [`Arrivals`] produce reports. The sender's [`Controller`] turns them into samples, and those into a
+//! [`SendPolicy`]. Rates are in bytes per second, lengths in bytes, and `f64` durations in seconds.
+//! `docs/architecture.md` defines the terms.
+
+mod arrivals;
+mod bucket;
+mod budget;
+mod delay;
+mod layers;
+mod loss;
+mod pacer;
+mod sample;
+mod send_interval;
+#[cfg(test)]
+mod tests;
+mod windowed;
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+pub(crate) use arrivals::{Arrivals, ArrivedPacket};
+pub(crate) use budget::{EgressBudget, Vote};
+pub use layers::MediaDemand;
+pub(crate) use pacer::{Pacer, TIMER_TICK_S};
+pub(crate) use send_interval::SendInterval;
+
+use self::bucket::BucketFit;
+use self::budget::Voter;
+use self::delay::RoundTrip;
+use self::layers::{LayerInput, LayerSelector};
+use self::loss::LossEstimator;
+use self::sample::{Sample, Sampler};
+use crate::LinkConfig;
+use crate::packet::ArrivalReport;
+
+/// A one-way delay this far above the path's minimum shows a queue. It lies above the jitter of a mobile link and below
+/// the length of a common drop-tail queue.
+const TARGET_DELAY_S: f64 = 0.1;
+/// The least pacing rate, as a multiple of the demand of layer 0.
+const BASE_LAYER_HEADROOM: f64 = 1.25;
+/// Layer 0 has that floor only up to this demand, because a data track may use any rate.
+const MAX_PROTECTED_DEMAND: f64 = 24_000.0;
+
+/// What the controller allows a link to send.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SendPolicy {
+    /// The rate at which the pacer's bucket fills.
+    pub pacing_rate: f64,
+    /// The capacity of that bucket.
+    pub burst_length: f64,
+    /// The share of datagrams that the path loses by itself, from which redundancy is computed.
+    pub repair_loss: f64,
+    /// The highest layer that fits the path.
+    pub max_layer: usize,
+    /// During a probe, padding fills the link up to this rate. Otherwise it is 0.
+    pub padding_rate: f64,
+}
+
+/// Returns the share of a link's rate that remains for media after packet headers and the least repair for `loss`.
+pub(crate) fn get_media_share(loss: f64) -> f64 {
+    // Headers take 4%, and the repair beyond the loss itself grows with its standard deviation.
+    (1.0 - loss) * (0.96 - 0.2 * loss.sqrt())
+}
+
+/// The sending side of one link's congestion control. The fields that every send reads come first.
+#[repr(C)]
+pub(crate) struct Controller {
+    policy: SendPolicy,
+    /// `get_media_share` of `policy.repair_loss`.
+    media_share: f64,
+    /// Whether the pacer has held bytes back since the last sample.
+    is_limited: bool,
+    /// Whether the latest sample showed a standing queue.
+    has_queue: bool,
+    is_rate_measured: bool,
+    round_trip: RoundTrip,
+    layers: LayerSelector,
+    bucket: BucketFit,
+    loss: LossEstimator,
+    sampler: Sampler,
+    voter: Voter,
+}
+
+impl Controller {
+    /// `rtt` stands until the first report. `seed` spreads the probes of different links in time.
+    pub fn new(now: Instant, rtt: Duration, seed: u8) -> Self {
+        let bucket = BucketFit::new(now);
+        let loss = LossEstimator::default();
+        let policy = SendPolicy {
+            pacing_rate: bucket.rate(),
+            burst_length: bucket.get_burst_length(),
+            repair_loss: loss.link_loss(),
+            max_layer: 0,
+            padding_rate: 0.0,
+        };
+        Self {
+            policy,
+            media_share: get_media_share(policy.repair_loss),
+            is_limited: false,
+            has_queue: false,
+            is_rate_measured: false,
+            round_trip: RoundTrip::new(rtt),
+            layers: LayerSelector::new(seed),
+            bucket,
+            loss,
+            sampler: Sampler::new(now),
+            voter: Voter::new(now),
+        }
+    }
+
+    pub fn policy(&self) -> &SendPolicy {
+        &self.policy
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.round_trip.smoothed()
+    }
+
+    pub fn base_rtt(&self) -> Duration {
+        self.round_trip.base()
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.has_queue
+    }
+
+    /// Returns whether the pacing rate is near a bottleneck that the link has met, rather than a lower bound.
+    pub fn is_rate_measured(&self) -> bool {
+        self.is_rate_measured
+    }
+
+    /// Returns whether the link carries less than the highest layer that its feed offers.
+    pub fn is_congested(&self) -> bool {
+        self.layers.is_lowered()
+    }
+
+    /// Returns the media bytes per second that fit the pacing rate.
+    pub fn get_media_rate(&self) -> f64 {
+        self.policy.pacing_rate * self.media_share
+    }
+
+    /// Returns the media bytes per second of the layer that the link may send.
+    pub fn get_source_rate(&self) -> f64 {
+        self.layers.get_source_rate()
+    }
+
+    /// Returns the peer's latest report.
+    pub fn last_report(&self) -> &ArrivalReport {
+        self.sampler.last_report()
+    }
+
+    /// Records that the pacer holds bytes back, which permits the rate to grow.
+    pub fn record_limit(&mut self) {
+        self.is_limited = true;
+    }
+
+    /// Starts from the `rate` that the peer measured on another link, instead of growing up to it.
+    pub fn apply_rate_hint(&mut self, now: Instant, rate: f64) {
+        self.bucket.apply_hint(rate);
+        self.update_policy(now);
+    }
+
+    /// Starts a feed on `layer`.
+    pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
+        self.layers.start(now, demand, layer);
+        self.bucket.start_media(now, self.get_source_rate() / self.media_share);
+        self.update_policy(now);
+    }
+
+    /// Records what the link's feed has to send.
+    pub fn set_demand(&mut self, now: Instant, demand: &MediaDemand) {
+        if self.layers.set_demand(demand) {
+            self.update_policy(now);
+        }
+    }
+
+    /// Processes `report`, which the peer sent at `report_timestamp` on its clock. `queued_length` is the media that
+    /// the pacer holds back. Returns the link's vote on the endpoint's budget if the report completes a sample.
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        report: &ArrivalReport,
+        report_timestamp: u16,
+        queued_length: usize,
+        config: &LinkConfig,
+    ) -> Option<Vote> {
+        if report.totals.expected_count == 0 {
+            return None;
+        }
+        self.round_trip.record_report(now, &report.totals, report_timestamp);
+        let sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
+        self.has_queue = sample.min_delay_s > TARGET_DELAY_S;
+        let vote = self.voter.cast_vote(&sample, self.bucket.decrease_time());
+        let is_limited = std::mem::take(&mut self.is_limited);
+        // Bursts that were sent before the last decrease say nothing about the present bucket.
+        let is_current = sample.start >= self.bucket.decrease_time();
+        let change = if is_current { self.update_bucket(&sample, is_limited) } else { bucket::Change::None };
+        let backlog_length = (queued_length + self.layers.backlog_length()) as f64;
+        self.apply_rate_floor(&sample, backlog_length, config);
+        let input = LayerInput {
+            sample: &sample,
+            change,
+            rate: self.bucket.rate(),
+            is_rate_measured: self.bucket.is_rate_measured(),
+            link_loss: self.loss.link_loss(),
+            backlog_length,
+        };
+        self.layers.select_layer(&input, config);
+        self.update_policy(now);
+        vote
+    }
+
+    fn update_bucket(&mut self, sample: &Sample, is_limited: bool) -> bucket::Change {
+        let passed_share = self.loss.detect_overflow(sample);
+        let input = bucket::Input {
+            sample,
+            passed_share,
+            is_limited,
+            demand: self.get_source_rate() / self.media_share,
+            probe_demand: self.layers.get_probed_rate(sample.now).map(|rate| rate / self.media_share),
+        };
+        let change = self.bucket.handle_sample(&input);
+        if change != bucket::Change::None {
+            self.loss.clear_recent_counts();
+        }
+        change
+    }
+
+    fn apply_rate_floor(&mut self, sample: &Sample, backlog_length: f64, config: &LinkConfig) {
+        let base_demand = self.layers.get_base_rate() / self.media_share;
+        let mut floor = base_demand.min(MAX_PROTECTED_DEMAND) * BASE_LAYER_HEADROOM;
+        // With no layer left to drop and no queue, a backlog means that other flows' packets displace the audio.
+        let has_only_audio = self.layers.is_base_layer_only() && base_demand <= MAX_PROTECTED_DEMAND;
+        if has_only_audio && sample.max_delay_s <= TARGET_DELAY_S {
+            floor += backlog_length.min(base_demand) / config.max_lag.as_secs_f64();
+        }
+        self.bucket.apply_floor(floor);
+    }
+
+    fn update_policy(&mut self, now: Instant) {
+        let repair_loss = self.loss.link_loss();
+        self.media_share = get_media_share(repair_loss);
+        self.is_rate_measured = self.bucket.is_rate_measured();
+        let probe_target =
+            self.layers.get_probed_rate(now).map(|rate| bucket::get_probe_target(rate / self.media_share));
+        self.policy = SendPolicy {
+            pacing_rate: self.bucket.rate(),
+            burst_length: self.bucket.get_burst_length(),
+            repair_loss,
+            max_layer: self.layers.max_layer(),
+            padding_rate: probe_target.map_or(0.0, |target| target.min(self.bucket.rate())),
+        };
+    }
+}

@@ -1,0 +1,139 @@
+//! Samples: the differences between two reports.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+use super::TARGET_DELAY_S;
+use super::delay::QueueDelay;
+use super::pacer::TIMER_TICK_S;
+use crate::packet::{ArrivalReport, ArrivalTotals, Train, subtract_timestamps, to_timestamp};
+
+/// Shorter samples give noisy train rates.
+const MIN_DURATION_S: f64 = 0.1;
+
+/// What the peer received between two reports.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub now: Instant,
+    /// When the last packet of the previous sample was sent.
+    pub start: Instant,
+    pub duration_s: f64,
+    /// Without the packets that an outage took.
+    pub expected_count: f64,
+    pub lost_count: f64,
+    /// Lost in the second halves of bursts, minus lost in the first halves.
+    pub tail_loss_count: f64,
+    pub received_length: f64,
+    /// What passed the bottleneck: the receive rate before the link's own loss.
+    pub delivery_rate: f64,
+    /// The rate at which trains arrived. It is 0 if there were none.
+    pub train_rate: f64,
+    /// The longest train.
+    pub max_train_length: f64,
+    pub max_train_duration_s: f64,
+    /// The least queue delay of the latest report.
+    pub min_delay_s: f64,
+    pub max_delay_s: f64,
+}
+
+impl Sample {
+    /// Returns the rate of the bottleneck, provided that a delay shows one. Jitter spreads trains too.
+    pub fn get_link_rate(&self) -> f64 {
+        self.train_rate.max(self.delivery_rate)
+    }
+
+    /// Returns a rate that the path has. Packets that a stall held arrive together, so after one a train proves only
+    /// that its bytes passed within their delay.
+    pub fn get_proven_rate(&self) -> f64 {
+        let spread_s = self.max_delay_s - self.min_delay_s;
+        let max_train_rate = if spread_s > TARGET_DELAY_S { self.max_train_length / spread_s } else { f64::INFINITY };
+        self.train_rate.min(max_train_rate).max(self.delivery_rate)
+    }
+}
+
+pub struct Sampler {
+    last_report: ArrivalReport,
+    /// The totals at the end of the last sample, and the send time of the newest packet in them.
+    totals: ArrivalTotals,
+    send_time: Instant,
+    queue_delay: QueueDelay,
+    min_delay_s: f64,
+    /// The maxima that were reported since the last sample.
+    max_delay_s: f64,
+    longest_train: Train,
+}
+
+impl Sampler {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            last_report: ArrivalReport::default(),
+            totals: ArrivalTotals::default(),
+            send_time: now,
+            queue_delay: QueueDelay::default(),
+            min_delay_s: 0.0,
+            max_delay_s: 0.0,
+            longest_train: Train::default(),
+        }
+    }
+
+    pub fn last_report(&self) -> &ArrivalReport {
+        &self.last_report
+    }
+
+    /// Records `report`, and returns the sample that it completes.
+    pub fn take_sample(
+        &mut self,
+        now: Instant,
+        report: &ArrivalReport,
+        report_timestamp: u16,
+        link_loss: f64,
+    ) -> Option<Sample> {
+        self.last_report = *report;
+        self.longest_train.keep_longer(report.longest_train);
+        if let Some(range) = report.delay_range {
+            let reverse_delay = to_timestamp(now).wrapping_sub(report_timestamp);
+            self.min_delay_s = self.queue_delay.update_delay(now, range.least, reverse_delay);
+            self.max_delay_s = self.max_delay_s.max(self.min_delay_s + f64::from(range.spread_ms) / 1000.0);
+        }
+        let (old, new) = (&self.totals, &report.totals);
+        let age_ms = subtract_timestamps(to_timestamp(now), new.send_timestamp).max(0);
+        let send_time = now - Duration::from_millis(age_ms as u64);
+        let send_duration_s = (send_time - self.send_time).as_secs_f64();
+        let duration_s = match old.expected_count {
+            0 => send_duration_s.max(MIN_DURATION_S),
+            _ => f64::from(new.arrival_timestamp.wrapping_sub(old.arrival_timestamp)) / 1000.0,
+        };
+        if duration_s < MIN_DURATION_S || new.expected_count <= old.expected_count {
+            return None;
+        }
+        let outage_count = new.outage_count.saturating_sub(old.outage_count);
+        let expected_count = f64::from((new.expected_count - old.expected_count).saturating_sub(outage_count).max(1));
+        let received_count = f64::from(new.received_count.saturating_sub(old.received_count));
+        let received_length = f64::from(new.received_length.wrapping_sub(old.received_length));
+        let train_length = f64::from(new.train_length.wrapping_sub(old.train_length));
+        let train_duration_s =
+            f64::from((new.train_duration_us.wrapping_sub(old.train_duration_us) as i32).max(0)) / 1e6;
+        let mean_train_rate = train_length / (train_duration_s + TIMER_TICK_S);
+        let longest_train = std::mem::take(&mut self.longest_train);
+        let sample = Sample {
+            now,
+            start: self.send_time,
+            duration_s,
+            expected_count,
+            lost_count: (expected_count - received_count).max(-expected_count),
+            tail_loss_count: f64::from(new.tail_loss_count.wrapping_sub(old.tail_loss_count)),
+            received_length,
+            delivery_rate: received_length / duration_s.max(send_duration_s) / (1.0 - link_loss),
+            // Jitter slows a long train least.
+            train_rate: mean_train_rate.max(longest_train.get_rate_bound()),
+            max_train_length: longest_train.length.into(),
+            max_train_duration_s: f64::from(longest_train.duration_ms) / 1000.0,
+            min_delay_s: self.min_delay_s,
+            max_delay_s: std::mem::take(&mut self.max_delay_s),
+        };
+        self.totals = *new;
+        self.send_time = send_time;
+        Some(sample)
+    }
+}

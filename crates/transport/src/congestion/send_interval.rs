@@ -1,0 +1,98 @@
+//! The time between two batches on a batched link. A worker's cost is mostly per send, so spare CPU buys low delay.
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
+
+use super::Controller;
+
+const MAX_INTERVAL_S: f64 = MAX_SEND_INTERVAL.as_secs_f64();
+/// The batches per second that a worker sends at most. It sets the interval before any load has been measured.
+const MAX_BATCH_RATE: f64 = 100_000.0;
+/// The interval grows while the worker is busier than this, and shrinks otherwise.
+const TARGET_UTILIZATION: f64 = 0.8;
+/// The relative change of the interval per second and unit of utilization. With a utilization that is averaged over
+/// 1 s, the loop's damping ratio stays above 0.6.
+const GAIN_PER_S: f64 = 1.5;
+/// An interval of zero grows as fast as one of this length.
+const MIN_SCALE_S: f64 = 0.01;
+/// A link with more loss than this pays for a short batch with redundancy and repair requests.
+const MIN_LOSSY_LOSS: f64 = 0.02;
+/// Its interval is this, plus the factor times that of a clean link.
+const MIN_LOSSY_INTERVAL_S: f64 = 0.025;
+const LOSSY_FACTOR: f64 = 2.5;
+/// The headers and the signature of a batch, and the most that they may take of a link's rate.
+const BATCH_OVERHEAD_LENGTH: f64 = 300.0;
+const MAX_OVERHEAD_SHARE: f64 = 0.05;
+/// What a link may spend on batching and two repairs together, unless that leaves less than the minimum.
+const DELAY_BUDGET_S: f64 = 0.36;
+const MIN_BUDGET_INTERVAL_S: f64 = 0.12;
+
+/// The send interval of one worker.
+#[derive(Default)]
+pub struct SendInterval {
+    /// The interval of a clean, fast link.
+    interval_s: f64,
+    last_update: Instant,
+}
+
+impl SendInterval {
+    /// Follows the `utilization` of a worker that has `link_count` batched links.
+    pub fn record_utilization(&mut self, now: Instant, utilization: f64, link_count: usize) {
+        let elapsed_s = (now - self.last_update).as_secs_f64().min(MAX_INTERVAL_S);
+        self.last_update = now;
+        let change_s = GAIN_PER_S * (utilization - TARGET_UTILIZATION) * elapsed_s * self.interval_s.max(MIN_SCALE_S);
+        self.interval_s = (self.interval_s + change_s).max(link_count as f64 / MAX_BATCH_RATE).min(MAX_INTERVAL_S);
+    }
+
+    /// Returns the interval in seconds for `link`. A congested egress gets the longest, because many networks are
+    /// limited in datagrams rather than bytes.
+    pub fn get_interval_s(&self, link: &Controller, is_egress_congested: bool) -> f64 {
+        let load_interval_s = if is_egress_congested { MAX_INTERVAL_S } else { self.interval_s };
+        let rate_interval_s = BATCH_OVERHEAD_LENGTH / MAX_OVERHEAD_SHARE / link.policy.pacing_rate;
+        let mut interval_s = load_interval_s;
+        let mut repair_duration_s = link.base_rtt().as_secs_f64();
+        if link.policy.repair_loss > MIN_LOSSY_LOSS {
+            interval_s = MIN_LOSSY_INTERVAL_S + LOSSY_FACTOR * load_interval_s;
+            repair_duration_s *= 2.0;
+        }
+        if link.is_rate_measured {
+            interval_s = interval_s.max(rate_interval_s);
+        }
+        interval_s.min((DELAY_BUDGET_S - repair_duration_s).clamp(MIN_BUDGET_INTERVAL_S, MAX_INTERVAL_S))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the intervals in each second on a worker whose sends take `send_cost_s` each, beside a fixed load.
+    fn simulate_worker(link_count: usize, send_cost_s: f64, fixed_utilization: f64) -> Vec<f64> {
+        let mut interval = SendInterval::default();
+        let mut utilization = 0.0;
+        let mut intervals_s = Vec::new();
+        for step in 0..6000 {
+            let batch_rate = link_count as f64 / interval.interval_s.max(0.0125);
+            utilization += ((fixed_utilization + batch_rate * send_cost_s).min(1.0) - utilization) * 0.01;
+            interval.record_utilization(Instant::from_micros(step * 10_000), utilization, link_count);
+            if step % 100 == 99 {
+                intervals_s.push(interval.interval_s);
+            }
+        }
+        intervals_s
+    }
+
+    #[test]
+    fn idle_worker_sends_at_once_and_full_worker_at_the_longest_interval() {
+        assert!(simulate_worker(100, 10e-6, 0.01)[59] <= 0.001);
+        assert_eq!(simulate_worker(7000, 10e-6, 0.6)[59], MAX_INTERVAL_S);
+    }
+
+    #[test]
+    fn interval_settles_at_the_target_utilization_without_oscillation() {
+        let intervals_s = simulate_worker(3000, 10e-6, 0.3);
+        let expected_s = 3000.0 * 10e-6 / (TARGET_UTILIZATION - 0.3);
+        assert!(intervals_s.iter().all(|interval_s| *interval_s < expected_s * 1.15), "{intervals_s:?}");
+        assert!(intervals_s[12..].iter().all(|interval_s| (interval_s / expected_s - 1.0).abs() < 0.02));
+    }
+}

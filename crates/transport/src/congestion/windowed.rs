@@ -1,0 +1,41 @@
+//! The minimum of recent values.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+/// A value counts for one to two of these periods.
+const PERIOD: Duration = Duration::from_secs(5);
+
+/// The minimum of the values of the current and the previous period. Negated values give a maximum.
+#[derive(Clone, Copy, Debug)]
+pub struct WindowedMinimum {
+    minima: [f32; 2],
+    period_end: Instant,
+}
+
+impl Default for WindowedMinimum {
+    fn default() -> Self {
+        Self { minima: [f32::INFINITY; 2], period_end: Instant::ZERO }
+    }
+}
+
+impl WindowedMinimum {
+    pub fn add_value(&mut self, now: Instant, value: f32) {
+        if now >= self.period_end {
+            self.minima = [value, self.minima[0]];
+            self.period_end = now + PERIOD;
+        }
+        self.minima[0] = self.minima[0].min(value);
+    }
+
+    /// Returns infinity before the first value.
+    pub fn get_minimum(&self) -> f32 {
+        self.minima[0].min(self.minima[1])
+    }
+
+    /// Adds `offset` to the recorded values.
+    pub fn shift_values(&mut self, offset: f32) {
+        self.minima = self.minima.map(|minimum| minimum + offset);
+    }
+}

@@ -1,0 +1,81 @@
+//! The interface through which feeds send media, and the endpoint's load and budget.
+
+use blindrelay_proto::Instant;
+use bytes::Bytes;
+
+use super::{Endpoint, LinkId, State, find_link_mut};
+use crate::{Batch, Flow, MediaDemand, MediaStatus};
+
+impl Endpoint {
+    /// Starts a feed on `link`, with `layer` as its highest until the controller changes that.
+    pub fn start_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand, layer: usize) {
+        if let Some(link) = find_link_mut(&mut self.slots, link) {
+            link.start_media(now, demand, layer);
+        }
+    }
+
+    /// Records the `demand` of the feed of `link`, and returns what it may send, or `None` if `link` is not established.
+    pub fn update_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand) -> Option<MediaStatus> {
+        let link = find_link_mut(&mut self.slots, link)?;
+        let interval_s = match link.config.is_batched {
+            true => self.send_interval.get_interval_s(&link.controller, self.budget.is_congested()),
+            false => 0.0,
+        };
+        Some(link.update_media(now, demand, interval_s))
+    }
+
+    /// Queues `batch` on the media flow of `link`. [`abandon_media`](Self::abandon_media) may return its `position`.
+    /// A rewriting tap gets the messages that it was made of from `get_messages`.
+    pub fn send_media(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        batch: &Batch,
+        position: u64,
+        get_messages: impl FnOnce() -> Vec<Bytes>,
+    ) {
+        self.mark_ready(id);
+        let Some(link) = find_link_mut(&mut self.slots, id) else { return };
+        let rewritten = self.output.get_rewriting_tap().map(|tap| {
+            let messages: Vec<_> =
+                get_messages().into_iter().flat_map(|message| tap.rewrite(now, id, Flow::Media, message)).collect();
+            Batch::new(messages.iter(), link.get_batch_shape())
+        });
+        link.push_media(now, rewritten.as_ref().unwrap_or(batch), position);
+    }
+
+    /// Gives up the unacknowledged media of `link`, and returns the position of its oldest batch.
+    pub fn abandon_media(&mut self, link: LinkId) -> Option<u64> {
+        self.get_link_mut(link)?.abandon_media()
+    }
+
+    /// Records the share of time in which the endpoint's thread works. The send interval of batched links follows it.
+    pub fn record_utilization(&mut self, now: Instant, utilization: f64) {
+        self.send_interval.record_utilization(now, utilization, self.batched_count);
+    }
+
+    /// Returns whether the configured limit, or a bottleneck that the links share, keeps some of them from a layer.
+    pub fn is_egress_congested(&self) -> bool {
+        self.budget.is_congested()
+    }
+
+    /// Returns how many links wait for the next `advance`.
+    pub fn get_ready_count(&self) -> usize {
+        self.ready.len()
+    }
+
+    pub(super) fn update_budget(&mut self, now: Instant) {
+        if !self.budget.needs_update(now) {
+            return;
+        }
+        let links = self.slots.iter_mut().filter_map(|(_, slot)| match &mut slot.state {
+            State::Established(link) if link.has_media(now) => {
+                Some(((link.config.is_batched, slot.id), &mut link.controller))
+            }
+            _ => None,
+        });
+        let mut links: Vec<_> = links.collect();
+        links.sort_unstable_by_key(|(priority, _)| *priority);
+        self.budget.update_links(now, &mut links.into_iter().map(|(_, controller)| controller).collect::<Vec<_>>());
+    }
+}

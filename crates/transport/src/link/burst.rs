@@ -1,0 +1,174 @@
+//! Divides the pacer's tokens among the flows.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+use super::Link;
+use crate::congestion::TIMER_TICK_S;
+use crate::flow::Flow;
+use crate::packet::BASE_DATAGRAM_LENGTH;
+
+/// The flows that wait for a full bucket, so that their bursts are trains, from the highest priority to the lowest.
+const PACED_FLOWS: [Flow; 3] = [Flow::Media, Flow::Bulk, Flow::Background];
+/// The share of each burst that a flow gets while flows of higher priority wait too, by `Flow`.
+const GUARANTEED_SHARES: [f32; Flow::ALL.len()] = [0.0, 0.0, 0.5, 0.15];
+/// The accepted probability that the first burst of a reliable block does not decode, by `Flow`.
+const FAILURE_TARGETS: [f64; Flow::ALL.len()] = [0.0, 0.01, 0.01, 0.2];
+/// The control flow does not wait for a full bucket, and may overdraw an empty one by this much.
+const CONTROL_OVERDRAFT_LENGTH: f64 = 4.0 * BASE_DATAGRAM_LENGTH as f64;
+/// A deferred message goes out by itself if no media batch takes it along within this time.
+const MAX_DEFERRAL: Duration = Duration::from_millis(240);
+/// The control flow repeats by a timer on a link with more loss than this, unless a queue may be the cause.
+const MIN_REPEAT_LOSS: f64 = 0.02;
+const MAX_REPEAT_QUEUE_DELAY: Duration = Duration::from_millis(100);
+
+/// The packets of one send.
+#[derive(Default)]
+pub struct Burst {
+    /// By `Flow`.
+    pub symbol_counts: [usize; Flow::ALL.len()],
+    pub padding_count: usize,
+    /// Whether the pacer holds more symbols back.
+    pub is_limited: bool,
+}
+
+impl Burst {
+    pub fn get_packet_count(&self) -> usize {
+        self.symbol_counts.iter().sum::<usize>() + self.padding_count
+    }
+}
+
+impl Link {
+    /// Encodes the messages and plans the probes that are due, and returns what the pacer's tokens allow.
+    pub(super) fn plan_burst(&mut self, now: Instant) -> Burst {
+        let policy = *self.controller.policy();
+        self.pacer.refill_tokens(now, policy.pacing_rate, policy.burst_length + CONTROL_OVERDRAFT_LENGTH);
+        self.media.is_padding_due &= policy.padding_rate > 0.0;
+        for flow in [Flow::Bulk, Flow::Background] {
+            self.plan_probe(now, flow);
+        }
+        let mut burst = Burst::default();
+        let mut tokens = self.pacer.get_tokens(policy.burst_length);
+        let is_released = self.get_release_time() <= now;
+        if self.sending_flows.contains(Flow::Control) && (is_released || self.get_control_time() <= now) {
+            self.plan_probe(now, Flow::Control);
+            let length = self.allot_symbols(Flow::Control, (tokens + CONTROL_OVERDRAFT_LENGTH) as usize, &mut burst);
+            tokens -= length as f64;
+            burst.is_limited = self.senders[Flow::Control as usize].get_sendable_length() > length;
+        }
+        let paced_length = self.get_paced_length();
+        let allotted_length = if is_released { self.allot_paced_flows(tokens as usize, &mut burst) } else { 0 };
+        burst.is_limited |= paced_length > allotted_length;
+        if is_released && !burst.is_limited && self.media.is_padding_due {
+            let length = self.get_padding_length().min(tokens - allotted_length as f64);
+            burst.padding_count = length as usize / self.get_batch_shape().get_max_datagram_length();
+            self.media.is_padding_due = false;
+        }
+        if burst.is_limited {
+            self.controller.record_limit();
+        }
+        burst
+    }
+
+    /// Returns when `plan_burst` has work, or `Instant::MAX`.
+    pub(super) fn get_burst_time(&self) -> Instant {
+        let mut time = self.get_release_time();
+        if self.sending_flows.contains(Flow::Control) {
+            time = time.min(self.get_control_time());
+        }
+        [Flow::Bulk, Flow::Background].into_iter().filter_map(|flow| self.get_probe_time(flow)).fold(time, Instant::min)
+    }
+
+    /// Returns the bytes that it has allotted.
+    fn allot_paced_flows(&mut self, max_length: usize, burst: &mut Burst) -> usize {
+        if !self.sending_flows.contains(Flow::Bulk) && !self.sending_flows.contains(Flow::Background) {
+            return self.allot_symbols(Flow::Media, max_length, burst);
+        }
+        let mut lengths = [0; Flow::ALL.len()];
+        let mut spare_length = max_length;
+        for flow in [Flow::Bulk, Flow::Background] {
+            let index = flow as usize;
+            // The credit carries a share that is less than a datagram over to the next burst.
+            let credit = self.share_credits[index] + GUARANTEED_SHARES[index] * max_length as f32;
+            lengths[index] = self.allot_symbols(flow, (credit as usize).min(spare_length), burst);
+            self.share_credits[index] = (credit - lengths[index] as f32).min(BASE_DATAGRAM_LENGTH as f32);
+            spare_length -= lengths[index];
+        }
+        for flow in PACED_FLOWS {
+            spare_length += lengths[flow as usize];
+            spare_length -= self.allot_symbols(flow, spare_length, burst);
+        }
+        max_length - spare_length
+    }
+
+    /// Sets the symbols of `flow` in `burst` to those that fit `max_length`, and returns their bytes.
+    fn allot_symbols(&mut self, flow: Flow, max_length: usize, burst: &mut Burst) -> usize {
+        if !self.sending_flows.contains(flow) {
+            return 0;
+        }
+        let sender = &mut self.senders[flow as usize];
+        if flow != Flow::Media {
+            sender.encode_messages(self.controller.policy().repair_loss, FAILURE_TARGETS[flow as usize], max_length);
+        }
+        let (count, length) = sender.measure_symbols(max_length);
+        burst.symbol_counts[flow as usize] = count;
+        length
+    }
+
+    fn plan_probe(&mut self, now: Instant, flow: Flow) {
+        if self.get_probe_time(flow).is_some_and(|probe_time| probe_time <= now) {
+            let may_repeat = self.may_repeat(flow);
+            self.senders[flow as usize].plan_probe(may_repeat);
+        }
+    }
+
+    fn get_probe_time(&self, flow: Flow) -> Option<Instant> {
+        if !self.sending_flows.contains(flow) {
+            return None;
+        }
+        self.senders[flow as usize].get_probe_time(self.controller.rtt(), self.may_repeat(flow))
+    }
+
+    fn may_repeat(&self, flow: Flow) -> bool {
+        flow == Flow::Control
+            && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
+            && !self.controller.has_queue()
+            && self.get_queue_delay() < MAX_REPEAT_QUEUE_DELAY
+    }
+
+    fn get_control_time(&self) -> Instant {
+        let sender = &self.senders[Flow::Control as usize];
+        let due_time = match sender.get_sendable_length() {
+            0 => self.get_probe_time(Flow::Control).unwrap_or(Instant::MAX),
+            // A message grows by its headers and redundancy when it is encoded.
+            length => self.get_token_time(((length + BASE_DATAGRAM_LENGTH) as f64 - CONTROL_OVERDRAFT_LENGTH).min(0.0)),
+        };
+        if sender.is_urgent() { due_time } else { due_time.max(sender.last_sent() + MAX_DEFERRAL) }
+    }
+
+    fn get_paced_length(&self) -> usize {
+        let flows = PACED_FLOWS.into_iter().filter(|flow| self.sending_flows.contains(*flow));
+        flows.map(|flow| self.senders[flow as usize].get_sendable_length()).sum()
+    }
+
+    /// Returns the due padding.
+    fn get_padding_length(&self) -> f64 {
+        if self.media.is_padding_due { self.media.padding_length.into() } else { 0.0 }
+    }
+
+    /// Returns when the bucket holds all that is due or is within one timer tick of full, so that it discards no tokens.
+    fn get_release_time(&self) -> Instant {
+        let due_length = self.get_paced_length() as f64 + self.get_padding_length();
+        if due_length == 0.0 {
+            return Instant::MAX;
+        }
+        let policy = self.controller.policy();
+        self.get_token_time(due_length.min(policy.burst_length - policy.pacing_rate * TIMER_TICK_S))
+    }
+
+    fn get_token_time(&self, length: f64) -> Instant {
+        let policy = self.controller.policy();
+        self.pacer.get_release_time(length, policy.pacing_rate, policy.burst_length)
+    }
+}

@@ -1,0 +1,196 @@
+//! What a link adds to the batches of its feed: redundancy, padding and probes of the datagram size.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+
+use super::datagram_size::DatagramSize;
+use super::{BURST_ALLOWANCE, Link};
+use crate::flow::get_symbol_count;
+use crate::{Batch, BatchShape, Flow, MediaDemand, SendPolicy};
+
+/// From this send interval on, the worker is short of CPU or the link of rate.
+const LONG_INTERVAL_S: f32 = 0.1;
+/// With a long interval and more loss than this, batches are split. Five lost batches in a row would be a stall.
+const MIN_SPLIT_LOSS: f64 = 0.05;
+/// From this round trip on, a repair request costs so much delay that bytes matter less.
+const LONG_RTT: Duration = Duration::from_millis(150);
+/// Everything waits for a feed's first batches, so they get this failure target.
+const START_DURATION: Duration = Duration::from_millis(250);
+const START_FAILURE_TARGET: f64 = 0.005;
+/// Redundancy up to the median loss costs next to nothing, because it would be requested anyway.
+const MAX_FAILURE_TARGET: f64 = 0.5;
+/// The wire bytes of a batched link per byte of its batches: a base, a slope per unit of loss, and two limits for
+/// short and long round trips.
+const BASE_WIRE_RATIO: f64 = 1.05;
+const WIRE_RATIO_SLOPE: f64 = 2.4;
+const MAX_WIRE_RATIO: f64 = 1.4;
+const MAX_LONG_RTT_WIRE_RATIO: f64 = 1.8;
+/// A batched link may use this rate beyond that ratio, which protects a stream of low rate.
+const SPARE_RATE: f64 = 3000.0;
+/// Media and its redundancy fill at most this share of a measured bottleneck.
+const MAX_BOTTLENECK_SHARE: f64 = 0.85;
+/// The credit for redundancy stays within this many bytes of zero.
+const MAX_CREDIT_LENGTH: f32 = 12_000.0;
+/// A probe's trains hold this much of its rate, and at least two datagrams.
+const PADDING_TRAIN_DURATION_S: f64 = 0.1;
+const MIN_PADDING_TRAIN_LENGTH: f64 = 2.0 * MAX_DATAGRAM_LENGTH as f64;
+/// Below this source rate, long datagrams save less than a probe costs.
+const MIN_LONG_DATAGRAM_RATE: f64 = 25_000.0;
+/// A link whose feed has sent nothing for this long takes no part in the endpoint's budget.
+const MEDIA_IDLE_DURATION: Duration = Duration::from_secs(2);
+
+/// What the feed of a link may send.
+#[derive(Clone, Copy, Debug)]
+pub struct MediaStatus {
+    /// The controller's decisions.
+    pub policy: SendPolicy,
+    /// The media bytes per second that fit the pacing rate.
+    pub media_rate: f64,
+    /// Whether the pacing rate is near a bottleneck that the link has met, rather than a lower bound.
+    pub is_rate_measured: bool,
+    /// The least time between two batches.
+    pub send_interval: Duration,
+    /// How batches must be cut for this link.
+    pub shape: BatchShape,
+    /// The bytes of media that the pacer holds back.
+    pub queued_length: usize,
+    /// When the last authentic packet arrived.
+    pub last_received: Instant,
+    /// The smoothed round trip.
+    pub rtt: Duration,
+    /// Whether the path no longer carries the unacknowledged batches, so that the feed must abandon and resend them.
+    pub needs_resend: bool,
+}
+
+#[derive(Default)]
+pub struct MediaState {
+    pub size: DatagramSize,
+    start_end: Instant,
+    last_batch: Instant,
+    interval_s: f32,
+    /// The bytes that redundancy may still take. Requested repair counts too.
+    repair_credit: f32,
+    /// The padding that is due. It is negative after a batch that exceeded the probe's rate.
+    pub padding_length: f32,
+    /// Padding waits until it makes a train that jitter cannot distort.
+    pub is_padding_due: bool,
+    pub is_size_probe_due: bool,
+    pub needs_resend: bool,
+}
+
+impl MediaState {
+    pub fn record_repair(&mut self, length: usize) {
+        self.repair_credit = (self.repair_credit - length as f32).max(-MAX_CREDIT_LENGTH);
+    }
+}
+
+impl Link {
+    pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
+        self.controller.start_media(now, demand, layer);
+        self.media.start_end = now + START_DURATION;
+        self.media.last_batch = now;
+        self.media.repair_credit = MAX_CREDIT_LENGTH;
+    }
+
+    pub fn has_media(&self, now: Instant) -> bool {
+        self.media.last_batch != Instant::ZERO && now < self.media.last_batch + MEDIA_IDLE_DURATION
+    }
+
+    pub fn update_media(&mut self, now: Instant, demand: &MediaDemand, interval_s: f64) -> MediaStatus {
+        self.controller.set_demand(now, demand);
+        self.media.interval_s = interval_s as f32;
+        MediaStatus {
+            policy: *self.controller.policy(),
+            media_rate: self.controller.get_media_rate(),
+            is_rate_measured: self.controller.is_rate_measured(),
+            send_interval: Duration::from_micros((interval_s * 1e6) as u64),
+            shape: self.get_batch_shape(),
+            queued_length: self.get_queued_length(Flow::Media),
+            last_received: self.last_received,
+            rtt: self.controller.rtt(),
+            needs_resend: self.media.needs_resend,
+        }
+    }
+
+    pub fn get_batch_shape(&self) -> BatchShape {
+        BatchShape {
+            has_long_datagrams: self.media.size.is_long(),
+            is_split: self.media.interval_s >= LONG_INTERVAL_S && self.controller.policy().repair_loss > MIN_SPLIT_LOSS,
+        }
+    }
+
+    pub fn push_media(&mut self, now: Instant, batch: &Batch, position: u64) {
+        let policy = *self.controller.policy();
+        let source_rate = self.controller.get_source_rate();
+        let failure_target = self.get_failure_target(now);
+        let datagram_length = batch.get_datagram_length() as f32;
+        let allowed_length = (self.get_max_wire_ratio(source_rate) * batch.get_length() as f64) as f32;
+        let mut credit = self.media.repair_credit + allowed_length;
+        let mut wire_length = 0.0;
+        let mut remaining_length = batch.get_length() as f32;
+        let get_count = |source_count: usize| {
+            remaining_length -= source_count as f32 * datagram_length;
+            // The source symbols of the batch's later blocks keep their share of the credit.
+            let reserved_length = allowed_length * remaining_length.max(0.0) / batch.get_length() as f32;
+            let affordable_count = ((credit - reserved_length) / datagram_length) as usize;
+            let mut count = get_symbol_count(source_count, policy.repair_loss, failure_target);
+            if count > affordable_count {
+                count = affordable_count.max(get_symbol_count(source_count, policy.repair_loss, MAX_FAILURE_TARGET));
+            }
+            credit -= count as f32 * datagram_length;
+            wire_length += count as f32 * datagram_length;
+            count
+        };
+        self.senders[Flow::Media as usize].push_batch(batch, position, now + BURST_ALLOWANCE, get_count);
+        self.sending_flows.set_flow(Flow::Media, true);
+
+        let media = &mut self.media;
+        media.repair_credit = credit.clamp(-MAX_CREDIT_LENGTH, MAX_CREDIT_LENGTH);
+        let elapsed = now - std::mem::replace(&mut media.last_batch, now);
+        let train_length = (policy.padding_rate * PADDING_TRAIN_DURATION_S).max(MIN_PADDING_TRAIN_LENGTH) as f32;
+        let max_padding_length = if policy.padding_rate > 0.0 { 3.0 * train_length } else { 0.0 };
+        media.padding_length += (policy.padding_rate * elapsed.as_secs_f64()) as f32 - wire_length;
+        media.padding_length = media.padding_length.clamp(-max_padding_length, max_padding_length);
+        media.is_padding_due = media.padding_length > 0.0 && media.padding_length + wire_length >= train_length;
+        media.is_size_probe_due |= source_rate >= MIN_LONG_DATAGRAM_RATE && media.size.take_probe(now);
+    }
+
+    pub fn abandon_media(&mut self) -> Option<u64> {
+        self.media.needs_resend = false;
+        let position = self.senders[Flow::Media as usize].abandon_blocks()?;
+        // The feedback's `oldest_media_block` tells the peer to stop waiting.
+        self.schedule_feedback(Instant::ZERO);
+        Some(position)
+    }
+
+    fn get_failure_target(&self, now: Instant) -> f64 {
+        if now < self.media.start_end {
+            return self.config.failure_target.min(START_FAILURE_TARGET);
+        }
+        if self.media.interval_s < LONG_INTERVAL_S || self.controller.base_rtt() >= LONG_RTT {
+            return self.config.failure_target;
+        }
+        // A repair request costs a send. Avoiding it costs few bytes at low loss, and many at high loss.
+        (7.0 * self.controller.policy().repair_loss.powi(2)).clamp(0.08, 0.3)
+    }
+
+    /// Returns the most wire bytes per byte of a batch.
+    fn get_max_wire_ratio(&self, source_rate: f64) -> f64 {
+        let policy = self.controller.policy();
+        let source_rate = source_rate.max(SPARE_RATE);
+        let mut ratio = f64::from(u8::MAX);
+        if self.config.is_batched {
+            ratio = match self.controller.base_rtt() >= LONG_RTT {
+                true => MAX_LONG_RTT_WIRE_RATIO,
+                false => (BASE_WIRE_RATIO + WIRE_RATIO_SLOPE * policy.repair_loss).min(MAX_WIRE_RATIO),
+            };
+            ratio += SPARE_RATE / source_rate;
+        }
+        if self.controller.is_rate_measured() {
+            ratio = ratio.min(MAX_BOTTLENECK_SHARE * policy.pacing_rate / source_rate);
+        }
+        ratio
+    }
+}

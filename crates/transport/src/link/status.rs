@@ -1,0 +1,101 @@
+//! What a link tells its owner about itself.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+
+use super::Link;
+use crate::Flow;
+use crate::congestion::get_media_share;
+use crate::packet::ArrivalTotals;
+
+/// The packets in one direction of a link since its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PacketCounts {
+    /// The packets up to the newest that has arrived.
+    pub expected: u64,
+    /// Those of them that have arrived.
+    pub arrived: u64,
+}
+
+impl From<&ArrivalTotals> for PacketCounts {
+    fn from(totals: &ArrivalTotals) -> Self {
+        Self { expected: totals.expected_count.into(), arrived: totals.received_count.into() }
+    }
+}
+
+/// A snapshot of an established link.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkStatus {
+    /// The peer's validated address.
+    pub address: SocketAddr,
+    /// The smoothed round trip.
+    pub rtt: Duration,
+    /// The round trip without queues.
+    pub base_rtt: Duration,
+    /// The part of the round trip that is spent in queues.
+    pub queue_delay: Duration,
+    /// When the last authentic packet arrived.
+    pub last_received: Instant,
+    /// Since when the peer has reported none of the pings and symbols that it was sent. Media alone is reported every
+    /// 500 ms, and the rest at once.
+    pub unanswered_since: Option<Instant>,
+    /// The share of sent packets that the path loses by itself, up to 25%.
+    pub loss: f64,
+    /// The pacing rate towards the peer, in bytes per second.
+    pub rate: f64,
+    /// Whether `rate` is near a bottleneck that the link has met, rather than a lower bound.
+    pub is_rate_measured: bool,
+    /// The highest layer that the link may send.
+    pub max_layer: usize,
+    /// Whether the link's controller or the endpoint's budget has lowered `max_layer` below the highest on offer.
+    pub is_congested: bool,
+    /// A lower bound of the bottleneck rate from the peer, in bytes per second; 0 if unknown.
+    pub receive_rate: f64,
+    /// The share of the peer's packets of about the last 2 s that were lost.
+    pub receive_loss: f64,
+    /// The packets from the peer.
+    pub received: PacketCounts,
+    /// The packets to the peer, as of its latest report.
+    pub delivered: PacketCounts,
+    /// The bytes of media that the pacer holds back.
+    pub queued_media_length: usize,
+    /// The load that the responder stated in the handshake.
+    pub peer_load: u32,
+    /// The UDP payload bytes sent so far.
+    pub sent_length: u64,
+}
+
+impl LinkStatus {
+    /// Returns the media bytes per second that fit the path after headers and repair.
+    pub fn get_media_rate(&self) -> f64 {
+        self.rate * get_media_share(self.loss)
+    }
+}
+
+impl Link {
+    pub fn get_status(&self) -> LinkStatus {
+        let controller = &self.controller;
+        LinkStatus {
+            address: self.address,
+            rtt: controller.rtt(),
+            base_rtt: controller.base_rtt(),
+            queue_delay: self.get_queue_delay(),
+            last_received: self.last_received,
+            unanswered_since: Some(self.unanswered_since).filter(|time| *time != Instant::MAX),
+            loss: controller.policy().repair_loss,
+            rate: controller.policy().pacing_rate,
+            is_rate_measured: controller.is_rate_measured(),
+            max_layer: controller.policy().max_layer,
+            is_congested: controller.is_congested(),
+            receive_rate: self.arrivals.get_rate_bound(),
+            receive_loss: self.arrivals.get_loss(),
+            received: self.arrivals.totals().into(),
+            delivered: (&controller.last_report().totals).into(),
+            queued_media_length: self.get_queued_length(Flow::Media),
+            peer_load: self.peer_load,
+            sent_length: self.sent_length,
+        }
+    }
+}
