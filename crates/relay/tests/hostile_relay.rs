@@ -201,7 +201,15 @@ fn child_supplies_bundles_only_after_the_source_has_stalled() {
     let mut network = Network::new();
     let (publisher, identity, incarnation) = network.connect_publisher();
     let (viewer, child) = (network.connect_viewer(), network.connect_hostile_relay(CHANNEL));
-    network.send_message(viewer, &Message::Subscribe { incarnation, start: Start::Keyframe, next_generation: None });
+    network.send_message(
+        viewer,
+        &Message::Subscribe {
+            incarnation,
+            start: Start::Keyframe,
+            next_generation: None,
+            renditions: Default::default(),
+        },
+    );
     network.send_heartbeat(publisher, &identity, 1);
     let announcement = network.find_messages(child).last().cloned().unwrap();
     network.send_message(child, &announcement);

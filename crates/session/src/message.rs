@@ -11,6 +11,7 @@ use strum::EnumCount;
 
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 
+use crate::RenditionRequest;
 use crate::join::JoinMessage;
 
 /// The signature context of [`Hello::proof`].
@@ -38,7 +39,10 @@ pub enum Message {
     /// The sender can supply this incarnation.
     Announce(Box<Delegated<StreamHeader>>),
     /// Asks for the bundles of `incarnation`. Relays also ask for whole key updates, from `next_generation` on.
-    Subscribe { incarnation: Incarnation, start: Start, next_generation: Option<u64> },
+    /// They get every layer, and a viewer one of `renditions`.
+    Subscribe { incarnation: Incarnation, start: Start, next_generation: Option<u64>, renditions: RenditionRequest },
+    /// A viewer changes the highest rendition of its subscription; 0 stops the video.
+    SetMaxRendition(u8),
     /// Ends a subscription.
     Unsubscribe,
     /// A publisher says whether this relay should take its stream. A standby takes it only when it has no other source.

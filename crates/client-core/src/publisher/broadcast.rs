@@ -132,7 +132,7 @@ impl Broadcast {
 
     pub fn handle_message(&mut self, now: Now, endpoint: &mut Endpoint, link: LinkId, message: Message) {
         match message {
-            Message::Subscribe { incarnation, start, next_generation } if incarnation == self.incarnation() => {
+            Message::Subscribe { incarnation, start, next_generation, .. } if incarnation == self.incarnation() => {
                 if !self.outgoing.fanout.is_subscribed(link) {
                     self.requests.insert(now.instant, link, start, next_generation.unwrap_or(0));
                 }

@@ -211,6 +211,16 @@ impl ViewerNode {
         self.renditions.renditions()
     }
 
+    /// Limits the video to the rendition with this number, from its next keyframe on. `Some(0)` stops the video, and
+    /// `None` removes the limit.
+    pub fn set_max_rendition(&mut self, rendition: Option<u8>) {
+        let rendition = rendition.unwrap_or(u8::MAX);
+        self.renditions.set_max_rendition(rendition);
+        for link in self.connection.selector.active_links() {
+            self.connection.endpoint.send(link, &Message::SetMaxRendition(rendition));
+        }
+    }
+
     /// Returns the end-to-end receiver, to install a signature cache or an audit hook.
     pub fn receiver_mut(&mut self) -> &mut BroadcastReceiver {
         &mut self.receiver
@@ -329,7 +339,10 @@ impl ViewerNode {
     fn send_subscription(&mut self, link: LinkId) {
         let Some(incarnation) = self.receiver.get_incarnation() else { return };
         let start = self.relay_monitor.last_sequence().map_or(Start::Keyframe, Start::After);
-        self.connection.endpoint.send(link, &Message::Subscribe { incarnation, start, next_generation: None });
+        let renditions = self.renditions.request();
+        self.connection
+            .endpoint
+            .send(link, &Message::Subscribe { incarnation, start, next_generation: None, renditions });
         if let Some(cursor) = self.receiver.key_cursor() {
             self.connection.endpoint.send(link, &Message::FollowKeys(cursor));
         }

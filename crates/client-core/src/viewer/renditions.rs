@@ -1,6 +1,7 @@
 //! What the publisher's video consists of, and whether any of it arrives.
 
 use blindrelay_proto::Bundle;
+use blindrelay_session::RenditionRequest;
 
 /// One encoding of a broadcast's video.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +21,7 @@ pub struct RenditionTracker {
     /// The frames of all renditions that the publisher had sealed at `sequence`.
     video_frame_count: u64,
     is_video_omitted: bool,
+    request: RenditionRequest,
 }
 
 impl RenditionTracker {
@@ -32,6 +34,11 @@ impl RenditionTracker {
             // After a lost bundle, a higher count would not show that this one lacks anything.
             self.is_video_omitted |= video_frame_count > self.video_frame_count;
         }
+        if let Some(frame) = bundle.frames.iter().rfind(|frame| frame.header.layer > 0) {
+            self.request.current = frame.header.layer;
+        } else if self.is_video_omitted {
+            self.request.current = 0;
+        }
         self.sequence = bundle.sequence;
         self.video_frame_count = video_frame_count;
         self.renditions.clear();
@@ -42,6 +49,15 @@ impl RenditionTracker {
     /// Returns the renditions that the publisher currently sends, lowest first.
     pub fn renditions(&self) -> &[Rendition] {
         &self.renditions
+    }
+
+    /// Returns what a subscription asks for: the rendition that is playing, and the application's maximum.
+    pub fn request(&self) -> RenditionRequest {
+        self.request
+    }
+
+    pub fn set_max_rendition(&mut self, rendition: u8) {
+        self.request.max = rendition;
     }
 
     /// Returns whether the relay left out the publisher's newest video.

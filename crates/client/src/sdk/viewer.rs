@@ -32,6 +32,12 @@ impl Viewer {
         self.0.call(|node, _| node.renditions().to_vec()).await
     }
 
+    /// Limits the video to the rendition with this [`number`](Rendition::number), from its next keyframe on. `Some(0)`
+    /// stops the video, and `None` removes the limit.
+    pub async fn set_max_rendition(&self, rendition: Option<u8>) -> Result<(), Error> {
+        self.0.call(move |node, _| node.set_max_rendition(rendition)).await
+    }
+
     /// Returns the counts of dropped input by reason.
     pub async fn get_counters(&self) -> Result<Counters, Error> {
         self.0.get_counters(ViewerNode::counters).await

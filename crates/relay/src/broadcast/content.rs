@@ -51,6 +51,7 @@ impl Content {
             incarnation: self.incarnation(),
             start: self.fanout.get_last_sequence().map_or(Start::Backfill, Start::After),
             next_generation: Some(self.updates.get_next_generation()),
+            renditions: Default::default(),
         }
     }
 

@@ -149,10 +149,16 @@ impl Broadcast {
             (Viewer, Message::FollowKeys(cursor)) => {
                 self.audience.set_cursor(context.endpoint, self.content.as_mut(), link, cursor)
             }
-            (Viewer, Message::Subscribe { incarnation, start, .. }) => {
-                self.handle_subscription(context, link, incarnation, start, None)
+            (Viewer, Message::Subscribe { incarnation, start, renditions, .. }) => {
+                if let Some(content) = self.find_unsubscribed_content(link, incarnation) {
+                    content.fanout.subscribe_viewer(context.now.instant, link, start, renditions);
+                    content.fanout.serve_link(context.now.instant, link, context.endpoint);
+                }
             }
-            (Parent | Child, Message::Subscribe { incarnation, start, next_generation }) => {
+            (Viewer, Message::SetMaxRendition(rendition)) => {
+                self.content.iter_mut().for_each(|content| content.fanout.set_max_rendition(link, rendition));
+            }
+            (Parent | Child, Message::Subscribe { incarnation, start, next_generation, .. }) => {
                 self.handle_subscription(context, link, incarnation, start, next_generation);
             }
             (Viewer, Message::Join(join)) => {
@@ -248,6 +254,13 @@ impl Broadcast {
         self.neighbors.values_mut().for_each(Neighbor::reset);
     }
 
+    /// Returns the content of `incarnation` unless `link` is already subscribed to it.
+    fn find_unsubscribed_content(&mut self, link: LinkId, incarnation: Incarnation) -> Option<&mut Content> {
+        self.content
+            .as_mut()
+            .filter(|content| content.incarnation() == incarnation && !content.fanout.is_subscribed(link))
+    }
+
     fn handle_subscription(
         &mut self,
         context: &mut Context<'_>,
@@ -256,21 +269,8 @@ impl Broadcast {
         start: Start,
         next_generation: Option<u64>,
     ) {
-        let is_new =
-            |content: &&mut Content| content.incarnation() == incarnation && !content.fanout.is_subscribed(link);
-        let Some(content) = self.content.as_mut().filter(is_new) else { return };
-        let now = context.now.instant;
-        if self.audience.contains(link) {
-            content.fanout.subscribe_viewer(
-                now,
-                link,
-                start,
-                blindrelay_session::RenditionRequest { current: 1, ..Default::default() },
-            );
-            content.fanout.serve_link(now, link, context.endpoint);
-        } else {
-            content.fanout.subscribe(now, link, start);
-        }
+        let Some(content) = self.find_unsubscribed_content(link, incarnation) else { return };
+        content.fanout.subscribe(context.now.instant, link, start);
         for update in next_generation.into_iter().flat_map(|generation| content.iterate_updates(generation)) {
             context.endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
         }
