@@ -57,6 +57,7 @@ pub struct EventLoop {
     quantum: Duration,
     /// When the latest turn stopped waiting.
     turn_start: Instant,
+    last_received: Instant,
     /// Whether the latest two turns were close enough for coalescing to save wakeups.
     is_loaded: bool,
     /// Whether the next turn must not wait: it is the first, or the latest one left work undone.
@@ -76,6 +77,7 @@ impl EventLoop {
             outbox: Outbox::default(),
             quantum: Duration::ZERO,
             turn_start: Instant::ZERO,
+            last_received: Instant::ZERO,
             is_loaded: false,
             has_backlog: true,
         })
@@ -97,6 +99,16 @@ impl EventLoop {
         &self.socket
     }
 
+    /// Continues on `socket`, and returns the previous one.
+    pub fn replace_socket(&mut self, socket: Socket) -> Socket {
+        std::mem::replace(&mut self.socket, socket)
+    }
+
+    /// Returns when a turn last found the socket readable, or `Instant::ZERO`.
+    pub fn last_received(&self) -> Instant {
+        self.last_received
+    }
+
     /// Runs one turn, which waits for a datagram, the node's timeout, the waker or `deadline`. Returns the time that
     /// the node saw last.
     pub fn run_once<N: Node + ?Sized>(&mut self, node: &mut N, deadline: Option<Instant>) -> Now {
@@ -110,6 +122,9 @@ impl EventLoop {
         let now = get_instant();
         self.is_loaded = now - self.turn_start < 2 * self.quantum;
         self.turn_start = now;
+        if is_readable {
+            self.last_received = now;
+        }
         self.has_backlog = is_readable && self.receive_datagrams(node);
         now
     }

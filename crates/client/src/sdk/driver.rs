@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::event_queue::EventQueue;
 pub use super::event_queue::{MAX_EVENT_COUNT, MAX_QUEUED_LENGTH, QueuedEvent};
 use super::linked_node::LinkedNode;
+use super::port_rotation::PortRotation;
 use super::{Error, NetworkOptions};
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
@@ -64,8 +65,8 @@ struct Shared<E> {
     late_frame_count: AtomicU64,
 }
 
-/// A request for the node's thread, which also has access to the socket.
-type Request<N> = Box<dyn FnOnce(&mut N, Now, &Socket) + Send>;
+/// A request for the node's thread, which can also read the counters of its sockets.
+type Request<N> = Box<dyn FnOnce(&mut N, Now, &dyn Fn() -> Counters) + Send>;
 
 /// The handle of a node's thread. Dropping it starts a graceful shutdown, without waiting for it.
 pub struct Driver<N: Driven> {
@@ -108,7 +109,9 @@ impl<N: Driven> Driver<N> {
         let waker = event_loop.create_waker();
         // One core is left to the node's thread.
         let jobs = JobPool::new(1, Some(waker.clone()));
-        let runner = Runner { node, event_loop, requests, send_requests, jobs, shared: shared.clone() };
+        let port_rotation =
+            options.bind_address.is_none().then(|| PortRotation::new(get_now().instant, interface.cloned()));
+        let runner = Runner { node, event_loop, port_rotation, requests, send_requests, jobs, shared: shared.clone() };
         std::thread::Builder::new().name("blindrelay-client".into()).spawn(move || runner.run())?;
         Ok(Self { requests: sender, send_requests: send_request_sender, shared, waker })
     }
@@ -155,9 +158,9 @@ impl<N: Driven> Driver<N> {
         if let count @ 1.. = self.shared.late_frame_count.load(Ordering::Relaxed) {
             counters.add("late_frame_dropped", count);
         }
-        self.submit_request(&self.requests, move |node, _, socket| {
+        self.submit_request(&self.requests, move |node, _, get_socket_counters| {
             counters.merge(&get_node_counters(node));
-            counters.merge(&socket.get_counters());
+            counters.merge(&get_socket_counters());
             counters
         })
         .await
@@ -177,10 +180,11 @@ impl<N: Driven> Driver<N> {
     async fn submit_request<R: Send + 'static>(
         &self,
         queue: &mpsc::Sender<Request<N>>,
-        function: impl FnOnce(&mut N, Now, &Socket) -> R + Send + 'static,
+        function: impl FnOnce(&mut N, Now, &dyn Fn() -> Counters) -> R + Send + 'static,
     ) -> Result<R, Error> {
         let (sender, mut receiver) = oneshot::channel();
-        let request: Request<N> = Box::new(move |node, now, socket| drop(sender.send(function(node, now, socket))));
+        let request: Request<N> =
+            Box::new(move |node, now, get_counters| drop(sender.send(function(node, now, get_counters))));
         queue.send(request).await.map_err(|_| Error::Closed)?;
         self.waker.wake();
         // A request that is queued while the thread exits may never be dropped, so the reply alone could block forever.
@@ -207,6 +211,8 @@ impl<N: Driven> Drop for Driver<N> {
 struct Runner<N: Driven> {
     node: LinkedNode<N>,
     event_loop: EventLoop,
+    /// `None` if the application has chosen the address.
+    port_rotation: Option<PortRotation>,
     requests: mpsc::Receiver<Request<N>>,
     send_requests: mpsc::Receiver<Request<N>>,
     jobs: JobPool<Command<N>>,
@@ -220,19 +226,27 @@ impl<N: Driven> Runner<N> {
         let mut wake_time = None;
         loop {
             self.event_loop.wait_and_receive(&mut self.node, wake_time);
+            if let Some(port_rotation) = &mut self.port_rotation {
+                port_rotation.advance(get_now().instant, &mut self.event_loop);
+            }
+            let get_socket_counters = || {
+                let mut counters = self.event_loop.socket().get_counters();
+                self.port_rotation.iter().for_each(|port_rotation| counters.merge(port_rotation.counters()));
+                counters
+            };
             let node = self.node.node_mut();
             // Calls that precede a stop request must run before it, so the flag is read first.
             let is_stop_requested = self.shared.is_stop_requested.load(Ordering::Acquire);
             // A request beyond this limit was queued during this turn, and so has woken the next one.
             for request in std::iter::from_fn(|| self.requests.try_recv().ok()).take(MAX_COMMAND_COUNT) {
-                request(node, get_now(), self.event_loop.socket());
+                request(node, get_now(), &get_socket_counters);
             }
             for _ in 0..self.send_requests.len() {
                 if node.get_send_backlog(get_now()) > MAX_BACKLOG {
                     break;
                 }
                 let Ok(request) = self.send_requests.try_recv() else { break };
-                request(node, get_now(), self.event_loop.socket());
+                request(node, get_now(), &get_socket_counters);
             }
             while let Some(command) = self.jobs.take_result() {
                 command(node, get_now());

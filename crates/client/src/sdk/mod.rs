@@ -4,6 +4,7 @@ mod call;
 pub mod driver;
 mod event_queue;
 mod linked_node;
+mod port_rotation;
 mod publisher;
 mod viewer;
 
