@@ -74,6 +74,12 @@ fn copy_source(path: &Path, destination: &Path, defective_files: &BTreeMap<PathB
     if let Some(contents) = defective_files.get(path) {
         update_file(&destination.join(path), contents.as_bytes());
     } else if source.is_dir() {
+        // An earlier copy may have files that the source no longer has.
+        for entry in fs::read_dir(destination.join(path)).into_iter().flatten().map(Result::unwrap) {
+            if !source.join(entry.file_name()).exists() {
+                fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path())).unwrap();
+            }
+        }
         for entry in fs::read_dir(source).unwrap() {
             copy_source(&path.join(entry.unwrap().file_name()), destination, defective_files);
         }

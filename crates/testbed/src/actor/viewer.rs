@@ -5,7 +5,6 @@ use std::time::Duration;
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Node, Now, Outbox};
-use blindrelay_session::FailoverReason;
 
 use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
@@ -102,6 +101,7 @@ impl Client for Viewer {
         while let Some(event) = self.host.node_mut().poll_event() {
             match event {
                 ViewerEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
+                ViewerEvent::Failover { reason } => self.sink.recorder.record_failover(reason),
                 ViewerEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
                 ViewerEvent::State(state) => self.state = state,
                 ViewerEvent::Gap { .. } | ViewerEvent::VideoGap { .. } => self.sink.recorder.record_gap_event(),
@@ -127,12 +127,8 @@ impl Client for Viewer {
         }
     }
 
-    fn finish(mut self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
+    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         let mut counters = self.host.node().counters();
-        let planned_reasons = [FailoverReason::Rebalance, FailoverReason::Preference];
-        self.sink
-            .recorder
-            .record_planned_moves(planned_reasons.into_iter().map(|reason| counters.get(reason.into())).sum());
         match (self.phase, self.state) {
             (Phase::Removed, ViewerState::Ended(ViewerEnd::Removed)) => counters.increment("ended_by_removal"),
             (Phase::Watching(_), ViewerState::Ended(_)) => counters.increment("ended_unexpectedly"),

@@ -30,7 +30,7 @@ pub use self::delivery::{Delivery, FrameCounts, Group, GroupId, PARTS_PER_MILLIO
 pub use self::exemptions::{ClientExemptions, Exemption, ExemptionReason};
 pub use self::histogram::{Histogram, round_up_to_ms};
 pub use self::keys::*;
-pub use self::moves::{Move, ViewerMoves};
+pub use self::moves::Move;
 pub use self::receiver::{Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Stamp};
 pub use self::schedule::*;
 pub use self::violations::{Check, Outcome, Outcomes};
@@ -192,8 +192,8 @@ pub struct Record {
     pub timeline: Timeline,
     /// One entry for each playing receiver and interruption.
     pub resumptions: Vec<Resumption>,
-    /// One entry for each viewer that moved away from a relay.
-    pub moves: Vec<ViewerMoves>,
+    /// Each move of a playing viewer away from a relay.
+    pub moves: Vec<Move>,
     /// What senders sealed and what removed viewers knew.
     pub keys: KeyRecord,
     /// Removal requests.

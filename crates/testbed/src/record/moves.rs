@@ -16,31 +16,32 @@ pub struct Move {
     pub relay: u16,
     /// When the next relay took over.
     pub time: RunTime,
-    /// Whether no frame was missing around that time.
-    pub is_lossless: bool,
+    /// Whether the viewer says that it moved for its zone or for rebalancing, and no frame was missing around that time.
+    pub is_planned: bool,
 }
 
 /// The moves of one viewer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ViewerMoves {
+#[derive(Default)]
+pub(super) struct ViewerMoves {
     /// In the order of time.
     pub moves: Vec<Move>,
-    /// How many moves the viewer says it made for its zone or for rebalancing.
-    pub claimed_planned_count: u64,
+    /// Whether the viewer has announced its next move as planned.
+    pub is_next_planned: bool,
     last_loss_time: Option<RunTime>,
 }
 
 impl ViewerMoves {
     pub(super) fn add_move(&mut self, now: RunTime, relay: u16) {
         let is_lossless = self.last_loss_time.is_none_or(|time| now - time > ATTRIBUTION_DURATION);
-        self.moves.push(Move { relay, time: now, is_lossless });
+        let is_planned = std::mem::take(&mut self.is_next_planned) && is_lossless;
+        self.moves.push(Move { relay, time: now, is_planned });
     }
 
     /// Records that a frame which was accepted at `now` followed a missing one.
     pub(super) fn add_loss(&mut self, now: RunTime) {
         self.last_loss_time = Some(now);
         for recent in self.moves.iter_mut().rev().take_while(|recent| now - recent.time <= ATTRIBUTION_DURATION) {
-            recent.is_lossless = false;
+            recent.is_planned = false;
         }
     }
 }

@@ -7,15 +7,17 @@ use std::time::Duration;
 use blindrelay_e2ee::ReceivedFrame;
 use blindrelay_net::impairment::CompetingStats;
 use blindrelay_proto::Track;
+use blindrelay_session::FailoverReason;
 use blindrelay_transport::Tap;
 
 use super::arrival::{ArrivalQueue, ArrivalTap, FrameId};
 use super::ledger::{AcceptedFrame, Ledger};
+use super::moves::ViewerMoves;
 use super::schedule::{FAULT_TOLERANCE, get_second, get_second_start};
 use super::waits::MIN_RECORDED_DURATION;
 use super::{
-    CaptureGrid, Check, ClientExemptions, GroupId, Interruption, Recorder, Resumption, RunTime, Series, ViewerMoves,
-    WaitKind, lock, round_up_to_ms,
+    CaptureGrid, Check, ClientExemptions, GroupId, Interruption, Recorder, Resumption, RunTime, Series, WaitKind, lock,
+    round_up_to_ms,
 };
 use crate::plan::Member;
 
@@ -373,9 +375,9 @@ impl ReceiverRecorder {
         }
     }
 
-    /// Records how many moves the viewer says it made for its zone or for rebalancing.
-    pub fn record_planned_moves(&mut self, count: u64) {
-        self.moves.claimed_planned_count = count;
+    /// Records the viewer's `reason` for the move that follows.
+    pub fn record_failover(&mut self, reason: FailoverReason) {
+        self.moves.is_next_planned = matches!(reason, FailoverReason::Rebalance | FailoverReason::Preference);
     }
 
     /// Records that the receiver's source port changed.
@@ -429,9 +431,7 @@ impl ReceiverRecorder {
         let group = recorder.record.groups.entry(self.info.get_main_group()).or_default();
         group.wire_bytes += self.wire_bytes;
         group.media_bytes += self.media_bytes + self.ledger.missing_bytes;
-        if !self.moves.moves.is_empty() {
-            recorder.record.moves.push(self.moves);
-        }
+        recorder.record.moves.append(&mut self.moves.moves);
         let frame_checks = [
             Check::ForgedAccepted,
             Check::WrongPayload,

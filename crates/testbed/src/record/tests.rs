@@ -4,6 +4,7 @@ use std::time::Duration;
 use blindrelay_e2ee::{Frame, Position, ReceivedFrame};
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, Incarnation, Track, VerifyingKey};
+use blindrelay_session::FailoverReason;
 use blindrelay_sframe::Header;
 use blindrelay_transport::{Flow, Tap};
 
@@ -280,12 +281,16 @@ fn a_gap_event_is_false_only_if_no_frame_is_missing() {
 
 #[test]
 fn a_move_is_planned_only_if_the_viewer_says_so_and_no_frame_is_missing() {
-    for (claimed_count, next_ms, expected_counts) in [(1, 5000, (1, 0)), (0, 5000, (0, 1)), (1, 5100, (0, 1))] {
+    for (reason, next_ms, expected_counts) in [
+        (FailoverReason::Preference, 5000, (1, 0)),
+        (FailoverReason::Stall, 5000, (0, 1)),
+        (FailoverReason::Preference, 5100, (0, 1)),
+    ] {
         let mut fixture = Fixture::new();
         fixture.deliver_frames(0..5000, true);
+        fixture.viewer.record_failover(reason);
         fixture.viewer.record_relay(&mut fixture.recorder, get_time(5040), 1);
         fixture.deliver_frames(next_ms..23_000, true);
-        fixture.viewer.record_planned_moves(claimed_count);
         let viewers = fixture.finish().viewers;
         assert_eq!((viewers.planned_move_count, viewers.false_failover_count), expected_counts);
     }

@@ -105,23 +105,17 @@ fn split_by_link<T>(
         .collect()
 }
 
-/// Returns the numbers of planned moves and of false failovers. A viewer's claim counts only for a lossless move.
+/// Returns the numbers of planned moves and of false failovers.
 fn classify_moves(record: &Record) -> (u64, u64) {
     let is_justified = |viewer_move: &&Move| {
         record.faults.iter().filter(|fault| fault.relays.contains(&viewer_move.relay)).any(|fault| {
             viewer_move.time >= fault.time && fault.end_time.is_none_or(|end| viewer_move.time < end + FAILOVER_GRACE)
         })
     };
-    let mut planned_count = 0;
-    let mut false_count = 0;
-    for viewer in &record.moves {
-        let unjustified = viewer.moves.iter().filter(|viewer_move| !is_justified(viewer_move));
-        let lossless_count = unjustified.clone().filter(|viewer_move| viewer_move.is_lossless).count() as u64;
-        let confirmed_count = viewer.claimed_planned_count.min(lossless_count);
-        planned_count += confirmed_count;
-        false_count += unjustified.count() as u64 - confirmed_count;
-    }
-    (planned_count, false_count)
+    let planned_count = record.moves.iter().filter(|viewer_move| viewer_move.is_planned).count();
+    let false_count =
+        record.moves.iter().filter(|viewer_move| !viewer_move.is_planned && !is_justified(viewer_move)).count();
+    (planned_count as u64, false_count as u64)
 }
 
 fn count_failover_reasons(record: &Record) -> BTreeMap<String, u64> {
