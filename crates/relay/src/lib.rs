@@ -18,7 +18,7 @@ mod stats;
 pub mod tree;
 
 pub use node::{RelayConfig, RelayNode};
-pub use stats::RelayStats;
+pub use stats::{LinkQuality, RelayStats};
 
 use blindrelay_proto::Now;
 use blindrelay_transport::Endpoint;

@@ -21,6 +21,7 @@ use crate::line::Line;
 use crate::load::LoadMeter;
 use crate::manifest::ManifestSchedule;
 use crate::redirect::Redirector;
+use crate::stats::LinkQuality;
 use crate::{Context, RelayStats};
 
 /// Limits of one worker.
@@ -188,6 +189,7 @@ impl RelayNode {
     /// Returns the current gauges and totals. Its cost is linear in the number of links.
     pub fn get_stats(&self) -> RelayStats {
         let count_peers = |role| self.peers.values().filter(|peer| peer.grant.role == role).count();
+        let viewers = self.peers.iter().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
         RelayStats {
             viewer_count: self.viewer_count,
             call_count: self
@@ -201,6 +203,9 @@ impl RelayNode {
             viewer_bytes: self.endpoint.get_sent_length(LinkRole::Viewer.get_config().traffic_class),
             backbone_bytes: self.endpoint.get_sent_length(LinkRole::Backbone.get_config().traffic_class),
             call_bytes: self.endpoint.get_sent_length(LinkRole::Call.get_config().traffic_class),
+            viewer_links: LinkQuality::measure(&self.endpoint, viewers.map(|(link, _)| *link), self.viewer_count),
+            send_interval: self.endpoint.get_send_interval(),
+            utilization_percent: self.load_meter.get_utilization_percent(),
             counters: self.endpoint.counters().clone(),
         }
     }

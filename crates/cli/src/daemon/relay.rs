@@ -35,6 +35,7 @@ impl Service for RelayService {
     fn get_sample(&self) -> Result<Sample> {
         let stats = self.server.get_stats();
         ensure!(self.server.is_running(), "a worker thread panicked");
+        let round_trip = stats.viewer_links.get_mean_round_trip();
         let sample = Sample {
             health: self.health,
             gauges: vec![
@@ -45,7 +46,24 @@ impl Service for RelayService {
                 ("children", "Links of downstream relays and workers", stats.child_count as u64),
                 ("publishers", "Links of publishers, standby links included", stats.publisher_count as u64),
             ],
-            measurements: Vec::new(),
+            measurements: vec![
+                (
+                    "viewer_loss_ratio",
+                    "The mean packet loss of a sample of viewers",
+                    stats.viewer_links.get_mean_loss(),
+                ),
+                ("viewer_round_trip_seconds", "The mean round trip of a sample of viewers", round_trip.as_secs_f64()),
+                (
+                    "send_interval_seconds",
+                    "The time between batches that the load requires",
+                    stats.send_interval.as_secs_f64(),
+                ),
+                (
+                    "worker_busy_ratio",
+                    "The utilization of the busiest worker",
+                    f64::from(stats.utilization_percent) / 100.0,
+                ),
+            ],
             totals: vec![
                 ("viewer_sent_bytes", "UDP payload sent to viewers", stats.viewer_bytes),
                 ("backbone_sent_bytes", "UDP payload sent to relays and publishers", stats.backbone_bytes),

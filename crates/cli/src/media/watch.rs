@@ -26,6 +26,9 @@ pub struct WatchOptions {
     /// Prefer the relays of this zone
     #[arg(long, value_parser = parse_label)]
     zone: Option<String>,
+    /// Take no higher rendition of the video than this; 1 is the lowest [default: the best that the link carries]
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u8).range(1..=7))]
+    max_rendition: Option<u8>,
     #[command(flatten)]
     sink: SinkOptions,
     #[command(flatten)]
@@ -43,6 +46,8 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
         .unzip();
     let config = ViewerConfig { access, trust: None, zone: options.zone, last_position: last_position.flatten() };
     let viewer = Viewer::start(config, &options.session.get_network_options())?;
+    // This fails only if the viewer has ended, which the session reports.
+    let _ = viewer.set_max_rendition(options.max_rendition).await;
     run_session(context.output, &options.session, &WatchClient { viewer, position_file }, None, sink).await
 }
 

@@ -99,3 +99,15 @@ fn viewer_that_receives_nothing_fails() {
     let cluster = Cluster::start(1, 1);
     cluster.start_viewer("ada", "--duration 1s").assert_exit(3);
 }
+
+#[test]
+fn viewers_rise_to_the_top_rendition_or_to_their_limit() {
+    let cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("--video-kbps 100,450,1200");
+    let [unlimited, limited] =
+        [("ada", ""), ("ben", "--max-rendition 2")].map(|(name, flags)| cluster.start_viewer(name, flags));
+    unlimited.wait_for_stderr("\"rendition\":3");
+    limited.wait_for_stderr("\"rendition\":2");
+    (0..3).for_each(|_| limited.wait_for_frames());
+    assert!(!limited.get_stderr().contains("\"rendition\":3"));
+}

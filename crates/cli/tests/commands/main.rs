@@ -5,6 +5,7 @@ mod calls;
 mod environment;
 mod input;
 mod media;
+mod monitoring;
 mod operations;
 mod subscribers;
 #[path = "../support/mod.rs"]

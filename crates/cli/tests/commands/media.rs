@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use blindrelay_net::process::Signal;
 
-use crate::support::{BINARY, Cluster, Port, Process, is_ffmpeg_missing, wait_until};
+use crate::support::{BINARY, Cluster, Port, Process, is_tool_missing, wait_until};
 
 /// Returns 40 frames of all four kinds and of lengths from 0 to 39,000 bytes, with their prefixes.
 fn create_frames(seed: u8) -> Vec<u8> {
@@ -143,7 +143,7 @@ fn malformed_stdin_ends_the_publisher() {
 /// Needs ffmpeg. Without it the test is skipped, except in CI.
 #[test]
 fn mpeg_ts_decodes_after_15_percent_loss_on_both_client_links() {
-    if is_ffmpeg_missing() {
+    if is_tool_missing("ffmpeg") {
         return;
     }
     let cluster = Cluster::start(3, 1);

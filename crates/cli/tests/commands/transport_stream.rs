@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindrelay_client::store::Record;
 use blindrelay_client::{LinkProfile, NetworkOptions, Track, Viewer, ViewerAccess, ViewerConfig, ViewerEvent};
 
-use crate::support::{Cluster, Port, Process, TIMEOUT, Workspace, is_ffmpeg_missing, wait_until};
+use crate::support::{Cluster, Port, Process, TIMEOUT, Workspace, is_tool_missing, wait_until};
 
 const SOURCES: &str = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i sine=sample_rate=48000";
 /// As OBS sends it, at 1.2 Mbit/s.
@@ -50,7 +50,7 @@ fn wait_for_silence(receiver: &Process) {
 
 #[test]
 fn joiner_gets_no_decoder_error_from_an_encoder_with_default_datagrams() {
-    if is_ffmpeg_missing() {
+    if is_tool_missing("ffmpeg") {
         return;
     }
     let (cluster, port) = (Cluster::start(1, 1), Port::reserve());
@@ -69,7 +69,7 @@ fn joiner_gets_no_decoder_error_from_an_encoder_with_default_datagrams() {
 
 #[test]
 fn call_carries_a_transport_stream_between_standard_streams() {
-    if is_ffmpeg_missing() {
+    if is_tool_missing("ffmpeg") {
         return;
     }
     let cluster = Cluster::start(1, 1);
@@ -102,7 +102,7 @@ fn frames_format_keeps_a_transport_stream_opaque() {
 async fn viewer_on_600_kbit_per_second_keeps_the_audio() {
     const AUDIO_FRAME_COUNT: usize = 600;
     const AUDIO_FRAME_DURATION_US: f64 = 1024e6 / 48_000.0;
-    if is_ffmpeg_missing() {
+    if is_tool_missing("ffmpeg") {
         return;
     }
     let (cluster, port) = (Cluster::start(1, 1), Port::reserve());

@@ -1,12 +1,11 @@
 //! A cluster that is set up with the commands of docs/operations.md. Each node has a directory of its own.
 
-use std::io::{Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Deref;
 
 use serde_json::Value;
 
-use super::{Port, Process, TIMEOUT, Workspace, wait_until};
+use super::{Port, Process, Workspace, fetch_path, wait_until};
 
 pub struct Node {
     process: Option<Process>,
@@ -43,13 +42,7 @@ impl Node {
 
     /// Returns the status code and body of the node's HTTP endpoint `path`.
     pub fn fetch_path(&self, path: &str) -> (u16, String) {
-        let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, self.address.port())).unwrap();
-        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        let (head, body) = response.split_once("\r\n\r\n").unwrap();
-        (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+        fetch_path(self.address.port(), path)
     }
 
     /// Returns the sum of the samples whose name starts with `blindrelay_` and `name`.

@@ -7,7 +7,8 @@ mod cluster;
 mod process;
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, TcpListener};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Mutex;
@@ -33,11 +34,22 @@ pub fn wait_until(mut is_satisfied: impl FnMut() -> bool, describe_failure: impl
     }
 }
 
-/// Returns whether a test that needs ffmpeg must be skipped. In CI it fails instead.
-pub fn is_ffmpeg_missing() -> bool {
-    let is_missing = Command::new("ffmpeg").arg("-version").output().is_err();
-    assert!(!is_missing || std::env::var_os("CI").is_none(), "CI requires ffmpeg");
+/// Returns whether a test that needs `program` must be skipped. In CI it fails instead.
+pub fn is_tool_missing(program: &str) -> bool {
+    let is_missing = Command::new(program).arg("-h").output().is_err();
+    assert!(!is_missing || std::env::var_os("CI").is_none(), "CI requires {program}");
     is_missing
+}
+
+/// Returns the status code and body of `path` at the HTTP server on `port`.
+pub fn fetch_path(port: u16, path: &str) -> (u16, String) {
+    let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
 }
 
 /// A port number that no other test on this machine uses, for UDP and TCP, until it is dropped.

@@ -44,6 +44,11 @@ impl SendInterval {
         self.interval_s = (self.interval_s + change_s).max(link_count as f64 / MAX_BATCH_RATE).min(MAX_INTERVAL_S);
     }
 
+    /// Returns the interval in seconds that the load requires of every link.
+    pub fn get_load_interval_s(&self) -> f64 {
+        self.interval_s
+    }
+
     /// Returns the interval in seconds for `link`. A congested egress gets the longest, because many networks are
     /// limited in datagrams rather than bytes.
     pub fn get_interval_s(&self, link: &Controller, is_egress_congested: bool) -> f64 {

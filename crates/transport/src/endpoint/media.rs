@@ -54,6 +54,11 @@ impl Endpoint {
         self.send_interval.record_utilization(now, utilization, self.batched_count);
     }
 
+    /// Returns the send interval that the thread's load requires. A slow link has a longer one.
+    pub fn get_send_interval(&self) -> std::time::Duration {
+        std::time::Duration::from_secs_f64(self.send_interval.get_load_interval_s())
+    }
+
     /// Returns whether the configured limit, or a bottleneck that the links share, keeps some of them from a layer.
     pub fn is_egress_congested(&self) -> bool {
         self.budget.is_congested()

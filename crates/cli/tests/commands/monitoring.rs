@@ -1,0 +1,128 @@
+//! The files of deploy/ in a real Prometheus. Without Prometheus the test is skipped, except in CI.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, Node, Port, Process, fetch_path, is_tool_missing, wait_until};
+
+const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+
+struct Prometheus {
+    process: Process,
+    port: Port,
+}
+
+impl Prometheus {
+    fn start(cluster: &Cluster, publisher_port: &Port) -> Self {
+        let list_targets = |nodes: &[Node]| nodes.iter().map(|node| node.address.to_string()).collect();
+        let jobs: [(_, Vec<_>); 3] = [
+            ("blindrelay-relay", list_targets(&cluster.relays)),
+            ("blindrelay-roster", list_targets(&cluster.roster)),
+            ("blindrelay-publisher", vec![format!("127.0.0.1:{}", publisher_port.number)]),
+        ];
+        let config = json!({
+            "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
+            "rule_files": [Path::new(DEPLOY_DIRECTORY).join("prometheus-rules.yml")],
+            "scrape_configs": jobs.map(|(name, targets)| json!({ "job_name": name, "static_configs": [{ "targets": targets }] })),
+        });
+        cluster.write_file("prometheus.yml", config.to_string());
+        let port = Port::reserve();
+        let arguments = format!(
+            "--config.file=prometheus.yml --storage.tsdb.path=data --web.listen-address=127.0.0.1:{}",
+            port.number
+        );
+        let process = Process::spawn(&mut cluster.create_command("prometheus", &arguments));
+        process.wait_for_stderr("Server is ready");
+        Self { process, port }
+    }
+
+    fn run_query(&self, expression: &str) -> Vec<Value> {
+        let encoded: String = expression.bytes().map(|byte| format!("%{byte:02x}")).collect();
+        let (status, body) = fetch_path(self.port.number, &format!("/api/v1/query?query={encoded}"));
+        assert_eq!(status, 200, "{expression}: {body}");
+        serde_json::from_str::<Value>(&body).unwrap()["data"]["result"].as_array().unwrap().clone()
+    }
+
+    #[track_caller]
+    fn wait_for_data(&self, expression: &str) {
+        wait_until(
+            || !self.run_query(expression).is_empty(),
+            || format!("{expression}\n{}", self.process.get_stderr()),
+        );
+    }
+
+    /// Waits until the firing alerts are exactly `expected`.
+    #[track_caller]
+    fn wait_for_alerts(&self, expected: &[&str]) {
+        let list_alerts = || -> BTreeSet<String> {
+            let alerts = self.run_query("ALERTS{alertstate=\"firing\"}");
+            alerts.iter().map(|alert| alert["metric"]["alertname"].as_str().unwrap().to_owned()).collect()
+        };
+        let expected: BTreeSet<_> = expected.iter().map(|name| format!("Blindrelay{name}")).collect();
+        wait_until(|| list_alerts() == expected, || format!("{:?}", list_alerts()));
+    }
+}
+
+fn list_dashboard_queries() -> Vec<String> {
+    let text = std::fs::read_to_string(Path::new(DEPLOY_DIRECTORY).join("grafana-dashboard.json")).unwrap();
+    let dashboard: Value = serde_json::from_str(&text).unwrap();
+    let targets =
+        dashboard["panels"].as_array().unwrap().iter().filter_map(|panel| panel["targets"].as_array()).flatten();
+    targets.map(|target| target["expr"].as_str().unwrap().to_owned()).collect()
+}
+
+/// Returns the names of the project's metrics that the alert rules use.
+fn list_rule_metrics() -> BTreeSet<String> {
+    let text = std::fs::read_to_string(Path::new(DEPLOY_DIRECTORY).join("prometheus-rules.yml")).unwrap();
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    words.filter(|word| word.starts_with("blindrelay_")).map(str::to_owned).collect()
+}
+
+#[test]
+fn every_query_has_data_and_each_failure_fires_its_alert() {
+    if is_tool_missing("prometheus") {
+        return;
+    }
+    let mut cluster = Cluster::start(3, 3);
+    Process::spawn(cluster.create_command("promtool", "check config prometheus.yml").current_dir(DEPLOY_DIRECTORY))
+        .assert_exit(0);
+    let [input_port, metrics_port] = [(); 2].map(|()| Port::reserve());
+    let flags = format!("--input udp://127.0.0.1:{} --metrics 127.0.0.1:{}", input_port.number, metrics_port.number);
+    let _publisher = cluster.start_publisher(&flags);
+    let (encoder, stop_receiver) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        while stop_receiver.recv_timeout(Duration::from_millis(20)) == Err(RecvTimeoutError::Timeout) {
+            socket.send_to(&[0; 500], (Ipv4Addr::LOCALHOST, input_port.number)).unwrap();
+        }
+    });
+    let _viewer = cluster.start_viewer("ada", "");
+    let prometheus = Prometheus::start(&cluster, &metrics_port);
+    list_rule_metrics().iter().for_each(|name| prometheus.wait_for_data(name));
+    prometheus.wait_for_data("count(blindrelay_serving == 1) == 7");
+    prometheus.wait_for_alerts(&[]);
+    assert_eq!(fetch_path(metrics_port.number, "/health"), (200, "serving\n".to_owned()));
+
+    drop(encoder);
+    cluster.relays.iter_mut().find(|relay| relay.get_metric("publishers") > 0).unwrap().kill_process();
+    cluster.roster[0].kill_process();
+    prometheus.wait_for_alerts(&["EncoderStopped", "RelayDown", "RosterNodeDown"]);
+    let queries = list_dashboard_queries();
+    assert!(queries.len() > 20);
+    queries.iter().for_each(|query| prometheus.wait_for_data(query));
+
+    cluster.roster[1].kill_process();
+    prometheus.wait_for_alerts(&[
+        "EncoderStopped",
+        "RelayDown",
+        "RosterNodeDown",
+        "RosterMajorityLost",
+        "BroadcastInterrupted",
+    ]);
+    assert_eq!(fetch_path(metrics_port.number, "/health"), (503, "paused\n".to_owned()));
+}

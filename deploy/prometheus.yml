@@ -1,0 +1,19 @@
+# An example configuration. The alert rules and the dashboard rely on these job names. See docs/monitoring.md.
+
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files:
+  - prometheus-rules.yml
+
+scrape_configs:
+  - job_name: blindrelay-relay
+    static_configs:
+      - targets: ["10.0.0.1:7400", "10.0.0.2:7400"]
+  - job_name: blindrelay-roster
+    static_configs:
+      - targets: ["10.0.0.11:7401", "10.0.0.12:7401", "10.0.0.13:7401"]
+  - job_name: blindrelay-publisher
+    static_configs:
+      - targets: ["10.0.0.21:7410"]
