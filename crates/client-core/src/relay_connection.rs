@@ -7,7 +7,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, Reachable, StreamId, Trust, TrustError};
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::message::{Admission, Message, Refusal, get_home_steering};
+use blindrelay_session::message::{Admission, Hello, Message, Refusal, get_home_steering};
 use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
@@ -72,6 +72,8 @@ pub struct RelayConnection {
     welcomed_links: Vec<LinkId>,
     /// The newest packet on such a link, or the start.
     last_served: Option<Instant>,
+    /// Whether a relay has accepted a hello, and has not shed this client since.
+    is_resuming: bool,
     last_refusal: Option<(RelayFault, Instant)>,
     /// The announcement that the greeting of the newest link has implied.
     pending_event: Option<ConnectionEvent>,
@@ -90,6 +92,7 @@ impl RelayConnection {
             welcomed_links: Vec::new(),
             last_served: None,
             last_refusal: None,
+            is_resuming: false,
             pending_event: None,
         }
     }
@@ -178,7 +181,12 @@ impl RelayConnection {
                 Some(SelectorEvent::Activated(link)) => {
                     let Membership { stream, admission, identity, profile } = &self.membership;
                     self.endpoint.set_link_config(link, profile.get_config());
-                    self.endpoint.send_hello(link, *stream, &self.trust, admission.clone(), identity);
+                    if let Some(hello) =
+                        Hello::create(&self.endpoint, link, *stream, &self.trust, admission.clone(), identity)
+                    {
+                        self.endpoint
+                            .send(link, &Message::Hello(Box::new(Hello { is_resuming: self.is_resuming, ..hello })));
+                    }
                     let header = self.selector.take_header(link);
                     self.pending_event = header.map(|header| ConnectionEvent::Message(link, Message::Announce(header)));
                     return Some(ConnectionEvent::Activated(link));
@@ -231,16 +239,19 @@ impl RelayConnection {
                 self.selector.handle_refusal(now.instant, link, refusal, &mut self.endpoint);
                 let Refusal::Untrusted(error) = refusal else {
                     self.last_refusal = Some((RelayFault::Full, now.instant));
+                    // A viewer that was shed must not displace another.
+                    self.is_resuming &= !(refusal == Refusal::Full && self.welcomed_links.contains(&link));
                     return None;
                 };
                 self.last_refusal = Some((RelayFault::Refused(error), now.instant));
                 self.verify_admission(now).err().map(ConnectionEvent::Refused)
             }
-            Message::Redirect { max_load, is_local } if matches!(self.membership.admission, Admission::Ticket(_)) => {
-                self.selector.handle_redirect(now.instant, link, max_load, is_local);
+            Message::Redirect { target, max_load } if matches!(self.membership.admission, Admission::Ticket(_)) => {
+                self.selector.handle_redirect(now.instant, link, target, max_load);
                 None
             }
             Message::Welcome { manifest } => {
+                self.is_resuming = true;
                 if !self.welcomed_links.contains(&link) {
                     self.welcomed_links.push(link);
                 }

@@ -29,6 +29,11 @@ pub const PING_TIMEOUT: Duration = Duration::from_millis(PING_INTERVAL_MS * 5 / 
 /// answers before the handshake with another relay ends, so an early suspicion costs only that handshake.
 pub const MAX_SILENCE_ALLOWANCE: Duration = Duration::from_millis(MAX_SEND_INTERVAL_MS);
 
+/// A link reports the media that it has received at this interval, and anything else at once.
+pub const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// A link whose packets have not been reported for this long sends pings.
+pub const REPORT_TIMEOUT: Duration = REPORT_INTERVAL.saturating_add(BUNDLE_INTERVAL);
+
 /// Without a new bundle for this long, a relay takes the stream from any neighbor that offers it.
 pub const SOURCE_TIMEOUT: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS + 3 * PING_INTERVAL_MS);
 /// Without a new bundle for this long, a relay tries another parent and tells its viewers.

@@ -6,11 +6,10 @@
 
 mod admission;
 mod broadcast;
+mod capacity;
 mod line;
-mod load;
 mod manifest;
 mod node;
-mod redirect;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the driver does the I/O")]
 pub mod server;
 mod signal;
@@ -23,18 +22,14 @@ pub use stats::{LinkQuality, RelayStats};
 use blindrelay_proto::Now;
 use blindrelay_transport::Endpoint;
 
-use crate::load::LoadMeter;
-use crate::redirect::Redirector;
+use crate::capacity::LoadMeter;
 
 /// What the handlers of one stream need from their worker.
 struct Context<'a> {
     now: Now,
     config: &'a RelayConfig,
     endpoint: &'a mut Endpoint,
-    redirector: &'a mut Redirector,
     load_meter: &'a LoadMeter,
-    /// The worker's viewers on all streams.
-    viewer_count: usize,
 }
 
 impl Context<'_> {

@@ -1,5 +1,7 @@
 //! One relay worker: admits peers and dispatches their messages to the stream of their link.
 
+mod pressure;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -10,17 +12,16 @@ use blindrelay_proto::{
     Entropy, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
     VerifyingKey, codec,
 };
-use blindrelay_session::message::{Admission, Hello, Message, Refusal, RelayStatus};
+use blindrelay_session::message::{Hello, Message, Refusal, RelayStatus};
 use blindrelay_session::{LinkRole, MessageEndpoint};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLimit, Tap};
 use bytes::Bytes;
 
 use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
+use crate::capacity::Capacity;
 use crate::line::Line;
-use crate::load::LoadMeter;
 use crate::manifest::ManifestSchedule;
-use crate::redirect::Redirector;
 use crate::stats::LinkQuality;
 use crate::{Context, RelayStats};
 
@@ -50,6 +51,8 @@ pub struct RelayConfig {
     pub local_address: SocketAddr,
     /// The worker refuses viewers beyond this count.
     pub max_viewer_count: usize,
+    /// The most that the worker sends, in UDP payload bytes per second.
+    pub max_egress_rate: Option<f64>,
 }
 
 /// A relay may ask for any ID as a broadcast, so lines have a separate namespace.
@@ -91,8 +94,9 @@ pub struct RelayNode {
     manifest_schedule: ManifestSchedule,
     manifest_responder: ManifestResponder,
     stored_manifest: ManifestId,
-    load_meter: LoadMeter,
-    redirector: Redirector,
+    capacity: Capacity,
+    /// The viewer that was last asked to move.
+    last_redirected: LinkId,
     next_grant_check: Instant,
     drain_deadline: Option<Instant>,
     is_drained: bool,
@@ -100,14 +104,15 @@ pub struct RelayNode {
 
 impl RelayNode {
     /// Returns a worker without links.
-    pub fn new(config: RelayConfig, now: Now, entropy: Entropy) -> Self {
+    pub fn new(config: RelayConfig, now: Now, mut entropy: Entropy) -> Self {
         let endpoint_config = EndpointConfig {
             identity: Some(config.identity.clone()),
             max_link_count: config.max_viewer_count.saturating_add(MAX_NON_VIEWER_LINK_COUNT),
             steering: config.worker_index,
-            max_egress_rate: None,
+            max_egress_rate: config.max_egress_rate,
         };
         Self {
+            capacity: Capacity::new(now.instant, entropy.fork()),
             manifest_schedule: ManifestSchedule::default(),
             manifest_responder: ManifestResponder::new(config.trust.organization()),
             stored_manifest: ManifestId::default(),
@@ -119,8 +124,7 @@ impl RelayNode {
             streams: BTreeMap::new(),
             timers: BTreeSet::new(),
             parent_streams: BTreeMap::new(),
-            load_meter: LoadMeter::default(),
-            redirector: Redirector::default(),
+            last_redirected: LinkId(u64::MAX),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
             drain_deadline: None,
             is_drained: false,
@@ -205,14 +209,14 @@ impl RelayNode {
             call_bytes: self.endpoint.get_sent_length(LinkRole::Call.get_config().traffic_class),
             viewer_links: LinkQuality::measure(&self.endpoint, viewers.map(|(link, _)| *link), self.viewer_count),
             send_interval: self.endpoint.get_send_interval(),
-            utilization_percent: self.load_meter.get_utilization_percent(),
+            utilization_percent: self.capacity.load_meter.get_utilization_percent(),
             counters: self.endpoint.counters().clone(),
         }
     }
 
     /// Records that the worker's thread was working from `start` to `end`.
     pub(crate) fn record_work(&mut self, start: Instant, end: Instant) {
-        self.load_meter.record_work(start, end);
+        self.capacity.load_meter.record_work(start, end);
     }
 
     /// Installs `tap` beneath link encryption.
@@ -229,9 +233,7 @@ impl RelayNode {
                 now,
                 config: &self.config,
                 endpoint: &mut self.endpoint,
-                redirector: &mut self.redirector,
-                load_meter: &self.load_meter,
-                viewer_count: self.viewer_count,
+                load_meter: &self.capacity.load_meter,
             },
         );
         if stream.timer != Some(Instant::ZERO) {
@@ -245,6 +247,14 @@ impl RelayNode {
     fn process_events(&mut self, now: Now) {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
+                Event::Connected { .. }
+                    if self.capacity.handle_event(
+                        now.instant,
+                        &event,
+                        &self.config,
+                        self.viewer_count,
+                        &mut self.endpoint,
+                    ) => {}
                 Event::Message { link, flow, payload } => self.handle_payload(now, link, flow, &payload),
                 Event::Closed { link } if self.peers.contains_key(&link) => self.remove_peer(now, link),
                 Event::Datagram { link, .. } if !self.parent_streams.contains_key(&link) => {
@@ -310,13 +320,8 @@ impl RelayNode {
         }
     }
 
-    fn is_full(&self) -> bool {
-        self.viewer_count >= self.config.max_viewer_count || self.load_meter.is_overloaded()
-    }
-
     fn admit_peer(&mut self, now: Now, link: LinkId, hello: &Hello) -> Result<(), Refusal> {
-        // An overloaded worker refuses before it spends time on signatures.
-        if matches!(hello.admission, Admission::Ticket(_) | Admission::Pass(_)) && self.load_meter.is_overloaded() {
+        if self.is_excluded(hello) {
             return Err(Refusal::Full);
         }
         let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
@@ -353,7 +358,8 @@ impl RelayNode {
 
         if (grant.role == PeerRole::Viewer && self.viewer_count >= self.config.max_viewer_count)
             || (is_client && self.link_counts.get(&grant.key).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
-            || (self.streams.len() >= MAX_STREAM_COUNT && !self.streams.contains_key(&id))
+            || (!self.streams.contains_key(&id)
+                && (self.streams.len() >= MAX_STREAM_COUNT || !self.has_capacity_for_stream(id)))
         {
             return Err(Refusal::Full);
         }
@@ -430,7 +436,10 @@ impl RelayNode {
     }
 
     fn get_status(&self, now: Instant, stream: &StreamKey) -> RelayStatus {
+        let (probed_count, unreachable_count) = self.capacity.count_probed_relays();
         let mut status = RelayStatus {
+            probed_relay_count: probed_count as u32,
+            unreachable_relay_count: unreachable_count as u32,
             manifest: self.config.trust.manifest_id(),
             stored_manifest: self.stored_manifest,
             worker_count: self.config.worker_count,
@@ -451,9 +460,7 @@ impl RelayNode {
             now,
             config: &self.config,
             endpoint: &mut self.endpoint,
-            redirector: &mut self.redirector,
-            load_meter: &self.load_meter,
-            viewer_count: self.viewer_count,
+            load_meter: &self.capacity.load_meter,
         };
         let (deadline, is_unused) = match &mut stream.service {
             Service::Line(line) => (line.advance(context), line.is_unused()),
@@ -505,13 +512,14 @@ impl Node for RelayNode {
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
         self.manifest_schedule.send_due_manifests(now.instant, &self.config.trust, &mut self.endpoint);
         self.manifest_responder.flush_responses(outbox);
-        self.endpoint.record_utilization(now.instant, f64::from(self.load_meter.get_utilization_percent()) / 100.0);
+        self.endpoint
+            .record_utilization(now.instant, f64::from(self.capacity.load_meter.get_utilization_percent()) / 100.0);
         self.endpoint.advance(now, outbox);
         self.process_events(now);
-        self.load_meter.record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));
-        let is_refusing = self.is_full() || self.drain_deadline.is_some();
-
-        self.endpoint.set_load(if is_refusing { u32::MAX } else { self.redirector.get_load(self.viewer_count) });
+        self.capacity
+            .load_meter
+            .record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));
+        self.advance_capacity(now);
         self.update_drain(now.instant);
     }
 
@@ -525,6 +533,7 @@ impl Node for RelayNode {
             self.manifest_schedule.poll_timeout(),
             self.manifest_responder.has_responses().then_some(Instant::ZERO),
             Some(self.next_grant_check),
+            Some(self.capacity.poll_timeout()),
             drain_time.filter(|_| !self.is_drained),
         ])
     }

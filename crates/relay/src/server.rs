@@ -28,6 +28,8 @@ pub struct ServerConfig {
     pub worker_count: u8,
     /// The most viewers of the process. Each worker gets an equal share.
     pub max_viewer_count: usize,
+    /// The most that the process sends, in UDP payload bytes per second. Each worker gets an equal share.
+    pub max_egress_rate: Option<f64>,
 }
 
 impl AsMut<RelayNode> for RelayNode {
@@ -99,6 +101,7 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
                 worker_count: config.worker_count,
                 local_address: get_reachable_address(local_address),
                 max_viewer_count: config.max_viewer_count.div_ceil(config.worker_count.into()),
+                max_egress_rate: config.max_egress_rate.map(|rate| rate / f64::from(config.worker_count)),
             };
             let node = wrap_relay(RelayNode::new(relay_config, get_now(), Entropy::from_system()), worker_index);
             let (sender, commands) = mpsc::channel();

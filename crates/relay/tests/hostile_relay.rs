@@ -53,6 +53,7 @@ impl Network {
             worker_count: 1,
             local_address: contact.address,
             max_viewer_count: 10,
+            max_egress_rate: None,
         };
         let relay = RelayNode::new(config, now, entropy.fork());
         let peers = Endpoint::new(EndpointConfig::default(), entropy.fork());

@@ -26,6 +26,7 @@ fn start_server() -> (Server, Identity) {
         bind_address: ([127, 0, 0, 1], 0).into(),
         worker_count: 3,
         max_viewer_count: 100,
+        max_egress_rate: None,
     };
     (Server::start(config).unwrap(), organization)
 }

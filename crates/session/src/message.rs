@@ -2,8 +2,8 @@
 
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_proto::{
-    Credential, Delegated, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature, Signed, StreamHeader,
-    StreamId, Ticket, Trust, TrustError, VerifyingKey, codec,
+    Credential, Delegated, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature, Signed,
+    StreamHeader, StreamId, Ticket, Trust, TrustError, VerifyingKey, codec,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -32,8 +32,8 @@ pub enum Message {
     Welcome { manifest: ManifestId },
     /// The relay does not serve this link, or will soon stop serving it.
     Refusal(Refusal),
-    /// Asks a viewer to move to a relay that states a load below `max_load`; with `is_local`, one of its zone.
-    Redirect { max_load: u32, is_local: bool },
+    /// Asks a viewer to move to the relay with the key `target`, if that states a load below `max_load`.
+    Redirect { target: ExchangeKey, max_load: u32 },
     /// Sent to a peer that has an older manifest.
     Manifest(Signed<Manifest>),
     /// The sender can supply this incarnation.
@@ -120,6 +120,23 @@ pub struct Hello {
     pub admission: Admission,
     /// A signature over the link's channel binding, by the key that `admission` names.
     pub proof: Signature,
+    /// Whether another relay has served the initiator. An overloaded worker still admits such a viewer.
+    pub is_resuming: bool,
+}
+
+impl Hello {
+    /// Returns a new peer's hello for `link`, signed with `identity`, or `None` unless `link` is connected.
+    pub fn create(
+        endpoint: &Endpoint,
+        link: LinkId,
+        stream: StreamId,
+        trust: &Trust,
+        admission: Admission,
+        identity: &Identity,
+    ) -> Option<Self> {
+        let proof = identity.sign(PROOF_CONTEXT, &[&endpoint.get_channel_binding(link)?]);
+        Some(Self { stream, manifest: trust.manifest_id(), admission, proof, is_resuming: false })
+    }
 }
 
 /// What entitles a peer to service.
@@ -186,6 +203,10 @@ pub struct RelayStatus {
     pub is_draining: bool,
     /// The worker's viewers on all streams.
     pub viewer_count: u64,
+    /// The other relays that the worker has probed recently.
+    pub probed_relay_count: u32,
+    /// Those of them that did not answer.
+    pub unreachable_relay_count: u32,
     /// The worker's bridged calls.
     pub call_count: u64,
     /// The worker's viewers of the stream.
@@ -235,12 +256,8 @@ impl MessageEndpoint for Endpoint {
     }
 
     fn send_hello(&mut self, link: LinkId, stream: StreamId, trust: &Trust, admission: Admission, identity: &Identity) {
-        if let Some(binding) = self.get_channel_binding(link) {
-            let proof = identity.sign(PROOF_CONTEXT, &[&binding]);
-            self.send(
-                link,
-                &Message::Hello(Box::new(Hello { stream, manifest: trust.manifest_id(), admission, proof })),
-            );
+        if let Some(hello) = Hello::create(self, link, stream, trust, admission, identity) {
+            self.send(link, &Message::Hello(Box::new(hello)));
         }
     }
 

@@ -56,7 +56,8 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
         let identity = Identity::generate(&mut entropy);
         let keys = *identity.public();
         let (trust, max_viewer_count) = (Trust::new(organization), DEFAULT_VIEWERS_PER_THREAD);
-        let config = ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count };
+        let config =
+            ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count, max_egress_rate: None };
         let relay = Server::start(config)?;
         let contact = Contact { address: relay.local_address(), key: keys.exchange };
         hosts.relays.push(RelayEntry::new(contact, keys.signing, String::new()));

@@ -23,6 +23,9 @@ pub struct RelayOptions {
     /// Redirect newcomers above this number of viewers [default: 2500 for each thread]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     max_viewers: Option<u32>,
+    /// Send at most this many megabits of UDP payload per second; the newest viewers lose their video first
+    #[arg(long, value_name = "MBPS", value_parser = clap::value_parser!(u32).range(1..))]
+    max_egress_mbps: Option<u32>,
 }
 
 struct RelayService {
@@ -99,6 +102,7 @@ pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
         bind_address: setup.bind_address,
         worker_count: options.threads,
         max_viewer_count,
+        max_egress_rate: options.max_egress_mbps.map(|mbps| f64::from(mbps) * 1e6 / 8.0),
     })
     .with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;

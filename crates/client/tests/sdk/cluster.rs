@@ -49,7 +49,8 @@ impl Cluster {
         let relays = worker_counts.iter().map(|&worker_count| {
             let (identity, trust) = (generate_identity(), Trust::new(organization.public_key()));
             let keys = *identity.public();
-            let config = ServerConfig { identity, trust, bind_address, worker_count, max_viewer_count };
+            let config =
+                ServerConfig { identity, trust, bind_address, worker_count, max_viewer_count, max_egress_rate: None };
             let relay = Server::start(config).unwrap();
             let contact = Contact { address: relay.local_address(), key: keys.exchange };
             manifest.relays.push(RelayEntry::new(contact, keys.signing, String::new()));

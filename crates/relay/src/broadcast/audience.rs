@@ -1,14 +1,13 @@
 //! A broadcast's viewers at one worker, and the slices of key updates that each is owed.
 
 use blindrelay_proto::key_update::KeyCursor;
-use blindrelay_session::message::{FULL_LOAD, Message};
+use blindrelay_session::message::Message;
 use blindrelay_session::{LinkRole, MessageEndpoint};
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use super::content::Content;
-use crate::Context;
 
 #[derive(Default)]
 pub struct Audience {
@@ -52,17 +51,6 @@ impl Audience {
         *cursor = Some(new_cursor);
         if let Some(content) = content {
             send_slices(content, link, cursor, |message| endpoint.send(link, &message));
-        }
-    }
-
-    /// Records the batch that `link` is about to send, and asks its viewer to move if the uplink is congested.
-    pub fn redirect_if_congested(&self, context: &mut Context<'_>, link: LinkId) {
-        if self.contains(link)
-            && let Some(status) = context.endpoint.get_status(link)
-            && context.redirector.record_batch(context.now.instant, &status, context.viewer_count)
-        {
-            context.endpoint.send(link, &Message::Redirect { max_load: FULL_LOAD, is_local: false });
-            context.endpoint.counters_mut().increment("viewer_redirected");
         }
     }
 

@@ -72,6 +72,13 @@ impl Broadcast {
         self.unused_since.is_some_and(|since| is_draining || now >= since + LINGER_DURATION)
     }
 
+    /// Returns whether a viewer or another relay takes the stream from this worker.
+    pub fn has_subscribers(&self) -> bool {
+        let is_subscribed =
+            |link: &LinkId| self.content.as_ref().is_some_and(|content| content.fanout.is_subscribed(*link));
+        self.audience.len() > 0 || self.neighbors.keys().any(is_subscribed)
+    }
+
     /// Returns whether the child at `link` depends on this relay: the stream is live, and arrives from elsewhere.
     pub fn is_supplying(&self, link: LinkId) -> bool {
         !self.is_source_lost && self.source != Some(link)
@@ -316,7 +323,6 @@ impl Broadcast {
         let fanout_time = self.content.as_mut().and_then(|content| {
             for link in content.fanout.advance(now, context.endpoint) {
                 self.audience.attach_slices(context.endpoint, content, link);
-                self.audience.redirect_if_congested(context, link);
             }
             content.fanout.poll_timeout()
         });

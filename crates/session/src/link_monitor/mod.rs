@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::{
-    MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_TIMEOUT, SLOW_PING_DELAY, TRIAL_DURATION,
-    VIEWER_STALL_TIMEOUT,
+    MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_TIMEOUT, REPORT_TIMEOUT, SLOW_PING_DELAY,
+    TRIAL_DURATION, VIEWER_STALL_TIMEOUT,
 };
-use blindrelay_transport::LinkStatus;
+use blindrelay_transport::{LinkStatus, PacketCounts};
 
 use self::loss::{HEAVY_LOSS, LossDetector};
 pub use self::reason::FailoverReason;
@@ -27,11 +27,9 @@ const DEFECT_DURATION: Duration = VIEWER_STALL_TIMEOUT;
 pub(crate) struct LinkSample {
     pub last_received: Instant,
     pub rtt: Duration,
-    /// The packets that the relay has sent, and those of them that arrived.
-    pub expected_count: u64,
-    pub received_count: u64,
-    /// The share of packets that is lost on the way to the relay.
-    pub send_loss: f64,
+    pub unanswered_since: Option<Instant>,
+    /// The packets from the relay, and those to it.
+    pub packet_counts: [PacketCounts; 2],
 }
 
 impl From<LinkStatus> for LinkSample {
@@ -39,9 +37,8 @@ impl From<LinkStatus> for LinkSample {
         Self {
             last_received: status.last_received,
             rtt: status.rtt,
-            expected_count: 0,
-            received_count: 0,
-            send_loss: status.loss,
+            unanswered_since: status.unanswered_since,
+            packet_counts: [status.received, status.delivered],
         }
     }
 }
@@ -52,12 +49,11 @@ pub(crate) struct LinkMonitor {
     ping_delay: Duration,
     /// The last change of `ping_delay`. Earlier silence was measured against another timeout.
     ping_delay_changed_at: Instant,
-    /// Whether the link carries media to the relay. Other links send too few packets to measure that direction.
-    pub is_sending: bool,
     /// The time without progress that is a stall. With `None`, only the first progress is expected.
     stall_timeout: Option<Duration>,
     sample: LinkSample,
-    loss: LossDetector,
+    /// One for each direction.
+    losses: [LossDetector; 2],
     pub activated_at: Instant,
     proven_at: Option<Instant>,
     last_progress: Instant,
@@ -74,10 +70,9 @@ impl LinkMonitor {
         Self {
             ping_delay: SLOW_PING_DELAY,
             ping_delay_changed_at: Instant::ZERO,
-            is_sending: false,
             stall_timeout,
             sample,
-            loss: LossDetector::default(),
+            losses: Default::default(),
             activated_at: now,
             proven_at: None,
             last_progress: now,
@@ -151,7 +146,11 @@ impl LinkMonitor {
 
     fn get_silence_time(&self, sample: &LinkSample) -> Instant {
         let first_ping = (sample.last_received + self.ping_delay).max(self.ping_delay_changed_at);
-        first_ping + PING_TIMEOUT + (sample.rtt * 3 / 2).min(MAX_SILENCE_ALLOWANCE)
+        let silence_time = first_ping + PING_TIMEOUT + (sample.rtt * 3 / 2).min(MAX_SILENCE_ALLOWANCE);
+        // A relay that does not hear this side goes on sending for a while.
+        let report_time =
+            sample.unanswered_since.map(|since| since + REPORT_TIMEOUT + SLOW_PING_DELAY + sample.rtt * 2);
+        report_time.map_or(silence_time, |report_time| report_time.min(silence_time))
     }
 
     fn get_stall_time(&self, sample: &LinkSample) -> Option<Instant> {
@@ -177,7 +176,7 @@ impl LinkMonitor {
     }
 
     fn find_degradation(&self, now: Instant) -> Option<FailoverReason> {
-        if self.loss.is_heavy() || (self.is_sending && self.sample.send_loss > HEAVY_LOSS) {
+        if self.losses.iter().any(LossDetector::is_heavy) {
             return Some(FailoverReason::Loss);
         }
         let defect = self.defect.filter(|(_, expiry)| expiry.is_none_or(|expiry| now < expiry));
@@ -187,7 +186,9 @@ impl LinkMonitor {
     /// Brings [`suspicion`](Self::suspicion) up to date with `sample`.
     pub fn update(&mut self, now: Instant, sample: LinkSample) {
         self.sample = sample;
-        self.loss.record_counts(sample.expected_count, sample.received_count);
+        for (detector, counts) in self.losses.iter_mut().zip(sample.packet_counts) {
+            detector.record_counts(counts.expected, counts.arrived);
+        }
         let reason = self.find_failure(now, &sample).or_else(|| self.find_degradation(now));
         self.suspicion = reason.map(|reason| match self.suspicion {
             Some((previous, since)) if previous.is_failure() == reason.is_failure() => (reason, since),
@@ -197,8 +198,7 @@ impl LinkMonitor {
 
     /// Returns the loss of the worse direction, once enough packets have passed.
     pub fn estimate_loss(&self) -> Option<f64> {
-        let send_loss = if self.is_sending { self.sample.send_loss } else { 0.0 };
-        self.loss.estimate_loss().map(|loss| loss.max(send_loss))
+        self.losses.iter().filter_map(LossDetector::estimate_loss).reduce(f64::max)
     }
 
     /// Returns whether the link has been measured, and is within the bounds of P5.

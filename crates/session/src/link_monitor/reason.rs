@@ -5,7 +5,7 @@
 #[strum(serialize_all = "snake_case", prefix = "failover_")]
 #[non_exhaustive]
 pub enum FailoverReason {
-    /// No packet arrived, although the link sent pings.
+    /// No packet arrived, or none reached the relay, although the link sent pings.
     Silence,
     /// The relay closed the link, or it timed out.
     Closed,

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{FAST_PING_DELAY, MAX_RESUME_DURATION, SLOW_PING_DELAY, TRIAL_DURATION};
-use blindrelay_proto::{Contact, Delegated, Instant, StreamHeader, StreamId};
+use blindrelay_proto::{Contact, Delegated, ExchangeKey, Instant, StreamHeader, StreamId};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 pub use self::candidates::Candidate;
@@ -289,12 +289,11 @@ impl RelaySelector {
         }
     }
 
-    /// Looks once for a relay that states a load below `max_load`, and moves from the selected `link` to it.
-    /// With `is_local`, that relay must not rank lower.
-    pub fn handle_redirect(&mut self, now: Instant, link: LinkId, max_load: u32, is_local: bool) {
-        if let Some(link) = self.find_link(link).filter(|link| link.is_selected()) {
-            let rank_limit = if is_local { link.rank.saturating_add(1) } else { usize::MAX };
-            self.search.start_redirect(now, link.id, max_load, rank_limit);
+    /// Moves from the selected `link` to the relay with the key `target`, if that is a candidate, states a load below
+    /// `max_load` and delivers as well.
+    pub fn handle_redirect(&mut self, now: Instant, link: LinkId, target: ExchangeKey, max_load: u32) {
+        if self.is_selected(link) {
+            self.search.start_redirect(now, link, target, max_load);
             self.next_check = now;
         }
     }
@@ -391,7 +390,6 @@ impl RelaySelector {
                 link.monitor.set_ping_delay(now, ping_delay);
                 endpoint.set_ping_delay(link.id, ping_delay);
             }
-            link.monitor.is_sending = is_pinned;
             if let Some(status) = endpoint.get_status(link.id) {
                 link.monitor.update(now, status.into());
             }

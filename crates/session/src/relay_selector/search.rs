@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, TRIAL_DURATION, VIEWER_STALL_TIMEOUT};
-use blindrelay_proto::{Contact, Instant, codec};
+use blindrelay_proto::{Contact, ExchangeKey, Instant, codec};
 use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 
 use super::candidates::{CandidateList, Penalty};
@@ -52,8 +52,8 @@ enum Purpose {
     Replacement,
     /// The selected link is degraded.
     Comparison(LinkId),
-    /// The relay has asked for a move to one below this load.
-    Redirect(u32),
+    /// The relay has asked for a move to `target`, if that is below `max_load`.
+    Redirect { target: ExchangeKey, max_load: u32 },
     /// A better-ranked relay may be available.
     Preference,
 }
@@ -134,14 +134,14 @@ impl Search {
         self.next_round = now;
     }
 
-    pub fn start_redirect(&mut self, now: Instant, link: LinkId, max_load: u32, rank_limit: usize) {
-        let goal = Goal { purpose: Purpose::Redirect(max_load), link_count: 1, rank_limit };
+    pub fn start_redirect(&mut self, now: Instant, link: LinkId, target: ExchangeKey, max_load: u32) {
+        let goal = Goal { purpose: Purpose::Redirect { target, max_load }, link_count: 1, rank_limit: usize::MAX };
         self.optional.get_or_insert(OptionalSearch { link, goal, deadline: now + SEARCH_TIMEOUT, has_started: false });
     }
 
     pub fn is_redirected(&self, link: LinkId) -> bool {
         (self.optional.as_ref())
-            .is_some_and(|search| search.link == link && matches!(search.goal.purpose, Purpose::Redirect(_)))
+            .is_some_and(|search| search.link == link && matches!(search.goal.purpose, Purpose::Redirect { .. }))
     }
 
     pub fn is_comparing(&self) -> bool {
@@ -278,7 +278,7 @@ impl RelaySelector {
                 Some((FailoverReason::Delay, _)) => link.monitor.is_slower_than(status.rtt),
                 _ => status.peer_load < FULL_LOAD,
             }),
-            Purpose::Redirect(max_load) => status.peer_load < max_load,
+            Purpose::Redirect { max_load, .. } => status.peer_load < max_load,
             Purpose::Preference => self.policy.prefers_earlier || status.peer_load < HIGH_LOAD,
         }
     }
@@ -355,6 +355,7 @@ impl RelaySelector {
             let rank_limit = if is_local && attempt_index > 0 { 1 } else { goal.rank_limit };
             let is_allowed = |contact: &Contact, rank: usize| {
                 rank < rank_limit
+                    && !matches!(goal.purpose, Purpose::Redirect { target, .. } if target != contact.key)
                     && self.search.attempts.iter().all(|attempt| attempt.contact != *contact)
                     && !self.links.iter().any(|link| link.excludes_second_link(now, contact))
             };

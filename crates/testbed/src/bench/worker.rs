@@ -143,6 +143,7 @@ impl Worker {
             bind_address,
             worker_count: scenario.cluster.relay_thread_count,
             max_viewer_count: scenario.cluster.get_max_viewer_count(),
+            max_egress_rate: scenario.cluster.get_max_egress_rate(),
         };
         let traffic =
             Arc::new(File::options().create(true).append(true).open(get_traffic_path(&self.config.directory))?);

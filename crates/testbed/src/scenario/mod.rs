@@ -97,6 +97,9 @@ pub struct Cluster {
     /// A relay redirects viewers beyond this number. 0 selects 50,000 for each thread.
     #[serde(default, deserialize_with = "deserialize_integer")]
     pub max_viewers_per_relay: u32,
+    /// Each relay's `--max-egress-mbps`; 0 for none.
+    #[serde(default)]
+    pub max_egress_mbps_per_relay: u32,
 }
 
 impl Cluster {
@@ -106,6 +109,11 @@ impl Cluster {
             0 => DEFAULT_MAX_VIEWERS_PER_THREAD * usize::from(self.relay_thread_count),
             count => count as usize,
         }
+    }
+
+    /// Returns the configured limit of one relay's egress, in bytes per second.
+    pub fn get_max_egress_rate(&self) -> Option<f64> {
+        (self.max_egress_mbps_per_relay > 0).then(|| f64::from(self.max_egress_mbps_per_relay) * 1e6 / 8.0)
     }
 }
 

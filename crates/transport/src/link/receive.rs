@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+use blindrelay_proto::timeouts::REPORT_INTERVAL;
 use blindrelay_proto::{Counters, Entropy, Instant, codec};
 use bytes::Bytes;
 
@@ -16,8 +17,7 @@ use crate::packet::{BodyType, Feedback, Preamble, Signal, SymbolHeader, subtract
 
 /// How long an acknowledgement waits for the rest of the burst, or for a packet that can carry it.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(10);
-/// A receiver of media reports at the first interval, and at the second while the sender asks or the delays spread.
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// A receiver of media reports at this interval instead of `REPORT_INTERVAL` while the sender asks or the delays spread.
 const SHORT_REPORT_INTERVAL: Duration = Duration::from_millis(120);
 /// The time within which a pacer continues a block that it has interrupted.
 const PACING_TIMEOUT: Duration = Duration::from_millis(120);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::timeouts::PING_INTERVAL;
+use blindrelay_proto::timeouts::REPORT_TIMEOUT;
 use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
 use super::burst::Burst;
@@ -226,7 +227,11 @@ impl Link {
         let delay = Duration::from_millis(self.ping_delay_ms.into());
         let interval = (PING_INTERVAL + self.get_queue_delay() / 2)
             .max((self.last_ping - self.last_received).saturating_sub(delay) / 3);
-        (self.last_received + delay).max(self.last_ping + interval)
+        let report_time = self.unanswered_since + REPORT_TIMEOUT + self.controller.rtt();
+        let report_interval = interval.max((self.last_ping - report_time) / 3);
+        (self.last_received + delay)
+            .max(self.last_ping + interval)
+            .min(report_time.max(self.last_ping + report_interval))
     }
 
     pub fn get_end_time(&self) -> Instant {

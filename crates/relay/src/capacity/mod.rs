@@ -1,0 +1,197 @@
+//! A worker's load against its limits: whom it refuses, whom it sheds, and whom it asks to move.
+//!
+//! | Pressure | Cause | Effect |
+//! | --- | --- | --- |
+//! | `None` | | Above 78% of a limit, or far above its zone's mean, it asks viewers to move |
+//! | `Overloaded` | The thread or the configured egress is nearly always busy | It also refuses new viewers and streams |
+//! | `Saturated` | Either is never idle | It refuses every client, and sheds its newest viewers |
+
+mod balance;
+mod load_meter;
+mod survey;
+
+use std::time::Duration;
+
+use blindrelay_proto::{Entropy, Instant};
+use blindrelay_session::message::FULL_LOAD;
+use blindrelay_transport::{Endpoint, Event};
+
+pub use self::balance::Plan;
+use self::balance::{Balancer, CRITICAL_LOAD};
+pub use self::load_meter::{LoadMeter, Pressure};
+use self::survey::Survey;
+use crate::RelayConfig;
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The endpoint's budget starts to withhold video at this share of the configured egress.
+const USABLE_EGRESS_SHARE: f64 = 0.8;
+const OVERLOADED_EGRESS_SHARE: f64 = 0.9;
+const SATURATED_EGRESS_SHARE: f64 = 0.97;
+/// The share of its viewers that a saturated worker sheds in one update.
+const SHED_SHARE: f64 = 0.1;
+/// A limit that overload has shown grows by this factor in each update without overload.
+const LIMIT_GROWTH: f64 = 1.01;
+/// A worker with fewer viewers probes other relays only in every `IDLE_PROBE_PERIOD`th update.
+const MIN_BALANCED_VIEWER_COUNT: usize = 16;
+const IDLE_PROBE_PERIOD: u64 = 4;
+/// A worker at a critical load probes this many relays of its zone, and as many others, in each update.
+const CRITICAL_PROBE_COUNT: usize = 4;
+
+/// What a worker must do after an update.
+#[derive(Default)]
+pub struct Actions {
+    pub moves: Option<Plan>,
+    /// How many of its newest clients it must close.
+    pub shed_count: usize,
+}
+
+pub struct Capacity {
+    pub load_meter: LoadMeter,
+    survey: Survey,
+    balancer: Balancer,
+    last_update: Instant,
+    update_count: u64,
+    last_sent_length: u64,
+    /// In bytes per second, smoothed over about three updates.
+    egress_rate: f64,
+    egress_pressure: Pressure,
+    was_overloaded: bool,
+    /// The viewer count at which the thread or the network was last overloaded, with its growth since.
+    learned_limit: f64,
+}
+
+impl Capacity {
+    pub fn new(now: Instant, entropy: Entropy) -> Self {
+        Self {
+            load_meter: LoadMeter::default(),
+            survey: Survey::new(entropy),
+            balancer: Balancer::default(),
+            last_update: now,
+            update_count: 0,
+            last_sent_length: 0,
+            egress_rate: 0.0,
+            egress_pressure: Pressure::None,
+            was_overloaded: false,
+            learned_limit: f64::INFINITY,
+        }
+    }
+
+    pub fn get_pressure(&self) -> Pressure {
+        self.load_meter.get_pressure().max(self.egress_pressure)
+    }
+
+    /// Returns the share of the nearest configured limit that is in use, in millionths.
+    fn get_configured_load(&self, config: &RelayConfig, viewer_count: usize) -> u32 {
+        let egress_share = config.max_egress_rate.map_or(0.0, |rate| self.egress_rate / (rate * USABLE_EGRESS_SHARE));
+        convert_to_load(egress_share.max(viewer_count as f64 / config.max_viewer_count as f64))
+    }
+
+    /// Returns the load that handshakes state. It is `FULL_LOAD` only while the worker refuses new viewers.
+    pub fn get_load(&self, config: &RelayConfig, viewer_count: usize) -> u32 {
+        if viewer_count >= config.max_viewer_count || self.get_pressure() > Pressure::None {
+            return FULL_LOAD;
+        }
+        self.get_configured_load(config, viewer_count).max(convert_to_load(viewer_count as f64 / self.learned_limit))
+    }
+
+    /// Returns how many other relays were probed recently, and how many of those did not answer.
+    pub fn count_probed_relays(&self) -> (usize, usize) {
+        let samples = self.survey.samples();
+        (samples.len(), samples.values().filter(|sample| sample.load.is_none()).count())
+    }
+
+    /// Returns whether `event` belongs to a probe of another relay.
+    pub fn handle_event(
+        &mut self,
+        now: Instant,
+        event: &Event,
+        config: &RelayConfig,
+        viewer_count: usize,
+        endpoint: &mut Endpoint,
+    ) -> bool {
+        let own_load = self.get_configured_load(config, viewer_count);
+        self.survey.handle_event(now, event, own_load, endpoint)
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.last_update + UPDATE_INTERVAL
+    }
+
+    /// Updates the measurements if that is due.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        config: &RelayConfig,
+        viewer_count: usize,
+        endpoint: &mut Endpoint,
+    ) -> Actions {
+        if now < self.poll_timeout() {
+            return Actions::default();
+        }
+        self.update_egress(now, config, endpoint);
+        self.last_update = now;
+        self.update_count += 1;
+
+        // A single update with overload may be the peak of a keyframe or of a failover.
+        let is_overloaded = self.get_pressure() > Pressure::None || endpoint.is_egress_congested();
+        self.learned_limit = if is_overloaded && self.was_overloaded && viewer_count > 0 {
+            self.learned_limit.min(viewer_count as f64)
+        } else {
+            self.learned_limit * LIMIT_GROWTH
+        };
+        self.was_overloaded = is_overloaded;
+
+        let load = self.get_load(config, viewer_count);
+        let configured_load = self.get_configured_load(config, viewer_count);
+        self.survey.expire(now, configured_load, endpoint);
+        self.start_probes(now, config, viewer_count, load, endpoint);
+        let shed_share = if self.get_pressure() == Pressure::Saturated { SHED_SHARE } else { 0.0 };
+        Actions {
+            moves: self.balancer.plan_moves(viewer_count, load, configured_load, self.survey.samples()),
+            shed_count: (viewer_count as f64 * shed_share) as usize,
+        }
+    }
+
+    fn update_egress(&mut self, now: Instant, config: &RelayConfig, endpoint: &Endpoint) {
+        let Some(max_rate) = config.max_egress_rate else { return };
+        let sent_length = endpoint.get_total_sent_length();
+        let rate = sent_length.saturating_sub(self.last_sent_length) as f64 / (now - self.last_update).as_secs_f64();
+        self.last_sent_length = sent_length;
+        self.egress_rate += (rate - self.egress_rate) / 3.0;
+        // One busy update is a keyframe, unless the average is high too.
+        self.egress_pressure = match rate.min(self.egress_rate / OVERLOADED_EGRESS_SHARE) / max_rate {
+            SATURATED_EGRESS_SHARE.. => Pressure::Saturated,
+            OVERLOADED_EGRESS_SHARE.. => Pressure::Overloaded,
+            _ => Pressure::None,
+        };
+    }
+
+    fn start_probes(
+        &mut self,
+        now: Instant,
+        config: &RelayConfig,
+        viewer_count: usize,
+        load: u32,
+        endpoint: &mut Endpoint,
+    ) {
+        let mut start_probe = |is_local| self.survey.start_probe(now, is_local, config, endpoint);
+        if load > CRITICAL_LOAD {
+            for _ in 0..CRITICAL_PROBE_COUNT {
+                start_probe(true);
+                start_probe(false);
+            }
+        } else if self.update_count % IDLE_PROBE_PERIOD == 1 {
+            let is_local = self.update_count % (2 * IDLE_PROBE_PERIOD) == 1;
+            if !start_probe(is_local) {
+                start_probe(!is_local);
+            }
+        } else if viewer_count >= MIN_BALANCED_VIEWER_COUNT {
+            start_probe(true);
+        }
+    }
+}
+
+/// Returns `share` in millionths, but less than `FULL_LOAD`.
+fn convert_to_load(share: f64) -> u32 {
+    ((share * f64::from(FULL_LOAD)) as u32).min(FULL_LOAD - 1)
+}

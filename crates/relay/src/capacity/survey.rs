@@ -1,0 +1,98 @@
+//! Samples the loads of other relays with link handshakes, which also shows how many of them are reachable.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use blindrelay_proto::{Contact, Entropy, ExchangeKey, Instant, Reachable};
+use blindrelay_transport::{Endpoint, Event, LinkId};
+
+use crate::RelayConfig;
+
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A sample is used for this long.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(20);
+
+/// The result of the latest handshake with one relay.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub is_local: bool,
+    /// The load that the relay stated, or `None` if it did not answer.
+    pub load: Option<u32>,
+    /// This worker's load at that time.
+    pub own_load: u32,
+    pub time: Instant,
+}
+
+struct Probe {
+    key: ExchangeKey,
+    is_local: bool,
+    /// One for each address of the relay.
+    links: Vec<LinkId>,
+    deadline: Instant,
+}
+
+pub struct Survey {
+    entropy: Entropy,
+    /// The relays that have not had their turn: those of other zones, and those of the own zone.
+    queues: [Vec<Vec<Contact>>; 2],
+    probes: VecDeque<Probe>,
+    samples: BTreeMap<ExchangeKey, Sample>,
+}
+
+impl Survey {
+    pub fn new(entropy: Entropy) -> Self {
+        Self { entropy, queues: Default::default(), probes: VecDeque::new(), samples: BTreeMap::new() }
+    }
+
+    pub fn samples(&self) -> &BTreeMap<ExchangeKey, Sample> {
+        &self.samples
+    }
+
+    /// Starts a handshake with the next relay of the own zone if `is_local`, or else with one of another zone.
+    /// Returns false if the manifest has no such relay.
+    pub fn start_probe(&mut self, now: Instant, is_local: bool, config: &RelayConfig, endpoint: &mut Endpoint) -> bool {
+        let queue = &mut self.queues[usize::from(is_local)];
+        if let Some(manifest) = config.trust.manifest().filter(|_| queue.is_empty()) {
+            let own_key = config.identity.public().exchange;
+            let own_zone = manifest.relays.iter().find(|relay| relay.contact.key == own_key).map(|relay| &relay.zone);
+            let others = manifest.relays.iter().filter(|relay| relay.contact.key != own_key);
+            queue.extend(
+                others
+                    .filter(|relay| (Some(&relay.zone) == own_zone) == is_local)
+                    .map(|relay| relay.list_contacts().collect()),
+            );
+            self.entropy.shuffle(queue);
+        }
+        let Some(contacts) = queue.pop() else { return false };
+        let [steering] = self.entropy.generate_array();
+        let links = contacts.iter().map(|contact| endpoint.connect(now, *contact, steering)).collect();
+        self.probes.push_back(Probe { key: contacts[0].key, is_local, links, deadline: now + PROBE_TIMEOUT });
+        true
+    }
+
+    /// Records the answer that `event` may be. Returns whether it belongs to a probe.
+    pub fn handle_event(&mut self, now: Instant, event: &Event, own_load: u32, endpoint: &mut Endpoint) -> bool {
+        let Some(index) = self.probes.iter().position(|probe| probe.links.contains(&event.link())) else {
+            return false;
+        };
+        if let Some(status) = endpoint.get_status(event.link()) {
+            self.finish_probe(now, index, Some(status.peer_load), own_load, endpoint);
+        }
+        true
+    }
+
+    /// Ends the probes that have timed out, and drops old samples.
+    pub fn expire(&mut self, now: Instant, own_load: u32, endpoint: &mut Endpoint) {
+        while self.probes.front().is_some_and(|probe| now >= probe.deadline) {
+            self.finish_probe(now, 0, None, own_load, endpoint);
+        }
+        self.samples.retain(|_, sample| now < sample.time + SAMPLE_LIFETIME);
+    }
+
+    fn finish_probe(&mut self, now: Instant, index: usize, load: Option<u32>, own_load: u32, endpoint: &mut Endpoint) {
+        if let Some(Probe { key, is_local, links, .. }) = self.probes.remove(index) {
+            links.into_iter().for_each(|link| endpoint.close(link));
+            self.samples.insert(key, Sample { is_local, load, own_load, time: now });
+        }
+    }
+}

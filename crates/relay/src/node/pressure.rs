@@ -1,0 +1,73 @@
+//! Applies a worker's [`Capacity`](crate::capacity::Capacity) to its peers.
+
+use std::ops::Bound;
+
+use blindrelay_proto::Now;
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Admission, Hello, Message, Refusal};
+use blindrelay_transport::LinkId;
+
+use super::{Peer, RelayNode, Service, StreamKey};
+use crate::admission::PeerRole;
+use crate::capacity::{Plan, Pressure};
+
+impl RelayNode {
+    /// Returns whether the worker's pressure excludes the sender of `hello`. It is checked before any signature.
+    pub(super) fn is_excluded(&self, hello: &Hello) -> bool {
+        let max_pressure = match &hello.admission {
+            Admission::Ticket(_) if !hello.is_resuming => Pressure::None,
+            Admission::Ticket(_) | Admission::Pass(_) => Pressure::Overloaded,
+            // Other relays and the publisher of a stream serve more viewers than this worker has.
+            _ => Pressure::Saturated,
+        };
+        self.capacity.get_pressure() > max_pressure
+    }
+
+    /// Returns whether the worker has the capacity to start serving the stream `id`.
+    pub(super) fn has_capacity_for_stream(&self, id: StreamKey) -> bool {
+        let max_pressure = if matches!(id, StreamKey::Line(_)) { Pressure::Overloaded } else { Pressure::None };
+        self.capacity.get_pressure() <= max_pressure
+    }
+
+    /// Sheds and moves peers if that is due, and updates the load that handshakes state.
+    pub(super) fn advance_capacity(&mut self, now: Now) {
+        let actions = self.capacity.advance(now.instant, &self.config, self.viewer_count, &mut self.endpoint);
+        if self.drain_deadline.is_some() {
+            return self.endpoint.set_load(u32::MAX);
+        }
+        self.shed_peers(now, actions.shed_count);
+        if let Some(plan) = actions.moves {
+            self.redirect_viewers(&plan);
+        }
+        self.endpoint.set_load(self.capacity.get_load(&self.config, self.viewer_count));
+    }
+
+    /// Closes the newest `count` viewers, and newer publishers whose stream nobody takes from this worker.
+    fn shed_peers(&mut self, now: Now, count: usize) {
+        let is_sheddable =
+            |peer: &Peer| match (peer.grant.role, self.streams.get(&peer.stream).map(|stream| &stream.service)) {
+                (PeerRole::Publisher, Some(Service::Broadcast(broadcast))) => !broadcast.has_subscribers(),
+                (role, _) => role == PeerRole::Viewer,
+            };
+        let links: Vec<_> =
+            self.peers.iter().rev().filter(|(_, peer)| is_sheddable(peer)).take(count).map(|(link, _)| *link).collect();
+        for link in links {
+            self.endpoint.counters_mut().increment("peer_shed");
+            self.refuse_link(link, Refusal::Full);
+            self.remove_peer(now, link);
+        }
+    }
+
+    /// Asks viewers in turn, newest first, because those are the ones that a congested egress deprives of video.
+    fn redirect_viewers(&mut self, plan: &Plan) {
+        let older_peers = self.peers.range(..self.last_redirected).rev();
+        let newer_peers = self.peers.range((Bound::Included(self.last_redirected), Bound::Unbounded)).rev();
+        let viewers = older_peers.chain(newer_peers).filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
+        let links: Vec<LinkId> = viewers.take(plan.viewer_count).map(|(link, _)| *link).collect();
+        for (link, target) in links.into_iter().zip(plan.targets.iter().cycle()) {
+            self.endpoint.send(link, &Message::Redirect { target: *target, max_load: plan.max_load });
+            self.endpoint.counters_mut().increment("viewer_redirected");
+            self.last_redirected = link;
+        }
+    }
+}
