@@ -1,5 +1,6 @@
 //! What every command shares: the output mode, the passphrase source, and the loading of keys and manifests.
 
+use std::cell::Cell;
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -7,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use blindrelay_client::admin::Admin;
 use blindrelay_client::discovery::{ManifestSources, fetch_trust};
-use blindrelay_client::store::{CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text};
+use blindrelay_client::store::{
+    CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text, save_trust,
+};
 use blindrelay_net::get_now;
 use blindrelay_proto::credential::Delegable;
 use blindrelay_proto::{Delegated, Role, Trust, TrustError, UnixTime, VerifyingKey};
@@ -21,8 +24,13 @@ use crate::output::Output;
 
 /// The default path of the manifest.
 pub const MANIFEST_PATH: &str = "manifest";
+/// The default path of an administrator's credential.
+pub const ADMINISTRATOR_KEY_PATH: &str = "administrator.key";
 /// The default path of the organization's key.
 pub const ORGANIZATION_KEY_PATH: &str = "organization.key";
+
+/// How often a running client is asked for a newer manifest.
+const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The global options.
 pub struct Context {
@@ -34,7 +42,7 @@ pub struct Context {
 #[derive(Args)]
 pub struct AdminOptions {
     /// The administrator's credential
-    #[arg(long, value_name = "FILE", default_value = "administrator.key")]
+    #[arg(long, value_name = "FILE", default_value = ADMINISTRATOR_KEY_PATH)]
     pub credential: PathBuf,
     /// The signed manifest
     #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
@@ -112,23 +120,102 @@ impl Context {
         role_name: &str,
     ) -> Result<(CredentialFile, Trust)> {
         let trust = load_trust(manifest_path, ExpiryPolicy::Refuse)?;
+        Ok((self.verify_credential(path, &trust, manifest_path, &[role_name])?, trust))
+    }
+
+    fn verify_credential(
+        &self,
+        path: &Path,
+        trust: &Trust,
+        manifest_path: &Path,
+        role_names: &[&str],
+    ) -> Result<CredentialFile> {
         let file: CredentialFile = self.load_secret(path)?;
         let found_role = get_role_name(file.credential().role);
-        if found_role != role_name {
-            return Err(failure!(InvalidInput, "{path:?} has the role {found_role}; this command needs {role_name}"));
+        if !role_names.contains(&found_role) {
+            let expected_roles = role_names.join(" or ");
+            return Err(failure!(
+                InvalidInput,
+                "{path:?} has the role {found_role}; this command needs {expected_roles}"
+            ));
         }
         trust
             .verify_credential(&file.signer.credential, get_now().wall)
             .with_context(|| format!("the credential {path:?} is not valid under the manifest {manifest_path:?}"))?;
         self.warn_about_expiry("the credential", file.credential().expiry);
         trust.manifest().inspect(|manifest| self.warn_about_expiry("the manifest", manifest.expiry));
-        Ok((file, trust))
+        Ok(file)
     }
 
-    /// Returns the administrator's client and credential.
-    pub fn create_admin(&self, options: &AdminOptions) -> Result<(Admin, CredentialFile)> {
-        let (credential, trust) = self.load_credential(&options.credential, &options.manifest, "administrator")?;
-        Ok((Admin::start(credential.clone(), trust)?.with_timeout(options.timeout), credential))
+    /// Starts an administrator's client.
+    pub fn create_admin(&self, options: &AdminOptions, policy: ExpiryPolicy) -> Result<AdminSession> {
+        self.start_session(options, policy, &["administrator"])
+    }
+
+    /// Starts the client of a command that only reads, for which a monitor's credential suffices.
+    pub fn create_monitor(&self, options: &AdminOptions) -> Result<AdminSession> {
+        self.start_session(options, ExpiryPolicy::Accept, &["administrator", "monitor"])
+    }
+
+    fn start_session(&self, options: &AdminOptions, policy: ExpiryPolicy, role_names: &[&str]) -> Result<AdminSession> {
+        let trust = load_trust(&options.manifest, policy)?;
+        let credential = self.verify_credential(&options.credential, &trust, &options.manifest, role_names)?;
+        let admin = Admin::start(credential.clone(), trust)?.with_timeout(options.timeout);
+        Ok(AdminSession { admin, credential, manifest_path: options.manifest.clone() })
+    }
+
+    /// Runs `session`, and meanwhile stores each newer result of `get_trust` in the manifest at `path`.
+    pub async fn run_storing_manifests(
+        &self,
+        path: &Path,
+        get_trust: impl Fn() -> Trust,
+        session: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let output = self.output;
+        let stored_id = Cell::new(read_trust(path).map(|trust| trust.manifest_id()).unwrap_or_default());
+        let follow_manifests = async {
+            loop {
+                let trust = get_trust();
+                let id = trust.manifest_id();
+                if id != stored_id.get() {
+                    // The disk must not delay media. A failure is reported by the task, and is not retried.
+                    let path = path.to_owned();
+                    let _ = tokio::task::spawn_blocking(move || store_trust(output, &trust, &path)).await;
+                    stored_id.set(id);
+                }
+                tokio::time::sleep(MANIFEST_POLL_INTERVAL).await;
+            }
+        };
+        let result = tokio::select! {
+            result = session => result,
+            result = follow_manifests => result,
+        };
+        let trust = get_trust();
+        if trust.manifest_id() != stored_id.get() {
+            store_trust(output, &trust, path);
+        }
+        result
+    }
+}
+
+/// Adds what is new in `trust` to the manifest at `path`, and warns if that fails.
+fn store_trust(output: Output, trust: &Trust, path: &Path) {
+    if let Err(cause) = save_trust(trust, path) {
+        output.print_warning(format_args!("manifest version {} is not stored: {cause}", trust.manifest_version()));
+    }
+}
+
+/// A running client with the files that it started from.
+pub struct AdminSession {
+    pub admin: Admin,
+    pub credential: CredentialFile,
+    manifest_path: PathBuf,
+}
+
+impl AdminSession {
+    /// Stores the newest manifest that the nodes have supplied. A command that only reads does not call this.
+    pub fn store_manifest(&self, context: &Context) {
+        store_trust(context.output, &self.admin.get_newest_trust(), &self.manifest_path);
     }
 }
 
@@ -217,7 +304,7 @@ fn read_passphrase(source: Option<&Path>, secret_path: &Path) -> Result<Zeroizin
 /// Reads the record at `path`, or returns `None` if the file does not exist.
 pub fn load_optional<T: Record>(path: &Path) -> Result<Option<T>, FileError> {
     match T::load(path) {
-        Err(FileError::Read { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        Err(error) if error.is_not_found() => Ok(None),
         result => result.map(Some),
     }
 }

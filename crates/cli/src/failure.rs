@@ -58,7 +58,8 @@ pub fn classify_error(error: &anyhow::Error) -> FailureKind {
             Some(match error {
                 AdminError::Untrusted(error) => classify_trust_error(*error),
                 AdminError::Unconfirmed(_) => FailureKind::Unavailable,
-                AdminError::Client(_) => FailureKind::Other,
+                AdminError::Removed(_) | AdminError::ExpiryTooLate { .. } => FailureKind::InvalidInput,
+                _ => FailureKind::Other,
             })
         } else {
             cause.downcast_ref().copied().map(classify_trust_error)

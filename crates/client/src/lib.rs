@@ -5,6 +5,7 @@
 
 pub mod admin;
 pub mod discovery;
+pub mod names;
 pub mod sdk;
 pub mod store;
 

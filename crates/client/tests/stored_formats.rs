@@ -60,7 +60,7 @@ fn subscriber_samples_open() {
     let ticket = load_trust().verify(&access.ticket, WALL).unwrap();
     let name_key = load_sample::<CredentialFile>().name_key.unwrap();
     assert_eq!(ticket.subscriber, SubscriberId::for_name(&name_key, "ada@example.org"));
-    assert_eq!((ticket.channel, ticket.expiry), (list.get_channel(), list.entries["ada@example.org"].expiry));
+    assert_eq!((ticket.channel, Some(ticket.expiry)), (list.get_channel(), list.entries["ada@example.org"].expiry));
     assert_eq!(ticket.identity, *access.identity.public());
     assert!(!access.bootstrap.relays.is_empty());
 

@@ -5,8 +5,8 @@ use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{Bundle, Entropy, Node, Now, Track};
-use blindrelay_session::{LinkRole, Fanout};
 use blindrelay_session::message::Start;
+use blindrelay_session::{Fanout, LinkRole};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 

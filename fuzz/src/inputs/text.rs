@@ -65,7 +65,7 @@ pub fn create_records() -> Vec<Vec<u8>> {
     let entropy = &mut Entropy::from_seed(8);
     let (key, public_key) = (OrganizationKey::generate(entropy), *FIXTURE.reporter.identity.public());
     let ViewerAccess { organization, bootstrap, ticket, identity } = FIXTURE.viewers[0].clone();
-    let subscriber = SubscriberEntry { expiry: EXPIRY, is_removed: false, public_key: Some(public_key) };
+    let subscriber = SubscriberEntry { expiry: Some(EXPIRY), public_key: Some(public_key), ..Default::default() };
     let entries = [("ada@example.org".into(), subscriber)].into();
     [
         encode_text_and_body(&FIXTURE.viewers[0]),
@@ -88,10 +88,12 @@ pub fn parse_cli_input(input: &[u8]) -> bool {
     names::quote_with_suggestion(text, [&"briefing".to_owned()]);
     let mut parser = blindrelay::media::framing::FrameParser::default();
     parser.push_bytes(input);
+    let filters = ["Name!=Bo".parse().unwrap()];
+    let options = spreadsheet::ReadOptions { column: Some("Contact"), filters: &filters, checks_status: true };
     let results = [
-        spreadsheet::parse_spreadsheet(text, None).is_ok(),
-        spreadsheet::parse_spreadsheet(text, Some("Contact")).is_ok(),
-        hosts::parse_hosts(text).is_ok(),
+        spreadsheet::parse_spreadsheet(text, &spreadsheet::ReadOptions::default()).is_ok(),
+        spreadsheet::parse_spreadsheet(text, &options).is_ok(),
+        hosts::parse_hosts(text, &|name| Ok(vec![([192, 0, 2, 1], name.port).into()])).is_ok(),
         names::parse_address(text).is_ok(),
         names::parse_label(text).is_ok(),
         blindrelay::expiry::parse_duration(text).is_ok(),
@@ -108,6 +110,10 @@ pub fn create_cli_inputs() -> Vec<Vec<u8>> {
         "ada@example.org\nbo@example.org\n",
         &format!("email,public key\nada@example.org,{}\n", *relay_key),
         &format!("# hosts\nrelay 127.0.0.1:100 {} west\nroster,[::1]:200,{}\n", *relay_key, *roster_key),
+        &format!(
+            "bootstrap a.example:1\nrelay b.example:1 wss://b.example {}\nroster [::1]:2 {}",
+            *relay_key, *roster_key
+        ),
         "briefing",
         "30d",
         "\u{3}\0\0\u{3}abc",

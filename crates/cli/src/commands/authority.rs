@@ -3,21 +3,44 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use blindrelay_client::store::{
-    CredentialList, DirectoryLock, FileError, ManifestFile, OrganizationKey, Record, StagedFile,
-};
-use blindrelay_proto::Manifest;
+use blindrelay_client::store::{CredentialList, DirectoryLock, ManifestFile, OrganizationKey, Record, StagedFile};
+use blindrelay_proto::{Manifest, ManifestHash};
 use clap::Args;
 
+use super::companion::find_companion_list;
 use crate::context::{Context, MANIFEST_PATH, ORGANIZATION_KEY_PATH, load_optional};
 use crate::failure::failure;
+
+/// The number of earlier manifests that a manifest names.
+const MAX_PREDECESSOR_COUNT: usize = 16;
+
+/// The options that select the organization's key and its list of credentials.
+#[derive(Args)]
+pub struct OrganizationOptions {
+    /// The organization's key
+    #[arg(long, value_name = "FILE", default_value = ORGANIZATION_KEY_PATH)]
+    pub organization: PathBuf,
+    /// The list of issued credentials [default: beside the key, with the extension .credentials]
+    #[arg(long, value_name = "FILE")]
+    pub credential_list: Option<PathBuf>,
+}
+
+impl OrganizationOptions {
+    fn find_list_path(&self) -> Result<PathBuf> {
+        find_companion_list(&self.organization, "credentials", self.credential_list.as_deref())
+    }
+
+    /// Reads the list of credentials, without reading the key.
+    pub fn load_credential_list(&self) -> Result<CredentialList> {
+        Ok(load_optional(&self.find_list_path()?)?.unwrap_or_default())
+    }
+}
 
 /// The options of commands that sign with the organization's key.
 #[derive(Args)]
 pub struct AuthorityOptions {
-    /// The organization's key
-    #[arg(long, value_name = "FILE", default_value = ORGANIZATION_KEY_PATH)]
-    pub organization: PathBuf,
+    #[command(flatten)]
+    pub key: OrganizationOptions,
     /// The signed manifest
     #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
     pub manifest: PathBuf,
@@ -28,8 +51,8 @@ pub struct Authority {
     pub key: OrganizationKey,
     pub credentials: CredentialList,
     pub credentials_path: PathBuf,
-    /// The newest manifest, which may have expired.
-    pub manifest: Option<Manifest>,
+    /// The verified manifests, which may have expired.
+    manifest_file: Option<ManifestFile>,
     manifest_path: PathBuf,
     _lock: DirectoryLock,
 }
@@ -37,52 +60,64 @@ pub struct Authority {
 impl Authority {
     /// Reads the organization's files.
     pub fn open(context: &Context, options: &AuthorityOptions) -> Result<Self> {
-        let key: OrganizationKey = context.load_secret(&options.organization)?;
-        let lock = DirectoryLock::acquire(&options.organization)?;
-        let verify_manifest = |file: ManifestFile| {
-            let manifest = file.manifest.verify(&key.public_key()).cloned();
-            manifest.ok_or_else(|| failure!(InvalidInput, "{:?} belongs to another organization", options.manifest))
-        };
+        let key: OrganizationKey = context.load_secret(&options.key.organization)?;
+        let credentials_path = options.key.find_list_path()?;
+        let lock = DirectoryLock::acquire(&credentials_path)?;
         Ok(Self {
-            manifest: load_optional(&options.manifest)?.map(verify_manifest).transpose()?,
+            manifest_file: load_manifest_file(&options.manifest, &key)?,
             manifest_path: options.manifest.clone(),
-            credentials: load_credential_list(&options.organization)?,
-            credentials_path: get_credentials_path(&options.organization),
+            credentials: options.key.load_credential_list()?,
+            credentials_path,
             key,
             _lock: lock,
         })
     }
 
-    /// Writes `manifest` with the next version and every revocation so far, and saves the list of credentials.
-    pub fn sign_manifest(&mut self, mut manifest: Manifest) -> Result<&Manifest> {
-        if let Some(previous) = &self.manifest {
-            manifest.version = manifest.version.max(previous.version.saturating_add(1));
-            manifest.revoked.extend(&previous.revoked);
-            let is_same_roster = manifest
-                .roster
-                .iter()
-                .map(|node| node.signing_key)
-                .eq(previous.roster.iter().map(|node| node.signing_key));
-            manifest.roster_generation = previous.roster_generation + u32::from(!is_same_roster);
+    /// Returns the manifest whose nodes are in service, as far as these files know.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.manifest_file.as_ref().map(|file| file.manifest.get_unverified())
+    }
+
+    /// Writes the nodes and expiry of `manifest` as the successor of all known manifests, with every revocation so far.
+    /// It also saves the list of credentials.
+    pub fn sign_manifest(&mut self, mut manifest: Manifest) -> Result<Manifest> {
+        let known: Vec<_> =
+            self.manifest_file.iter().flat_map(|file| [&file.manifest].into_iter().chain(&file.forks)).collect();
+        let highest_version = known.iter().map(|signed| signed.get_unverified().version).max();
+        manifest.version = highest_version.unwrap_or(0).saturating_add(1);
+        manifest.predecessors = known.iter().map(|signed| ManifestHash::compute(signed)).collect();
+        if let Some(previous) = self.manifest() {
+            manifest.predecessors.extend(&previous.predecessors);
+            let [previous_keys, keys] =
+                [previous, &manifest].map(|manifest| manifest.roster.iter().map(|node| node.signing_key));
+            let has_roster_changed = previous_keys.ne(keys);
+            manifest.roster_generation = previous.roster_generation.saturating_add(has_roster_changed.into());
         }
+        manifest.predecessors.truncate(MAX_PREDECESSOR_COUNT);
+
+        manifest.revoked.extend(known.iter().flat_map(|signed| &signed.get_unverified().revoked));
         let revoked_entries = self.credentials.entries.values().filter(|entry| entry.is_revoked);
         manifest.revoked.extend(revoked_entries.map(|entry| entry.credential.identity.signing));
         manifest.revoked.sort();
         manifest.revoked.dedup();
-        let text = self.key.sign_manifest(manifest.clone()).to_text();
-        let staged_manifest = StagedFile::with_line(&self.manifest_path, &text)?;
+        for entry in self.credentials.entries.values_mut() {
+            entry.is_revoked = manifest.revoked.binary_search(&entry.credential.identity.signing).is_ok();
+        }
+
+        let file = self.key.sign_manifest(manifest.clone());
+        let staged_manifest = StagedFile::with_line(&self.manifest_path, &file.to_text())?;
+        staged_manifest.share_with_directory_group()?;
         self.credentials.save(&self.credentials_path)?;
         staged_manifest.replace()?;
-        Ok(self.manifest.insert(manifest))
+        self.manifest_file = Some(file);
+        Ok(manifest)
     }
 }
 
-/// Reads the list of credentials that is kept beside the organization's key at `key_path`.
-pub fn load_credential_list(key_path: &Path) -> Result<CredentialList> {
-    key_path.metadata().map_err(|cause| FileError::Read { path: key_path.to_owned(), cause })?;
-    Ok(load_optional(&get_credentials_path(key_path))?.unwrap_or_default())
-}
-
-fn get_credentials_path(key_path: &Path) -> PathBuf {
-    key_path.with_extension("credentials")
+fn load_manifest_file(path: &Path, key: &OrganizationKey) -> Result<Option<ManifestFile>> {
+    let Some(file) = load_optional::<ManifestFile>(path)? else { return Ok(None) };
+    if [&file.manifest].into_iter().chain(&file.forks).any(|signed| signed.verify(&key.public_key()).is_none()) {
+        return Err(failure!(InvalidInput, "{path:?} belongs to another organization"));
+    }
+    Ok(Some(file))
 }

@@ -3,17 +3,15 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use blindrelay_client::store::{ManifestFile, Record, StagedFile, SubscriberList};
+use blindrelay_client::store::{CredentialFile, Envelope, ManifestFile, Record, StagedFile, SubscriberList};
 use blindrelay_proto::VerifyingKey;
 use clap::Subcommand;
 use serde_json::json;
 
-use crate::context::{Context, MANIFEST_PATH, load_optional};
-use crate::failure::failure;
-use crate::input::names::{parse_label, quote_with_suggestion};
+use super::subscriber::store::{SubscriberStore, find_channel_names, get_list_path};
+use crate::context::{ADMINISTRATOR_KEY_PATH, Context, MANIFEST_PATH};
+use crate::input::names::parse_label;
 use crate::output::format_table;
-
-const LIST_SUFFIX: &str = ".subscribers";
 
 #[derive(Subcommand)]
 pub enum ChannelCommand {
@@ -28,10 +26,14 @@ pub enum ChannelCommand {
         #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
         manifest: PathBuf,
     },
-    /// List the channels in this directory
+    /// List the channels in this directory, with the number of subscribers in each local list
     #[command(after_help = "Examples:
   blindrelay channel list --json")]
-    List,
+    List {
+        /// The administrator's credential, which decrypts the lists; without the file, no numbers are shown
+        #[arg(long, value_name = "FILE", default_value = ADMINISTRATOR_KEY_PATH)]
+        credential: PathBuf,
+    },
 }
 
 impl ChannelCommand {
@@ -43,54 +45,37 @@ impl ChannelCommand {
                 let text = format!("Created the channel {name}; its subscriber list is {path:?}.");
                 Ok(context.output.print_result(json!({ "channel": name, "path": path.to_string_lossy() }), text)?)
             }
-            Self::List => {
-                let (mut values, mut rows) = (Vec::new(), Vec::new());
-                for name in find_channel_names()? {
-                    let count = load_channel(&name, None)?.entries.values().filter(|entry| !entry.is_removed).count();
-                    values.push(json!({ "channel": name, "subscriber_count": count }));
-                    rows.push([name, count.to_string()]);
-                }
-                Ok(context.output.print_result(values, format_table(["CHANNEL", "SUBSCRIBERS"], rows))?)
-            }
+            Self::List { credential } => list_channels(context, &credential),
         }
     }
 }
 
-/// Writes the empty subscriber list of a new channel.
+/// Writes the subscriber list of a new channel. It is empty, so it needs no encryption yet.
 pub fn create_channel(organization: VerifyingKey, name: &str) -> Result<()> {
     let list = SubscriberList { organization, channel_name: name.to_owned(), entries: Default::default() };
-    Ok(StagedFile::with_line(&get_list_path(name), &list.to_text())?.create()?)
+    let file = StagedFile::with_line(&get_list_path(name), &list.to_text())?;
+    file.share_with_directory_group()?;
+    Ok(file.create()?)
 }
 
-/// Returns the path of the subscriber list of the channel `name`.
-pub fn get_list_path(name: &str) -> PathBuf {
-    format!("{name}{LIST_SUFFIX}").into()
-}
-
-/// Reads the subscriber list of the channel `name`, and checks that it belongs to `organization` if that is set.
-pub fn load_channel(name: &str, organization: Option<&VerifyingKey>) -> Result<SubscriberList> {
-    let path = get_list_path(name);
-    let Some(list) = load_optional::<SubscriberList>(&path)? else {
-        let quoted_name = quote_with_suggestion(name, &find_channel_names()?);
-        return Err(failure!(
-            UnknownName,
-            "unknown channel {quoted_name}: {path:?} does not exist; see `blindrelay channel --help`"
-        ));
-    };
-    if list.channel_name != name {
-        return Err(failure!(InvalidInput, "{path:?} is the list of the channel {:?}", list.channel_name));
+fn list_channels(context: &Context, credential_path: &Path) -> Result<()> {
+    let mut credential: Option<CredentialFile> = None;
+    let mut values = Vec::new();
+    let mut rows = Vec::new();
+    for name in find_channel_names()? {
+        let path = get_list_path(&name);
+        let is_sealed = Envelope::load(&path)?.is_sealed();
+        if is_sealed && credential.is_none() && credential_path.exists() {
+            credential = Some(context.load_secret(credential_path)?);
+        }
+        let list = match &credential {
+            _ if !is_sealed => Some(SubscriberList::load(&path)?),
+            Some(credential) => SubscriberStore::for_credential(credential, &name).load_optional()?,
+            None => None,
+        };
+        let count = list.map(|list| list.entries.values().filter(|entry| !entry.is_removed).count());
+        values.push(json!({ "channel": name, "subscriber_count": count }));
+        rows.push([name.escape_debug().to_string(), count.map_or_else(|| "-".to_owned(), |count| count.to_string())]);
     }
-    if organization.is_some_and(|organization| *organization != list.organization) {
-        return Err(failure!(InvalidInput, "{path:?} belongs to another organization"));
-    }
-    Ok(list)
-}
-
-fn find_channel_names() -> Result<Vec<String>> {
-    let mut names = Vec::new();
-    for entry in Path::new(".").read_dir()? {
-        names.extend(entry?.file_name().to_str().and_then(|name| name.strip_suffix(LIST_SUFFIX)).map(str::to_owned));
-    }
-    names.sort();
-    Ok(names)
+    Ok(context.output.print_result(values, format_table(["CHANNEL", "SUBSCRIBERS"], rows))?)
 }

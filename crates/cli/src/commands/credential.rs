@@ -1,6 +1,6 @@
-//! `credential`: the credentials of administrators, publishers and reporters.
+//! `credential`: the credentials of administrators, publishers, reporters and monitors.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,13 +10,16 @@ use blindrelay_proto::{Entropy, Role};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 
-use super::authority::{Authority, AuthorityOptions, load_credential_list};
-use super::channel::load_channel;
-use crate::context::{Context, EncryptionOptions, ORGANIZATION_KEY_PATH, check_absent, get_role_name};
-use crate::expiry::{describe_state, format_time, parse_duration};
+use super::authority::{Authority, AuthorityOptions, OrganizationOptions};
+use super::subscriber::store::SubscriberStore;
+use crate::context::{Context, EncryptionOptions, check_absent, get_role_name};
+use crate::expiry::{describe_state, format_time, is_expired, parse_duration};
 use crate::failure::failure;
 use crate::input::names::{parse_label, quote_with_suggestion};
 use crate::output::format_table;
+
+/// How long a revocation renews a manifest that has expired.
+const RENEWAL_VALIDITY: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(Subcommand)]
 pub enum CredentialCommand {
@@ -29,18 +32,15 @@ pub enum CredentialCommand {
     /// List the credentials that the organization has issued
     #[command(after_help = "Examples:
   blindrelay credential list")]
-    List {
-        /// The organization's key, beside which the list is kept; the key itself is not read
-        #[arg(long, value_name = "FILE", default_value = ORGANIZATION_KEY_PATH)]
-        organization: PathBuf,
-    },
+    List(OrganizationOptions),
     /// Sign a new manifest that revokes a credential, with the tickets or invites that it issued
     #[command(after_help = "Examples:
-  blindrelay credential revoke desk-2 && blindrelay manifest push")]
+  blindrelay credential revoke desk-2 && blindrelay manifest push
+  blindrelay credential revoke copies/stolen.key && blindrelay manifest push")]
     Revoke {
-        /// The credential's name, as `credential list` shows it
-        #[arg(value_parser = parse_label)]
-        name: String,
+        /// The credential's name, as `credential list` shows it, or the path of a copy of its file
+        #[arg(value_name = "NAME|FILE")]
+        name: PathBuf,
         #[command(flatten)]
         authority: AuthorityOptions,
     },
@@ -54,6 +54,8 @@ enum RoleName {
     Publisher,
     /// Issues invites and receives calls
     Reporter,
+    /// Runs `status`, and can change nothing
+    Monitor,
 }
 
 #[derive(Args)]
@@ -79,7 +81,7 @@ impl CredentialCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Create(options) => run_create(context, options),
-            Self::List { organization } => list_credentials(context, organization),
+            Self::List(options) => list_credentials(context, &options),
             Self::Revoke { name, authority } => revoke_credential(context, &name, &authority),
         }
     }
@@ -91,6 +93,7 @@ fn run_create(context: &Context, options: CreateOptions) -> Result<()> {
     let name = options.name.unwrap_or_else(|| get_role_name(role).to_owned());
     let request = CredentialRequest { name: &name, role, channel_name: options.channel, validity: options.valid_for };
     let expiry = format_time(create_credential(&mut authority, request, &options.encryption)?.credential().expiry);
+    drop(authority);
     let (role, path) = (get_role_name(role), get_credential_path(&name));
     let text = format!("Wrote the {role} credential {path:?}, valid until {expiry}.");
     Ok(context
@@ -102,8 +105,10 @@ fn resolve_role(key: &OrganizationKey, role: RoleName, channel_name: Option<&str
     match (role, channel_name) {
         (RoleName::Administrator, None) => Ok(Role::Administrator),
         (RoleName::Reporter, None) => Ok(Role::Reporter),
+        (RoleName::Monitor, None) => Ok(Role::Monitor),
         (RoleName::Publisher, Some(name)) => {
-            Ok(Role::Publisher(load_channel(name, Some(&key.public_key()))?.get_channel()))
+            let list = SubscriberStore::new(key.public_key(), name, key.derive_list_key()).load_list()?;
+            Ok(Role::Publisher(list.get_channel()))
         }
         (RoleName::Publisher, None) => Err(failure!(InvalidInput, "a publisher credential needs --channel")),
         (_, Some(_)) => Err(failure!(InvalidInput, "--channel applies only to a publisher credential")),
@@ -144,9 +149,9 @@ pub fn create_credential(
     Ok(file)
 }
 
-fn list_credentials(context: &Context, organization: PathBuf) -> Result<()> {
+fn list_credentials(context: &Context, options: &OrganizationOptions) -> Result<()> {
     let (mut values, mut rows) = (Vec::new(), Vec::new());
-    for (name, entry) in load_credential_list(&organization)?.entries {
+    for (name, entry) in options.load_credential_list()?.entries {
         let (role, expiry) = (get_role_name(entry.credential.role), entry.credential.expiry);
         if !entry.is_revoked {
             context.warn_about_expiry(&format!("the credential {name}"), expiry);
@@ -160,17 +165,49 @@ fn list_credentials(context: &Context, organization: PathBuf) -> Result<()> {
     Ok(context.output.print_result(values, format_table(["NAME", "ROLE", "CHANNEL", "STATE", "EXPIRY"], rows))?)
 }
 
-fn revoke_credential(context: &Context, name: &str, options: &AuthorityOptions) -> Result<()> {
+fn revoke_credential(context: &Context, name_or_path: &Path, options: &AuthorityOptions) -> Result<()> {
     let mut authority = Authority::open(context, options)?;
-    let Some(entry) = authority.credentials.entries.get_mut(name) else {
-        let quoted_name = quote_with_suggestion(name, authority.credentials.entries.keys());
-        return Err(failure!(UnknownName, "unknown credential {quoted_name}; nothing was revoked"));
+    let name = find_credential(context, &mut authority, name_or_path)?;
+    authority.credentials.entries.entry(name.clone()).and_modify(|entry| entry.is_revoked = true);
+    let Some(mut manifest) = authority.manifest().cloned() else {
+        return Err(failure!(InvalidInput, "{:?} is missing; copy it from any node", options.manifest));
     };
-    entry.is_revoked = true;
-    let manifest = authority.manifest.clone().filter(|manifest| manifest.expiry > get_now().wall).ok_or_else(|| {
-        failure!(InvalidInput, "{:?} is missing or has expired; run `blindrelay manifest sign` first", options.manifest)
-    })?;
+    if is_expired(manifest.expiry) {
+        manifest.expiry = get_now().wall + RENEWAL_VALIDITY;
+        let expiry = format_time(manifest.expiry);
+        context.output.print_warning(format_args!("the manifest had expired; the new one is valid until {expiry}"));
+    }
     let version = authority.sign_manifest(manifest)?.version;
+    drop(authority);
     let text = format!("Manifest version {version} revokes {name}. It takes effect with `blindrelay manifest push`.");
     Ok(context.output.print_result(json!({ "name": name, "manifest_version": version }), text)?)
+}
+
+/// Returns the name of a credential in the list. A credential that is given as a file is added if it is not listed.
+fn find_credential(context: &Context, authority: &mut Authority, name_or_path: &Path) -> Result<String> {
+    let entries = &mut authority.credentials.entries;
+    let text = name_or_path.to_string_lossy();
+    if let Some(name) = parse_label(&text).ok().filter(|name| entries.contains_key(name)) {
+        return Ok(name);
+    }
+    if !name_or_path.exists() {
+        let quoted_name = quote_with_suggestion(&text, entries.keys());
+        return Err(failure!(
+            UnknownName,
+            "unknown credential {quoted_name}; nothing was revoked. If the list lacks it, name a copy of its file"
+        ));
+    }
+    let file: CredentialFile = context.load_secret(name_or_path)?;
+    let Some(credential) = file.signer.credential.verify(&authority.key.public_key()) else {
+        return Err(failure!(InvalidInput, "{name_or_path:?} belongs to another organization"));
+    };
+    if let Some((name, _)) = entries.iter().find(|(_, entry)| entry.credential.identity == credential.identity) {
+        return Ok(name.clone());
+    }
+    let name = format!("unlisted-{:.16}", credential.identity.signing.to_string());
+    entries.insert(
+        name.clone(),
+        CredentialEntry { credential: credential.clone(), channel_name: None, is_revoked: false },
+    );
+    Ok(name)
 }

@@ -13,15 +13,15 @@ use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 use clap::Args;
 use serde_json::json;
 
-use super::authority::{Authority, AuthorityOptions};
+use super::authority::{Authority, AuthorityOptions, OrganizationOptions};
 use super::channel::create_channel;
 use super::credential::{CredentialRequest, create_credential};
 use super::delivery::SecretDestination;
-use super::invite::create_invite;
+use super::invite::{ReporterOptions, create_invite};
 use super::manifest::create_manifest;
 use super::organization::create_organization;
+use super::subscriber::issue::Issuer;
 use super::subscriber::{ChannelOptions, TicketOptions};
-use super::tickets::Issuer;
 use crate::context::{
     AdminOptions, Context, EncryptionOptions, MANIFEST_PATH, ORGANIZATION_KEY_PATH, StopSignals, get_role_name,
     read_trust,
@@ -80,7 +80,8 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
 
 /// Writes the manifest, the channel and a credential for each role.
 fn create_credentials(context: &Context, hosts: Hosts) -> Result<Trust> {
-    let options = AuthorityOptions { organization: ORGANIZATION_KEY_PATH.into(), manifest: MANIFEST_PATH.into() };
+    let key = OrganizationOptions { organization: ORGANIZATION_KEY_PATH.into(), credential_list: None };
+    let options = AuthorityOptions { key, manifest: MANIFEST_PATH.into() };
     let mut authority = Authority::open(context, &options)?;
     authority.sign_manifest(create_manifest(hosts, 2 * VALIDITY))?;
     create_channel(authority.key.public_key(), CHANNEL_NAME)?;
@@ -98,17 +99,20 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
         manifest: MANIFEST_PATH.into(),
         timeout: DEFAULT_REQUEST_TIMEOUT,
     };
-    let options =
-        TicketOptions { target: ChannelOptions { channel: CHANNEL_NAME.to_owned(), admin }, valid_for: VALIDITY };
+    let options = TicketOptions {
+        target: ChannelOptions { channel: CHANNEL_NAME.to_owned(), admin },
+        valid_for: VALIDITY,
+        link: None,
+    };
     let mut ticket = SecretDestination::new(Some("viewer.ticket".into()))?;
     let subscriber = Subscriber { name: SUBSCRIBER_NAME.to_owned(), public_key: None };
-    Issuer::open(context, &options)?.issue_ticket(subscriber, &mut ticket).await?;
+    Issuer::open(context, &options)?.deliver_ticket(context, &subscriber, false, |text| ticket.stage(text)).await?;
     ticket.commit_file()?;
 
-    let credential_path = Path::new("reporter.key");
-    let (credential, trust) = context.load_credential(credential_path, Path::new(MANIFEST_PATH), "reporter")?;
+    let options = ReporterOptions { credential: "reporter.key".into(), invites: None };
+    let reporter = options.open_reporter(context, Path::new(MANIFEST_PATH))?;
     let mut invite = SecretDestination::new(Some("source.invite".into()))?;
-    create_invite(credential_path, &credential, &trust, "source", get_now().wall + VALIDITY, &mut invite)?;
+    create_invite(&reporter, "source", get_now().wall + VALIDITY, &mut invite)?;
     invite.commit_file().map(drop)
 }
 

@@ -4,13 +4,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::store::{self, CredentialFile, DirectoryLock, FileError, InviteList, Record, StagedFile};
+use blindrelay_client::store::{self, CredentialFile, Record};
 use blindrelay_proto::{Entropy, Trust, UnixTime};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
+use super::companion::find_companion_list;
 use super::delivery::SecretDestination;
-use crate::context::{Context, MANIFEST_PATH, load_optional};
+use super::invite_store::InviteStore;
+use crate::context::{Context, MANIFEST_PATH};
 use crate::expiry::{describe_state, format_time, parse_duration};
 use crate::failure::failure;
 use crate::input::names::{parse_label, quote_with_suggestion};
@@ -19,9 +21,37 @@ use crate::output::format_table;
 /// The option that selects a reporter.
 #[derive(Args)]
 pub struct ReporterOptions {
-    /// The reporter's credential; the invites are kept beside it, with the extension .invites
+    /// The reporter's credential
     #[arg(long, value_name = "FILE", default_value = "reporter.key")]
     pub credential: PathBuf,
+    /// The list of invites [default: beside the credential, with the extension .invites]
+    #[arg(long, value_name = "FILE")]
+    pub invites: Option<PathBuf>,
+}
+
+/// A reporter's files.
+pub struct Reporter {
+    pub credential: CredentialFile,
+    pub trust: Trust,
+    pub invites: InviteStore,
+}
+
+impl ReporterOptions {
+    /// Reads the credential, and verifies it with the manifest at `manifest_path`.
+    pub fn open_reporter(&self, context: &Context, manifest_path: &Path) -> Result<Reporter> {
+        let (credential, trust) = context.load_credential(&self.credential, manifest_path, "reporter")?;
+        Ok(Reporter { invites: self.create_store(&credential)?, credential, trust })
+    }
+
+    /// Opens the list without a manifest, so that an invite can be revoked whatever has expired.
+    fn open_store(&self, context: &Context) -> Result<InviteStore> {
+        self.create_store(&context.load_secret(&self.credential)?)
+    }
+
+    fn create_store(&self, credential: &CredentialFile) -> Result<InviteStore> {
+        let path = find_companion_list(&self.credential, "invites", self.invites.as_deref())?;
+        InviteStore::new(&path, credential, &self.credential)
+    }
 }
 
 #[derive(Subcommand)]
@@ -66,15 +96,15 @@ impl InviteCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Create { name, valid_for, output, manifest, reporter } => {
-                let (credential, trust) = context.load_credential(&reporter.credential, &manifest, "reporter")?;
+                let reporter = reporter.open_reporter(context, &manifest)?;
                 let mut destination = SecretDestination::new(output)?;
-                let expiry = context.limit_expiry(valid_for, &credential);
-                create_invite(&reporter.credential, &credential, &trust, &name, expiry, &mut destination)?;
+                let expiry = context.limit_expiry(valid_for, &reporter.credential);
+                create_invite(&reporter, &name, expiry, &mut destination)?;
                 destination.commit(context, "invite", &name, expiry)
             }
             Self::List(reporter) => {
                 let (mut values, mut rows) = (Vec::new(), Vec::new());
-                for (name, entry) in load_invites(&reporter.credential)?.entries {
+                for (name, entry) in reporter.open_store(context)?.load_list()?.entries {
                     let (state, expiry) = (describe_state(entry.expiry, None), format_time(entry.expiry));
                     values.push(json!({ "name": name, "state": state, "expiry": expiry }));
                     rows.push([name, state.to_owned(), expiry]);
@@ -82,44 +112,31 @@ impl InviteCommand {
                 Ok(context.output.print_result(values, format_table(["NAME", "STATE", "EXPIRY"], rows))?)
             }
             Self::Revoke { name, reporter } => {
-                let _lock = DirectoryLock::acquire(&reporter.credential)?;
-                let mut list = load_invites(&reporter.credential)?;
-                if list.entries.remove(&name).is_none() {
-                    let quoted_name = quote_with_suggestion(&name, list.entries.keys());
-                    return Err(failure!(UnknownName, "unknown invite {quoted_name}; nothing was revoked"));
-                }
-                list.save(get_invites_path(&reporter.credential))?;
+                reporter.open_store(context)?.update_list(|list| match list.entries.remove(&name) {
+                    Some(_) => Ok(()),
+                    None => {
+                        let quoted_name = quote_with_suggestion(&name, list.entries.keys());
+                        Err(failure!(UnknownName, "unknown invite {quoted_name}; nothing was revoked"))
+                    }
+                })?;
                 Ok(context.output.print_result(json!({ "revoked": name }), format!("Revoked the invite {name}."))?)
             }
         }
     }
 }
 
-/// Adds an invite to the list beside `credential_path`, and stages its text in `destination`.
+/// Adds an invite to the list of `reporter`, and stages its text in `destination`.
 pub fn create_invite(
-    credential_path: &Path,
-    credential: &CredentialFile,
-    trust: &Trust,
+    reporter: &Reporter,
     name: &str,
     expiry: UnixTime,
     destination: &mut SecretDestination,
 ) -> Result<()> {
-    let _lock = DirectoryLock::acquire(credential_path)?;
-    let mut list = load_invites(credential_path)?;
-    let (invite, entry) = store::create_invite(&credential.signer, trust, expiry, &mut Entropy::from_system());
-    if list.entries.insert(name.to_owned(), entry).is_some() {
-        return Err(failure!(InvalidInput, "an invite named {name:?} exists; revoke it or choose another name"));
-    }
+    let signer = &reporter.credential.signer;
+    let (invite, entry) = store::create_invite(signer, &reporter.trust, expiry, &mut Entropy::from_system());
     destination.stage(invite.to_text())?;
-    Ok(StagedFile::with_line(&get_invites_path(credential_path), &list.to_text())?.replace()?)
-}
-
-/// Reads the invites of the reporter whose credential is at `credential_path`.
-pub fn load_invites(credential_path: &Path) -> Result<InviteList> {
-    credential_path.metadata().map_err(|cause| FileError::Read { path: credential_path.to_owned(), cause })?;
-    Ok(load_optional(&get_invites_path(credential_path))?.unwrap_or_default())
-}
-
-fn get_invites_path(credential_path: &Path) -> PathBuf {
-    credential_path.with_extension("invites")
+    reporter.invites.update_list(|list| match list.entries.insert(name.to_owned(), entry) {
+        Some(_) => Err(failure!(InvalidInput, "an invite named {name:?} exists; revoke it or choose another name")),
+        None => Ok(()),
+    })
 }

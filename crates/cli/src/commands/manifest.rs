@@ -4,15 +4,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::store::{ManifestFile, Record, read_text};
+use blindrelay_client::discovery::resolve_name;
+use blindrelay_client::store::{Record, read_text};
 use blindrelay_net::get_now;
-use blindrelay_proto::{Manifest, PublicIdentity, VerifyingKey};
+use blindrelay_proto::{Manifest, PublicIdentity, Reachable, VerifyingKey};
 use clap::{Args, Subcommand};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::authority::{Authority, AuthorityOptions};
-use super::status::{NodeReport, format_reports, list_node_reports};
-use crate::context::{AdminOptions, Context, MANIFEST_PATH, block_on};
+use super::manifest_change::{check_roster_change, describe_stranded_tickets};
+use super::manifest_push::{pull_manifest, push_manifest};
+use crate::context::{AdminOptions, Context, MANIFEST_PATH, block_on, read_trust};
 use crate::expiry::{format_time, parse_duration};
 use crate::failure::failure;
 use crate::input::hosts::{Hosts, parse_hosts};
@@ -22,9 +24,11 @@ use crate::output::format_count;
 pub enum ManifestCommand {
     /// Sign the next version of the manifest from a list of hosts
     #[command(after_help = "\
-Each line of the list is ROLE ADDRESS PUBLIC_KEY [ZONE], with the address that clients reach:
-  relay   192.0.2.1:7400      blindrelay-public-key-1-...-end  west
-  roster  [2001:db8::1]:7401  blindrelay-public-key-1-...-end
+Each line of the list is ROLE ENDPOINT... PUBLIC_KEY [ZONE]. An endpoint is an address or name that clients reach,
+or a gateway's URL. A bootstrap line gives a name that always resolves to some relays, so tickets outlive them all:
+  relay      192.0.2.1:7400 [2001:db8::1]:7400  blindrelay-public-key-1-...-end  west
+  roster     192.0.2.11:7401                    blindrelay-public-key-1-...-end
+  bootstrap  relays.example.org:7400
 
 Examples:
   blindrelay manifest sign hosts.txt
@@ -38,10 +42,18 @@ Examples:
         #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
         manifest: PathBuf,
     },
-    /// Give the manifest to every node that it lists; succeeds only once all have adopted it
+    /// Give the manifest to every node that it lists; succeeds only once all have stored it
     #[command(after_help = "Examples:
   blindrelay manifest push")]
     Push(AdminOptions),
+    /// Update the manifest from the relays, keeping every revocation of both
+    #[command(after_help = "Examples:
+  blindrelay manifest pull")]
+    Pull {
+        /// The signed manifest
+        #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
+        manifest: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -64,30 +76,35 @@ impl ManifestCommand {
             Self::Sign(options) => sign_manifest(context, &options),
             Self::Show { manifest } => show_manifest(context, &manifest),
             Self::Push(options) => block_on(push_manifest(context, &options)),
+            Self::Pull { manifest } => pull_manifest(context, &manifest),
         }
     }
 }
 
-/// Returns the first version of a manifest of `hosts`.
+/// Returns a manifest of `hosts`, for [`Authority::sign_manifest`].
 pub fn create_manifest(hosts: Hosts, validity: Duration) -> Manifest {
     Manifest {
-        version: 1,
         expiry: get_now().wall + validity,
         relays: hosts.relays,
         roster: hosts.roster,
+        bootstrap_names: hosts.bootstrap_names,
         ..Manifest::default()
     }
 }
 
 fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
-    let hosts = parse_hosts(&read_text(&options.hosts)?);
+    let hosts = parse_hosts(&read_text(&options.hosts)?, &resolve_name);
     let hosts = hosts.map_err(|cause| failure!(InvalidInput, "{:?}: {cause}", options.hosts))?;
     let manifest = create_manifest(hosts, options.valid_for);
     let mut authority = Authority::open(context, &options.authority)?;
-    if let Some(previous) = &authority.manifest {
+    if let Some(previous) = authority.manifest() {
         check_roster_change(context, previous, &manifest, options.change_roster)?;
+        if let Some(warning) = describe_stranded_tickets(previous, &manifest) {
+            context.output.print_warning(warning);
+        }
     }
     let manifest = authority.sign_manifest(manifest)?;
+    drop(authority);
     let (version, expiry) = (manifest.version, format_time(manifest.expiry));
     let (relay_count, roster_count) = (manifest.relays.len(), manifest.roster.len());
     let text = format!(
@@ -101,66 +118,51 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     Ok(context.output.print_result(value, text)?)
 }
 
-fn check_roster_change(context: &Context, previous: &Manifest, next: &Manifest, is_allowed: bool) -> Result<()> {
-    let [previous_keys, next_keys] =
-        [previous, next].map(|manifest| manifest.roster.iter().map(|node| node.signing_key).collect::<Vec<_>>());
-    if previous_keys != next_keys && !is_allowed {
-        return Err(failure!(
-            InvalidInput,
-            "the roster nodes' keys, number or order differ from the previous manifest; follow \"Roster\" in \
-             docs/operations.md, then pass --change-roster"
-        ));
-    }
-    if previous_keys.iter().filter(|key| next_keys.contains(key)).count() <= previous_keys.len() / 2 {
-        context.output.print_warning(
-            "no majority of the previous roster nodes remains, so removed subscribers may be able to watch again",
-        );
-    }
-    Ok(())
-}
-
 fn show_manifest(context: &Context, path: &Path) -> Result<()> {
-    let file = ManifestFile::load(path)?;
-    let manifest = file.manifest.verify(&file.organization);
-    let manifest = manifest.ok_or_else(|| failure!(InvalidInput, "the signature of {path:?} is invalid"))?;
+    let trust = read_trust(path)?;
+    let manifest = trust.manifest().expect("a manifest file has a manifest");
     context.warn_about_expiry("the manifest", manifest.expiry);
-    let (organization, version, expiry) =
-        (file.organization.to_string(), manifest.version, format_time(manifest.expiry));
-    let revoked: Vec<_> = manifest.revoked.iter().map(VerifyingKey::to_string).collect();
-    let mut text = format!(
-        "# Organization {organization}\n# Version {version}, valid until {expiry}, {}",
-        format_count(revoked.len(), "revoked credential")
-    );
-    let relays = manifest.relays.iter().map(|relay| ("relay", relay.contact, relay.signing_key, relay.zone.as_str()));
-    let roster = manifest.roster.iter().map(|node| ("roster", node.contact, node.signing_key, ""));
-    let mut nodes = Vec::new();
-    for (role, contact, signing, zone) in relays.chain(roster) {
-        let public_key = PublicIdentity { signing, exchange: contact.key }.to_text();
-        text += format!("\n{role} {} {} {}", contact.address, *public_key, zone.escape_debug()).trim_end();
-        nodes.push(json!({ "role": role, "address": contact.address, "public_key": *public_key, "zone": zone }));
-    }
-    let value = json!({ "organization": organization, "version": version, "expiry": expiry, "revoked": revoked, "nodes": nodes });
-    Ok(context.output.print_result(value, text)?)
+    let organization = trust.organization().to_string();
+    let expiry = format_time(manifest.expiry);
+    let revoked: Vec<_> = trust.list_revoked_keys().map(VerifyingKey::to_string).collect();
+    let mut lines = vec![
+        format!("# Organization {organization}"),
+        format!(
+            "# Version {}, valid until {expiry}, {}",
+            manifest.version,
+            format_count(revoked.len(), "revoked credential")
+        ),
+    ];
+    let bootstrap_names: Vec<_> = manifest.bootstrap_names.iter().map(ToString::to_string).collect();
+    lines.extend(bootstrap_names.iter().map(|name| format!("bootstrap {}", name.escape_debug())));
+    let relays = manifest.relays.iter().map(|relay| describe_node("relay", relay, relay.signing_key, &relay.zone));
+    let roster = manifest.roster.iter().map(|node| describe_node("roster", node, node.signing_key, ""));
+    let (node_lines, nodes): (Vec<_>, Vec<_>) = relays.chain(roster).unzip();
+    lines.extend(node_lines);
+    let value = json!({
+        "organization": organization,
+        "version": manifest.version,
+        "expiry": expiry,
+        "revoked": revoked,
+        "bootstrap_names": bootstrap_names,
+        "nodes": nodes,
+    });
+    Ok(context.output.print_result(value, lines.join("\n"))?)
 }
 
-async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<()> {
-    let (admin, _) = context.create_admin(options)?;
-    let version = admin.trust().manifest_version();
-    let reports = list_node_reports(&admin.push_manifest().await?);
-    context.output.print_result(json!({ "version": version, "nodes": reports }), format_reports(&reports))?;
-    if let Some(newer_version) =
-        reports.iter().filter_map(|report| report.manifest_version).find(|found| *found > version)
-    {
-        return Err(failure!(
-            InvalidInput,
-            "a node has manifest version {newer_version}, so it ignored version {version}; sign again from the newest manifest"
-        ));
-    }
-    let is_unconfirmed = |report: &&NodeReport| report.manifest_version != Some(version);
-    match reports.iter().filter(is_unconfirmed).count() {
-        0 => Ok(()),
-        count => {
-            Err(failure!(Unavailable, "{count} of {} nodes did not confirm manifest version {version}", reports.len()))
-        }
-    }
+/// Returns the node as a line of a list of hosts, and as JSON.
+fn describe_node(role: &str, node: &impl Reachable, signing_key: VerifyingKey, zone: &str) -> (String, Value) {
+    let contact = node.contact();
+    let public_key = PublicIdentity { signing: signing_key, exchange: contact.key }.to_text();
+    let mut endpoints = vec![contact.address.to_string()];
+    endpoints.extend(node.alternatives().iter().map(ToString::to_string));
+    let line = format!("{role} {} {} {zone}", endpoints.join(" "), *public_key);
+    let value = json!({
+        "role": role,
+        "address": contact.address,
+        "endpoints": endpoints,
+        "public_key": *public_key,
+        "zone": zone,
+    });
+    (line.trim_end().escape_debug().to_string(), value)
 }

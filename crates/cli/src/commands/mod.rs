@@ -2,14 +2,16 @@
 
 mod authority;
 pub mod channel;
+mod companion;
 pub mod credential;
 mod delivery;
 pub mod dev;
 pub mod invite;
+pub mod invite_store;
 pub mod key;
 pub mod manifest;
+mod manifest_change;
+mod manifest_push;
 pub mod organization;
-mod removal;
 pub mod status;
 pub mod subscriber;
-mod tickets;

@@ -1,27 +1,35 @@
 //! `status`: the health of relays, roster nodes and a channel.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::admin::{ClusterStatus, RelayReport, RosterReport, RosterState};
+use blindrelay_client::admin::{
+    ClusterStatus, PublisherStatus, RelayReport, RosterReport, RosterState, SubscriberState,
+};
+use blindrelay_proto::ManifestId;
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 
-use super::channel::load_channel;
-use crate::context::{AdminOptions, Context};
+use super::subscriber::store::{SubscriberStore, create_unknown_channel_error, get_list_path};
+use crate::context::{AdminOptions, AdminSession, Context};
+use crate::expiry::is_expired;
 use crate::failure::failure;
 use crate::input::names::parse_label;
 use crate::output::{format_count, format_table};
 
-/// A stream counts as flowing if a relay received a frame or heartbeat this recently.
-const MAX_ACTIVITY_AGE_MS: u64 = 3000;
+/// A frame, heartbeat or roster probe counts as current for this long.
+const MAX_ACTIVITY_AGE: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct StatusOptions {
     /// Also show this channel
     #[arg(long, value_parser = parse_label)]
     channel: Option<String>,
+    /// Exit with 3 unless the channel is live
+    #[arg(long, requires = "channel")]
+    require_live: bool,
     #[command(flatten)]
     admin: AdminOptions,
 }
@@ -33,73 +41,142 @@ pub struct NodeReport {
     address: SocketAddr,
     zone: String,
     state: &'static str,
-    pub manifest_version: Option<u64>,
+    manifest_version: Option<u64>,
     viewer_count: Option<u64>,
     call_count: Option<u64>,
+    #[serde(skip)]
+    pub manifest: Option<ManifestId>,
+    #[serde(skip)]
+    pub stored_manifest: Option<ManifestId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum ChannelState {
+    Live,
+    Idle,
+    Paused,
+    NoRelay,
+    Offline,
+}
+
+impl ChannelState {
+    fn describe(self) -> &'static str {
+        match self {
+            Self::Live => "live",
+            Self::Idle => "idle (the publisher gets no frames from its encoder)",
+            Self::Paused => "paused (no majority of the roster answers the publisher)",
+            Self::NoRelay => "without a relay (the publisher runs, but no relay gets its stream)",
+            Self::Offline => "offline",
+        }
+    }
 }
 
 #[derive(Serialize)]
 struct ChannelReport {
     name: String,
-    state: &'static str,
+    state: ChannelState,
     viewer_count: u64,
-    subscriber_count: usize,
+    /// `None` if neither the roster nor the local list can tell.
+    subscriber_count: Option<usize>,
 }
 
 pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()> {
-    let (admin, credential) = context.create_admin(&options.admin)?;
-    let list = options.channel.map(|name| load_channel(&name, Some(&credential.organization))).transpose()?;
-    let status = admin.get_status(list.as_ref().map(|list| list.get_channel())).await?;
+    let session = context.create_monitor(&options.admin)?;
+    let admin = &session.admin;
+    let status = admin.get_status(options.channel.as_ref().map(|name| admin.get_channel(name))).await?;
     let nodes = list_node_reports(&status);
-    let channel = list.map(|list| ChannelReport {
-        state: describe_channel(&status),
-        viewer_count: status
-            .relays
-            .iter()
-            .filter_map(|relay| relay.status)
-            .fold(0, |total, relay| total.saturating_add(relay.stream_viewer_count)),
-        subscriber_count: list.entries.values().filter(|entry| !entry.is_removed).count(),
-        name: list.channel_name,
-    });
+    let channel = match options.channel {
+        Some(name) => Some(create_channel_report(&session, name, &status).await?),
+        None => None,
+    };
 
     let mut text = format_reports(&nodes);
     if let Some(ChannelReport { name, state, viewer_count, subscriber_count }) = &channel {
-        let (viewers, subscribers) =
-            (format_count(*viewer_count as usize, "viewer"), format_count(*subscriber_count, "subscriber"));
-        text += &format!("\n\nChannel {name} is {state}: {viewers}, {subscribers}.");
+        text +=
+            &format!("\n\nChannel {name} is {}: {}", state.describe(), format_count(*viewer_count as usize, "viewer"));
+        text.extend(subscriber_count.map(|count| format!(", {}", format_count(count, "subscriber"))));
+        text.push('.');
     }
-    let version = admin.trust().manifest_version();
+    let id = admin.trust().manifest_id();
     let unhealthy_count = nodes.iter().filter(|node| node.state != "serving").count();
     let value =
-        json!({ "healthy": unhealthy_count == 0, "manifest_version": version, "nodes": nodes, "channel": channel });
+        json!({ "healthy": unhealthy_count == 0, "manifest_version": id.version, "nodes": nodes, "channel": channel });
     context.output.print_result(value, text)?;
-    if nodes.iter().filter_map(|node| node.manifest_version).any(|found| found != version) {
+    if nodes.iter().filter_map(|node| node.manifest).any(|found| found != id) {
         context.output.print_warning(format_args!(
-            "some nodes have another manifest than the local version {version}; push or copy the newest"
+            "some nodes have another manifest than the local version {}; see `manifest push` and `manifest pull`",
+            id.version
         ));
     }
-    if unhealthy_count == 0 {
-        return Ok(());
+
+    if unhealthy_count > 0 {
+        let consequence = if has_roster_majority(&status) {
+            ""
+        } else {
+            "; the roster has no majority, so broadcasts are paused and removals fail"
+        };
+        return Err(failure!(Unavailable, "{unhealthy_count} of {} nodes are not serving{consequence}", nodes.len()));
     }
-    let serving_count = status.roster.iter().filter_map(|node| node.status).filter(|node| node.is_serving).count();
-    let consequence = if serving_count > status.roster.len() / 2 {
-        ""
-    } else {
-        "; the roster has no majority, so broadcasts are paused and removals fail"
-    };
-    Err(failure!(Unavailable, "{unhealthy_count} of {} nodes are not serving{consequence}", nodes.len()))
+    if let Some(channel) = channel.filter(|channel| options.require_live && channel.state != ChannelState::Live) {
+        return Err(failure!(Unavailable, "the channel {} is {}", channel.name, channel.state.describe()));
+    }
+    if admin.get_newest_trust().manifest().is_some_and(|manifest| is_expired(manifest.expiry)) {
+        return Err(failure!(
+            Expired,
+            "the manifest has expired, so nodes and publishers cannot start; sign and push one"
+        ));
+    }
+    Ok(())
 }
 
-/// Returns `live` if frames flow, `idle` if only heartbeats do, and otherwise `offline`.
-fn describe_channel(status: &ClusterStatus) -> &'static str {
-    let is_recent = |age_ms: Option<u64>| age_ms.is_some_and(|age_ms| age_ms < MAX_ACTIVITY_AGE_MS);
+fn has_roster_majority(status: &ClusterStatus) -> bool {
+    status.roster.iter().filter_map(|node| node.status).filter(|node| node.is_serving).count() > status.roster.len() / 2
+}
+
+async fn create_channel_report(session: &AdminSession, name: String, status: &ClusterStatus) -> Result<ChannelReport> {
+    let state = get_channel_state(status);
+    let holders = match has_roster_majority(status) {
+        true => session.admin.list_holders(session.admin.get_channel(&name)).await.ok(),
+        false => None,
+    };
+    let has_no_holders = holders.as_ref().is_some_and(|holders| holders.subscribers.is_empty());
+    if state == ChannelState::Offline && has_no_holders && !get_list_path(&name).exists() {
+        return Err(create_unknown_channel_error(&name));
+    }
+    let subscriber_count = match holders.filter(|holders| holders.is_complete) {
+        Some(holders) => {
+            Some(holders.subscribers.iter().filter(|(_, state)| *state == SubscriberState::Active).count())
+        }
+        None => {
+            let list = SubscriberStore::for_credential(&session.credential, &name).load_optional().ok().flatten();
+            list.map(|list| list.entries.values().filter(|entry| !entry.is_removed).count())
+        }
+    };
+    let relays = status.relays.iter().filter_map(|relay| relay.status);
+    let viewer_count = relays.fold(0, |total: u64, relay| total.saturating_add(relay.stream_viewer_count));
+    Ok(ChannelReport { name, state, viewer_count, subscriber_count })
+}
+
+fn get_channel_state(status: &ClusterStatus) -> ChannelState {
+    let is_recent = |age_ms: Option<u64>| age_ms.is_some_and(|age_ms| Duration::from_millis(age_ms) < MAX_ACTIVITY_AGE);
     let mut ingest_relays = status.relays.iter().filter_map(|relay| relay.status).filter(|relay| relay.has_publisher);
-    if ingest_relays.clone().any(|relay| is_recent(relay.frame_age_ms)) {
-        "live"
-    } else if ingest_relays.any(|relay| is_recent(relay.bundle_age_ms)) {
-        "idle"
+    let has_frames = ingest_relays.clone().any(|relay| is_recent(relay.frame_age_ms));
+    let has_heartbeats = ingest_relays.any(|relay| is_recent(relay.bundle_age_ms));
+
+    let publishers = status.roster.iter().filter_map(|node| node.status?.publisher);
+    let publisher = publishers.min_by_key(|publisher| publisher.silence);
+    let publisher = publisher.filter(|publisher| publisher.silence < MAX_ACTIVITY_AGE);
+    // A publisher stops sealing frames before its view of the roster reaches this age.
+    let has_current_view = |publisher: PublisherStatus| publisher.view_age.is_some_and(|age| age < MAX_ACTIVITY_AGE);
+    if has_frames {
+        ChannelState::Live
+    } else if publisher.is_some_and(has_current_view) {
+        if has_heartbeats { ChannelState::Idle } else { ChannelState::NoRelay }
+    } else if has_heartbeats || publisher.is_some() {
+        ChannelState::Paused
     } else {
-        "offline"
+        ChannelState::Offline
     }
 }
 
@@ -115,6 +192,8 @@ pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
             None => "unreachable",
         },
         manifest_version: relay.status.map(|status| status.manifest.version),
+        manifest: relay.status.map(|status| status.manifest),
+        stored_manifest: relay.status.map(|status| status.stored_manifest),
         viewer_count: relay.status.map(|status| status.viewer_count),
         call_count: relay.status.map(|status| status.call_count),
     };
@@ -124,12 +203,15 @@ pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
         zone: String::new(),
         state: match node.status {
             Some(status) if status.state != RosterState::Serving => status.state.into(),
-            Some(status) if status.entry_count >= status.max_entry_count => "full",
+            // From here on the node records no new subscriber, which leaves the rest for removals.
+            Some(status) if status.entry_count >= status.max_entry_count / 10 * 9 => "full",
             Some(_) => "serving",
             None if node.refusal.is_some() => "refused",
             None => "unreachable",
         },
-        manifest_version: node.status.map(|status| status.stored_manifest.version),
+        manifest_version: node.status.map(|status| status.manifest.version),
+        manifest: node.status.map(|status| status.manifest),
+        stored_manifest: node.status.map(|status| status.stored_manifest),
         viewer_count: None,
         call_count: None,
     };

@@ -1,36 +1,49 @@
 //! Names of subscribers, channels, credentials and invites.
 
+use blindrelay_client::names::{has_invisible_character, normalize_channel_name};
 use blindrelay_proto::id::normalize_name;
 
 /// The longest address that SMTP carries (RFC 5321).
 const MAX_ADDRESS_LENGTH: usize = 254;
+/// The longest address with a display name.
+const MAX_MAILBOX_LENGTH: usize = 1024;
 const MAX_LABEL_LENGTH: usize = 64;
 /// The largest edit distance at which a name is suggested.
 const MAX_SUGGESTION_DISTANCE: usize = 2;
 
-/// Parses a subscriber's email address into its normalized form.
+/// Parses a subscriber's email address, which may have a display name or `mailto:`, and returns it in lower case.
 pub fn parse_address(text: &str) -> Result<String, String> {
-    let address = normalize_name(text);
-    // `escape_debug` escapes control and invisible characters, which would make two equal-looking names differ.
-    let is_forbidden = |character: char| {
-        character.is_whitespace()
-            || "<>,;:\"\\@".contains(character)
-            || (character != '\'' && character.escape_debug().len() > 1 && !character.is_alphabetic())
-    };
+    let describe_error = || format!("{} is not an email address", quote_excerpt(text));
+    if text.len() > MAX_MAILBOX_LENGTH {
+        return Err(describe_error());
+    }
+    let lower_case = normalize_name(text);
+    let address = strip_display_name(&lower_case);
+    let address = address.strip_prefix("mailto:").unwrap_or(address);
+    let is_forbidden = |character: char| character.is_whitespace() || "<>,;:\"\\@".contains(character);
     let is_valid_part = |part: &str| !part.is_empty() && !part.contains(is_forbidden);
-    match address.split_once('@') {
-        Some((local, domain))
-            if address.len() <= MAX_ADDRESS_LENGTH && is_valid_part(local) && is_valid_part(domain) =>
-        {
-            Ok(address)
+    let has_valid_parts =
+        address.split_once('@').is_some_and(|(local, domain)| is_valid_part(local) && is_valid_part(domain));
+    if has_valid_parts && address.len() <= MAX_ADDRESS_LENGTH && !has_invisible_character(address) {
+        Ok(address.to_owned())
+    } else {
+        Err(describe_error())
+    }
+}
+
+/// Returns the address in `Name <address>`. Text with another address in the name is returned unchanged.
+fn strip_display_name(text: &str) -> &str {
+    match text.strip_suffix('>').and_then(|rest| rest.split_once('<')) {
+        Some((name, address)) if !name.contains('@') || name.trim().trim_matches(['"', '\'']) == address => {
+            address.trim()
         }
-        _ => Err(format!("{} is not an email address", quote_excerpt(text))),
+        _ => text,
     }
 }
 
 /// Parses the name of a channel, credential or invite into lower case. It is safe as part of a file name.
 pub fn parse_label(text: &str) -> Result<String, String> {
-    let label = normalize_name(text);
+    let label = normalize_channel_name(text);
     let is_valid = label.len() <= MAX_LABEL_LENGTH
         && label.starts_with(|character: char| character.is_ascii_alphanumeric())
         && label.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character));
@@ -84,11 +97,19 @@ mod tests {
     fn address_is_normalized() {
         assert_eq!(parse_address("\u{a0} O'Neil+News@Example.ORG\t").unwrap(), "o'neil+news@example.org");
         assert_eq!(parse_address("ÉLODIE@example.org").unwrap(), "élodie@example.org");
+        for text in ["Jo <Jo@example.org>", "\"Doe, Jo\" <jo@example.org>", "<jo@example.org>", "mailto:jo@example.org"]
+        {
+            assert_eq!(parse_address(text).unwrap(), "jo@example.org");
+        }
+        for text in ["सदस्य@example.org", "உறுப்பினர்@example.org", "ผู้ใช้@example.org", "ශ්\u{200d}රී@example.org"]
+        {
+            assert_eq!(parse_address(text).unwrap(), text);
+        }
     }
 
     #[test]
     fn malformed_and_invisible_characters_are_refused() {
-        for text in ["", "ada", "ada@", "a@b@c", "a b@c", "Ada <a@b>", "a\u{200b}@b", "a\u{202e}@b", "a\x1b[2J@b"] {
+        for text in ["", "ada", "ada@", "a@b@c", "a b@c", "a@b, C <c@d>", "a\u{200b}@b", "a\u{202e}@b", "a\x1b[2J@b"] {
             assert!(parse_address(text).is_err(), "{text:?}");
         }
         for text in ["", "../x", "a/b", ".hidden", "-flag", "a b"] {

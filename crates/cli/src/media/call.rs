@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::pending;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -19,7 +19,8 @@ use super::answer::{AnswerChoice, read_answers};
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{Source, SourceOptions};
-use crate::commands::invite::{ReporterOptions, load_invites};
+use crate::commands::invite::{Reporter, ReporterOptions};
+use crate::commands::invite_store::InviteStore;
 use crate::context::{Context, MANIFEST_PATH, load_access_envelope};
 use crate::failure::{FailureKind, classify_refusal, failure};
 use crate::output::{Output, format_count};
@@ -108,8 +109,8 @@ impl CallCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Listen { manifest, answer, reporter, media } => {
-                let (credential, trust) = context.load_credential(&reporter.credential, &manifest, "reporter")?;
-                let invites = load_invites(&reporter.credential)?;
+                let Reporter { credential, trust, invites: store } = reporter.open_reporter(context, &manifest)?;
+                let invites = store.load_list()?;
                 if invites.entries.is_empty() {
                     context.output.print_warning(format_args!(
                         "no invite is listed beside {}, so no source can call",
@@ -126,9 +127,10 @@ impl CallCommand {
                 let options = media.get_client_options(answer_mode);
                 let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
                 let party = Party::new(call, context.output, Some(invites));
+                let session = run_session(context.output, &media.session, &party, Some(source), sink);
                 tokio::select! {
-                    result = run_session(context.output, &media.session, &party, Some(source), sink) => result,
-                    result = party.follow_invites(context, &reporter.credential) => result,
+                    result = context.run_storing_manifests(&manifest, || party.call.get_trust(), session) => result,
+                    result = party.follow_invites(context, &store) => result,
                     result = party.follow_answers(answers) => result,
                 }
             }
@@ -177,12 +179,12 @@ impl Party {
     }
 
     /// Applies each change of the stored invites. An unreadable list is an error, since it could hide a revocation.
-    async fn follow_invites(&self, context: &Context, credential_path: &Path) -> Result<()> {
+    async fn follow_invites(&self, context: &Context, store: &InviteStore) -> Result<()> {
         let Some(invites) = &self.invites else { return Ok(()) };
         let list_ids = |list: &InviteList| list.entries.values().map(|entry| entry.id).collect::<Vec<_>>();
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            let list = load_invites(credential_path)?;
+            let list = store.load_list()?;
             if list_ids(&invites.replace(list.clone())) != list_ids(&list) {
                 let invite_count = list.entries.len();
                 // This fails only if the client has ended, which the session reports.

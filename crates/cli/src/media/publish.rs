@@ -40,8 +40,9 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let metrics = options.metrics.map(PublisherMetrics::start).transpose()?;
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
     let publisher = Publisher::start(config, &options.session.get_network_options())?;
-    run_session(context.output, &options.session, &PublishClient { publisher, metrics }, Some(source), Sink::default())
-        .await
+    let client = PublishClient { publisher, metrics };
+    let session = run_session(context.output, &options.session, &client, Some(source), Sink::default());
+    context.run_storing_manifests(&options.manifest, || client.publisher.get_trust(), session).await
 }
 
 struct PublishClient {

@@ -1,41 +1,56 @@
 //! Administration: issuing tickets, removing subscribers, monitoring nodes and distributing manifests.
 
+mod aliases;
 mod relay_probe;
 mod roster;
+mod subscribers;
 mod tickets;
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::get_now;
-use blindrelay_proto::{Role, Signer, StreamId, SubscriberId, Trust, TrustError, UnixTime};
+use blindrelay_proto::{Role, Signer, StreamId, Trust, TrustError, UnixTime};
 use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 pub use blindrelay_roster::{
-    NodeReport as RosterReport, NodeState as RosterState, NodeStatus as RosterStatus,
-    PublisherStatus as RosterPublisherStatus, Refusal as RosterRefusal, RequestError,
+    NodeReport as RosterReport, NodeState as RosterState, NodeStatus as RosterStatus, PublisherStatus,
+    Refusal as RosterRefusal, RequestError, SubscriberState,
 };
 pub use blindrelay_session::message::{Refusal as RelayRefusal, RelayStatus};
 use zeroize::Zeroizing;
 
+use self::aliases::Aliases;
 pub use self::relay_probe::RelayReport;
 use self::relay_probe::{ProbeConfig, RelayProbe};
+pub use self::roster::Holders;
 use self::roster::RosterClient;
 pub use self::tickets::Subscriber;
 use crate::sdk::driver::Driver;
-use crate::store::{CredentialFile, TicketFile};
+use crate::store::CredentialFile;
 use crate::{Error, NetworkOptions};
 
-/// The longest that a status request or a manifest push waits for a relay.
-const MAX_PROBE_DURATION: Duration = Duration::from_secs(5);
+/// The longest that a status request or a manifest push waits for relays without any progress.
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why an operation of an [`Admin`] failed.
 #[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum AdminError {
-    /// The credential is not an administrator's valid credential.
+    /// The credential is not valid, or its role does not permit the operation.
     #[error("the administrator's credential is not accepted: {0}")]
     Untrusted(TrustError),
     /// The roster did not confirm the operation. A removal may have taken effect for some subscribers.
     #[error(transparent)]
     Unconfirmed(RequestError),
+    /// These subscribers were removed, so only [`Admin::readmit_subscribers`] gives them a ticket.
+    #[error("{} of the subscribers were removed and need a readmission", .0.len())]
+    Removed(Vec<String>),
+    /// A ticket cannot outlast the credential that signs it.
+    #[error("the expiry is after that of the administrator's credential, at Unix time {}", .credential_expiry.0)]
+    ExpiryTooLate {
+        /// The latest possible expiry.
+        credential_expiry: UnixTime,
+    },
     /// The client could not start, or has ended.
     #[error(transparent)]
     Client(#[from] Error),
@@ -59,10 +74,10 @@ pub struct ClusterStatus {
     pub roster: Vec<RosterReport>,
 }
 
-/// An administrator's client. Its methods need a Tokio runtime with timers.
+/// The client of an administrator, or of a monitor, who can only read. Its methods need a Tokio runtime with timers.
 ///
-/// The roster holds pseudonyms only, so it cannot detect a mistyped name. An application keeps its own list of
-/// subscribers, such as a [`SubscriberList`](crate::store::SubscriberList), and checks names against it.
+/// The roster holds pseudonyms only, so a removal cannot detect a mistyped name. [`read_states`](Self::read_states)
+/// tells whether the roster has a record of one.
 ///
 /// ```no_run
 /// use blindrelay_client::admin::{Admin, Subscriber};
@@ -82,10 +97,12 @@ pub struct ClusterStatus {
 /// ```
 pub struct Admin {
     signer: Signer,
-    name_key: Zeroizing<[u8; 32]>,
+    /// `None` for a monitor.
+    name_key: Option<Zeroizing<[u8; 32]>>,
     trust: Trust,
     timeout: Duration,
     roster: RosterClient,
+    aliases: Mutex<Aliases>,
 }
 
 impl Admin {
@@ -93,10 +110,11 @@ impl Admin {
     pub fn start(credential: CredentialFile, trust: Trust) -> Result<Self, AdminError> {
         let CredentialFile { signer, name_key, .. } = credential;
         let role = trust.verify_credential(&signer.credential, get_now().wall).map_err(AdminError::Untrusted)?.role;
-        let name_key = name_key.filter(|_| role == Role::Administrator);
-        let name_key = name_key.ok_or(AdminError::Untrusted(TrustError::Unauthorized))?;
+        if !matches!((role, &name_key), (Role::Administrator, Some(_)) | (Role::Monitor, None)) {
+            return Err(AdminError::Untrusted(TrustError::Unauthorized));
+        }
         let roster = RosterClient::start(trust.clone(), signer.clone())?;
-        Ok(Self { signer, name_key, trust, timeout: DEFAULT_REQUEST_TIMEOUT, roster })
+        Ok(Self { signer, name_key, trust, timeout: DEFAULT_REQUEST_TIMEOUT, roster, aliases: Mutex::default() })
     }
 
     /// Sets how long an operation may make no progress before it fails. The default is 10 s.
@@ -110,77 +128,60 @@ impl Admin {
         &self.trust
     }
 
-    /// Returns the identifier of the channel `name`.
+    /// Returns the newest manifest that this client has learned. [`save_trust`](crate::store::save_trust) stores it.
+    pub fn get_newest_trust(&self) -> Trust {
+        self.roster.get_trust()
+    }
+
+    /// Returns the identifier of the channel `name`, whatever its letter case and surrounding spaces.
     pub fn get_channel(&self, name: &str) -> StreamId {
-        StreamId::for_channel(self.trust.organization(), name)
+        self.lock_aliases().add_channel_name(self.trust.organization(), name)
     }
 
-    /// Returns a ticket for each of `subscribers`, in order. It signs on all cores.
-    ///
-    /// This also readmits a removed subscriber: the new ticket is valid, and the earlier ones stay void.
-    pub async fn issue_tickets(
-        &self,
-        channel: StreamId,
-        subscribers: &[Subscriber],
-        expiry: UnixTime,
-    ) -> Result<Vec<TicketFile>, AdminError> {
-        let ids = self.list_ids(subscribers.iter().map(|subscriber| subscriber.name.as_str()));
-        let request_ids: Vec<_> = ids.iter().copied().map(Into::into).collect();
-        let issuances = self.roster.readmit_subscribers(self.timeout, &channel.into(), &request_ids).await?;
-        let serials = issuances.into_iter().filter_map(|issuance| issuance.serial);
-        let batch = tickets::Batch {
-            signer: self.signer.clone(),
-            // The roster may have supplied a newer manifest, with the relays that exist now.
-            trust: self.roster.get_trust().await?,
-            channel,
-            expiry,
-            entries: std::iter::zip(ids, serials).zip(subscribers.iter().map(|entry| entry.public_key)).collect(),
-        };
-        Ok(batch.sign_tickets().await?)
-    }
-
-    /// Voids every ticket of the subscribers `names`, and returns once a majority of the roster has stored that.
-    /// They cannot decrypt a frame that is sent more than 3 s later. Letter case and surrounding spaces are ignored.
-    pub async fn remove_subscribers(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
-        let ids = self.list_ids(names.iter().map(AsRef::as_ref));
-        let ids: Vec<_> = ids.into_iter().map(Into::into).collect();
-        self.roster.remove_subscribers(self.timeout, &channel.into(), &ids).await
-    }
-
-    /// Asks every node for its state, and every relay about `channel`. A node that does not answer has no status.
+    /// Asks every node of the newest manifest for its state and about `channel`. It changes nothing on any node.
+    /// A node that does not answer has no status.
     pub async fn get_status(&self, channel: Option<StreamId>) -> Result<ClusterStatus, AdminError> {
-        self.survey_nodes(channel, false).await
+        let trust = self.get_newest_trust();
+        let (relays, roster) =
+            tokio::join!(self.probe_relays(trust, channel, false), self.roster.get_status(self.timeout, channel));
+        Ok(ClusterStatus { relays: relays?, roster: roster? })
     }
 
     /// Gives the manifest of [`trust`](Self::trust) to every node that it lists. Returns their states afterwards.
+    /// A node has confirmed it if its `stored_manifest` equals [`Trust::manifest_id`].
     pub async fn push_manifest(&self) -> Result<ClusterStatus, AdminError> {
-        self.survey_nodes(None, true).await
+        self.get_name_key()?;
+        let (relays, roster) =
+            tokio::join!(self.probe_relays(self.trust.clone(), None, true), self.roster.push_manifests(self.timeout));
+        Ok(ClusterStatus { relays: relays?, roster: roster? })
     }
 
-    fn list_ids<'a>(&self, names: impl Iterator<Item = &'a str>) -> Vec<SubscriberId> {
-        names.map(|name| SubscriberId::for_name(&self.name_key, name)).collect()
-    }
-
-    async fn survey_nodes(&self, channel: Option<StreamId>, is_pushing: bool) -> Result<ClusterStatus, AdminError> {
+    async fn probe_relays(
+        &self,
+        trust: Trust,
+        channel: Option<StreamId>,
+        is_pushing: bool,
+    ) -> Result<Vec<RelayReport>, Error> {
         let config = ProbeConfig {
-            trust: if is_pushing { self.trust.clone() } else { self.roster.get_trust().await? },
+            trust,
             signer: self.signer.clone(),
             stream: channel.unwrap_or(StreamId([0; 16])),
             is_pushing,
-            timeout: self.timeout.min(MAX_PROBE_DURATION),
+            timeout: self.timeout.min(MAX_PROBE_TIMEOUT),
         };
         let probe = Driver::spawn(&NetworkOptions::default(), |now, entropy| RelayProbe::new(config, now, entropy))?;
-        let survey_roster = async {
-            if is_pushing {
-                self.roster.push_manifests(self.timeout).await
-            } else {
-                self.roster.get_status(self.timeout, channel).await
-            }
-        };
-        let (nodes, _) = tokio::join!(survey_roster, probe.next_event());
-        let nodes = nodes?;
-        let relays = probe.call(|probe, _| probe.list_reports()).await?;
+        probe.next_event().await;
+        let reports = probe.call(|probe, _| probe.list_reports()).await?;
         probe.close().await;
-        Ok(ClusterStatus { relays, roster: nodes })
+        Ok(reports)
+    }
+
+    /// Fails for a monitor.
+    fn get_name_key(&self) -> Result<&[u8; 32], AdminError> {
+        self.name_key.as_deref().ok_or(AdminError::Untrusted(TrustError::Unauthorized))
+    }
+
+    fn lock_aliases(&self) -> MutexGuard<'_, Aliases> {
+        self.aliases.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

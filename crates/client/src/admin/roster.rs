@@ -61,7 +61,6 @@ fn list_all_ids(subscribers: &[Aliased<SubscriberId>]) -> Vec<SubscriberId> {
 /// Results are in the order of a request's subscribers. `timeout` is how long a request may make no progress.
 pub(super) struct RosterClient(Driver<Dispatcher>);
 
-#[allow(dead_code, reason = "the subscriber commands do not use every request yet")]
 impl RosterClient {
     pub fn start(trust: Trust, signer: Signer) -> Result<Self, Error> {
         let create_dispatcher = |now, entropy| Dispatcher {
@@ -233,8 +232,8 @@ impl RosterClient {
         Ok(nodes)
     }
 
-    pub async fn get_trust(&self) -> Result<Trust, Error> {
-        self.0.call(|dispatcher, _| dispatcher.node.trust().clone()).await
+    pub fn get_trust(&self) -> Trust {
+        self.0.get_trust()
     }
 }
 
@@ -274,6 +273,14 @@ impl Driven for Dispatcher {
 
     fn take_event(&mut self) -> Option<NoEvent> {
         None
+    }
+
+    fn get_trust(&self) -> Option<&Trust> {
+        Some(self.node.trust())
+    }
+
+    fn adopt_trust(&mut self, now: Now, trust: &Trust) {
+        self.node.merge_trust(now, trust);
     }
 
     fn start_shutdown(&mut self, _now: Now) {

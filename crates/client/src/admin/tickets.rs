@@ -18,27 +18,43 @@ pub struct Subscriber {
     pub public_key: Option<PublicIdentity>,
 }
 
+/// A subscriber stands for its name wherever [`Admin`](super::Admin) takes names.
+impl AsRef<str> for Subscriber {
+    fn as_ref(&self) -> &str {
+        &self.name
+    }
+}
+
+/// What differs between the tickets of a [`Batch`].
+#[derive(Clone, Copy)]
+pub(super) struct TicketRequest {
+    pub id: SubscriberId,
+    pub serial: Serial,
+    pub public_key: Option<PublicIdentity>,
+}
+
 /// Tickets whose serials the roster has confirmed.
 pub(super) struct Batch {
     pub signer: Signer,
     pub trust: Trust,
     pub channel: StreamId,
     pub expiry: UnixTime,
-    pub entries: Vec<((SubscriberId, Serial), Option<PublicIdentity>)>,
+    /// `None` for a subscriber who gets no ticket.
+    pub requests: Vec<Option<TicketRequest>>,
 }
 
 impl Batch {
     /// Signs on other threads, without blocking the caller's executor.
-    pub async fn sign_tickets(self) -> Result<Vec<TicketFile>, Error> {
+    pub async fn sign_tickets(self) -> Result<Vec<Option<TicketFile>>, Error> {
         let (sender, receiver) = oneshot::channel();
         std::thread::Builder::new().name("blindrelay-sign".into()).spawn(move || {
-            let tickets = map_in_parallel(&self.entries, |&((id, serial), key)| self.sign_ticket(id, serial, key));
+            let tickets = map_in_parallel(&self.requests, |request| request.map(|request| self.sign_ticket(request)));
             drop(sender.send(tickets));
         })?;
         receiver.await.map_err(|_| Error::Closed)
     }
 
-    fn sign_ticket(&self, subscriber: SubscriberId, serial: Serial, public_key: Option<PublicIdentity>) -> TicketFile {
+    fn sign_ticket(&self, TicketRequest { id: subscriber, serial, public_key }: TicketRequest) -> TicketFile {
         let mut entropy = Entropy::from_system();
         let bootstrap =
             self.trust.manifest().map(|manifest| Bootstrap::for_ticket(manifest, &mut entropy)).unwrap_or_default();

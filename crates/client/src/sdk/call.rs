@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, SealError};
 use blindrelay_net::Interface;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{self as proto, Counters, Entropy, Invite, Node, Now, Outbox, Signer, Trust};
+use blindrelay_proto::{self as proto, Bootstrap, Counters, Entropy, Invite, Node, Now, Outbox, Signer, Trust};
 
 use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
-use crate::node::{CallEnd, CallEvent, CallNode, PolledCalls};
+use crate::node::{CallEnd, CallEvent, CallNode, PolledCalls, TrustHolder};
 use crate::store::InviteEntry;
 
 /// How often a bound party checks its interface. The kernel confines the traffic in between too.
@@ -61,7 +61,7 @@ impl Call {
 
     /// Like [`dial`](Self::dial), with all settings.
     pub fn dial_with_options(invite: Invite, options: &CallOptions) -> Result<Self, Error> {
-        Self::spawn(options, |now, entropy| CallNode::new_caller(invite, now, entropy))
+        Self::spawn(options, invite.bootstrap.clone(), |now, entropy| CallNode::new_caller(invite, now, entropy))
     }
 
     /// Starts to listen as the reporter `signer` for the holders of `invites`, one call at a time.
@@ -81,14 +81,18 @@ impl Call {
         invites: impl IntoIterator<Item = InviteEntry>,
         options: &CallOptions,
     ) -> Result<Self, Error> {
-        Self::spawn(options, |now, entropy| {
+        Self::spawn(options, Bootstrap::default(), |now, entropy| {
             let mut node = CallNode::new_listener_with_mode(signer, trust, options.answer_mode, now, entropy);
             apply_invites(&mut node, invites);
             node
         })
     }
 
-    fn spawn(options: &CallOptions, create_node: impl FnOnce(Now, Entropy) -> CallNode) -> Result<Self, Error> {
+    fn spawn(
+        options: &CallOptions,
+        bootstrap: Bootstrap,
+        create_node: impl FnOnce(Now, Entropy) -> CallNode,
+    ) -> Result<Self, Error> {
         let interface = options.interface.as_deref().map(Interface::find).transpose()?;
         let create_party = |now: Now, entropy| {
             let mut node = create_node(now, entropy);
@@ -97,7 +101,7 @@ impl Call {
             }
             Party { node, interface: interface.clone(), next_interface_check: now.instant }
         };
-        let driver = Driver::spawn_on_interface(&options.network, interface.as_ref(), create_party)?;
+        let driver = Driver::spawn_client(&options.network, interface.as_ref(), bootstrap, create_party)?;
         Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default() })
     }
 
@@ -167,6 +171,12 @@ impl Call {
         let event = self.driver.next_event().await?;
         self.lock_polled_calls().record_event(&event);
         Some(event)
+    }
+
+    /// Returns the newest manifest that the client has learned, also after it has ended. An application that starts
+    /// from a stored manifest should store this one with [`save_trust`](crate::store::save_trust).
+    pub fn get_trust(&self) -> Trust {
+        self.driver.get_trust()
     }
 
     /// Returns the counts of dropped input by reason.
@@ -304,6 +314,14 @@ impl Driven for Party {
 
     fn get_send_backlog(&self, now: Now) -> Duration {
         self.node.get_backlog(now.instant)
+    }
+
+    fn get_trust(&self) -> Option<&Trust> {
+        Some(self.node.trust())
+    }
+
+    fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
+        self.node.merge_trust(trust);
     }
 
     fn start_shutdown(&mut self, now: Now) {

@@ -3,12 +3,12 @@
 //! The thread keeps the protocol's timers independent of the application's executor: a task that blocks cannot delay
 //! a repair request or a key update.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::{EventLoop, Interface, JobPool, Socket, Waker, get_now};
-use blindrelay_proto::{Counters, Entropy, Instant, Node, Now};
+use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Now, Trust};
 use tokio::sync::{mpsc, oneshot};
 
 use super::event_queue::EventQueue;
@@ -16,6 +16,7 @@ pub use super::event_queue::{MAX_EVENT_COUNT, MAX_QUEUED_LENGTH, QueuedEvent};
 use super::linked_node::LinkedNode;
 use super::port_rotation::PortRotation;
 use super::{Error, NetworkOptions};
+use crate::discovery::fallback::DiscoveryFallback;
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
 const MAX_COMMAND_COUNT: usize = 64;
@@ -52,6 +53,14 @@ pub trait Driven: Node + Send + 'static {
         Duration::ZERO
     }
 
+    /// Returns the node's manifests, if the driver is to publish them and to search for newer ones.
+    fn get_trust(&self) -> Option<&Trust> {
+        None
+    }
+
+    /// Adopts the result of such a search.
+    fn adopt_trust(&mut self, _now: Now, _trust: &Trust) {}
+
     /// Starts a graceful shutdown.
     fn start_shutdown(&mut self, now: Now);
 
@@ -63,6 +72,8 @@ struct Shared<E> {
     events: EventQueue<E>,
     is_stop_requested: AtomicBool,
     late_frame_count: AtomicU64,
+    /// The latest result of [`Driven::get_trust`].
+    trust: Mutex<Option<Trust>>,
 }
 
 /// A request for the node's thread, which can also read the counters of its sockets.
@@ -80,13 +91,15 @@ pub struct Driver<N: Driven> {
 impl<N: Driven> Driver<N> {
     /// Binds a socket and starts a thread for the node that `create_node` returns.
     pub fn spawn(options: &NetworkOptions, create_node: impl FnOnce(Now, Entropy) -> N) -> Result<Self, Error> {
-        Self::spawn_on_interface(options, None, create_node)
+        Self::spawn_client(options, None, Bootstrap::default(), create_node)
     }
 
-    /// Like [`spawn`](Self::spawn), with all traffic confined to `interface` if there is one.
-    pub fn spawn_on_interface(
+    /// Like [`spawn`](Self::spawn), with all traffic confined to `interface` if there is one. Otherwise `bootstrap`
+    /// also serves to find a newer manifest when no node answers.
+    pub fn spawn_client(
         options: &NetworkOptions,
         interface: Option<&Interface>,
+        bootstrap: Bootstrap,
         create_node: impl FnOnce(Now, Entropy) -> N,
     ) -> Result<Self, Error> {
         options.link.validate()?;
@@ -97,6 +110,11 @@ impl<N: Driven> Driver<N> {
         let event_loop = EventLoop::new(socket)?;
         let mut entropy = Entropy::from_system();
         let node = create_node(get_now(), entropy.fork());
+        let trust = node.get_trust().cloned();
+        // A search uses the system's resolver and a socket of its own, which no binding confines.
+        let is_confined =
+            interface.is_some() || options.bind_address.is_some_and(|address| !address.ip().is_unspecified());
+        let discovery = (!is_confined).then(|| DiscoveryFallback::new(bootstrap));
         let node = LinkedNode::new(node, options.link, entropy.generate_u64());
 
         let (sender, requests) = mpsc::channel(MAX_COMMAND_COUNT);
@@ -105,13 +123,23 @@ impl<N: Driven> Driver<N> {
             events: EventQueue::default(),
             is_stop_requested: AtomicBool::new(false),
             late_frame_count: AtomicU64::new(0),
+            trust: Mutex::new(trust),
         });
         let waker = event_loop.create_waker();
         // One core is left to the node's thread.
         let jobs = JobPool::new(1, Some(waker.clone()));
         let port_rotation =
             options.bind_address.is_none().then(|| PortRotation::new(get_now().instant, interface.cloned()));
-        let runner = Runner { node, event_loop, port_rotation, requests, send_requests, jobs, shared: shared.clone() };
+        let runner = Runner {
+            node,
+            event_loop,
+            port_rotation,
+            requests,
+            send_requests,
+            jobs,
+            discovery,
+            shared: shared.clone(),
+        };
         std::thread::Builder::new().name("blindrelay-client".into()).spawn(move || runner.run())?;
         Ok(Self { requests: sender, send_requests: send_request_sender, shared, waker })
     }
@@ -166,6 +194,12 @@ impl<N: Driven> Driver<N> {
         .await
     }
 
+    /// Returns the node's newest manifests, also after it has ended. Panics if [`Driven::get_trust`] returns `None`.
+    pub fn get_trust(&self) -> Trust {
+        let trust = self.shared.trust.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        trust.expect("the node has a trust")
+    }
+
     /// Returns the next event, or `None` once the node has ended and all its events are read. It is cancel safe.
     pub async fn next_event(&self) -> Option<N::Event> {
         self.shared.events.pop().await
@@ -216,16 +250,36 @@ struct Runner<N: Driven> {
     requests: mpsc::Receiver<Request<N>>,
     send_requests: mpsc::Receiver<Request<N>>,
     jobs: JobPool<Command<N>>,
+    discovery: Option<DiscoveryFallback>,
     shared: Arc<Shared<N::Event>>,
 }
 
 impl<N: Driven> Runner<N> {
+    fn adopt_discovered_trust(&mut self) {
+        let node = self.node.node_mut();
+        let (Some(discovery), Some(trust)) = (&mut self.discovery, node.get_trust()) else { return };
+        let now = get_now();
+        if let Some(found) = discovery.poll_trust(now.instant, trust, || self.event_loop.create_waker()) {
+            node.adopt_trust(now, &found);
+        }
+    }
+
+    fn publish_trust(&mut self) {
+        let trust = self.node.node_mut().get_trust();
+        let mut published = self.shared.trust.lock().unwrap_or_else(PoisonError::into_inner);
+        if published.as_ref().map(Trust::manifest_id) != trust.map(Trust::manifest_id) {
+            *published = trust.cloned();
+        }
+    }
+
     fn run(mut self) {
         // When the stop request was noticed, and whether the node's shutdown has started.
         let (mut stop_time, mut is_shutting_down) = (None, false);
         let mut wake_time = None;
         loop {
-            self.event_loop.wait_and_receive(&mut self.node, wake_time);
+            self.event_loop
+                .wait_and_receive(&mut DiscoveryFallback::observe(&mut self.discovery, &mut self.node), wake_time);
+            self.adopt_discovered_trust();
             if let Some(port_rotation) = &mut self.port_rotation {
                 port_rotation.advance(get_now().instant, &mut self.event_loop);
             }
@@ -259,7 +313,8 @@ impl<N: Driven> Runner<N> {
                     node.start_shutdown(now);
                 }
             }
-            let now = self.event_loop.flush(&mut self.node);
+            let now = self.event_loop.flush(&mut DiscoveryFallback::observe(&mut self.discovery, &mut self.node));
+            self.publish_trust();
 
             let node = self.node.node_mut();
             self.jobs.submit_jobs(|| node.take_job());

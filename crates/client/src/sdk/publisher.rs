@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use blindrelay_e2ee::{OutgoingFrame, SenderStats};
-use blindrelay_proto::{Counters, Now};
+use blindrelay_proto::{Counters, Now, Trust};
 
 use super::driver::{Driven, Driver, Job, QueuedEvent};
 use super::{Error, NetworkOptions};
-use crate::node::{PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus};
+use crate::node::{PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus, TrustHolder};
 
 /// Publishes one channel. Dropping it ends the broadcast in the background; [`close`](Self::close) also waits.
 ///
@@ -71,6 +71,12 @@ impl Publisher {
         self.0.call(|node, now| node.get_status(now)).await
     }
 
+    /// Returns the newest manifest that the client has learned, also after it has ended. An application that starts
+    /// from a stored manifest should store this one with [`save_trust`](crate::store::save_trust).
+    pub fn get_trust(&self) -> Trust {
+        self.0.get_trust()
+    }
+
     /// Returns the counts of dropped input by reason.
     pub async fn get_counters(&self) -> Result<Counters, Error> {
         self.0.get_counters(PublisherNode::counters).await
@@ -101,6 +107,14 @@ impl Driven for PublisherNode {
 
     fn get_send_backlog(&self, now: Now) -> Duration {
         self.get_backlog(now.instant)
+    }
+
+    fn get_trust(&self) -> Option<&Trust> {
+        Some(self.trust())
+    }
+
+    fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
+        self.merge_trust(trust);
     }
 
     fn start_shutdown(&mut self, now: Now) {

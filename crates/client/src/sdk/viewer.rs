@@ -1,11 +1,11 @@
 //! Watching a broadcast.
 
-use blindrelay_proto::{Counters, Now};
+use blindrelay_proto::{Counters, Now, Trust};
 
 use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
-use crate::node::{Rendition, ViewerConfig, ViewerEvent, ViewerNode};
+use crate::node::{Rendition, TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
 
 /// Watches one channel. Dropping it leaves the broadcast in the background; [`close`](Self::close) also waits.
 ///
@@ -17,7 +17,8 @@ pub struct Viewer(Driver<ViewerNode>);
 impl Viewer {
     /// Starts to connect, and returns at once. The viewer waits for a publisher and changes relays by itself.
     pub fn start(config: ViewerConfig, options: &NetworkOptions) -> Result<Self, Error> {
-        Driver::spawn(options, |now, entropy| ViewerNode::new(config, now, entropy)).map(Self)
+        let bootstrap = config.access.bootstrap.clone();
+        Driver::spawn_client(options, None, bootstrap, |now, entropy| ViewerNode::new(config, now, entropy)).map(Self)
     }
 
     /// Returns the next event, or `None` after the last. It is cancel safe.
@@ -38,6 +39,12 @@ impl Viewer {
         self.0.call(move |node, _| node.set_max_rendition(rendition)).await
     }
 
+    /// Returns the newest manifest that the client has learned, also after it has ended. An application that starts
+    /// from a stored manifest should store this one with [`save_trust`](crate::store::save_trust).
+    pub fn get_trust(&self) -> Trust {
+        self.0.get_trust()
+    }
+
     /// Returns the counts of dropped input by reason.
     pub async fn get_counters(&self) -> Result<Counters, Error> {
         self.0.get_counters(ViewerNode::counters).await
@@ -56,6 +63,14 @@ impl Driven for ViewerNode {
 
     fn take_event(&mut self) -> Option<ViewerEvent> {
         self.poll_event()
+    }
+
+    fn get_trust(&self) -> Option<&Trust> {
+        Some(self.trust())
+    }
+
+    fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
+        self.merge_trust(trust);
     }
 
     fn start_shutdown(&mut self, now: Now) {

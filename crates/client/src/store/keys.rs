@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{Kind, ListKey, ManifestFile, Record};
+use crate::names::normalize_channel_name;
 
 /// The secrets of an organization.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ impl OrganizationKey {
 
     /// Returns the role of a publisher of the channel `channel_name`.
     pub fn get_publisher_role(&self, channel_name: &str) -> Role {
-        Role::Publisher(StreamId::for_channel(&self.public_key(), channel_name))
+        Role::Publisher(StreamId::for_channel(&self.public_key(), &normalize_channel_name(channel_name)))
     }
 
     /// Issues a credential for a new identity.

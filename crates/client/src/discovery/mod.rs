@@ -1,5 +1,7 @@
 //! Finding an organization's newest manifest through DNS names and relays' addresses, trusting only its key.
 
+pub(crate) mod fallback;
+
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc;
@@ -9,6 +11,8 @@ use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
 use blindrelay_proto::{Bootstrap, Entropy, HostName, Reachable, Trust};
 
+/// The most known addresses that are asked. It leaves room in the fetcher for the addresses of names.
+const MAX_ADDRESS_COUNT: usize = 32;
 /// The most addresses of one name that are asked.
 const MAX_ADDRESS_COUNT_PER_NAME: usize = 8;
 /// The most names of single relays that are looked up, in addition to the bootstrap names.
@@ -34,6 +38,14 @@ impl ManifestSources {
         Self::from_bootstrap(&trust.manifest().map(sample_relays).unwrap_or_default())
     }
 
+    /// Adds the sources of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.addresses.extend(other.addresses);
+        self.names.extend(other.names);
+        self.names.sort();
+        self.names.dedup();
+    }
+
     /// Returns the sources in a ticket or invite.
     pub fn from_bootstrap(bootstrap: &Bootstrap) -> Self {
         let mut relay_names: Vec<_> = bootstrap.relays.iter().flat_map(Reachable::list_names).collect();
@@ -52,7 +64,7 @@ pub fn fetch_trust(trust: &Trust, sources: &ManifestSources) -> io::Result<Optio
     let mut event_loop = EventLoop::new(Socket::bind_ephemeral()?)?;
     let mut fetcher = ManifestFetcher::new(trust.clone(), Entropy::from_system());
     let start = get_now().instant;
-    sources.addresses.iter().for_each(|address| fetcher.add_source(start, *address));
+    sources.addresses.iter().take(MAX_ADDRESS_COUNT).for_each(|address| fetcher.add_source(start, *address));
 
     // Each lookup has a thread, since the resolver blocks and one name may take many seconds to fail.
     let (sender, lookups) = mpsc::channel();

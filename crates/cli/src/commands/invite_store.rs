@@ -1,0 +1,108 @@
+//! A reporter's list of invites on disk.
+//!
+//! A listener in a container often sees the list through a bind mount of the single file, which would keep showing a
+//! file that was replaced by renaming. So the list is overwritten in place. A complete copy is written beside it first,
+//! and readers use that copy while the list itself is incomplete, as after a crash.
+
+use std::fs::File;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use blindrelay_client::store::{
+    CredentialFile, DirectoryLock, Envelope, FileError, InviteList, ListKey, Record, StagedFile, resolve_link,
+};
+
+use crate::failure::failure;
+
+/// A reader that cannot see the copy tries an incomplete list this often, since a write may be under way.
+const READ_ATTEMPT_COUNT: usize = 10;
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct InviteStore {
+    path: PathBuf,
+    credential_path: PathBuf,
+    key: ListKey,
+    /// Whether the list is written encrypted. It is if the credential is.
+    is_sealed: bool,
+}
+
+impl InviteStore {
+    /// Returns the store at `path` of the reporter `credential`, which was read from `credential_path`.
+    pub fn new(path: &Path, credential: &CredentialFile, credential_path: &Path) -> Result<Self> {
+        let store = Self {
+            path: resolve_link(path),
+            credential_path: credential_path.to_owned(),
+            key: credential.derive_list_key(),
+            is_sealed: Envelope::load(credential_path)?.is_encrypted(),
+        };
+        // The release 0.1.0 never encrypted the list. One on a read-only mount stays as it is.
+        if store.is_sealed && Envelope::load(&store.path).is_ok_and(|envelope| !envelope.is_sealed()) {
+            let _ = store.update_list(|_| Ok(()));
+        }
+        Ok(store)
+    }
+
+    /// Reads the list, which is empty if its file does not exist.
+    pub fn load_list(&self) -> Result<InviteList> {
+        if self.path.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+            return Err(failure!(
+                InvalidInput,
+                "{:?} is a mount of a file that was deleted or replaced, so it may lack revocations; mount it again",
+                self.path
+            ));
+        }
+        let envelope = match self.read_envelope() {
+            Err(error) if error.is_not_found() => return Ok(InviteList::default()),
+            result => result?,
+        };
+        Ok(envelope.open_sealed(&self.key).map_err(|cause| FileError::format(&self.path, cause))?)
+    }
+
+    fn read_envelope(&self) -> Result<Envelope, FileError> {
+        for _ in 1..READ_ATTEMPT_COUNT {
+            match Envelope::load(&self.path) {
+                Err(FileError::Format { .. }) => {}
+                result => return result,
+            }
+            if let Ok(envelope) = Envelope::load(&self.get_copy_path()) {
+                return Ok(envelope);
+            }
+            std::thread::sleep(READ_RETRY_INTERVAL);
+        }
+        Envelope::load(&self.path)
+    }
+
+    /// Reads the list, applies `change`, and writes the result durably unless `change` fails.
+    pub fn update_list(&self, change: impl FnOnce(&mut InviteList) -> Result<()>) -> Result<()> {
+        let _lock = DirectoryLock::acquire(&self.path)?;
+        let mut list = self.load_list()?;
+        change(&mut list)?;
+        let mut text = if self.is_sealed { list.to_sealed_text(&self.key) } else { list.to_text() };
+        let describe_error = |cause| FileError::Write { path: self.path.clone(), cause };
+        let stage_text = |path: &Path| {
+            let staged = StagedFile::with_line(path, &text)?;
+            // Root may run the command for a listener that runs as the credential's owner.
+            staged.copy_access(&self.credential_path.metadata().map_err(describe_error)?)?;
+            Ok::<_, FileError>(staged)
+        };
+        if !self.path.exists() {
+            return Ok(stage_text(&self.path)?.create()?);
+        }
+        let file = File::options().write(true).open(&self.path).map_err(describe_error)?;
+        stage_text(&self.get_copy_path())?.replace()?;
+        text.push('\n');
+        let overwrite_list = || {
+            file.write_all_at(text.as_bytes(), 0)?;
+            file.set_len(text.len() as u64)?;
+            file.sync_all()?;
+            std::fs::remove_file(self.get_copy_path())
+        };
+        Ok(overwrite_list().map_err(describe_error)?)
+    }
+
+    fn get_copy_path(&self) -> PathBuf {
+        self.path.with_added_extension("pending")
+    }
+}

@@ -1,0 +1,58 @@
+//! What `manifest sign` checks before a change of nodes.
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+use blindrelay_proto::{Manifest, NodeEndpoint, Reachable, RelayEntry};
+
+use crate::context::Context;
+use crate::failure::failure;
+
+/// Refuses a change of the roster unless `is_allowed`, and warns if it can lose removals.
+pub fn check_roster_change(context: &Context, previous: &Manifest, next: &Manifest, is_allowed: bool) -> Result<()> {
+    let [previous_keys, next_keys] =
+        [previous, next].map(|manifest| manifest.roster.iter().map(|node| node.signing_key).collect::<Vec<_>>());
+    if previous_keys != next_keys && !is_allowed {
+        return Err(failure!(
+            InvalidInput,
+            "the roster nodes' keys, number or order differ from the previous manifest; follow \"Roster\" in \
+             docs/operations.md, then pass --change-roster"
+        ));
+    }
+    if previous_keys.iter().filter(|key| next_keys.contains(key)).count() <= previous_keys.len() / 2 {
+        context.output.print_warning(
+            "no majority of the previous roster nodes remains, so removed subscribers may be able to watch again",
+        );
+    }
+    Ok(())
+}
+
+/// Returns a warning if tickets and invites that were issued under `previous` lose ways to reach the relays of `next`.
+pub fn describe_stranded_tickets(previous: &Manifest, next: &Manifest) -> Option<String> {
+    if previous.bootstrap_names.iter().any(|name| next.bootstrap_names.contains(name)) {
+        return None;
+    }
+    // Any relay at a known address or name supplies the newest manifest, whatever its key.
+    let list_endpoints = |relay: &RelayEntry| {
+        let addresses = relay.list_contacts().map(|contact| NodeEndpoint::Address(contact.address));
+        addresses.chain(relay.list_names().cloned().map(NodeEndpoint::Name)).collect::<Vec<_>>()
+    };
+    let next_endpoints: HashSet<_> = next.relays.iter().flat_map(list_endpoints).collect();
+    let is_lost = |relay: &&RelayEntry| !list_endpoints(relay).iter().any(|endpoint| next_endpoints.contains(endpoint));
+    let lost_count = previous.relays.iter().filter(is_lost).count();
+    let relay_count = previous.relays.len();
+    let consequence = if lost_count == relay_count {
+        "no relay keeps its address or name, so every issued ticket and invite stops working with this manifest"
+            .to_owned()
+    } else if lost_count > 0 {
+        format!(
+            "{lost_count} of {relay_count} relays keep no address or name, and an issued ticket or invite stops \
+             working once all relays that it lists are gone"
+        )
+    } else if !previous.bootstrap_names.is_empty() {
+        "no bootstrap name remains, so issued tickets and invites depend on the relays that they list".to_owned()
+    } else {
+        return None;
+    };
+    Some(format!("{consequence}; see \"Moving relays\" in docs/operations.md before you push"))
+}

@@ -1,0 +1,100 @@
+//! Reading an export of members, and writing their tickets for a mail merge.
+
+use std::path::Path;
+
+use anyhow::Result;
+use blindrelay_client::store::{StagedFile, read_text};
+use clap::Args;
+use serde_json::json;
+use zeroize::Zeroizing;
+
+use crate::context::{Context, check_absent};
+use crate::failure::failure;
+use crate::input::spreadsheet::{Member, ReadOptions, RowFilter, Spreadsheet, parse_spreadsheet};
+use crate::output::{escape_cell, format_count};
+
+/// The options that select the column and rows of an export.
+#[derive(Args)]
+pub struct RowOptions {
+    /// The heading of the column of email addresses, if it is not "email"
+    #[arg(long, value_name = "HEADING", requires = "file")]
+    column: Option<String>,
+    /// Read only rows with one of these values in a column, or with none (HEADING!=VALUE); may be repeated
+    #[arg(long = "where", value_name = "HEADING=VALUE,...", requires = "file")]
+    filters: Vec<RowFilter>,
+    /// List invalid rows and go on without them
+    #[arg(long, requires = "file")]
+    skip_invalid: bool,
+}
+
+impl RowOptions {
+    /// Reads the file at `path`. With `checks_status`, a selected row that marks a former member is an error.
+    pub fn load_spreadsheet(&self, context: &Context, path: &Path, checks_status: bool) -> Result<Spreadsheet> {
+        let options = ReadOptions { column: self.column.as_deref(), filters: &self.filters, checks_status };
+        let spreadsheet = parse_spreadsheet(&read_text(path)?, &options);
+        let spreadsheet = spreadsheet.map_err(|cause| failure!(InvalidInput, "{path:?}: {cause}"))?;
+        if let ([row], false) = (&spreadsheet.invalid_rows[..], self.skip_invalid) {
+            return Err(failure!(InvalidInput, "{path:?}: {row}; correct it, or pass --skip-invalid"));
+        }
+        for row in &spreadsheet.invalid_rows {
+            context
+                .output
+                .print_notice(json!({ "event": "invalid_row", "cause": row }), format_args!("{path:?}: {row}"));
+        }
+        // A file of which no row is valid is the wrong file, and must not read as an empty list.
+        let invalid_count = spreadsheet.invalid_rows.len();
+        if invalid_count > 0 && spreadsheet.members.is_empty() {
+            return Err(failure!(InvalidInput, "{path:?} has no valid row"));
+        }
+        if invalid_count > 0 && !self.skip_invalid {
+            let rows = format_count(invalid_count, "invalid row");
+            return Err(failure!(InvalidInput, "{path:?} has {rows}; correct them, or pass --skip-invalid"));
+        }
+        Ok(spreadsheet)
+    }
+}
+
+/// A new CSV file with the columns `email`, `ticket` and the other columns of an export.
+pub struct TicketTable {
+    file: StagedFile,
+    other_column_count: usize,
+}
+
+impl TicketTable {
+    /// Fails if `path` exists or cannot be created.
+    pub fn new(path: &Path, other_headings: &[String]) -> Result<Self> {
+        check_absent(path)?;
+        let mut table = Self { file: StagedFile::new(path)?, other_column_count: other_headings.len() };
+        table.append_rows(&[["email", "ticket"]
+            .into_iter()
+            .chain(other_headings.iter().map(String::as_str))
+            .collect()])?;
+        Ok(table)
+    }
+
+    pub fn append_tickets<'a>(&mut self, tickets: impl Iterator<Item = (&'a Member, &'a str)>) -> Result<()> {
+        let list_cells = |(member, ticket): (&'a Member, &'a str)| {
+            let other_cells = member.other_cells.iter().chain(std::iter::repeat("")).take(self.other_column_count);
+            [&member.subscriber.name, ticket].into_iter().chain(other_cells).collect()
+        };
+        self.append_rows(&tickets.map(list_cells).collect::<Vec<_>>())
+    }
+
+    fn append_rows(&mut self, rows: &[Vec<&str>]) -> Result<()> {
+        // A reallocation would leave tickets in freed memory. Quoting at most doubles a cell and adds four characters.
+        let capacity = rows.iter().flatten().map(|cell| 2 * cell.len() + 4).sum();
+        let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
+        let mut writer = csv::Writer::from_writer(&mut *bytes);
+        for row in rows {
+            row.iter().try_for_each(|cell| writer.write_field(&*escape_cell(cell)))?;
+            writer.write_record(None::<&str>)?;
+        }
+        writer.flush()?;
+        drop(writer);
+        Ok(self.file.append(&bytes)?)
+    }
+
+    pub fn commit(self) -> Result<()> {
+        Ok(self.file.create()?)
+    }
+}

@@ -1,0 +1,130 @@
+//! `subscriber remove`. It needs only the roster: a list that is locked, unreadable or read-only never prevents it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use blindrelay_client::admin::{Admin, SubscriberState};
+use blindrelay_client::names::normalize_subscriber_name;
+use blindrelay_client::store::SubscriberList;
+use blindrelay_proto::StreamId;
+use clap::Args;
+use serde_json::json;
+
+use super::ChannelOptions;
+use super::export::RowOptions;
+use super::store::{
+    Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error, mark_removed,
+    read_standings,
+};
+use crate::context::{Context, ExpiryPolicy};
+use crate::input::names::parse_address;
+use crate::output::{format_count, format_table};
+
+/// The number of removals between updates of the progress bar.
+const BATCH_SIZE: usize = 32_768;
+/// How long a confirmed removal waits to note itself in the list.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+pub const NOT_CONFIRMED: &str =
+    "the removal is NOT confirmed, so these subscribers may still watch; run the command again";
+
+#[derive(Args)]
+pub struct RemoveOptions {
+    /// The subscribers' email addresses
+    #[arg(value_name = "EMAIL", value_parser = parse_address, required_unless_present = "file", conflicts_with = "file")]
+    emails: Vec<String>,
+    /// A CSV export, or a file with one address per line (- for standard input)
+    #[arg(long, value_name = "FILE")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    rows: RowOptions,
+    /// Check the names and print them, without removing anyone
+    #[arg(long)]
+    dry_run: bool,
+    /// Also remove names that neither the roster nor this subscriber list has a record of
+    #[arg(long)]
+    include_unknown: bool,
+    #[command(flatten)]
+    target: ChannelOptions,
+}
+
+pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Result<()> {
+    let mut names = match &options.file {
+        Some(path) => {
+            let members = options.rows.load_spreadsheet(context, path, false)?.members;
+            members.into_iter().map(|member| member.subscriber.name).collect()
+        }
+        None => options.emails,
+    };
+    let session = context.create_admin(&options.target.admin, ExpiryPolicy::Accept)?;
+    let admin = &session.admin;
+    names.iter().filter(|name| **name != normalize_subscriber_name(name)).for_each(|name| admin.add_spelling(name));
+    names.sort_by_cached_key(|name| normalize_subscriber_name(name));
+    names.dedup_by_key(|name| normalize_subscriber_name(name));
+
+    let channel_name = &options.target.channel;
+    let store = SubscriberStore::for_credential(&session.credential, channel_name);
+    let stored_list = store.load_optional();
+    if let Err(error) = &stored_list {
+        context.output.print_warning(format_args!("the subscriber list is not used: {error:#}"));
+    }
+    let is_list_missing = matches!(stored_list, Ok(None));
+    let is_list_readable = matches!(stored_list, Ok(Some(_)));
+    let list = stored_list.ok().flatten().unwrap_or_else(|| store.create_empty_list());
+    add_spellings(admin, &list);
+
+    let unknown_names = find_unknown_names(admin, &list, &names).await.context(NOT_CONFIRMED)?;
+    if is_list_missing && unknown_names.len() == names.len() {
+        return Err(create_unknown_channel_error(channel_name));
+    }
+    if options.dry_run {
+        print_dry_run(context, &names, read_standings(admin, &list, &names).await?)?;
+    }
+    if !unknown_names.is_empty() && !options.include_unknown {
+        return Err(create_unknown_names_error(&list, &unknown_names));
+    }
+    if options.dry_run {
+        return Ok(());
+    }
+
+    remove_names(context, admin, list.get_channel(), &names).await?;
+    if is_list_readable && let Err(error) = store.update_list(LOCK_TIMEOUT, |list| mark_removed(list, &names)) {
+        context.output.print_warning(format_args!("the local subscriber list does not show the removal: {error:#}"));
+    }
+    session.store_manifest(context);
+    let subscribers = format_count(names.len(), "subscriber");
+    let text = format!("Removed {subscribers} from {channel_name}; the roster has confirmed it.");
+    Ok(context.output.print_result(json!({ "removed_count": names.len(), "confirmed": true }), text)?)
+}
+
+/// Removes `names` whatever their state, since another administrator may have readmitted them a moment ago.
+pub async fn remove_names(context: &Context, admin: &Admin, channel: StreamId, names: &[String]) -> Result<()> {
+    let progress = context.output.create_progress_bar("Removing", names.len());
+    for batch in names.chunks(BATCH_SIZE) {
+        admin.remove_subscribers(channel, batch).await.context(NOT_CONFIRMED)?;
+        progress.inc(batch.len() as u64);
+    }
+    Ok(())
+}
+
+/// Returns those of `names` that neither `list` nor the roster has a record of.
+async fn find_unknown_names<'a>(admin: &Admin, list: &SubscriberList, names: &'a [String]) -> Result<Vec<&'a String>> {
+    let unlisted_names: Vec<_> = names.iter().filter(|name| list.find_entry(name).is_none()).collect();
+    let states = admin.read_states(list.get_channel(), &unlisted_names).await?;
+    let is_absent = |(_, state): &(_, SubscriberState)| *state == SubscriberState::Absent;
+    Ok(unlisted_names.into_iter().zip(states).filter(is_absent).map(|(name, _)| name).collect())
+}
+
+fn print_dry_run(context: &Context, names: &[String], standings: Vec<Standing>) -> Result<()> {
+    let get_label = |standing| match standing {
+        Standing::New => "unknown",
+        Standing::Removed => "removed",
+        _ => "subscribed",
+    };
+    let rows: Vec<_> = names.iter().zip(standings.into_iter().map(get_label)).collect();
+    let values: Vec<_> = rows.iter().map(|(name, state)| json!({ "email": name, "state": state })).collect();
+    let table =
+        format_table(["EMAIL", "STATE"], rows.iter().map(|(name, state)| [name.to_string(), state.to_string()]));
+    let text = format!("{table}\nDry run of {}: nobody was removed.", format_count(names.len(), "name"));
+    Ok(context.output.print_result(json!({ "dry_run": true, "subscribers": values }), text)?)
+}

@@ -1,0 +1,125 @@
+//! Selecting the rows of current members from an export that also holds former ones.
+
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
+use super::rows::{Header, Row, normalize_heading};
+use crate::input::names::quote_excerpt;
+
+/// The values, after [`normalize_heading`], with which membership and mailing systems mark a former member.
+const LAPSED_VALUES: [&str; 20] = [
+    "archived",
+    "bounced",
+    "canceled",
+    "cancelled",
+    "churned",
+    "cleaned",
+    "deactivated",
+    "deceased",
+    "deleted",
+    "disabled",
+    "ended",
+    "expired",
+    "former",
+    "inactive",
+    "lapsed",
+    "removed",
+    "suspended",
+    "terminated",
+    "unpaid",
+    "unsubscribed",
+];
+/// No value above is longer, even with punctuation.
+const MAX_STATUS_LENGTH: usize = 32;
+/// The most distinct values of a column that an error message lists.
+const MAX_REPORTED_VALUE_COUNT: usize = 8;
+
+/// `HEADING=VALUE,...` or `HEADING!=VALUE,...`. Letter case and surrounding spaces make no difference.
+#[derive(Clone, Debug)]
+pub struct RowFilter {
+    heading: String,
+    values: Vec<String>,
+    is_negated: bool,
+}
+
+impl FromStr for RowFilter {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (heading, values) = text.split_once('=').ok_or("expected HEADING=VALUE or HEADING!=VALUE")?;
+        Ok(Self {
+            heading: heading.trim_end_matches('!').to_owned(),
+            values: values.split(',').map(|value| value.trim().to_lowercase()).collect(),
+            is_negated: heading.ends_with('!'),
+        })
+    }
+}
+
+struct ColumnFilter<'a> {
+    filter: &'a RowFilter,
+    index: usize,
+    has_accepted_row: bool,
+    /// Some of the values of the rows that were rejected.
+    rejected_values: BTreeSet<String>,
+}
+
+/// The filters of a command, applied to the columns of one file.
+pub struct RowSelector<'a>(Vec<ColumnFilter<'a>>);
+
+impl<'a> RowSelector<'a> {
+    pub fn new(filters: &'a [RowFilter], header: Option<&Header>) -> Result<Self, String> {
+        let bind_filter = |filter: &'a RowFilter| {
+            let header = header.ok_or("--where needs a header row, with the heading \"email\" or that of --column")?;
+            let index = header.find_column(&filter.heading)?;
+            Ok(ColumnFilter { filter, index, has_accepted_row: false, rejected_values: BTreeSet::new() })
+        };
+        filters.iter().map(bind_filter).collect::<Result<_, String>>().map(Self)
+    }
+
+    /// Returns whether every filter accepts `row`.
+    pub fn select_row(&mut self, row: &Row) -> bool {
+        let mut is_selected = true;
+        for column in &mut self.0 {
+            let value = row.get_cell(column.index).to_lowercase();
+            let is_accepted = column.filter.values.contains(&value) != column.filter.is_negated;
+            if !is_accepted && column.rejected_values.len() < MAX_REPORTED_VALUE_COUNT {
+                column.rejected_values.insert(value);
+            }
+            column.has_accepted_row |= is_accepted;
+            is_selected &= is_accepted;
+        }
+        is_selected
+    }
+
+    /// Fails if a selected row marks a former member, in a column whose values no filter lists.
+    pub fn check_status(&self, row: &Row, header: Option<&Header>) -> Result<(), String> {
+        let is_listed = |index| self.0.iter().any(|column| column.index == index && !column.filter.is_negated);
+        let is_lapsed =
+            |cell: &str| cell.len() <= MAX_STATUS_LENGTH && LAPSED_VALUES.contains(&&*normalize_heading(cell));
+        let Some((index, cell)) =
+            row.cells.iter().enumerate().find(|(index, cell)| is_lapsed(cell) && !is_listed(*index))
+        else {
+            return Ok(());
+        };
+        let column = match header.map(|header| header.row.get_cell(index)).filter(|heading| !heading.is_empty()) {
+            Some(heading) => format!("the column {}", quote_excerpt(heading)),
+            None => format!("column {}, which has no heading,", index + 1),
+        };
+        Err(format!(
+            "row {}: {column} holds {cell:?}, so the file seems to include former members; select the current ones \
+             with --where HEADING=VALUE, or pass --ignore-status",
+            row.line_number
+        ))
+    }
+
+    /// Fails if a filter rejected every row, as one with a mistyped value does.
+    pub fn check_matches(&self) -> Result<(), String> {
+        let is_mistyped = |column: &&ColumnFilter<'_>| !column.has_accepted_row && !column.rejected_values.is_empty();
+        let Some(column) = self.0.iter().filter(|column| !column.filter.is_negated).find(is_mistyped) else {
+            return Ok(());
+        };
+        let values: Vec<_> = column.rejected_values.iter().map(|value| quote_excerpt(value)).collect();
+        let heading = quote_excerpt(&column.filter.heading);
+        Err(format!("--where selects no row: the column {heading} holds {}", values.join(", ")))
+    }
+}

@@ -1,0 +1,195 @@
+//! Subscribers' addresses from a spreadsheet's CSV export, or from a file with one address per line.
+//!
+//! A row that may name a subscriber is never skipped silently: it is read, rejected by a filter, or reported.
+
+mod filter;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use blindrelay_client::admin::Subscriber;
+use blindrelay_client::names::normalize_subscriber_name;
+use blindrelay_client::store::Record;
+use blindrelay_proto::PublicIdentity;
+
+pub use self::filter::RowFilter;
+use self::filter::RowSelector;
+use self::rows::{Header, Row, Rows, detect_layout, is_address_heading, normalize_heading};
+use super::names::{parse_address, quote_excerpt};
+use crate::output::FORMULA_PREFIXES;
+
+const MAX_SUBSCRIBER_COUNT: usize = 2_000_000;
+/// A file with more invalid rows is not a list of subscribers.
+const MAX_INVALID_ROW_COUNT: usize = 10_000;
+/// Excel's limit.
+const MAX_COLUMN_COUNT: usize = 16_384;
+
+/// Which column and rows of a file name subscribers.
+#[derive(Clone, Copy, Default)]
+pub struct ReadOptions<'a> {
+    /// The heading of the address column, if it is not a usual one.
+    pub column: Option<&'a str>,
+    /// A row is read if all of these accept it.
+    pub filters: &'a [RowFilter],
+    /// Whether a row that is read and marks a former member is an error.
+    pub checks_status: bool,
+}
+
+/// A subscriber with the rest of their row.
+#[derive(Debug)]
+pub struct Member {
+    pub subscriber: Subscriber,
+    /// The cells under [`Spreadsheet::other_headings`]. Those at the end may be missing.
+    pub other_cells: csv::StringRecord,
+}
+
+#[derive(Debug, Default)]
+pub struct Spreadsheet {
+    /// The distinct subscribers, in the order of their first rows.
+    pub members: Vec<Member>,
+    /// The headings of the columns that an output keeps.
+    pub other_headings: Vec<String>,
+    pub duplicate_count: usize,
+    /// The rows that a filter rejected.
+    pub filtered_count: usize,
+    /// The number and defect of each invalid row.
+    pub invalid_rows: Vec<String>,
+}
+
+/// Reads the subscribers in `text`. An error concerns the whole file; invalid rows are part of the result.
+pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spreadsheet, String> {
+    let (delimiter, header) = detect_layout(text, options.column)?;
+    let header = header.as_ref();
+    let mut selector = RowSelector::new(options.filters, header)?;
+    let mut builder = Builder::new(header)?;
+    for row in Rows::new(text, delimiter) {
+        let row = row?;
+        row.check_quotes(delimiter)?;
+        if is_heading_or_comment(&row, header)? {
+            continue;
+        }
+        if !selector.select_row(&row) {
+            builder.spreadsheet.filtered_count += 1;
+            continue;
+        }
+        if options.checks_status {
+            selector.check_status(&row, header)?;
+        }
+        builder.add_row(&row, header)?;
+    }
+    selector.check_matches()?;
+    Ok(builder.spreadsheet)
+}
+
+struct Builder {
+    spreadsheet: Spreadsheet,
+    /// The public key of each member, by canonical name.
+    public_keys: HashMap<String, Option<PublicIdentity>>,
+    /// The indexes of [`Spreadsheet::other_headings`], in ascending order.
+    other_indexes: Vec<usize>,
+}
+
+impl Builder {
+    fn new(header: Option<&Header>) -> Result<Self, String> {
+        let mut builder =
+            Self { spreadsheet: Spreadsheet::default(), public_keys: HashMap::new(), other_indexes: Vec::new() };
+        let Some(header) = header else { return Ok(builder) };
+        if header.row.cells.len() > MAX_COLUMN_COUNT {
+            return Err(format!("row {}: it has more than {MAX_COLUMN_COUNT} columns", header.row.line_number));
+        }
+        for (index, heading) in header.row.cells.iter().enumerate() {
+            // The tickets of an earlier output are secrets, and a second address heading would make the output ambiguous.
+            if index != header.address_index && !heading.is_empty() && normalize_heading(heading) != "ticket" {
+                let prefix = if is_address_heading(heading) { "other " } else { "" };
+                builder.spreadsheet.other_headings.push(format!("{prefix}{heading}"));
+                builder.other_indexes.push(index);
+            }
+        }
+        Ok(builder)
+    }
+
+    fn add_row(&mut self, row: &Row, header: Option<&Header>) -> Result<(), String> {
+        let subscriber = header.map_or_else(|| parse_row_without_header(row), |header| parse_row(row, header));
+        if let Err(cause) = subscriber.and_then(|subscriber| self.add_member(subscriber, row)) {
+            self.spreadsheet.invalid_rows.push(format!("row {}: {cause}", row.line_number));
+        }
+        let Spreadsheet { members, invalid_rows, .. } = &self.spreadsheet;
+        if invalid_rows.len() > MAX_INVALID_ROW_COUNT {
+            return Err(format!(
+                "more than {MAX_INVALID_ROW_COUNT} rows are invalid, starting with {}",
+                invalid_rows[0]
+            ));
+        }
+        if members.len() > MAX_SUBSCRIBER_COUNT {
+            return Err(format!("the file exceeds the limit of {MAX_SUBSCRIBER_COUNT} subscribers"));
+        }
+        Ok(())
+    }
+
+    fn add_member(&mut self, subscriber: Subscriber, row: &Row) -> Result<(), String> {
+        match self.public_keys.entry(normalize_subscriber_name(&subscriber.name)) {
+            Entry::Occupied(entry) if *entry.get() == subscriber.public_key => self.spreadsheet.duplicate_count += 1,
+            Entry::Occupied(_) => return Err(format!("{:?} is listed with another public key", subscriber.name)),
+            Entry::Vacant(entry) => {
+                entry.insert(subscriber.public_key);
+                let other_cells = self.other_indexes.iter().map_while(|index| row.cells.get(*index)).collect();
+                self.spreadsheet.members.push(Member { subscriber, other_cells });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether `row` is a title, the header, a repetition of the header, or a comment in a file without a header.
+fn is_heading_or_comment(row: &Row, header: Option<&Header>) -> Result<bool, String> {
+    let Some(header) = header else {
+        return Ok(row.cells.as_slice().starts_with('#') && !row.cells.as_slice().contains('@'));
+    };
+    let cell = row.get_cell(header.address_index);
+    let header_number = header.row.line_number;
+    if row.line_number < header_number && parse_address(cell).is_ok() {
+        return Err(format!(
+            "row {}: {} is above the header in row {header_number}",
+            row.line_number,
+            quote_excerpt(cell)
+        ));
+    }
+    Ok(row.line_number <= header_number || row.cells == header.row.cells)
+}
+
+fn parse_row(row: &Row, header: &Header) -> Result<Subscriber, String> {
+    let cell = row.get_cell(header.address_index);
+    if row.cells.iter().skip(header.row.cells.len()).any(|cell| cell.contains('@')) {
+        return Err("an email address is in a column without a heading".to_owned());
+    }
+    if cell.is_empty() {
+        return Err(format!("the column {} is empty", quote_excerpt(header.row.get_cell(header.address_index))));
+    }
+    let public_key = header.public_key_index.map(|index| row.get_cell(index)).filter(|cell| !cell.is_empty());
+    let public_key = public_key.map(PublicIdentity::from_text).transpose();
+    Ok(Subscriber {
+        name: parse_address_cell(cell)?,
+        public_key: public_key.map_err(|cause| format!("invalid public key: {cause}"))?,
+    })
+}
+
+fn parse_row_without_header(row: &Row) -> Result<Subscriber, String> {
+    const HINT: &str = "give the address column the heading \"email\", or name its heading with --column";
+    let addresses: Vec<_> = row.cells.iter().filter(|cell| cell.contains('@')).collect();
+    let first_cell = row.cells.iter().find(|cell| !cell.is_empty()).unwrap_or("");
+    match addresses[..] {
+        [] => {
+            Err(format!("{} is not an email address; if it is a title or heading, {HINT}", quote_excerpt(first_cell)))
+        }
+        [address] => Ok(Subscriber { name: parse_address_cell(address)?, public_key: None }),
+        _ => Err(format!("several cells contain an email address; put one on each row, or {HINT}")),
+    }
+}
+
+/// Parses an address after reversing [`escape_cell`](crate::output::escape_cell).
+fn parse_address_cell(cell: &str) -> Result<String, String> {
+    parse_address(cell.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_PREFIXES)).unwrap_or(cell))
+}

@@ -1,0 +1,142 @@
+//! The rows of a CSV file, and the detection of its delimiter and header.
+
+use std::io::{Read, Take};
+
+use csv::StringRecord;
+
+use crate::input::names::{parse_address, quote_excerpt};
+
+/// The longest row, with any empty lines before it. It bounds the memory that a row's cells take.
+const MAX_ROW_LENGTH: u64 = 4 << 20;
+/// The number of non-blank rows in which the header is searched.
+const HEADER_SEARCH_ROW_COUNT: usize = 50;
+/// The candidate delimiters. The last wins a tie.
+const DELIMITERS: [u8; 4] = *b"|\t;,";
+/// Headings of the address column, after [`normalize_heading`].
+const ADDRESS_HEADINGS: [&str; 6] = ["email", "emails", "emailaddress", "emailaddresses", "emailadresse", "mail"];
+const PUBLIC_KEY_HEADING: &str = "publickey";
+
+pub struct Row {
+    /// The line on which the row starts, from 1.
+    pub line_number: usize,
+    pub cells: StringRecord,
+}
+
+impl Row {
+    /// Returns the cell at `index`, which is empty if the row is shorter.
+    pub fn get_cell(&self, index: usize) -> &str {
+        self.cells.get(index).unwrap_or("")
+    }
+
+    /// Detects a cell that has absorbed the following rows.
+    pub fn check_quotes(&self, delimiter: u8) -> Result<(), String> {
+        let is_data_line = |line: &str| line.split(char::from(delimiter)).any(|cell| parse_address(cell).is_ok());
+        if self.cells.iter().any(|cell| cell.split(['\r', '\n']).skip(1).any(is_data_line)) {
+            let cause = "a quoted cell spans lines that contain email addresses; a closing quote may be missing";
+            return Err(format!("row {}: {cause}", self.line_number));
+        }
+        Ok(())
+    }
+}
+
+pub struct Header {
+    pub row: Row,
+    pub address_index: usize,
+    pub public_key_index: Option<usize>,
+}
+
+impl Header {
+    /// Returns the index of the one column with `heading`.
+    pub fn find_column(&self, heading: &str) -> Result<usize, String> {
+        match find_cells(&self.row, |cell| normalize_heading(cell) == normalize_heading(heading))[..] {
+            [index] => Ok(index),
+            [] => Err(format!("no column has the heading {}", quote_excerpt(heading))),
+            _ => Err(format!("several columns have the heading {}", quote_excerpt(heading))),
+        }
+    }
+}
+
+/// Iterates over the rows that are not blank. It ends after an error.
+pub struct Rows<'a> {
+    text: &'a str,
+    reader: csv::Reader<Take<&'a [u8]>>,
+    /// The start of the previous row.
+    offset: usize,
+    line_number: usize,
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(text: &'a str, delimiter: u8) -> Self {
+        let mut builder = csv::ReaderBuilder::new();
+        builder.has_headers(false).flexible(true).delimiter(delimiter).trim(csv::Trim::All);
+        Self { text, reader: builder.from_reader(text.as_bytes().take(0)), offset: 0, line_number: 1 }
+    }
+}
+
+impl Iterator for Rows<'_> {
+    type Item = Result<Row, String>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut cells = StringRecord::new();
+        while cells.iter().all(str::is_empty) {
+            if self.reader.is_done() {
+                return None;
+            }
+            // The reader's position precedes the line breaks that it skips before the row.
+            let position = self.reader.position().byte() as usize;
+            let start = self.text.len() - self.text[position..].trim_start_matches(['\r', '\n']).len();
+            self.line_number += count_line_breaks(&self.text[self.offset..start]);
+            self.offset = start;
+            self.reader.get_mut().set_limit(MAX_ROW_LENGTH);
+            let result = self.reader.read_record(&mut cells);
+            if self.reader.get_ref().limit() == 0 {
+                *self = Self { line_number: self.line_number, ..Self::new("", b',') };
+                return Some(Err(format!("row {}: it exceeds the limit of 4 MiB", self.line_number)));
+            }
+            result.expect("a flexible reader of whole rows of UTF-8 text in memory has no error case");
+        }
+        Some(Ok(Row { line_number: self.line_number, cells }))
+    }
+}
+
+fn count_line_breaks(text: &str) -> usize {
+    text.matches(['\r', '\n']).count() - text.matches("\r\n").count()
+}
+
+/// Returns `heading` in lower case, without spaces and punctuation.
+pub fn normalize_heading(heading: &str) -> String {
+    heading.to_lowercase().chars().filter(|character| character.is_alphanumeric() || *character == '@').collect()
+}
+
+pub fn is_address_heading(heading: &str) -> bool {
+    ADDRESS_HEADINGS.contains(&normalize_heading(heading).as_str())
+}
+
+fn find_cells(row: &Row, is_match: impl Fn(&str) -> bool) -> Vec<usize> {
+    (0..row.cells.len()).filter(|index| is_match(&row.cells[*index])).collect()
+}
+
+/// Returns the delimiter that yields the widest header, or without a header the widest row.
+pub fn detect_layout(text: &str, column: Option<&str>) -> Result<(u8, Option<Header>), String> {
+    let requested_heading = column.map(normalize_heading);
+    let is_heading = |cell: &str| match &requested_heading {
+        Some(heading) => normalize_heading(cell) == *heading,
+        None => is_address_heading(cell),
+    };
+    let read_first_rows = |delimiter| Rows::new(text, delimiter).take(HEADER_SEARCH_ROW_COUNT).flatten();
+    let candidates = DELIMITERS.into_iter().filter_map(|delimiter| {
+        Some((delimiter, read_first_rows(delimiter).find(|row| row.cells.iter().any(is_heading))?))
+    });
+    let Some((delimiter, row)) = candidates.max_by_key(|(_, row)| row.cells.len()) else {
+        if let Some(column) = column {
+            return Err(format!("no column has the heading {}", quote_excerpt(column)));
+        }
+        let get_width = |delimiter: &u8| read_first_rows(*delimiter).map(|row| row.cells.len()).max();
+        return Ok((DELIMITERS.into_iter().max_by_key(get_width).unwrap_or(b','), None));
+    };
+    let [address_index] = find_cells(&row, is_heading)[..] else {
+        return Err(format!("row {}: several columns have an email heading; rename all but one", row.line_number));
+    };
+    let public_key_index = row.cells.iter().position(|cell| normalize_heading(cell) == PUBLIC_KEY_HEADING);
+    Ok((delimiter, Some(Header { row, address_index, public_key_index })))
+}

@@ -1,0 +1,95 @@
+use super::*;
+
+/// Returns the names, or the file's error, or all invalid rows.
+fn parse_with(text: &str, options: &ReadOptions<'_>) -> Result<Vec<String>, String> {
+    let spreadsheet = parse_spreadsheet(text, options)?;
+    if !spreadsheet.invalid_rows.is_empty() {
+        return Err(spreadsheet.invalid_rows.join("; "));
+    }
+    Ok(spreadsheet.members.into_iter().map(|member| member.subscriber.name).collect())
+}
+
+fn parse_names(text: &str, column: Option<&str>) -> Result<Vec<String>, String> {
+    parse_with(text, &ReadOptions { column, ..ReadOptions::default() })
+}
+
+fn parse_filtered(text: &str, filters: &[&str]) -> Result<Vec<String>, String> {
+    let filters: Vec<RowFilter> = filters.iter().map(|filter| filter.parse().unwrap()).collect();
+    parse_with(text, &ReadOptions { column: None, filters: &filters, checks_status: true })
+}
+
+#[test]
+fn export_variants_give_the_same_subscribers() {
+    for text in [
+        "name,email\nA,a@x.org\nB,b@x.org\n",
+        "\u{feff}E-Mail;Name\r\n A@X.org ;\"Last, First\"\r\n;\r\n\r\nb@x.org;B",
+        "sep=;\nMembers, 2027\nExported by;;admin@x.org\n\nName;Email Address\nA;a@x.org\nB;b@x.org\nA;A@x.org\n",
+        "name\temail\rA\ta@x.org\rB\tb@x.org\r",
+        "email,note\na@x.org,\"two\nlines\"\nemail,note\nb@x.org,\n",
+        "\u{feff}a@x.org\r\n\r\n# lapsed\r\n  B@x.org\r\n",
+        "A;a@x.org\nB;b@x.org\n",
+        "Al <a@x.org>\nDoe, Bo <b@x.org>\na@x.org.\n",
+    ] {
+        assert_eq!(parse_names(text, None).unwrap(), ["a@x.org", "b@x.org"], "{text:?}");
+    }
+    assert_eq!(parse_names("email,Courriel\nz@x.org,a@x.org", Some("courriel")).unwrap(), ["a@x.org"]);
+    assert_eq!(parse_names("email\n'=a@x.org", None).unwrap(), ["=a@x.org"]);
+    for text in ["", "\n\n", "email\n"] {
+        assert!(parse_names(text, None).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn ambiguous_rows_are_reported_with_their_number() {
+    for (text, expected) in [
+        ("name,email\r\n\r\nA,a@x.org\r\n\r\nB,b.x.org\r\n", "row 5: \"b.x.org\" is not an email address"),
+        ("name,email\rA,a@x.org\rB,\r", "row 3: the column \"email\" is empty"),
+        ("a.x.org\nb@x.org\n", "row 1: \"a.x.org\" is not an email address"),
+        ("a@x.org, b@x.org\n", "row 1: several cells"),
+        ("a@x.org\nemail\nb@x.org\n", "row 1: \"a@x.org\" is above the header in row 2"),
+        ("email\na@x.org,b@x.org\n", "row 2: an email address is in a column without a heading"),
+        ("email,name\na@x.org,\"A\nb@x.org,B\n", "row 2: a quoted cell spans lines"),
+        ("email,mail\na@x.org,b@x.org\n", "row 1: several columns"),
+        ("email,public key\na@x.org,abc\n", "row 2: invalid public key"),
+        ("email\na\nb@x.org\nc\n", "row 2: \"a\" is not an email address; row 4: \"c\""),
+    ] {
+        let error = parse_names(text, None).unwrap_err();
+        assert!(error.starts_with(expected), "{text:?}: {error}");
+    }
+}
+
+#[test]
+fn overlong_row_is_refused() {
+    for filler in [",", "\"\n\",", "é"] {
+        let text = format!("email\na@x.org\nb,{}\nc@x.org", filler.repeat(5 << 20));
+        assert_eq!(parse_names(&text, None).unwrap_err(), "row 3: it exceeds the limit of 4 MiB");
+    }
+}
+
+#[test]
+fn former_members_need_a_filter() {
+    let text = "email,Member status,plan\na@x.org,Active,gold\nb@x.org,Cancelled,gold\nc@x.org,trial,free\n,lapsed,\n";
+    assert_eq!(parse_filtered(text, &["member status=active, TRIAL"]).unwrap(), ["a@x.org", "c@x.org"]);
+    assert_eq!(parse_filtered(text, &["memberstatus!=cancelled,lapsed", "plan=gold"]).unwrap(), ["a@x.org"]);
+    for (filters, expected) in [
+        (&[][..], "row 3: the column \"Member status\" holds \"Cancelled\""),
+        (&["plan=gold"], "row 3: the column \"Member status\" holds \"Cancelled\""),
+        (&["member status!=canceled"], "row 3: the column \"Member status\" holds \"Cancelled\""),
+        (
+            &["member status=actve"],
+            "--where selects no row: the column \"member status\" holds \"active\", \"cancelled\"",
+        ),
+        (&["state=active"], "no column has the heading \"state\""),
+    ] {
+        let error = parse_filtered(text, filters).unwrap_err();
+        assert!(error.starts_with(expected), "{filters:?}: {error}");
+    }
+}
+
+#[test]
+fn other_columns_are_kept_without_earlier_tickets() {
+    let options = ReadOptions { column: Some("work"), ..ReadOptions::default() };
+    let spreadsheet = parse_spreadsheet("Name,Work,Ticket,Email,\nAda,a@x.org,secret,b@x.org,\n", &options).unwrap();
+    assert_eq!(spreadsheet.other_headings, ["Name", "other Email"]);
+    assert_eq!(spreadsheet.members[0].other_cells, vec!["Ada", "b@x.org"]);
+}

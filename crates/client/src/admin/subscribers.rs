@@ -1,0 +1,151 @@
+//! The operations of an [`Admin`] on subscribers. Every spelling of a name means the same subscriber; see
+//! [`names`](crate::names).
+
+use blindrelay_proto::{StreamId, SubscriberId, TicketFile, UnixTime};
+
+use super::roster::Aliased;
+use super::tickets::{Batch, TicketRequest};
+use super::{Admin, AdminError, Holders, Subscriber, SubscriberState};
+
+impl Admin {
+    /// Returns a ticket for each of `subscribers`, in order. It signs on all cores.
+    ///
+    /// If any of them was removed, it fails with [`AdminError::Removed`] and returns no ticket.
+    pub async fn issue_tickets(
+        &self,
+        channel: StreamId,
+        subscribers: &[Subscriber],
+        expiry: UnixTime,
+    ) -> Result<Vec<TicketFile>, AdminError> {
+        self.check_expiry(expiry)?;
+        // Without this read, the roster would record the others as holders of tickets that nobody gets.
+        let states = self.read_states(channel, subscribers).await?;
+        check_none_is_removed(subscribers, states.into_iter().map(SubscriberState::requires_readmission))?;
+        let tickets = self.issue_or_skip(channel, subscribers, expiry).await?;
+        check_none_is_removed(subscribers, tickets.iter().map(Option::is_none))?;
+        Ok(tickets.into_iter().flatten().collect())
+    }
+
+    /// Like [`issue_tickets`](Self::issue_tickets), but returns `None` for each subscriber who was removed.
+    pub async fn issue_or_skip(
+        &self,
+        channel: StreamId,
+        subscribers: &[Subscriber],
+        expiry: UnixTime,
+    ) -> Result<Vec<Option<TicketFile>>, AdminError> {
+        self.create_tickets(channel, subscribers, expiry, false).await
+    }
+
+    /// Undoes any removal of `subscribers`, and returns a ticket for each, in order. Their removed tickets stay void.
+    pub async fn readmit_subscribers(
+        &self,
+        channel: StreamId,
+        subscribers: &[Subscriber],
+        expiry: UnixTime,
+    ) -> Result<Vec<TicketFile>, AdminError> {
+        let tickets = self.create_tickets(channel, subscribers, expiry, true).await?;
+        check_none_is_removed(subscribers, tickets.iter().map(Option::is_none))?;
+        Ok(tickets.into_iter().flatten().collect())
+    }
+
+    /// Voids every ticket of the subscribers `names`, and returns once a majority of the roster has stored that.
+    /// They cannot decrypt a frame that is sent more than 3 s later.
+    pub async fn remove_subscribers(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
+        self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &self.resolve_names(names)?).await
+    }
+
+    /// Like [`remove_subscribers`](Self::remove_subscribers), for [`Holders`] whose names are not known.
+    pub async fn remove_pseudonyms(&self, channel: StreamId, ids: &[SubscriberId]) -> Result<(), AdminError> {
+        self.get_name_key()?;
+        let ids: Vec<_> = ids.iter().copied().map(Aliased::from).collect();
+        self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &ids).await
+    }
+
+    /// Returns the roster's record of each of `names`, in order.
+    pub async fn read_states(
+        &self,
+        channel: StreamId,
+        names: &[impl AsRef<str>],
+    ) -> Result<Vec<SubscriberState>, AdminError> {
+        self.roster.read_states(self.timeout, &self.resolve_channel(channel), &self.resolve_names(names)?).await
+    }
+
+    /// Returns the pseudonyms of everyone who may hold a valid ticket, by the roster's record.
+    pub async fn list_holders(&self, channel: StreamId) -> Result<Holders, AdminError> {
+        self.roster.list_holders(self.timeout, &self.resolve_channel(channel)).await
+    }
+
+    /// States that `names` include every ticket holder of whom the roster has no record, so that
+    /// [`Holders::is_complete`] holds again. Each name must be spelled as when its ticket was issued.
+    pub async fn complete_holders(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
+        let name_key = self.get_name_key()?;
+        let states = self.read_states(channel, names).await?;
+        let unrecorded = names.iter().zip(states).filter(|(_, state)| *state == SubscriberState::Absent);
+        let ids: Vec<_> = unrecorded.map(|(name, _)| SubscriberId::for_name(name_key, name.as_ref()).into()).collect();
+        let channel = self.resolve_channel(channel);
+        self.roster.issue_serials(self.timeout, &channel, &ids).await?;
+        self.roster.mark_complete(self.timeout, &channel).await
+    }
+
+    /// Returns every pseudonym under which the roster may know `name`, starting with that of new tickets.
+    pub fn list_pseudonyms(&self, name: &str) -> Result<Vec<SubscriberId>, AdminError> {
+        let Aliased { canonical, aliases } = self.lock_aliases().resolve_subscriber(self.get_name_key()?, name);
+        Ok([canonical].into_iter().chain(aliases).collect())
+    }
+
+    /// Makes later operations on any spelling of `name` cover the tickets that the release 0.1.0 issued for this one.
+    /// The usual spellings are covered without this.
+    pub fn add_spelling(&self, name: &str) {
+        self.lock_aliases().add_subscriber_spelling(name);
+    }
+
+    fn resolve_channel(&self, channel: StreamId) -> Aliased<StreamId> {
+        self.lock_aliases().resolve_channel(channel)
+    }
+
+    fn resolve_names(&self, names: &[impl AsRef<str>]) -> Result<Vec<Aliased<SubscriberId>>, AdminError> {
+        let name_key = self.get_name_key()?;
+        let aliases = self.lock_aliases();
+        Ok(names.iter().map(|name| aliases.resolve_subscriber(name_key, name.as_ref())).collect())
+    }
+
+    fn check_expiry(&self, expiry: UnixTime) -> Result<(), AdminError> {
+        let credential_expiry = self.signer.credential.get_unverified().expiry;
+        if expiry > credential_expiry { Err(AdminError::ExpiryTooLate { credential_expiry }) } else { Ok(()) }
+    }
+
+    async fn create_tickets(
+        &self,
+        channel: StreamId,
+        subscribers: &[Subscriber],
+        expiry: UnixTime,
+        is_readmission: bool,
+    ) -> Result<Vec<Option<TicketFile>>, AdminError> {
+        self.check_expiry(expiry)?;
+        let aliased_channel = self.resolve_channel(channel);
+        let ids = self.resolve_names(subscribers)?;
+        let issuances = if is_readmission {
+            self.roster.readmit_subscribers(self.timeout, &aliased_channel, &ids).await?
+        } else {
+            self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?
+        };
+        let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {
+            Some(TicketRequest { id: id.canonical, serial: issuance.serial?, public_key: subscriber.public_key })
+        });
+        let batch = Batch {
+            requests: requests.collect(),
+            signer: self.signer.clone(),
+            // The roster may have supplied a newer manifest, with the relays that exist now.
+            trust: self.get_newest_trust(),
+            channel,
+            expiry,
+        };
+        Ok(batch.sign_tickets().await?)
+    }
+}
+
+fn check_none_is_removed(subscribers: &[Subscriber], flags: impl Iterator<Item = bool>) -> Result<(), AdminError> {
+    let removed = subscribers.iter().zip(flags).filter(|(_, is_removed)| *is_removed);
+    let names: Vec<_> = removed.map(|(subscriber, _)| subscriber.name.clone()).collect();
+    if names.is_empty() { Ok(()) } else { Err(AdminError::Removed(names)) }
+}

@@ -1,0 +1,101 @@
+//! Looks for a newer manifest while none of a client's nodes answers, since all of them may have moved.
+
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, TryRecvError};
+use std::time::Duration;
+
+use blindrelay_net::Waker;
+use blindrelay_proto::{Bootstrap, Instant, Node, Now, Outbox, Trust};
+
+use super::{ManifestSources, fetch_trust};
+
+/// A search shows the client's address to a resolver and to more relays, so a short outage starts none.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// An idle link ends with an acknowledgement and resumes with a ping, and neither is a sign of failure.
+const MIN_UNANSWERED_SEND_COUNT: u32 = 3;
+/// The time between searches doubles from `SILENCE_TIMEOUT` up to this.
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+
+/// A period in which a client sends and receives nothing.
+struct Silence {
+    send_count: u32,
+    next_search: Instant,
+    search_interval: Duration,
+}
+
+/// Watches a client's traffic, and runs [`fetch_trust`] on another thread during a silence.
+#[derive(Default)]
+pub struct DiscoveryFallback {
+    /// The sources in the client's ticket or invite. They stay in use, since a relay may supply an obsolete manifest.
+    bootstrap: Bootstrap,
+    silence: Option<Silence>,
+    search: Option<mpsc::Receiver<Trust>>,
+}
+
+impl DiscoveryFallback {
+    pub fn new(bootstrap: Bootstrap) -> Self {
+        Self { bootstrap, ..Self::default() }
+    }
+
+    /// Returns `node`, with its traffic reported to `fallback` if there is one.
+    pub fn observe<'a, N: Node>(fallback: &'a mut Option<Self>, node: &'a mut N) -> impl Node + 'a {
+        ObservedNode { node, fallback: fallback.as_mut() }
+    }
+
+    /// Starts a search from `trust` if one is due, and returns the result of one that has ended.
+    pub fn poll_trust(&mut self, now: Instant, trust: &Trust, create_waker: impl FnOnce() -> Waker) -> Option<Trust> {
+        if let Some(search) = &self.search {
+            let result = search.try_recv();
+            self.search.take_if(|_| !matches!(result, Err(TryRecvError::Empty)));
+            return result.ok();
+        }
+        let is_due =
+            |silence: &&mut Silence| silence.send_count >= MIN_UNANSWERED_SEND_COUNT && now >= silence.next_search;
+        let silence = self.silence.as_mut().filter(is_due)?;
+        silence.next_search = now + silence.search_interval;
+        silence.search_interval = MAX_SEARCH_INTERVAL.min(2 * silence.search_interval);
+
+        let mut sources = ManifestSources::from_trust(trust);
+        sources.merge(ManifestSources::from_bootstrap(&self.bootstrap));
+        let (sender, search) = mpsc::channel();
+        let trust = trust.clone();
+        let waker = create_waker();
+        let run_search = move || {
+            // A search that fails, or whose thread cannot start, is repeated after the interval.
+            if fetch_trust(&trust, &sources).ok().flatten().is_some_and(|trust| sender.send(trust).is_ok()) {
+                waker.wake();
+            }
+        };
+        self.search =
+            std::thread::Builder::new().name("blindrelay-search".into()).spawn(run_search).ok().map(|_| search);
+        None
+    }
+}
+
+struct ObservedNode<'a, N> {
+    node: &'a mut N,
+    fallback: Option<&'a mut DiscoveryFallback>,
+}
+
+impl<N: Node> Node for ObservedNode<'_, N> {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        if let Some(fallback) = &mut self.fallback {
+            fallback.silence = None;
+        }
+        self.node.handle_datagram(now, source, datagram);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.node.advance(now, outbox);
+        if let Some(fallback) = self.fallback.as_mut().filter(|_| !outbox.is_empty()) {
+            let start =
+                Silence { send_count: 0, next_search: now.instant + SILENCE_TIMEOUT, search_interval: SILENCE_TIMEOUT };
+            let silence = fallback.silence.get_or_insert(start);
+            silence.send_count = silence.send_count.saturating_add(1);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.node.poll_timeout()
+    }
+}
