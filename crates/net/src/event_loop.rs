@@ -10,6 +10,7 @@ use std::time::Duration;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Node, Now, Outbox};
 
+use crate::Alarm;
 use crate::clock::{get_instant, get_now};
 use crate::socket::{ReceiveBuffer, Socket};
 use crate::system::poll_descriptors;
@@ -52,6 +53,7 @@ impl Waker {
 pub struct EventLoop {
     socket: Socket,
     waker: Waker,
+    alarm: Option<Alarm>,
     buffer: ReceiveBuffer,
     outbox: Outbox,
     quantum: Duration,
@@ -73,6 +75,7 @@ impl EventLoop {
         Ok(Self {
             socket,
             waker: Waker(Arc::new(WakeChannel { sender, receiver, is_pending: AtomicBool::new(false) })),
+            alarm: None,
             buffer: ReceiveBuffer::default(),
             outbox: Outbox::default(),
             quantum: Duration::ZERO,
@@ -92,6 +95,11 @@ impl EventLoop {
     /// Returns a handle that interrupts this loop's wait.
     pub fn create_waker(&self) -> Waker {
         self.waker.clone()
+    }
+
+    /// Returns a handle that ends this loop's wait at a given time.
+    pub fn create_alarm(&mut self) -> Alarm {
+        self.alarm.get_or_insert_with(|| Alarm::new(self.waker.clone())).clone()
     }
 
     /// Returns the socket.
@@ -157,7 +165,12 @@ impl EventLoop {
             poll_descriptors([wake_descriptor], libc::POLLIN, Some(remaining));
         }
         let timeout = deadline.map(|deadline| deadline - get_instant());
-        let [is_readable, is_woken] = poll_descriptors([self.socket.as_fd(), wake_descriptor], libc::POLLIN, timeout);
+        let alarm_descriptor = self.alarm.as_ref().and_then(Alarm::get_descriptor).unwrap_or(wake_descriptor);
+        let descriptors = [self.socket.as_fd(), wake_descriptor, alarm_descriptor];
+        let [is_readable, is_woken, is_alarm_due] = poll_descriptors(descriptors, libc::POLLIN, timeout);
+        if let Some(alarm) = self.alarm.as_ref().filter(|_| is_alarm_due) {
+            alarm.reset();
+        }
         if is_woken {
             self.waker.reset();
         }

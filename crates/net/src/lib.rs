@@ -6,6 +6,7 @@
 
 #![warn(clippy::undocumented_unsafe_blocks)]
 
+mod alarm;
 mod blocking;
 pub mod clock;
 pub mod event_loop;
@@ -16,6 +17,7 @@ pub mod process;
 pub mod socket;
 mod system;
 
+pub use alarm::Alarm;
 pub use blocking::Blocking;
 pub use clock::get_now;
 pub use event_loop::{EventLoop, Waker};

@@ -15,11 +15,14 @@ use super::event_queue::EventQueue;
 pub use super::event_queue::{MAX_EVENT_COUNT, MAX_QUEUED_LENGTH, QueuedEvent};
 use super::linked_node::LinkedNode;
 use super::port_rotation::PortRotation;
+use super::shared_node::{DirectAccess, SharedNode};
 use super::{Error, NetworkOptions};
 use crate::discovery::fallback::DiscoveryFallback;
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
 const MAX_COMMAND_COUNT: usize = 64;
+/// One in this many sends goes through the thread, so that a task that sends in a loop yields to its executor.
+const YIELD_INTERVAL: u64 = 128;
 /// How long a stopping node may take to deliver its goodbye.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Calls that send media wait while the node's backlog exceeds this.
@@ -76,6 +79,14 @@ struct Shared<E> {
     trust: Mutex<Option<Trust>>,
 }
 
+impl<E: QueuedEvent> Shared<E> {
+    fn publish_events(&self, node: &mut impl Driven<Event = E>) {
+        while let Some(event) = node.take_event() {
+            self.events.push(event);
+        }
+    }
+}
+
 /// A request for the node's thread, which can also read the counters of its sockets.
 type Request<N> = Box<dyn FnOnce(&mut N, Now, &dyn Fn() -> Counters) + Send>;
 
@@ -84,6 +95,8 @@ pub struct Driver<N: Driven> {
     requests: mpsc::Sender<Request<N>>,
     /// Requests that are subject to backpressure. They have their own queue, so that they delay no others.
     send_requests: mpsc::Sender<Request<N>>,
+    direct_access: DirectAccess<N>,
+    send_count: AtomicU64,
     shared: Arc<Shared<N::Event>>,
     waker: Waker,
 }
@@ -107,7 +120,7 @@ impl<N: Driven> Driver<N> {
         if let Some(interface) = interface {
             interface.bind_socket(&socket)?;
         }
-        let event_loop = EventLoop::new(socket)?;
+        let mut event_loop = EventLoop::new(socket)?;
         let mut entropy = Entropy::from_system();
         let node = create_node(get_now(), entropy.fork());
         let trust = node.get_trust().cloned();
@@ -116,6 +129,7 @@ impl<N: Driven> Driver<N> {
             interface.is_some() || options.bind_address.is_some_and(|address| !address.ip().is_unspecified());
         let discovery = (!is_confined).then(|| DiscoveryFallback::new(bootstrap));
         let node = LinkedNode::new(node, options.link, entropy.generate_u64());
+        let (node, direct_access) = SharedNode::new(node, event_loop.create_alarm());
 
         let (sender, requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let (send_request_sender, send_requests) = mpsc::channel(MAX_COMMAND_COUNT);
@@ -141,7 +155,14 @@ impl<N: Driven> Driver<N> {
             shared: shared.clone(),
         };
         std::thread::Builder::new().name("blindrelay-client".into()).spawn(move || runner.run())?;
-        Ok(Self { requests: sender, send_requests: send_request_sender, shared, waker })
+        Ok(Self {
+            requests: sender,
+            send_requests: send_request_sender,
+            direct_access,
+            send_count: AtomicU64::new(0),
+            shared,
+            waker,
+        })
     }
 
     /// Runs `function` on the node's thread and returns its result. The clock is read immediately before it runs (I3).
@@ -153,12 +174,28 @@ impl<N: Driven> Driver<N> {
         self.submit_request(&self.requests, |node, now, _| function(node, now)).await
     }
 
-    /// Like [`call`](Self::call), but `function` runs only once the node's backlog is at most 0.5 s.
+    /// Like [`call`](Self::call), but `function` runs only once the node's backlog is at most 0.5 s. It
+    /// usually runs on the calling thread, so it must be brief, and its follow-up work must show in the node's timeout.
     pub async fn call_with_backpressure<R: Send + 'static>(
         &self,
         function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
     ) -> Result<R, Error> {
-        self.submit_request(&self.send_requests, |node, now, _| function(node, now)).await
+        let mut function = Some(function);
+        let must_yield = self.send_count.fetch_add(1, Ordering::Relaxed) % YIELD_INTERVAL == YIELD_INTERVAL - 1;
+        let result = self.direct_access.try_call(|node| {
+            let is_next = self.send_requests.capacity() == self.send_requests.max_capacity();
+            let is_running = !self.shared.is_stop_requested.load(Ordering::Acquire);
+            if must_yield || !is_next || !is_running || node.get_send_backlog(get_now()) > MAX_BACKLOG {
+                return None;
+            }
+            let result = function.take()?(node, get_now());
+            self.shared.publish_events(node);
+            Some(result)
+        });
+        match function {
+            Some(function) => self.submit_request(&self.send_requests, |node, now, _| function(node, now)).await,
+            None => result.ok_or(Error::Closed),
+        }
     }
 
     /// Like [`call_with_backpressure`](Self::call_with_backpressure), but fails with [`Error::Late`] instead of running
@@ -243,7 +280,7 @@ impl<N: Driven> Drop for Driver<N> {
 
 /// The state of a node's thread.
 struct Runner<N: Driven> {
-    node: LinkedNode<N>,
+    node: SharedNode<N>,
     event_loop: EventLoop,
     /// `None` if the application has chosen the address.
     port_rotation: Option<PortRotation>,
@@ -256,7 +293,8 @@ struct Runner<N: Driven> {
 
 impl<N: Driven> Runner<N> {
     fn adopt_discovered_trust(&mut self) {
-        let node = self.node.node_mut();
+        let mut state = self.node.lock_state();
+        let node = state.node.node_mut();
         let (Some(discovery), Some(trust)) = (&mut self.discovery, node.get_trust()) else { return };
         let now = get_now();
         if let Some(found) = discovery.poll_trust(now.instant, trust, || self.event_loop.create_waker()) {
@@ -265,7 +303,8 @@ impl<N: Driven> Runner<N> {
     }
 
     fn publish_trust(&mut self) {
-        let trust = self.node.node_mut().get_trust();
+        let mut state = self.node.lock_state();
+        let trust = state.node.node_mut().get_trust();
         let mut published = self.shared.trust.lock().unwrap_or_else(PoisonError::into_inner);
         if published.as_ref().map(Trust::manifest_id) != trust.map(Trust::manifest_id) {
             *published = trust.cloned();
@@ -288,7 +327,8 @@ impl<N: Driven> Runner<N> {
                 self.port_rotation.iter().for_each(|port_rotation| counters.merge(port_rotation.counters()));
                 counters
             };
-            let node = self.node.node_mut();
+            let mut state = self.node.lock_state();
+            let node = state.node.node_mut();
             // Calls that precede a stop request must run before it, so the flag is read first.
             let is_stop_requested = self.shared.is_stop_requested.load(Ordering::Acquire);
             // A request beyond this limit was queued during this turn, and so has woken the next one.
@@ -313,16 +353,16 @@ impl<N: Driven> Runner<N> {
                     node.start_shutdown(now);
                 }
             }
+            drop(state);
             let now = self.event_loop.flush(&mut DiscoveryFallback::observe(&mut self.discovery, &mut self.node));
             self.publish_trust();
 
-            let node = self.node.node_mut();
+            let mut state = self.node.lock_state();
+            let node = state.node.node_mut();
             self.jobs.submit_jobs(|| node.take_job());
-            while let Some(event) = node.take_event() {
-                self.shared.events.push(event);
-            }
+            self.shared.publish_events(node);
             let can_send = !self.send_requests.is_empty() && node.get_send_backlog(now) <= MAX_BACKLOG;
-            let has_ended = node.has_ended() && !self.node.is_sending();
+            let has_ended = node.has_ended() && !state.node.is_sending();
             if has_ended || (is_shutting_down && stop_time.is_some_and(|time| now.instant >= time + STOP_TIMEOUT)) {
                 return;
             }

@@ -6,6 +6,7 @@ mod event_queue;
 mod linked_node;
 mod port_rotation;
 mod publisher;
+mod shared_node;
 mod viewer;
 
 use std::net::SocketAddr;

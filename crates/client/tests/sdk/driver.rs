@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use blindrelay_client::sdk::driver::{Driven, Driver, Job, QueuedEvent};
 use blindrelay_client::{Error, LinkProfile, NetworkOptions};
 use blindrelay_proto::{Instant, Node, Now, Outbox};
@@ -5,12 +7,14 @@ use blindrelay_proto::{Instant, Node, Now, Outbox};
 use crate::TIMEOUT;
 use crate::cluster::get_loopback_options;
 
-/// A node without traffic or timers, which never ends by itself.
+/// A node without traffic, which never ends by itself.
 #[derive(Default)]
 struct IdleNode {
     queued_job_count: usize,
     completed_job_count: usize,
     event: Option<JobsCompleted>,
+    /// When to report the event without any job.
+    event_time: Option<Instant>,
 }
 
 struct JobsCompleted;
@@ -22,10 +26,14 @@ const JOB_COUNT: usize = 1000;
 impl Node for IdleNode {
     fn handle_datagram(&mut self, _now: Now, _source: std::net::SocketAddr, _datagram: &mut [u8]) {}
 
-    fn advance(&mut self, _now: Now, _outbox: &mut Outbox) {}
+    fn advance(&mut self, now: Now, _outbox: &mut Outbox) {
+        if self.event_time.take_if(|time| *time <= now.instant).is_some() {
+            self.event = Some(JobsCompleted);
+        }
+    }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        None
+        self.event_time
     }
 }
 
@@ -80,6 +88,35 @@ async fn panic_of_the_node_releases_callers_and_readers() {
     let driver = spawn_driver(&get_loopback_options()).unwrap();
     let (event, result) = tokio::join!(driver.next_event(), driver.call(|_, _| panic!("injected by the test")));
     assert!(event.is_none() && matches!(result, Err(Error::Closed)));
+}
+
+#[tokio::test]
+async fn send_on_the_calling_thread_shortens_the_wait_of_the_node() {
+    let driver = spawn_driver(&get_loopback_options()).unwrap();
+    let mut direct_count = 0;
+    for delay_ms in [0, 5].repeat(20) {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        let set_timer = move |node: &mut IdleNode, now: Now| {
+            node.event_time = Some(now.instant + Duration::from_millis(delay_ms));
+            std::thread::current().id()
+        };
+        direct_count +=
+            usize::from(driver.call_with_backpressure(set_timer).await.unwrap() == std::thread::current().id());
+        assert!(tokio::time::timeout(TIMEOUT, driver.next_event()).await.unwrap().is_some());
+    }
+    assert!(direct_count > 0);
+    driver.close().await;
+    assert!(matches!(driver.call_with_backpressure(|_, _| ()).await, Err(Error::Closed)));
+}
+
+#[tokio::test]
+async fn task_that_sends_in_a_loop_lets_other_tasks_run() {
+    let driver = spawn_driver(&get_loopback_options()).unwrap();
+    let other_task = tokio::spawn(async {});
+    for _ in 0..100_000 {
+        driver.call_with_backpressure(|_, _| ()).await.unwrap();
+    }
+    assert!(other_task.is_finished());
 }
 
 #[test]
