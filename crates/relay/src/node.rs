@@ -13,7 +13,7 @@ use blindrelay_proto::{
     VerifyingKey, codec,
 };
 use blindrelay_session::message::{Hello, Message, Refusal, RelayStatus};
-use blindrelay_session::{LinkRole, MessageEndpoint};
+use blindrelay_session::{LinkRole, MessageEndpoint, send_train};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLimit, Tap};
 use bytes::Bytes;
 
@@ -95,6 +95,8 @@ pub struct RelayNode {
     manifest_responder: ManifestResponder,
     stored_manifest: ManifestId,
     capacity: Capacity,
+    /// The links that have had their train and are not admitted yet.
+    measured_links: BTreeSet<LinkId>,
     /// The viewer that was last asked to move.
     last_redirected: LinkId,
     next_grant_check: Instant,
@@ -124,6 +126,7 @@ impl RelayNode {
             streams: BTreeMap::new(),
             timers: BTreeSet::new(),
             parent_streams: BTreeMap::new(),
+            measured_links: BTreeSet::new(),
             last_redirected: LinkId(u64::MAX),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
             drain_deadline: None,
@@ -256,6 +259,9 @@ impl RelayNode {
                         &mut self.endpoint,
                     ) => {}
                 Event::Message { link, flow, payload } => self.handle_payload(now, link, flow, &payload),
+                Event::Closed { link } if self.measured_links.contains(&link) => {
+                    self.measured_links.remove(&link);
+                }
                 Event::Closed { link } if self.peers.contains_key(&link) => self.remove_peer(now, link),
                 Event::Datagram { link, .. } if !self.parent_streams.contains_key(&link) => {
                     self.endpoint.counters_mut().increment("unexpected_message")
@@ -297,9 +303,14 @@ impl RelayNode {
         }
         match (membership, self.endpoint.decode_message(payload)) {
             (None, Some(Message::Hello(hello))) => {
+                self.measured_links.remove(&link);
                 if let Err(refusal) = self.admit_peer(now, link, &hello) {
                     self.refuse_link(link, refusal);
                 }
+            }
+            (None, Some(Message::TrainRequest)) if !self.measured_links.contains(&link) => {
+                self.measured_links.insert(link);
+                send_train(&mut self.endpoint, link);
             }
             (None, _) => self.refuse_link(link, TrustError::Unauthorized.into()),
             (Some(_), None) => {}
@@ -378,6 +389,7 @@ impl RelayNode {
     }
 
     fn refuse_link(&mut self, link: LinkId, refusal: Refusal) {
+        self.measured_links.remove(&link);
         self.endpoint.counters_mut().increment(match refusal {
             Refusal::Full => "refused_full",
             Refusal::Draining => "refused_draining",

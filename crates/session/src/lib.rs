@@ -15,6 +15,7 @@ pub mod message;
 mod relay_selector;
 mod stream_cache;
 mod stream_monitor;
+mod train;
 
 pub use fanout::{Fanout, RenditionRequest};
 pub use link_monitor::FailoverReason;
@@ -22,3 +23,4 @@ pub use link_role::LinkRole;
 pub use message::MessageEndpoint;
 pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy};
 pub use stream_monitor::{Delivery, StreamMonitor};
+pub use train::send_train;

@@ -28,6 +28,8 @@ pub const HIGH_LOAD: u32 = FULL_LOAD / 10 * 7;
 pub enum Message {
     /// The initiator's first message.
     Hello(Box<Hello>),
+    /// Asks for one train of datagrams. It may precede the hello.
+    TrainRequest,
     /// The relay's answer to an acceptable hello, with the identifier of its manifest.
     Welcome { manifest: ManifestId },
     /// The relay does not serve this link, or will soon stop serving it.

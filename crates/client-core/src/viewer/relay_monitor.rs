@@ -20,6 +20,10 @@ const CROWD_FACTOR: u32 = 3;
 /// The timeout doubles after every second relay that brought no admission or key, this many times at most.
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
 
+/// Repair, headers and the copy from the suspect link need this much beside a trial's audio and lowest rendition.
+const TRIAL_HEADROOM: f64 = 1.3;
+const MIN_TRIAL_KBPS: f64 = 400.0;
+
 /// A link whose bundles the viewer cannot open.
 struct Shortage {
     since: Instant,
@@ -113,6 +117,7 @@ impl RelayMonitor {
         if is_new {
             self.source_lost_since = None;
             self.last_supplier = Some(link);
+            connection.selector.set_trial_rate(get_trial_rate(bundle));
         }
         self.stream.record_bundle(now, link, bundle, &mut connection.selector);
         match self.find_shortage(now, bundle, receiver) {
@@ -193,4 +198,12 @@ impl RelayMonitor {
         let Some(best_link) = best_link else { return false };
         self.signal_link.replace(best_link).is_some_and(|previous_link| previous_link != best_link)
     }
+}
+
+/// Returns the bytes per second that a trial needs for the stream of `bundle`.
+fn get_trial_rate(bundle: &Bundle<'_>) -> f64 {
+    let mut rates_kbps = bundle.layers.iter().map(|layer| f64::from(layer.kbps));
+    let base_kbps = rates_kbps.next().unwrap_or(0.0);
+    let video_kbps = rates_kbps.find(|kbps| *kbps > 0.0).unwrap_or(0.0);
+    ((base_kbps + video_kbps) * TRIAL_HEADROOM).max(MIN_TRIAL_KBPS) * 1000.0 / 8.0
 }

@@ -3,8 +3,8 @@
 //! | Pressure | Cause | Effect |
 //! | --- | --- | --- |
 //! | `None` | | Above 78% of a limit, or far above its zone's mean, it asks viewers to move |
-//! | `Overloaded` | The thread or the configured egress is nearly always busy | It also refuses new viewers and streams |
-//! | `Saturated` | Either is never idle | It refuses every client, and sheds its newest viewers |
+//! | `Overloaded` | The thread is nearly always busy, or the audio nearly fills the configured egress | It also refuses new viewers and streams |
+//! | `Saturated` | The thread is never idle, or the audio does not fit | It refuses every client, and sheds its newest viewers |
 
 mod balance;
 mod load_meter;
@@ -25,8 +25,9 @@ use crate::RelayConfig;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The endpoint's budget starts to withhold video at this share of the configured egress.
 const USABLE_EGRESS_SHARE: f64 = 0.8;
-const OVERLOADED_EGRESS_SHARE: f64 = 0.9;
-const SATURATED_EGRESS_SHARE: f64 = 0.97;
+/// A worker is overloaded, or saturated, when its links need this share of it without any video.
+const OVERLOADED_EGRESS_SHARE: f64 = 0.7;
+const SATURATED_EGRESS_SHARE: f64 = 0.85;
 /// The share of its viewers that a saturated worker sheds in one update.
 const SHED_SHARE: f64 = 0.1;
 /// A limit that overload has shown grows by this factor in each update without overload.
@@ -153,13 +154,14 @@ impl Capacity {
     }
 
     fn update_egress(&mut self, now: Instant, config: &RelayConfig, endpoint: &Endpoint) {
-        let Some(max_rate) = config.max_egress_rate else { return };
+        if config.max_egress_rate.is_none() {
+            return;
+        }
         let sent_length = endpoint.get_total_sent_length();
         let rate = sent_length.saturating_sub(self.last_sent_length) as f64 / (now - self.last_update).as_secs_f64();
         self.last_sent_length = sent_length;
         self.egress_rate += (rate - self.egress_rate) / 3.0;
-        // One busy update is a keyframe, unless the average is high too.
-        self.egress_pressure = match rate.min(self.egress_rate / OVERLOADED_EGRESS_SHARE) / max_rate {
+        self.egress_pressure = match endpoint.get_base_egress_share() {
             SATURATED_EGRESS_SHARE.. => Pressure::Saturated,
             OVERLOADED_EGRESS_SHARE.. => Pressure::Overloaded,
             _ => Pressure::None,

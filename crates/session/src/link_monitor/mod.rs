@@ -146,7 +146,12 @@ impl LinkMonitor {
 
     fn get_silence_time(&self, sample: &LinkSample) -> Instant {
         let first_ping = (sample.last_received + self.ping_delay).max(self.ping_delay_changed_at);
-        let silence_time = first_ping + PING_TIMEOUT + (sample.rtt * 3 / 2).min(MAX_SILENCE_ALLOWANCE);
+        // Only a ping brings a packet on an idle link, so that needs the whole round trip.
+        let is_streaming = self.stall_timeout.is_some()
+            && self.is_proven()
+            && sample.last_received < self.last_progress + MAX_SEND_INTERVAL;
+        let max_allowance = if is_streaming { MAX_SILENCE_ALLOWANCE } else { Duration::MAX };
+        let silence_time = first_ping + PING_TIMEOUT + (sample.rtt * 3 / 2).min(max_allowance);
         // A relay that does not hear this side goes on sending for a while.
         let report_time =
             sample.unanswered_since.map(|since| since + REPORT_TIMEOUT + SLOW_PING_DELAY + sample.rtt * 2);
@@ -204,6 +209,12 @@ impl LinkMonitor {
     /// Returns whether the link has been measured, and is within the bounds of P5.
     pub fn is_measured_as_good(&self) -> bool {
         self.suspicion.is_none() && self.estimate_loss().is_some_and(|loss| loss < HEAVY_LOSS)
+    }
+
+    /// Returns whether the link has delivered for `TRIAL_DURATION`, without a defect in that time.
+    pub fn is_flawless(&self, now: Instant) -> bool {
+        let start = self.defect.and_then(|(_, expiry)| expiry).max(self.proven_at);
+        self.is_proven() && self.suspicion.is_none() && start.is_some_and(|start| now >= start + TRIAL_DURATION)
     }
 
     /// Returns whether a link with the round trip `other_rtt` is clearly faster.

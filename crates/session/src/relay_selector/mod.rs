@@ -98,6 +98,7 @@ pub struct RelaySelector {
     policy: SelectorPolicy,
     /// The broadcast that handshakes ask about.
     stream: Option<StreamId>,
+    trial_rate: Option<f64>,
     candidates: CandidateList,
     /// In the order of their activation.
     links: Vec<ActiveLink>,
@@ -116,6 +117,7 @@ impl RelaySelector {
         let mut selector = Self {
             policy,
             stream: None,
+            trial_rate: None,
             candidates: CandidateList::new(policy.prefers_earlier),
             links: Vec::new(),
             search: Search::default(),
@@ -133,6 +135,12 @@ impl RelaySelector {
     /// A relay that lacks the stream too is then no reason for a trial.
     pub fn set_stream(&mut self, stream: StreamId) {
         self.stream = Some(stream);
+    }
+
+    /// Sets the bytes per second that the own link must carry for a comparison of relays. With a `rate`, a train
+    /// precedes each such trial, because a second subscription would congest a link that is narrow itself.
+    pub fn set_trial_rate(&mut self, rate: f64) {
+        self.trial_rate = Some(rate);
     }
 
     /// Returns the unverified header that the relay of the activated `link` has sent in its greeting, once.
@@ -225,7 +233,7 @@ impl RelaySelector {
     pub fn handle_event(&mut self, now: Instant, event: &Event) {
         match event {
             Event::Connected { link, .. } => self.search.handle_connection(now, *link),
-            Event::Datagram { link, payload } => return self.search.handle_greeting(*link, payload),
+            Event::Datagram { link, payload } => self.search.handle_datagram(now, *link, payload),
             Event::Closed { link, .. } => {
                 self.search.handle_closure(now, *link, &mut self.candidates);
                 if let Some(index) = self.find_index(*link) {
@@ -292,7 +300,7 @@ impl RelaySelector {
     /// Moves from the selected `link` to the relay with the key `target`, if that is a candidate, states a load below
     /// `max_load` and delivers as well.
     pub fn handle_redirect(&mut self, now: Instant, link: LinkId, target: ExchangeKey, max_load: u32) {
-        if self.is_selected(link) {
+        if self.find_link(link).is_some_and(|link| link.is_selected() && link.monitor.is_flawless(now)) {
             self.search.start_redirect(now, link, target, max_load);
             self.next_check = now;
         }
@@ -459,6 +467,8 @@ impl RelaySelector {
         match link.departure {
             Some((reason, _)) => is_level.then_some(reason),
             None if !is_level || other.monitor.suspicion().is_some() || link.monitor.has_failed() => None,
+            // A viewer's move is optional, so it waits until the trial has shown that no frame is lost.
+            None if !self.policy.prefers_earlier && !other.monitor.is_flawless(now) => None,
             None if self.search.is_redirected(link.id) => Some(FailoverReason::Rebalance),
             None => (is_worst && other.rank < link.rank && is_reliable()).then_some(FailoverReason::Preference),
         }

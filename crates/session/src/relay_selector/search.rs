@@ -10,7 +10,8 @@ use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 use super::candidates::{CandidateList, Penalty};
 use super::{ActiveLink, LinkState, RelaySelector, SelectorEvent};
 use crate::link_monitor::{FailoverReason, LinkMonitor};
-use crate::message::{FULL_LOAD, Greeting, HIGH_LOAD, Supply};
+use crate::message::{FULL_LOAD, Greeting, HIGH_LOAD, Message, MessageEndpoint, Supply};
+use crate::train::TrainMeter;
 
 /// The least time between two rounds of handshakes. Ranked candidates get twice as long, because each one that is
 /// tried learns the client's address.
@@ -25,6 +26,11 @@ const MAX_ATTEMPT_COUNT: usize = 12;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After the first answer of a round, the others are awaited this long to compare their loads.
 const ANSWER_WINDOW: Duration = Duration::from_millis(25);
+/// Each compared load is raised by a random share of up to this, so that a crowd spreads over similar relays.
+const LOAD_DITHER: f64 = 0.25;
+/// A departing relay's viewers compare this many others, so that they find one that has just restarted.
+const DEPARTURE_RACE_COUNT: usize = 6;
+const TRAIN_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_TRIAL_COUNT: usize = 3;
 /// A degraded link is compared with another once the suspicion is this old, which a recovered stall never is.
 const COMPARISON_DELAY: Duration = VIEWER_STALL_TIMEOUT;
@@ -72,6 +78,8 @@ struct Attempt {
     started_at: Instant,
     answered_at: Option<Instant>,
     greeting: Greeting,
+    /// The train that was requested, with the time until which it is awaited.
+    train: Option<(TrainMeter, Instant)>,
 }
 
 /// A search that the selector started for a link that works.
@@ -113,9 +121,11 @@ impl Search {
         }
     }
 
-    pub fn handle_greeting(&mut self, link: LinkId, payload: &[u8]) {
-        if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.link == link) {
-            attempt.greeting = codec::decode(payload).unwrap_or_default();
+    pub fn handle_datagram(&mut self, now: Instant, link: LinkId, payload: &[u8]) {
+        match self.attempts.iter_mut().find(|attempt| attempt.link == link) {
+            Some(Attempt { train: Some((meter, _)), .. }) => meter.record_datagram(now, payload),
+            Some(attempt) => attempt.greeting = codec::decode(payload).unwrap_or_default(),
+            None => {}
         }
     }
 
@@ -187,7 +197,10 @@ impl RelaySelector {
         if let Some(search) = &self.search.optional {
             if self.search.is_comparing() && degradation.is_none() {
                 self.search.end_optional_search(now);
-            } else if now >= search.deadline && self.trial_links().next().is_none() {
+            } else if now >= search.deadline
+                && self.trial_links().next().is_none()
+                && self.search.attempts.iter().all(|attempt| attempt.train.is_none())
+            {
                 // Handshakes alone cost little, and the other relays may recover before this one.
                 let duration = degradation.map_or(Duration::ZERO, |(_, since)| now - since);
                 let pause = (duration / STALLED_ROUND_DIVISOR).min(MAX_PAUSE);
@@ -227,7 +240,11 @@ impl RelaySelector {
             if !is_complete && now < first_answer + ANSWER_WINDOW {
                 return Some(first_answer + ANSWER_WINDOW);
             }
-            self.activate_best_answer(now, endpoint);
+            let index = self.find_best_answer(endpoint)?;
+            if let (Purpose::Comparison(_), Some(rate)) = (goal.purpose, self.trial_rate) {
+                return Some(self.advance_train(now, index, rate, endpoint));
+            }
+            self.activate_attempt(now, index, endpoint);
             return Some(now);
         }
         let is_due = match self.search.optional.as_mut().filter(|_| !goal.is_urgent()) {
@@ -283,26 +300,59 @@ impl RelaySelector {
         }
     }
 
+    /// Measures the attempt at `index`, and activates it if it carries `rate`. Returns when it must run again.
+    fn advance_train(&mut self, now: Instant, index: usize, rate: f64, endpoint: &mut Endpoint) -> Instant {
+        let attempt = &mut self.search.attempts[index];
+        let Some((meter, deadline)) = &attempt.train else {
+            let rtt = endpoint.get_status(attempt.link).map_or(Duration::ZERO, |status| status.rtt);
+            let deadline = now + rtt + TRAIN_TIMEOUT;
+            attempt.train = Some((TrainMeter::default(), deadline));
+            endpoint.send(attempt.link, &Message::TrainRequest);
+            for attempt in self.search.attempts.extract_if(.., |attempt| attempt.train.is_none()) {
+                endpoint.close(attempt.link);
+            }
+            return deadline;
+        };
+        if !meter.is_finished() && now < *deadline {
+            return *deadline;
+        }
+        if meter.permits_rate(rate) {
+            self.activate_attempt(now, index, endpoint);
+        } else {
+            self.search.end_optional_search(now);
+        }
+        now
+    }
+
+    /// Returns whether the selected relay is about to leave. Its whole audience then moves, with time to compare.
+    fn is_departing(&self) -> bool {
+        !self.policy.prefers_earlier && self.selected_links().any(|link| link.departure.is_some())
+    }
+
     /// Of the answers with the best rank, half of the clients take the least loaded and the others a random one.
-    /// So a relay that understates its load gets at most twice its share.
-    fn activate_best_answer(&mut self, now: Instant, endpoint: &mut Endpoint) {
+    /// So a relay that understates its load gets at most twice its share of the joiners.
+    fn find_best_answer(&self, endpoint: &Endpoint) -> Option<usize> {
         let get_random_byte = |attempt: &Attempt, index: usize| {
             endpoint.get_channel_binding(attempt.link).map_or(0, |channel_binding| channel_binding[index])
         };
         let answers = || self.search.attempts.iter().enumerate().filter(|(_, attempt)| attempt.answered_at.is_some());
-        let compares_loads = answers().next().is_some_and(|(_, attempt)| get_random_byte(attempt, 1) % 2 == 0);
-        let best_answer = answers().filter_map(|(index, attempt)| {
-            let status = endpoint.get_status(attempt.link)?;
-            let load = if self.policy.prefers_earlier { 0 } else { status.peer_load };
+        let compares_loads = self.is_departing() || get_random_byte(answers().next()?.1, 1) % 2 == 0;
+        let get_order = |attempt: &Attempt| {
+            let load = endpoint
+                .get_status(attempt.link)
+                .filter(|_| !self.policy.prefers_earlier)
+                .map_or(0, |status| status.peer_load);
+            let random_byte = get_random_byte(attempt, 2);
             let compared_load = if compares_loads { load } else { load.max(HIGH_LOAD) };
-            Some((
-                (load >= FULL_LOAD, attempt.greeting.supply, attempt.rank, compared_load, get_random_byte(attempt, 2)),
-                index,
-                status,
-            ))
-        });
-        let Some((_, index, status)) = best_answer.min_by_key(|(order, ..)| *order) else { return };
+            let dithered_load = f64::from(compared_load) * (1.0 + LOAD_DITHER * f64::from(random_byte) / 256.0);
+            (load >= FULL_LOAD, attempt.greeting.supply, attempt.rank, dithered_load as u64, random_byte)
+        };
+        answers().min_by_key(|(_, attempt)| get_order(attempt)).map(|(index, _)| index)
+    }
+
+    fn activate_attempt(&mut self, now: Instant, index: usize, endpoint: &mut Endpoint) {
         let Attempt { link: id, contact, rank, greeting, .. } = self.search.attempts.remove(index);
+        let Some(status) = endpoint.get_status(id) else { return };
         let monitor = LinkMonitor::new(now, self.policy.stall_timeout, status.into());
         self.links.push(ActiveLink {
             id,
@@ -343,6 +393,7 @@ impl RelaySelector {
         let has_working_link = self.links.iter().any(|link| !link.monitor.has_failed());
         let attempt_count = match goal.purpose {
             Purpose::Preference => 1,
+            _ if self.is_departing() => DEPARTURE_RACE_COUNT,
             _ => self.policy.race_count.max(missing_count),
         };
         // A race against a remote relay could be won by that relay.
@@ -371,6 +422,7 @@ impl RelaySelector {
                 started_at: now,
                 answered_at: None,
                 greeting: Greeting::default(),
+                train: None,
             };
             self.search.attempts.push(attempt);
         }

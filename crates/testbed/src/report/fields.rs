@@ -241,6 +241,8 @@ pub struct RelayReport {
     pub wire_ratio: Option<f64>,
     /// The highest `max_to_mean` after the ramps.
     pub max_to_mean_load: Option<f64>,
+    /// That ratio in the last second.
+    pub final_max_to_mean_load: Option<f64>,
     /// One entry for each second.
     pub load_timeline: Vec<LoadEntry>,
     /// CPU and memory.

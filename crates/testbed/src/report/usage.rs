@@ -81,6 +81,7 @@ pub(super) fn summarize_relays(scenario: &Scenario, record: &Record, viewers: &V
         viewers_per_core: mean_viewer_count.zip(usage.cpu_cores).and_then(|(count, cores)| divide(count, cores)),
         backbone_bytes: backbone_bytes.values().sum(),
         wire_ratio: viewers.total.wire_ratio,
+        final_max_to_mean_load: loads.clone().next_back(),
         max_to_mean_load: loads.reduce(f64::max),
         load_timeline,
         usage,

@@ -88,6 +88,8 @@ pub struct EgressBudget {
     next_update: Instant,
     decrease_time: Instant,
     is_congested: bool,
+    /// What the links need without video, while the budget is congested.
+    base_demand: f64,
 }
 
 impl EgressBudget {
@@ -100,12 +102,18 @@ impl EgressBudget {
             next_update: Instant::ZERO,
             decrease_time: Instant::ZERO,
             is_congested: false,
+            base_demand: 0.0,
         }
     }
 
     /// Returns whether the budget keeps a link from a layer that it seeks.
     pub fn is_congested(&self) -> bool {
         self.is_congested
+    }
+
+    /// Returns the share of the configured limit that the links need without video, or 0 if their video fits too.
+    pub fn get_base_share(&self) -> f64 {
+        self.max_rate.filter(|_| self.is_congested).map_or(0.0, |max_rate| self.base_demand / max_rate)
     }
 
     pub fn record_vote(&mut self, vote: Vote) {
@@ -166,8 +174,8 @@ impl EgressBudget {
             links.iter_mut().for_each(|link| link.layers.remove_budget());
             return;
         }
-        let base_demand: f64 = links.iter().map(|link| link.layers.get_base_rate() / link.media_share).sum();
-        let mut spare_rate = rate - base_demand;
+        self.base_demand = links.iter().map(|link| link.layers.get_base_rate() / link.media_share).sum();
+        let mut spare_rate = rate - self.base_demand;
         for link in links {
             let base_rate = link.layers.get_base_rate();
             let layer_rate = link.layers.apply_budget(now, next_update, base_rate + spare_rate * link.media_share);

@@ -64,6 +64,11 @@ impl Endpoint {
         self.budget.is_congested()
     }
 
+    /// Returns the share of the configured egress that the links need without video, or 0 if their video fits too.
+    pub fn get_base_egress_share(&self) -> f64 {
+        self.budget.get_base_share()
+    }
+
     /// Returns how many links wait for the next `advance`.
     pub fn get_ready_count(&self) -> usize {
         self.ready.len()
