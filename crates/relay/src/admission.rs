@@ -14,6 +14,8 @@ pub enum PeerRole {
     Parent,
     Reporter,
     Source,
+    /// A relay that acts as a source of a line.
+    Transit,
     Administrator,
 }
 
@@ -70,6 +72,7 @@ impl Grant {
                 create(role, credential.identity.signing, credential, credential.expiry, stream)?
             }
             Admission::Relay(key) => Self { role: PeerRole::Child, key: *key, issuer: None },
+            Admission::Transit(key) => Self { role: PeerRole::Transit, key: *key, issuer: None },
         };
         grant.check_validity(trust, wall)?;
         grant

@@ -77,6 +77,24 @@ struct Stream {
     service: Service,
     /// The stream's entry in `RelayNode::timers`.
     timer: Option<Instant>,
+    /// The stream's entries in `RelayNode::parent_streams`.
+    indexed_parents: Vec<LinkId>,
+}
+
+impl Stream {
+    /// Makes `index` map the links that the service has opened to `id`.
+    fn update_parent_index(&mut self, id: StreamKey, index: &mut BTreeMap<LinkId, StreamKey>) {
+        let links: Vec<_> = match &self.service {
+            Service::Broadcast(broadcast) => broadcast.parent_links().collect(),
+            Service::Line(line) => line.parent_links().collect(),
+        };
+        if links != self.indexed_parents {
+            for link in std::mem::replace(&mut self.indexed_parents, links) {
+                index.remove(&link);
+            }
+            index.extend(self.indexed_parents.iter().map(|link| (*link, id)));
+        }
+    }
 }
 
 /// The state machine of one relay worker.
@@ -90,7 +108,7 @@ pub struct RelayNode {
     streams: BTreeMap<StreamKey, Stream>,
     timers: BTreeSet<(Instant, StreamKey)>,
     /// The stream of each link to a parent.
-    parent_streams: BTreeMap<LinkId, StreamId>,
+    parent_streams: BTreeMap<LinkId, StreamKey>,
     manifest_schedule: ManifestSchedule,
     manifest_responder: ManifestResponder,
     stored_manifest: ManifestId,
@@ -276,24 +294,23 @@ impl RelayNode {
 
     fn handle_parent_event(&mut self, now: Now, event: &Event) {
         let link = event.link();
-        let Some(stream) = self.parent_streams.get(&link).copied().map(StreamKey::Broadcast) else { return };
-        self.update_stream(now, stream, |service, _| {
-            if let Service::Broadcast(broadcast) = service {
-                broadcast.handle_parent_event(now.instant, event);
-            }
+        let Some(stream) = self.parent_streams.get(&link).copied() else { return };
+        self.update_stream(now, stream, |service, _| match service {
+            Service::Broadcast(broadcast) => broadcast.handle_parent_event(now.instant, event),
+            Service::Line(line) => line.handle_parent_event(now.instant, event),
         });
     }
 
     fn handle_payload(&mut self, now: Now, link: LinkId, flow: Flow, payload: &Bytes) {
         let membership = match self.peers.get_mut(&link) {
             Some(peer) => {
-                let is_limited = matches!(peer.grant.role, PeerRole::Viewer | PeerRole::Source) && flow != Flow::Media;
+                let is_limited = matches!(peer.grant.role, PeerRole::Viewer | PeerRole::Source | PeerRole::Transit) && flow != Flow::Media;
                 if is_limited && !peer.message_limit.consume_token(now.instant, MAX_CLIENT_MESSAGE_RATE) {
                     return self.endpoint.counters_mut().increment("message_rate_exceeded");
                 }
                 Some((peer.stream, peer.grant.role))
             }
-            None => self.parent_streams.get(&link).map(|stream| (StreamKey::Broadcast(*stream), PeerRole::Parent)),
+            None => self.parent_streams.get(&link).map(|stream| (*stream, PeerRole::Parent)),
         };
         if let (Some((stream, _)), Flow::Media) = (membership, flow) {
             return self.update_stream(now, stream, |service, context| match service {
@@ -339,7 +356,7 @@ impl RelayNode {
         let grant = Grant::verify(hello, &binding, &self.config.trust, now.wall)?;
         let role = grant.role;
         let stream = match role {
-            PeerRole::Reporter | PeerRole::Source => StreamKey::Line(hello.stream),
+            PeerRole::Reporter | PeerRole::Source | PeerRole::Transit => StreamKey::Line(hello.stream),
             _ => StreamKey::Broadcast(hello.stream),
         };
         if role == PeerRole::Administrator {
@@ -354,7 +371,7 @@ impl RelayNode {
         self.update_stream(now, stream, |service, context| match service {
             _ if role == PeerRole::Administrator => {}
             Service::Broadcast(broadcast) => broadcast.add_peer(context, link, role),
-            Service::Line(line) => line.add_peer(context, link, role),
+            Service::Line(line) => line.add_peer(context, link, &grant),
         });
         self.manifest_schedule.add_peer(now.instant, &self.config.trust, link, role, hello.manifest);
         Ok(())
@@ -380,7 +397,7 @@ impl RelayNode {
                 StreamKey::Line(id) => Service::Line(Line::new(id)),
                 StreamKey::Broadcast(id) => Service::Broadcast(Box::new(Broadcast::new(now.instant, &self.config, id))),
             };
-            Stream { service, timer: None }
+            Stream { service, timer: None, indexed_parents: Vec::new() }
         });
         match &stream.service {
             Service::Line(line) if is_client && line.is_full() => Err(Refusal::Full),
@@ -482,10 +499,10 @@ impl RelayNode {
                 if is_unused {
                     broadcast.close_parents(context);
                 }
-                broadcast.update_parent_index(&mut self.parent_streams);
                 (deadline, is_unused)
             }
         };
+        stream.update_parent_index(id, &mut self.parent_streams);
         stream.timer = deadline;
         if is_unused {
             self.streams.remove(&id);

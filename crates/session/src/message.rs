@@ -152,6 +152,8 @@ pub enum Admission {
     Credential(Signed<Credential>),
     /// The signing key of a relay in the manifest.
     Relay(VerifyingKey),
+    /// The signing key of a relay in the manifest that carries its sources' calls to the reporter of a line.
+    Transit(VerifyingKey),
 }
 
 /// Why a relay does not serve a link. Relays are not trusted, so a client tries others.

@@ -209,7 +209,7 @@ impl Party {
         let is_listener = self.invites.is_some();
         match state {
             CallState::Connecting => State::new("connecting", "looking for a relay"),
-            CallState::NoRelay => State::new("unreachable", "no relay answers; is UDP blocked? Still trying"),
+            CallState::NoRelay(fault) => State::new("no-relay", fault),
             CallState::Waiting if is_listener => State::new("waiting", "listening for calls"),
             CallState::Waiting => State::new("waiting", "calling the reporter"),
             CallState::ReporterAbsent => {

@@ -78,9 +78,9 @@ fn states_tell_unreachable_relays_from_an_absent_reporter() {
     let caller = cluster.spawn_process("call dial source.invite");
     caller.wait_for_state("absent");
     cluster.relays[0].process().terminate();
-    caller.wait_for_state("unreachable");
+    caller.wait_for_state("no-relay");
     let listener = cluster.spawn_process("call listen");
-    listener.wait_for_state("unreachable");
+    listener.wait_for_state("no-relay");
     assert!(listener.get_events("state").iter().all(|event| event["state"] != "waiting"));
 }
 

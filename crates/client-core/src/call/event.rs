@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use blindrelay_e2ee::{self as e2ee, CallId, ReceivedFrame, SafetyCode};
 use blindrelay_proto::{InviteId, TrustError};
 
+use crate::RelayFault;
+
 /// Why a call has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -30,7 +32,7 @@ pub enum CallState {
     /// The party has started, and no relay has admitted it yet.
     Connecting,
     /// No relay serves the party. It keeps trying.
-    NoRelay,
+    NoRelay(RelayFault),
     /// A relay serves the party: a reporter is listening, or a source is dialing.
     Waiting,
     /// The relays that a source reaches report that the reporter is not listening. It keeps dialing.

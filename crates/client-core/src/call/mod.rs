@@ -36,8 +36,6 @@ use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayC
 
 /// The call counts as reconnecting after this much silence.
 const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A party without a healthy link reports that after this time, in which it normally finds another relay.
-const NO_RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The state and the bitrate estimate are updated at this interval.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -64,8 +62,6 @@ pub struct CallNode {
     paths: PathSet,
     sender: MediaSender,
     relay: Option<SocketAddr>,
-    /// When the party last had a healthy link, or started.
-    last_served: Instant,
     next_check: Instant,
     state: CallState,
     /// The `Ringing` or `Connected` state of the current call.
@@ -123,7 +119,6 @@ impl CallNode {
             session,
             paths: PathSet::default(),
             relay: None,
-            last_served: now.instant,
             next_check: now.instant,
             state: CallState::Connecting,
             call_state: None,
@@ -266,17 +261,14 @@ impl CallNode {
 
     fn update_state(&mut self, now: Instant) {
         let is_served = !self.connection.get_healthy_links(now).is_empty();
-        if is_served {
-            self.last_served = now;
-        }
         let is_peer_heard = self.session.get_last_heard().is_some_and(|time| now < time + RECONNECTING_TIMEOUT);
-        let state = match (&self.call_state, &self.role) {
-            (Some(call_state), _) if is_peer_heard => call_state.clone(),
-            _ if now >= self.last_served + NO_RELAY_TIMEOUT => CallState::NoRelay,
-            (Some(_), _) => CallState::Reconnecting,
+        let state = match (&self.call_state, self.connection.get_relay_fault(now), &self.role) {
+            (Some(call_state), ..) if is_peer_heard => call_state.clone(),
+            (_, Some(fault), _) => CallState::NoRelay(fault),
+            (Some(_), ..) => CallState::Reconnecting,
             _ if !is_served && self.state == CallState::Connecting => CallState::Connecting,
-            (None, Role::Caller(caller)) => caller.get_dialing_state(now),
-            (None, Role::Listener(_)) => CallState::Waiting,
+            (.., Role::Caller(caller)) => caller.get_dialing_state(now),
+            (.., Role::Listener(_)) => CallState::Waiting,
         };
         self.set_state(state);
     }
@@ -338,9 +330,9 @@ impl CallNode {
                 self.session.handle_signal(now, path.route.clone(), &payload);
             }
             (Role::Caller(_), Message::Presence(presence)) => {
-                let has_appeared = path.presence == Presence::Absent && presence != Presence::Absent;
+                let has_new_route = presence != path.presence && presence != Presence::Absent;
                 path.presence = presence;
-                if has_appeared && is_current {
+                if has_new_route && is_current {
                     self.select_path(now, link);
                 }
             }
@@ -422,10 +414,10 @@ impl CallNode {
             e2ee::CallEvent::Unconfirmed { frame_count } => CallEvent::Unconfirmed { frame_count },
             e2ee::CallEvent::KeyframeRequested => CallEvent::KeyframeRequested,
             e2ee::CallEvent::Ringing { invite, safety_code } => {
-                return self.start_session(CallState::Ringing { invite, safety_code });
+                return self.start_session(now, CallState::Ringing { invite, safety_code });
             }
             e2ee::CallEvent::Connected { invite, safety_code } => {
-                return self.start_session(CallState::Connected { invite, safety_code });
+                return self.start_session(now, CallState::Connected { invite, safety_code });
             }
             e2ee::CallEvent::PathProposed { route, proposal } => return self.handle_proposal(now, route, proposal),
             e2ee::CallEvent::Ended(reason) => return self.finish_call(now.instant, reason),
@@ -433,12 +425,15 @@ impl CallNode {
         self.events.push_back(event);
     }
 
-    fn start_session(&mut self, state: CallState) {
+    fn start_session(&mut self, now: Now, state: CallState) {
         // The bundles of an earlier session would not open.
         self.sender = MediaSender::new(self.connection.stream());
         if matches!(self.role, Role::Caller(_)) {
-            // A standby's bridge may lead to a listener that has crashed.
-            self.paths.forget_standby_bridges();
+            // A bridge may lead to a listener that has crashed.
+            self.paths.forget_bridges();
+            if let Some(path) = self.paths.get_current() {
+                self.select_path(now, path.link);
+            }
         }
         self.call_state = Some(state.clone());
         self.set_state(state);

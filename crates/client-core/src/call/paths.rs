@@ -90,8 +90,8 @@ impl PathSet {
         connection.selector.pin(None);
     }
 
-    pub fn forget_standby_bridges(&mut self) {
-        for path in self.paths.iter_mut().filter(|path| Some(path.link) != self.current) {
+    pub fn forget_bridges(&mut self) {
+        for path in &mut self.paths {
             path.is_bridged = false;
         }
     }
@@ -111,6 +111,9 @@ impl PathSet {
     /// Returns when the current path fails unless the peer is heard, or the relay bridges the call.
     pub fn get_failure_time(&self, session: &CallSession, connection: &RelayConnection) -> Option<Instant> {
         let path = self.get_current()?;
+        if let Some(last_answer) = session.get_last_answer() {
+            return Some(get_answer_deadline(last_answer, path.link, connection).max(path.answer_deadline));
+        }
         let Some(last_heard) = session.get_last_heard().filter(|_| path.is_bridged) else {
             return Some(path.answer_deadline);
         };

@@ -82,8 +82,9 @@ impl Caller {
         self.pending.take_if(|session| session.is_lapsed(now));
     }
 
-    pub fn has_pending_session(&self) -> bool {
-        self.pending.is_some()
+    /// Returns when the listener was last heard in the pending session, if there is one.
+    pub fn get_pending_last_heard(&self) -> Option<Instant> {
+        self.pending.as_ref().map(|session| session.last_heard)
     }
 
     fn cancel_hellos(&mut self) {
@@ -196,7 +197,7 @@ impl Caller {
 
     /// Returns when to start the next handshake, or `None` once the call is ending.
     fn get_hello_time(&self, slot: &CallSlot) -> Option<Instant> {
-        let last_heard = slot.get_last_heard().max(self.pending.as_ref().map(|session| session.last_heard));
+        let last_heard = slot.get_last_heard().max(self.get_pending_last_heard());
         let silence_deadline = last_heard.map(|last_heard| last_heard + SILENCE_TIMEOUT + self.round_trip);
         (!slot.is_closing()).then(|| self.next_hello.max(silence_deadline.unwrap_or_default()))
     }

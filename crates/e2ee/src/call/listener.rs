@@ -19,6 +19,8 @@ use crate::output::SignalError;
 
 /// The line is busy while its caller was heard within this time.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A caller that finds the line busy retries sooner than this. It gets the line at the moment when that is free.
+const WAITING_TIMEOUT: Duration = Duration::from_millis(700);
 const RING_TIMEOUT: Duration = Duration::from_secs(60);
 /// The call of another running listener with the same credential is taken only after this much silence.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -63,6 +65,10 @@ pub struct Listener {
 /// Returns the last token of `route`, which names the listener's own link. No relay can choose it.
 fn get_link(route: &Route) -> Option<u64> {
     route.0.last().copied()
+}
+
+fn is_line_free(now: Instant, slot: &CallSlot) -> bool {
+    !slot.is_closing() && slot.get_last_heard().is_none_or(|last_heard| now >= last_heard + BUSY_TIMEOUT)
 }
 
 impl Listener {
@@ -221,8 +227,7 @@ impl Listener {
             return Ok(());
         }
         let is_resumption = slot.is_current_caller(invite, &candidate.token);
-        let is_busy = slot.is_closing() || slot.get_last_heard().is_some_and(|time| now < time + BUSY_TIMEOUT);
-        if is_busy && (!is_resumption || slot.is_closing()) {
+        if !is_line_free(now, slot) && (!is_resumption || slot.is_closing()) {
             candidate.session.send(now, Body::Response { challenge_timestamp_ms: message.timestamp_ms }, context);
             if !is_resumption && !candidate.has_found_busy {
                 candidate.has_found_busy = true;
@@ -231,16 +236,23 @@ impl Listener {
             return Ok(());
         }
 
+        self.connect_candidate(now, index, slot, context);
+        slot.handle_message(now, route, message, is_fresh, context);
+        Ok(())
+    }
+
+    /// Makes the confirmed candidate `index` the session of the current call, or of a new one.
+    fn connect_candidate(&mut self, now: Instant, index: usize, slot: &mut CallSlot, context: &mut Context) {
         let Candidate { mut session, token, .. } = self.take_candidate(index);
+        let invite = session.invite;
+        let is_resumption = slot.is_current_caller(invite, &token);
         session.answer = match slot.get_session() {
             Some(previous) if is_resumption => previous.answer,
             _ => self.start_call(now, invite, slot, context),
         };
         let proposal = PathProposal { relay: None, is_selected: true };
-        context.output.push_event(CallEvent::PathProposed { route: route.clone(), proposal });
+        context.output.push_event(CallEvent::PathProposed { route: session.route.clone(), proposal });
         slot.set_session(now, session, token, context);
-        slot.handle_message(now, route, message, is_fresh, context);
-        Ok(())
     }
 
     /// Removes the candidate `index` and the caller's older ones, whose delayed confirmations would undo the switch.
@@ -276,10 +288,22 @@ impl Listener {
         } else if self.get_ring_deadline(slot).is_some_and(|deadline| deadline <= now) {
             slot.end_call(now, CallEnd::Unanswered, context);
         }
+        if let Some(index) = self.find_waiting_candidate(now).filter(|_| is_line_free(now, slot)) {
+            self.connect_candidate(now, index, slot, context);
+            slot.send_challenge(now, context);
+        }
+    }
+
+    /// Returns the first candidate that has found the line busy and still retries at `time`.
+    fn find_waiting_candidate(&self, time: Instant) -> Option<usize> {
+        let is_waiting = |candidate: &Candidate| time < candidate.session.last_heard + WAITING_TIMEOUT;
+        self.candidates.iter().position(|candidate| candidate.has_found_busy && is_waiting(candidate))
     }
 
     pub fn poll_timeout(&self, slot: &CallSlot) -> Option<Instant> {
         let silence_deadline = slot.get_last_heard().map(|last_heard| last_heard + CALLER_TIMEOUT);
-        find_earliest([silence_deadline, self.get_ring_deadline(slot)])
+        let free_time = slot.get_last_heard().filter(|_| !slot.is_closing()).map(|time| time + BUSY_TIMEOUT);
+        let takeover_time = free_time.filter(|time| self.find_waiting_candidate(*time).is_some());
+        find_earliest([silence_deadline, takeover_time, self.get_ring_deadline(slot)])
     }
 }

@@ -286,7 +286,7 @@ impl CallSession {
         let Self { role, slot, context, .. } = self;
         match (role, slot.get_session().map(|session| session.answer)) {
             // The listener may have left the current session for the pending one, on which it has no frames to await.
-            (Role::Caller(caller), _) if caller.has_pending_session() => {
+            (Role::Caller(caller), _) if caller.get_pending_last_heard().is_some() => {
                 caller.end_call(now.instant, CallEnd::HungUp, slot, context);
             }
             (_, Some(Answer::Accepted)) => slot.hang_up(now.instant, context),
@@ -314,6 +314,14 @@ impl CallSession {
     /// Returns when the peer's newest fresh, authentic frame or signal arrived.
     pub fn get_last_heard(&self) -> Option<Instant> {
         self.slot.get_last_heard()
+    }
+
+    /// Returns when the listener last answered a caller's handshake that is not yet its call.
+    pub fn get_last_answer(&self) -> Option<Instant> {
+        match &self.role {
+            Role::Caller(caller) => caller.get_pending_last_heard(),
+            _ => None,
+        }
     }
 
     /// Returns whether a live peer sends again within [`STREAMING_INTERVAL`], and not only [`KEEP_ALIVE_INTERVAL`].

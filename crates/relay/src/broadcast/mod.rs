@@ -35,7 +35,6 @@ const LINGER_DURATION: Duration = Duration::from_secs(2);
 pub struct Broadcast {
     stream: StreamId,
     parents: RelaySelector,
-    indexed_parents: Vec<LinkId>,
     neighbors: BTreeMap<LinkId, Neighbor>,
     audience: Audience,
     joins: JoinQueue,
@@ -55,7 +54,6 @@ impl Broadcast {
         Self {
             stream,
             parents,
-            indexed_parents: Vec::new(),
             neighbors: BTreeMap::new(),
             audience: Audience::default(),
             joins: JoinQueue::default(),
@@ -134,14 +132,9 @@ impl Broadcast {
         }
     }
 
-    /// Makes this stream's entries in the worker's `index` equal to its links to parents, finished or not.
-    pub fn update_parent_index(&mut self, index: &mut BTreeMap<LinkId, StreamId>) {
-        if !self.parents.links().eq(self.indexed_parents.iter().copied()) {
-            for link in std::mem::replace(&mut self.indexed_parents, self.parents.links().collect()) {
-                index.remove(&link);
-            }
-            index.extend(self.indexed_parents.iter().map(|link| (*link, self.stream)));
-        }
+    /// Iterates over the links to parents, unfinished ones included.
+    pub fn parent_links(&self) -> impl Iterator<Item = LinkId> + '_ {
+        self.parents.links()
     }
 
     /// Follows the connection, the greeting and the end of a link to a parent.

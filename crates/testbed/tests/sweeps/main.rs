@@ -1,5 +1,6 @@
 //! Simulations over many seeds. Every promise must hold on each seed, and each other bound on nine seeds of ten.
 
+mod calls;
 mod congestion;
 mod failover;
 mod scenarios;

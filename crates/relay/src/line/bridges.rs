@@ -1,0 +1,104 @@
+//! The pairs of links whose media a line exchanges.
+
+use std::time::Duration;
+
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Bundle, Instant, StreamId};
+use blindrelay_session::message::{Message, Start};
+use blindrelay_session::{Fanout, MessageEndpoint};
+use blindrelay_transport::LinkId;
+use bytes::Bytes;
+
+use crate::Context;
+
+const RATE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One direction of a bridge.
+struct Direction {
+    sender: LinkId,
+    receiver: LinkId,
+    fanout: Fanout,
+    has_media: bool,
+    /// What the path beyond the receiver carries, if the receiver is a relay.
+    onward_rate: Option<u32>,
+    next_rate_report: Instant,
+}
+
+/// A link belongs to at most one bridge.
+#[derive(Default)]
+pub struct Bridges {
+    directions: Vec<Direction>,
+}
+
+impl Bridges {
+    /// Returns whether any bridge has carried media, which a standby has not.
+    pub fn has_media(&self) -> bool {
+        self.directions.iter().any(|direction| direction.has_media)
+    }
+
+    pub fn contains(&self, link: LinkId) -> bool {
+        self.directions.iter().any(|direction| direction.sender == link)
+    }
+
+    /// Bridges `first` and `second`, in place of their other bridges.
+    pub fn insert(&mut self, context: &mut Context<'_>, stream: StreamId, first: LinkId, second: LinkId) {
+        if self.directions.iter().any(|direction| direction.sender == first && direction.receiver == second) {
+            return;
+        }
+        self.remove(context, first);
+        self.remove(context, second);
+        let now = context.now.instant;
+        for (sender, receiver) in [(first, second), (second, first)] {
+            let mut fanout = Fanout::new(stream);
+            fanout.subscribe(now, receiver, Start::Recent(0));
+            let next_rate_report = now + RATE_REPORT_INTERVAL;
+            self.directions.push(Direction { sender, receiver, fanout, has_media: false, onward_rate: None, next_rate_report });
+        }
+    }
+
+    /// Ends the bridge of `link`, and tells the peer at its other end.
+    pub fn remove(&mut self, context: &mut Context<'_>, link: LinkId) {
+        if let Some(direction) = self.directions.iter().find(|direction| direction.sender == link) {
+            context.endpoint.send(direction.receiver, &Message::Unbridged);
+            self.directions.retain(|direction| direction.sender != link && direction.receiver != link);
+        }
+    }
+
+    /// Records the `rate` that the relay at `link` has reported for the rest of the path.
+    pub fn set_onward_rate(&mut self, link: LinkId, rate: u32) {
+        if let Some(direction) = self.directions.iter_mut().find(|direction| direction.receiver == link) {
+            direction.onward_rate = Some(rate);
+        }
+    }
+
+    pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
+        let Some(direction) = self.directions.iter_mut().find(|direction| direction.sender == link) else {
+            return context.count_drop("bundle_without_bridge");
+        };
+        let Ok(bundle) = Bundle::decode(bytes) else { return context.count_drop("malformed_bundle") };
+        let now = context.now.instant;
+        direction.has_media = true;
+        direction.fanout.append(now, bytes.clone(), &bundle, None);
+        if now >= direction.next_rate_report
+            && let Some(status) = context.endpoint.get_status(direction.receiver)
+        {
+            direction.next_rate_report = now + RATE_REPORT_INTERVAL;
+            // No rate estimate shows a shared bottleneck, so 0 tells the sender that the link omits its video.
+            let peer_rate = if status.is_congested { 0 } else { (status.get_media_rate() as u32).max(1) };
+            let peer_rate = peer_rate.min(direction.onward_rate.unwrap_or(u32::MAX));
+            let utilization_percent = context.load_meter.get_utilization_percent();
+            context
+                .endpoint
+                .send_deferred_message(link, Message::CallStatus { peer_rate, utilization_percent }.encode());
+        }
+    }
+
+    /// Returns when it must run next.
+    pub fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        find_earliest(self.directions.iter_mut().map(|direction| {
+            direction.fanout.advance(context.now.instant, context.endpoint);
+            direction.fanout.discard_sent(context.now.instant);
+            direction.fanout.poll_timeout()
+        }))
+    }
+}

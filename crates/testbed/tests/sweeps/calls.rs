@@ -1,0 +1,60 @@
+//! Calls on the links of the busy night, while relays and parties fail.
+
+use blindrelay_testbed::sim::FaultConfig;
+
+use crate::assert_sweep_passes;
+
+/// Returns a scenario of `call_count` calls. `link_keys` apply to the mobile link, and `tail` is appended.
+fn create_scenario(relay_count: u32, call_count: u32, link_keys: &str, tail: &str) -> String {
+    format!(
+        "name = 'calls'\nseed = 1\nduration_s = 16\ncluster = {{ relay_count = {relay_count}, roster_count = 1 }}
+        media.call = {{ audio_kbps = 32, video_kbps = 600 }}
+        link.server = {{ loss_percent = 5, rtt_ms = 20, jitter_ms = 2 }}
+        link.home = {{ loss_percent = 5, rtt_ms = 30, jitter_ms = 5 }}
+        link.mobile = {{ loss_percent = 15, rtt_ms = 60, jitter_ms = 10 {link_keys} }}
+        link.fringe = {{ loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }}
+        network = {{ backbone = 'server', publisher = 'server', clients = {{ home = 0.4, mobile = 0.4, fringe = 0.2 }} }}
+        calls = {{ count = {call_count}, media = 'call', video_share = 0.5, ramp_s = 2, mean_duration_s = 100000 }}
+        {tail}"
+    )
+}
+
+#[test]
+fn calls_resume_within_800_ms_after_a_sixth_of_the_relays_die() {
+    let tail = "event = [{ at_s = 6, action = 'kill', target = 'relay:random', count = 2 }]
+        expect = { 'calls.resume_ms.p99' = { max = 800 } }";
+    assert_sweep_passes(&create_scenario(12, 30, "", tail), &FaultConfig::default());
+}
+
+#[test]
+fn calls_connect_and_resume_when_one_network_blocks_four_of_six_relays() {
+    let tail = "event = [{ at_s = 8, action = 'set_link', target = 'caller:random', count = 6, link = 'mobile' }]
+        expect = { 'calls.setup_ms.max' = { max = 3000 } }";
+    assert_sweep_passes(&create_scenario(6, 12, ", blocked_relay_percent = 67", tail), &FaultConfig::default());
+}
+
+#[test]
+fn calls_leave_a_relay_that_is_lossy_slow_or_narrow() {
+    for keys in ["loss_percent = 50, rtt_ms = 60", "rtt_ms = 3000", "rtt_ms = 60, bandwidth_kbps = 400"] {
+        let tail = format!(
+            "link.sick = {{ {keys} }}
+            event = [{{ at_s = 5, action = 'set_link', target = 'relay:random', link = 'sick' }}]
+            expect = {{ 'calls.audio.all.delivered_percent' = {{ min = 99 }}, 'calls.video.all.frozen_percent' = {{ max = 3 }} }}"
+        );
+        assert_sweep_passes(&create_scenario(6, 18, "", &tail), &FaultConfig::default());
+    }
+}
+
+#[test]
+fn calls_resume_when_a_relay_stops_hearing_their_parties() {
+    let tail = "event = [{ at_s = 6, action = 'partition', target = 'caller:random', count = 12, peer = 'relay:random', one_way = true }]";
+    assert_sweep_passes(&create_scenario(4, 6, "", tail), &FaultConfig::default());
+}
+
+#[test]
+fn calls_resume_after_a_party_crashes_or_is_suspended() {
+    for action in ["action = 'kill', duration_s = 0.1", "action = 'pause', duration_s = 4"] {
+        let tail = format!("event = [{{ at_s = 6, {action}, target = 'caller:random', count = 4 }}]");
+        assert_sweep_passes(&create_scenario(4, 6, "", &tail), &FaultConfig::default());
+    }
+}
