@@ -2,9 +2,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod bundle_interval;
 mod call;
-mod congestion_limit;
 mod publisher;
 mod relay_connection;
 mod sending;

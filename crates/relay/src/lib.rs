@@ -22,14 +22,12 @@ pub use stats::{LinkQuality, RelayStats};
 use blindrelay_proto::Now;
 use blindrelay_transport::Endpoint;
 
-use crate::capacity::LoadMeter;
 
 /// What the handlers of one stream need from their worker.
 struct Context<'a> {
     now: Now,
     config: &'a RelayConfig,
     endpoint: &'a mut Endpoint,
-    load_meter: &'a LoadMeter,
 }
 
 impl Context<'_> {

@@ -254,7 +254,7 @@ impl RelayNode {
                 now,
                 config: &self.config,
                 endpoint: &mut self.endpoint,
-                load_meter: &self.capacity.load_meter,
+
             },
         );
         if stream.timer != Some(Instant::ZERO) {
@@ -489,7 +489,7 @@ impl RelayNode {
             now,
             config: &self.config,
             endpoint: &mut self.endpoint,
-            load_meter: &self.capacity.load_meter,
+
         };
         let (deadline, is_unused) = match &mut stream.service {
             Service::Line(line) => (line.advance(context), line.is_unused()),

@@ -73,10 +73,10 @@ pub enum Message {
     Presence(Presence),
     /// Relay to call party, once a second.
     CallStatus {
-        /// The media bytes per second that the other party's link carries, or 0 while that link is congested.
+        /// The media bytes per second that the other party's link carries.
         peer_rate: u32,
-        /// The share of time in which the relay's thread is working.
-        utilization_percent: u8,
+        /// The send interval that the relay's load calls for. The party lengthens its bundles by it.
+        send_interval_ms: u8,
     },
     /// An administrator asks about the relay and the stream of its hello.
     StatusRequest,

@@ -89,7 +89,7 @@ pub enum CallEvent {
     },
     /// The other party, or a change of rendition, needs a keyframe.
     KeyframeRequested,
-    /// The media rate to send: what the path to the other party carries, or less during and after shared congestion.
+    /// The media rate to send: what the path to the other party carries.
     Bitrate {
         /// The estimate, after headers and repair.
         bits_per_second: u64,

@@ -62,6 +62,8 @@ pub struct CallNode {
     paths: PathSet,
     sender: MediaSender,
     relay: Option<SocketAddr>,
+    /// Whether frames were lost since the last video frame.
+    has_gap: bool,
     next_check: Instant,
     state: CallState,
     /// The `Ringing` or `Connected` state of the current call.
@@ -119,6 +121,7 @@ impl CallNode {
             session,
             paths: PathSet::default(),
             relay: None,
+            has_gap: false,
             next_check: now.instant,
             state: CallState::Connecting,
             call_state: None,
@@ -143,12 +146,13 @@ impl CallNode {
     pub fn send_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
         self.check_sending()?;
         let frame = frame.into();
+        let track = frame.frame.track;
         let payload_length = frame.frame.payload.len();
-        if frame.get_layer() == 0 {
+        if track != Track::Video {
             self.sender.renditions.record_other_frame(now.instant, payload_length);
         }
         let counter = self.session.seal_frame(now, frame)?;
-        self.sender.record_frame(now.instant, payload_length, &mut self.session);
+        self.sender.record_frame(now.instant, track, payload_length, &mut self.session);
         Ok(counter)
     }
 
@@ -343,8 +347,8 @@ impl CallNode {
                     path.presence = Presence::Absent;
                 }
             }
-            (_, Message::CallStatus { peer_rate, utilization_percent }) if is_current => {
-                self.sender.handle_status(peer_rate, utilization_percent);
+            (_, Message::CallStatus { peer_rate, send_interval_ms }) if is_current => {
+                self.sender.handle_status(peer_rate, Duration::from_millis(send_interval_ms.into()));
             }
             (_, Message::CallStatus { .. }) => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
@@ -377,6 +381,16 @@ impl CallNode {
     }
 
     fn process_session_output(&mut self, now: Now) {
+        self.send_signals();
+        while let Some(event) = self.session.poll_event() {
+            if self.phase != Phase::Ended {
+                self.handle_session_event(now, event);
+                self.send_signals();
+            }
+        }
+    }
+
+    fn send_signals(&mut self) {
         while let Some((mut route, payload)) = self.session.poll_signal() {
             let link = route.0.pop().map(LinkId).or(self.paths.get_current().map(|path| path.link));
             let message = match self.role {
@@ -387,21 +401,21 @@ impl CallNode {
                 self.connection.endpoint.send(link, &message);
             }
         }
-        while let Some(event) = self.session.poll_event() {
-            if self.phase != Phase::Ended {
-                self.handle_session_event(now, event);
-            }
-        }
     }
 
     fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {
         let event = match event {
             e2ee::CallEvent::Frame(frame) => {
                 self.paths.loss_monitor.record_frame();
+                // After a gap, a link that has only left out video resumes it at a keyframe, and needs no other.
+                if frame.frame.track == Track::Video && std::mem::take(&mut self.has_gap) && !frame.frame.is_keyframe {
+                    self.session.request_keyframe(now);
+                }
                 CallEvent::Frame(frame)
             }
             e2ee::CallEvent::Gap { frame_count } => {
                 self.paths.loss_monitor.record_gap(now.instant, frame_count);
+                self.has_gap = true;
                 CallEvent::Gap { frame_count }
             }
             e2ee::CallEvent::Incoming { call, invite } => {
@@ -417,7 +431,8 @@ impl CallNode {
                 return self.start_session(now, CallState::Ringing { invite, safety_code });
             }
             e2ee::CallEvent::Connected { invite, safety_code } => {
-                return self.start_session(now, CallState::Connected { invite, safety_code });
+                self.start_session(now, CallState::Connected { invite, safety_code });
+                CallEvent::KeyframeRequested
             }
             e2ee::CallEvent::PathProposed { route, proposal } => return self.handle_proposal(now, route, proposal),
             e2ee::CallEvent::Ended(reason) => return self.finish_call(now.instant, reason),
@@ -473,8 +488,7 @@ impl CallNode {
     }
 
     fn report_bitrate(&mut self, now: Instant) {
-        let status = self.paths.get_current().and_then(|path| self.connection.endpoint.get_status(path.link));
-        let estimate = status.and_then(|status| self.sender.update_bitrate(now, &status));
+        let estimate = self.sender.update_bitrate(now, &self.connection);
         self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
     }
 

@@ -59,7 +59,12 @@ impl RenditionSelector {
                 self.needs_keyframe = true;
             }
         }
-        Ok(frames.into_iter().find(|frame| Some(frame.rendition) == self.current))
+        let mut selected_frame = frames.into_iter().find(|frame| Some(frame.rendition) == self.current);
+        if let Some(frame) = &mut selected_frame {
+            // Links see one video layer, whose rate changes.
+            frame.rendition = 1;
+        }
+        Ok(selected_frame)
     }
 
     /// Returns the highest supplied rendition that fits `path_rate`, or else the lowest.
@@ -112,9 +117,10 @@ mod tests {
             let now = Instant::from_micros(index * 100_000);
             let frame =
                 selector.select_frame(now, [1, 2, 3].map(create_frame).into(), Some(path_rate)).unwrap().unwrap();
-            if changes.last().is_none_or(|(_, rendition)| *rendition != frame.rendition) {
+            let rendition = (frame.frame.payload.len() / 250).ilog(4);
+            if changes.last().is_none_or(|(_, previous)| *previous != rendition) {
                 assert!(frame.frame.is_keyframe);
-                changes.push((index, frame.rendition));
+                changes.push((index, rendition));
             }
         }
         assert_eq!(changes, [(0, 1), (11, 3), (51, 2), (151, 1)]);

@@ -4,16 +4,19 @@ use std::time::Duration;
 
 use blindrelay_e2ee::CallSession;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Instant, StreamId};
+use blindrelay_proto::{Instant, StreamId, Track};
 use blindrelay_session::message::Start;
-use blindrelay_transport::{LinkId, LinkStatus};
+use blindrelay_transport::LinkId;
 
 use super::renditions::RenditionSelector;
-use crate::bundle_interval::{MIN_BUNDLE_INTERVAL, adjust_bundle_interval};
-use crate::congestion_limit::CongestionLimit;
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
+/// A bundle holds two audio frames. The relay's cost is per bundle, so its send interval adds to that, up to a limit.
+const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(45);
+const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(105);
+/// An audio frame closes a bundle that is due within this time, which is just below the interval of audio frames.
+const AUDIO_MARGIN: Duration = Duration::from_millis(15);
 /// A new path repeats the frames since the peer was last heard, and those of this time before it.
 const REPLAY_MARGIN: Duration = Duration::from_millis(200);
 const MAX_REPLAY_DURATION: Duration = Duration::from_millis(600);
@@ -29,10 +32,6 @@ pub struct MediaSender {
     has_had_link: bool,
     /// What the other party's link carries, in bytes per second.
     peer_rate: Option<f64>,
-    /// The relay has said that the other party's link omits video because of shared congestion.
-    is_peer_congested: bool,
-    congestion_limit: CongestionLimit,
-    relay_utilization_percent: u8,
 }
 
 impl MediaSender {
@@ -45,17 +44,14 @@ impl MediaSender {
             link: None,
             has_had_link: false,
             peer_rate: None,
-            is_peer_congested: false,
-            congestion_limit: CongestionLimit::default(),
-            relay_utilization_percent: 0,
         }
     }
 
     /// Notes that `session` has sealed a frame of `payload_length` bytes.
-    pub fn record_frame(&mut self, now: Instant, payload_length: usize, session: &mut CallSession) {
+    pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
         self.outgoing.record_frame(payload_length);
-        self.congestion_limit.record_frame(payload_length);
-        if session.is_bundle_full() {
+        let is_due = track == Track::Audio && self.outgoing.get_bundle_time() <= Some(now + AUDIO_MARGIN);
+        if is_due || session.is_bundle_full() {
             self.finish_bundle(now, session);
         }
     }
@@ -97,26 +93,16 @@ impl MediaSender {
     }
 
     /// Records the relay's report on the other party's link and on itself.
-    pub fn handle_status(&mut self, peer_rate: u32, utilization_percent: u8) {
-        self.is_peer_congested = peer_rate == 0;
-        self.relay_utilization_percent = utilization_percent;
-        if !self.is_peer_congested {
-            self.peer_rate = Some(peer_rate.into());
-        }
+    pub fn handle_status(&mut self, peer_rate: u32, send_interval: Duration) {
+        self.peer_rate = Some(peer_rate.into());
+        self.outgoing.bundle_interval = (MIN_BUNDLE_INTERVAL + send_interval).min(MAX_BUNDLE_INTERVAL);
     }
 
-    /// Returns the bits per second to report for the link with `status`, if the estimate has changed enough.
-    pub fn update_bitrate(&mut self, now: Instant, status: &LinkStatus) -> Option<u64> {
-        self.outgoing.bundle_interval =
-            adjust_bundle_interval(self.outgoing.bundle_interval, self.relay_utilization_percent);
-        let path_rate = status.get_media_rate().min(self.peer_rate.unwrap_or(f64::INFINITY));
-        let is_congested = status.is_congested || self.is_peer_congested;
-        let rate = self.congestion_limit.limit_rate(now, path_rate, is_congested);
-        if self.peer_rate.is_none() && !is_congested {
-            return None;
-        }
-        self.path_rate = Some(rate);
-        self.outgoing.update_bitrate(now, rate)
+    /// Returns the bits per second to report, if the estimate has changed enough.
+    pub fn update_bitrate(&mut self, now: Instant, connection: &RelayConnection) -> Option<u64> {
+        let path_rate = self.outgoing.fanout.get_media_rate(self.link?, &connection.endpoint)?.min(self.peer_rate?);
+        self.path_rate = Some(path_rate);
+        self.outgoing.update_bitrate(now, path_rate)
     }
 
     pub fn advance(&mut self, now: Instant, session: &mut CallSession, connection: &mut RelayConnection) {

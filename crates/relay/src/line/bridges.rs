@@ -80,16 +80,12 @@ impl Bridges {
         direction.has_media = true;
         direction.fanout.append(now, bytes.clone(), &bundle, None);
         if now >= direction.next_rate_report
-            && let Some(status) = context.endpoint.get_status(direction.receiver)
+            && let Some(rate) = direction.fanout.get_media_rate(direction.receiver, context.endpoint)
         {
             direction.next_rate_report = now + RATE_REPORT_INTERVAL;
-            // No rate estimate shows a shared bottleneck, so 0 tells the sender that the link omits its video.
-            let peer_rate = if status.is_congested { 0 } else { (status.get_media_rate() as u32).max(1) };
-            let peer_rate = peer_rate.min(direction.onward_rate.unwrap_or(u32::MAX));
-            let utilization_percent = context.load_meter.get_utilization_percent();
-            context
-                .endpoint
-                .send_deferred_message(link, Message::CallStatus { peer_rate, utilization_percent }.encode());
+            let peer_rate = (rate as u32).min(direction.onward_rate.unwrap_or(u32::MAX));
+            let send_interval_ms = context.endpoint.get_send_interval().as_millis().try_into().unwrap_or(u8::MAX);
+            context.endpoint.send_deferred_message(link, Message::CallStatus { peer_rate, send_interval_ms }.encode());
         }
     }
 

@@ -108,6 +108,16 @@ impl Fanout {
         self.feeds.contains_key(&link)
     }
 
+    /// Returns the media bytes per second that a source should offer to `link`, or `None` if it is not established.
+    ///
+    /// The endpoint's budget lowers a layer without lowering the pacing rate, so the offered rate is then too high anyway.
+    pub fn get_media_rate(&self, link: LinkId, endpoint: &Endpoint) -> Option<f64> {
+        let status = endpoint.get_status(link)?;
+        let rates = self.cache.cumulative_rates();
+        let mean_rate = f64::from(rates[0] + rates.iter().copied().fold(0.0, f32::max)) / 2.0;
+        Some(if status.is_congested { status.get_media_rate().min(mean_rate) } else { status.get_media_rate() })
+    }
+
     /// Returns how long `link` needs for the media that it has not sent and for `extra_length` more bytes, or `None`
     /// if it is not established or its peer has been silent for so long that it gets no media.
     ///
