@@ -22,7 +22,6 @@ pub use stats::{LinkQuality, RelayStats};
 use blindrelay_proto::Now;
 use blindrelay_transport::Endpoint;
 
-
 /// What the handlers of one stream need from their worker.
 struct Context<'a> {
     now: Now,

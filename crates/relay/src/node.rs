@@ -248,15 +248,7 @@ impl RelayNode {
     /// Runs `update` on the service of `id`, if it exists, and schedules the service for the next `advance`.
     fn update_stream(&mut self, now: Now, id: StreamKey, update: impl FnOnce(&mut Service, &mut Context<'_>)) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        update(
-            &mut stream.service,
-            &mut Context {
-                now,
-                config: &self.config,
-                endpoint: &mut self.endpoint,
-
-            },
-        );
+        update(&mut stream.service, &mut Context { now, config: &self.config, endpoint: &mut self.endpoint });
         if stream.timer != Some(Instant::ZERO) {
             if let Some(timer) = stream.timer.replace(Instant::ZERO) {
                 self.timers.remove(&(timer, id));
@@ -304,7 +296,8 @@ impl RelayNode {
     fn handle_payload(&mut self, now: Now, link: LinkId, flow: Flow, payload: &Bytes) {
         let membership = match self.peers.get_mut(&link) {
             Some(peer) => {
-                let is_limited = matches!(peer.grant.role, PeerRole::Viewer | PeerRole::Source | PeerRole::Transit) && flow != Flow::Media;
+                let is_limited = matches!(peer.grant.role, PeerRole::Viewer | PeerRole::Source | PeerRole::Transit)
+                    && flow != Flow::Media;
                 if is_limited && !peer.message_limit.consume_token(now.instant, MAX_CLIENT_MESSAGE_RATE) {
                     return self.endpoint.counters_mut().increment("message_rate_exceeded");
                 }
@@ -485,12 +478,7 @@ impl RelayNode {
 
     fn advance_stream(&mut self, now: Now, id: StreamKey) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        let context = &mut Context {
-            now,
-            config: &self.config,
-            endpoint: &mut self.endpoint,
-
-        };
+        let context = &mut Context { now, config: &self.config, endpoint: &mut self.endpoint };
         let (deadline, is_unused) = match &mut stream.service {
             Service::Line(line) => (line.advance(context), line.is_unused()),
             Service::Broadcast(broadcast) => {

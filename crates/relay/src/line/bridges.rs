@@ -52,7 +52,14 @@ impl Bridges {
             let mut fanout = Fanout::new(stream);
             fanout.subscribe(now, receiver, Start::Recent(0));
             let next_rate_report = now + RATE_REPORT_INTERVAL;
-            self.directions.push(Direction { sender, receiver, fanout, has_media: false, onward_rate: None, next_rate_report });
+            self.directions.push(Direction {
+                sender,
+                receiver,
+                fanout,
+                has_media: false,
+                onward_rate: None,
+                next_rate_report,
+            });
         }
     }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Route, StreamId, VerifyingKey};
-use blindrelay_session::{LinkRole, MessageEndpoint};
 use blindrelay_session::message::{Message, Presence};
+use blindrelay_session::{LinkRole, MessageEndpoint};
 use blindrelay_transport::{Event, LinkId};
 use bytes::Bytes;
 
@@ -133,12 +133,16 @@ impl Line {
                 self.forward_request(context, link, role, route, payload);
             }
             (PeerRole::Reporter | PeerRole::Parent, Message::Reply { route, payload }) => {
-                signal::forward_reply(context, route, payload, |link| self.sources.iter().any(|source| source.link == link));
+                signal::forward_reply(context, route, payload, |link| {
+                    self.sources.iter().any(|source| source.link == link)
+                });
             }
             (PeerRole::Parent, Message::Bridge(_)) if self.get_transit_link() != Some(link) => {
                 context.endpoint.send(link, &Message::Unbridged);
             }
-            (PeerRole::Reporter | PeerRole::Parent, Message::Bridge(route)) => self.bridge_call(context, link, role, route),
+            (PeerRole::Reporter | PeerRole::Parent, Message::Bridge(route)) => {
+                self.bridge_call(context, link, role, route)
+            }
             (PeerRole::Transit | PeerRole::Parent, Message::Unbridged) => self.bridges.remove(context, link),
             (PeerRole::Transit | PeerRole::Parent, Message::CallStatus { peer_rate, .. }) => {
                 self.bridges.set_onward_rate(link, peer_rate);
@@ -152,7 +156,14 @@ impl Line {
         }
     }
 
-    fn forward_request(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole, route: Route, payload: Bytes) {
+    fn forward_request(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        role: PeerRole,
+        route: Route,
+        payload: Bytes,
+    ) {
         self.update_presence(context);
         if self.has_reporter {
             for reporter in &self.reporters {
@@ -168,9 +179,8 @@ impl Line {
     /// Bridges `link`, which leads to the reporter, and the source at `route`.
     fn bridge_call(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole, mut route: Route) {
         let token = route.0.pop();
-        let is_requested = |source: &&Source| {
-            Some(source.link.0) == token && (role == PeerRole::Reporter || source.relay.is_none())
-        };
+        let is_requested =
+            |source: &&Source| Some(source.link.0) == token && (role == PeerRole::Reporter || source.relay.is_none());
         let Some(source) = self.sources.iter().find(is_requested) else {
             return context.endpoint.send(link, &Message::Unbridged);
         };
@@ -209,7 +219,8 @@ impl Line {
         if awaits_reporter {
             self.update_presence(context);
         }
-        let check_time = (awaits_reporter || self.transit.is_some()).then(|| context.now.instant + REPORTER_TIMEOUT / 4);
+        let check_time =
+            (awaits_reporter || self.transit.is_some()).then(|| context.now.instant + REPORTER_TIMEOUT / 4);
         let transit_time = self.transit.as_ref().and_then(|transit| transit.poll_timeout());
         find_earliest([self.bridges.advance(context), transit_time, check_time])
     }

@@ -24,7 +24,7 @@ const DECREASE_INTERVAL: Duration = Duration::from_secs(1);
 /// The budget's share of a bottleneck. The rest is for keyframes, which all links send at once.
 const BOTTLENECK_SHARE: f64 = 0.8;
 /// At `t` after its decrease, a budget that is in use grows by the share `t / GROWTH_S²` each second.
-const GROWTH_S: f64 = 25.0;
+const GROWTH_S: f64 = 15.0;
 /// A learned budget ends when it exceeds the demand by this factor.
 const MAX_SPARE_RATIO: f64 = 1.5;
 /// The bucket of a configured limit holds this much of its rate.
