@@ -31,11 +31,60 @@ fn load_trust() -> Trust {
     load_sample::<ManifestFile>().to_trust(WALL).unwrap()
 }
 
+/// Opens a version 2 sample, and checks that it encodes to the same text.
+fn load_current_sample<T: Record>(name: &str) -> T {
+    let path = get_sample_path(2, name);
+    let record = T::load(&path).unwrap();
+    assert_eq!(*record.to_text(), read_text(&path).unwrap().trim());
+    record
+}
+
 #[test]
-fn every_kind_has_a_sample() {
+fn every_version_of_every_kind_has_a_sample() {
     for kind in Kind::iter() {
-        assert_eq!(Envelope::load(&get_sample_path(1, &kind.to_string())).unwrap().kind(), kind);
+        for version in 1..=kind.get_version() {
+            let text = read_text(&get_sample_path(version, &kind.to_string())).unwrap();
+            assert!(text.starts_with(&format!("blindrelay-{kind}-{version}-")), "{kind} {version}");
+        }
     }
+}
+
+#[test]
+fn version_2_operator_samples_open() {
+    let trust = load_current_sample::<ManifestFile>("manifest").to_trust(WALL).unwrap();
+    let manifest = trust.manifest().unwrap();
+    let endpoints: Vec<_> = manifest.relays[0].alternatives.iter().map(ToString::to_string).collect();
+    let gateway = format!("https://relay.example.org:4433/#sha256={}", "ab".repeat(32));
+    assert_eq!(endpoints, ["[::1]:7400", "relay.example.org:7400", &gateway, "wss://relay.example.org/"]);
+    assert_eq!((manifest.version, manifest.predecessors.len()), (2, 1));
+
+    let administrator = load_current_sample::<CredentialFile>("credential");
+    assert_eq!(trust.verify_credential(&administrator.signer.credential, WALL).unwrap().role, Role::Administrator);
+    let monitor = &load_current_sample::<CredentialList>("credential-list").entries["monitor"].credential;
+    assert!(monitor.role == Role::Monitor && trust.is_revoked(&monitor.identity.signing));
+}
+
+#[test]
+fn version_2_subscriber_and_reporter_samples_open() {
+    let trust = load_current_sample::<ManifestFile>("manifest").to_trust(WALL).unwrap();
+    let load_envelope = |name| Envelope::load(&get_sample_path(2, name)).unwrap();
+    let access = load_current_sample::<ViewerAccess>("ticket");
+    let ticket = trust.verify(&access.ticket, WALL).unwrap();
+    assert_eq!(access.bootstrap.relays, [(&trust.manifest().unwrap().relays[0]).into()]);
+    assert_eq!(access.bootstrap.names[0].to_string(), "relays.example.org:7400");
+    let keyless = load_current_sample::<TicketFile>("ticket-without-secret");
+    assert!(keyless.into_access(Some(load_sample::<PrivateKey>().0)).is_ok());
+
+    let key = load_sample::<OrganizationKey>();
+    let list: SubscriberList = load_envelope("subscriber-list").open_sealed(&key.derive_list_key()).unwrap();
+    let (name, entry) = list.entries.first_key_value().unwrap();
+    assert_eq!((ticket.subscriber, Some(ticket.expiry)), (SubscriberId::for_name(&key.name_key, name), entry.expiry));
+    assert_eq!((name.as_str(), entry.spellings[0].as_str()), ("ada@xn--bcher-kva.example", "ada@bücher.example"));
+
+    let reporter: CredentialFile = load_envelope("credential-encrypted").open(Some("sample")).unwrap();
+    let list: InviteList = load_envelope("invite-list").open_sealed(&reporter.derive_list_key()).unwrap();
+    let invite = load_current_sample::<Invite>("invite");
+    assert_eq!(trust.verify(&invite.pass, WALL).unwrap().invite, list.entries["source"].id);
 }
 
 #[test]

@@ -4,10 +4,14 @@ mod broadcast;
 mod calls;
 mod environment;
 mod input;
+mod lists;
+mod manifests;
 mod media;
 mod monitoring;
 mod operations;
 mod subscribers;
 #[path = "../support/mod.rs"]
 mod support;
+mod sync;
 mod transport_stream;
+mod upgrade;

@@ -1,13 +1,8 @@
 use std::os::unix::fs::PermissionsExt;
 
-use serde_json::Value;
+use blindrelay_net::process::Signal;
 
-use crate::support::Cluster;
-
-fn list_states(cluster: &Cluster) -> Vec<String> {
-    let format_row = |row: &Value| format!("{} {}", row["email"].as_str().unwrap(), row["state"].as_str().unwrap());
-    cluster.run_json("subscriber list --channel news").as_array().unwrap().iter().map(format_row).collect()
-}
+use crate::support::{Cluster, wait_until};
 
 #[test]
 fn import_writes_working_tickets_and_never_readmits() {
@@ -52,9 +47,9 @@ fn typo_in_a_name_or_channel_removes_nobody() {
     cluster.assert_failure("status --channel nwes", 6, "unknown channel");
 
     cluster.run_command("subscriber remove ada@example.org --channel news --dry-run");
-    assert_eq!(list_states(&cluster), ["ada@example.org active", "ben@example.org active"]);
+    assert_eq!(cluster.list_states(), ["ada@example.org active", "ben@example.org active"]);
     cluster.run_command("subscriber remove --file names.txt --channel NEWS --include-unknown");
-    assert_eq!(list_states(&cluster), ["ada@example.org removed", "ben@example.org active"]);
+    assert_eq!(cluster.list_states(), ["ada@example.org removed", "ben@example.org active"]);
 }
 
 #[test]
@@ -90,4 +85,106 @@ fn large_import_and_removal_cover_every_row() {
     cluster.write_file("active.ticket", tickets.lines().last().unwrap());
     cluster.spawn_process("watch removed.ticket").assert_exit(4);
     cluster.spawn_process("watch active.ticket").wait_for_frames();
+}
+
+#[test]
+fn directory_that_lacks_a_removal_readmits_nobody() {
+    let cluster = Cluster::start(1, 1);
+    let empty_copy = cluster.copy_files();
+    cluster.run_command("subscriber add ada@example.org --channel news");
+    let stale_copy = cluster.copy_files();
+    // The roster knows the name, so the list need not.
+    empty_copy.run_command("subscriber remove ada@example.org --channel news");
+    cluster.run_command("subscriber remove eve@example.org --channel news --include-unknown");
+
+    for workspace in [&empty_copy, &stale_copy, &cluster] {
+        for name in ["ada", "eve"] {
+            workspace.assert_failure(
+                &format!("subscriber add {name}@example.org --channel news --reissue"),
+                2,
+                "readmit",
+            );
+        }
+        workspace.write_file("members.csv", "ada@example.org\neve@example.org\n");
+        let output = workspace.run_command("subscriber import members.csv --channel news -o tickets.csv --reissue");
+        assert!(output.ends_with("\n  ada@example.org\n  eve@example.org\n"), "{output}");
+        assert_eq!(workspace.read_file("tickets.csv"), "email,ticket\n");
+    }
+    assert_eq!(stale_copy.list_states(), ["ada@example.org removed"]);
+    assert_eq!(stale_copy.run_json("subscriber list --channel news --offline")[0]["state"], "active");
+    empty_copy.run_command("subscriber readmit ada@example.org --channel news");
+    assert_eq!(stale_copy.list_states(), ["ada@example.org active"]);
+    assert_eq!(stale_copy.run_json("status --channel news")["channel"]["subscriber_count"], 1);
+}
+
+#[test]
+fn equivalent_spellings_name_one_subscriber() {
+    let cluster = Cluster::start(1, 1);
+    let copy = cluster.copy_files();
+    cluster.write_file("members.csv", "member@bücher.example\n회@example.org\nผู้ใช้@example.org\n");
+    cluster.run_command("subscriber import members.csv --channel news -o tickets.csv");
+    copy.write_file("spellings.csv", "MEMBER@xn--bcher-kva.example\n\u{1112}\u{116c}@example.org\n");
+    assert_eq!(copy.run_json("subscriber import spellings.csv --channel news -o first.csv")["existing_count"], 2);
+    copy.run_command("subscriber remove --file spellings.csv --channel news");
+    let result = cluster.run_json("subscriber import members.csv --channel news -o second.csv --reissue");
+    assert_eq!((&result["issued_count"], &result["removed_count"]), (&1.into(), &2.into()));
+}
+
+#[test]
+fn removal_needs_no_lock_and_no_readable_list() {
+    let cluster = Cluster::start(1, 1);
+    for name in ["ada", "ben"] {
+        cluster.run_command(&format!("subscriber add {name}@example.org --channel news"));
+    }
+    let lock = cluster.lock_directory();
+    cluster.run_command("subscriber remove ada@example.org --channel news");
+    drop(lock);
+    let list = cluster.read_file("news.subscribers");
+    cluster.write_file("news.subscribers", "damaged");
+    cluster.run_command("subscriber remove ben@example.org --channel news");
+    cluster.write_file("news.subscribers", list);
+    assert_eq!(cluster.list_states(), ["ada@example.org removed", "ben@example.org removed"]);
+
+    cluster.write_file("nobody.csv", "email\n");
+    assert_eq!(cluster.run_json("subscriber remove --file nobody.csv --channel news")["removed_count"], 0);
+}
+
+#[test]
+fn interrupted_import_leaves_no_ticket_and_is_completed_by_a_repetition() {
+    const MEMBER_COUNT: usize = 30_000;
+    const IMPORT: &str = "subscriber import members.csv --channel news --output tickets.csv --timeout 60s";
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file(
+        "members.csv",
+        (0..MEMBER_COUNT).map(|index| format!("m{index}@example.org\n")).collect::<String>(),
+    );
+    let file_count = cluster.read_files().len();
+    let mut import = cluster.spawn_process(IMPORT);
+    // The import is paused during each check, so that it cannot finish between the check and the kill.
+    let has_issued = || {
+        import.send_signal(Signal::Continue);
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        import.send_signal(Signal::Stop);
+        cluster.run_json("status --channel news")["channel"]["subscriber_count"] != 0
+    };
+    wait_until(has_issued, || "the roster records no issue".to_owned());
+    import.send_signal(Signal::Kill);
+    import.assert_exit(-1);
+    assert_eq!(cluster.read_files().len(), file_count);
+    assert_eq!(cluster.list_states()[0], "m0@example.org undelivered");
+
+    assert_eq!(cluster.run_json(IMPORT)["issued_count"], MEMBER_COUNT);
+    assert_eq!(cluster.list_states()[0], "m0@example.org active");
+}
+
+#[test]
+fn link_holds_the_ticket_in_its_fragment_and_plays() {
+    let cluster = Cluster::start(1, 1);
+    cluster.assert_failure("subscriber add ada@example.org --channel news --link http://example.org/", 2, "https://");
+    let link = cluster.run_command("subscriber add ada@example.org --channel news --link https://example.org/watch");
+    assert!(link.starts_with("https://example.org/watch#blindrelay-ticket-2-"), "{link}");
+    let _publisher = cluster.start_publisher("");
+    let utf16 = format!("\u{feff}Grüße\r\n{link}\r\n> {link}");
+    cluster.write_file("ada.txt", utf16.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>());
+    cluster.spawn_process("watch ada.txt").wait_for_frames();
 }

@@ -98,6 +98,29 @@ impl Workspace {
         std::fs::write(self.get_path(name), contents).unwrap();
     }
 
+    /// Returns a new directory with copies of the files at the top level, like a backup or a second administrator's.
+    pub fn copy_files(&self) -> Self {
+        let copy = Self::new();
+        for (path, contents) in self.read_files() {
+            std::fs::write(copy.0.path().join(path.file_name().unwrap()), contents).unwrap();
+        }
+        copy
+    }
+
+    /// Takes the lock that commands take to change a file in this directory.
+    pub fn lock_directory(&self) -> std::fs::File {
+        let directory = std::fs::File::open(self.0.path()).unwrap();
+        directory.lock().unwrap();
+        directory
+    }
+
+    /// Returns `EMAIL STATE` for each subscriber of the channel `news`.
+    #[track_caller]
+    pub fn list_states(&self) -> Vec<String> {
+        let format_row = |row: &Value| format!("{} {}", row["email"].as_str().unwrap(), row["state"].as_str().unwrap());
+        self.run_json("subscriber list --channel news").as_array().unwrap().iter().map(format_row).collect()
+    }
+
     /// Returns the contents of the files at the top level.
     pub fn read_files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
         let paths = self.0.path().read_dir().unwrap().map(|entry| entry.unwrap().path());

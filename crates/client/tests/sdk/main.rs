@@ -1,5 +1,6 @@
 //! The async handles against real relays and roster nodes.
 
+mod admin;
 mod backpressure;
 mod broadcast;
 mod call;

@@ -13,6 +13,7 @@ use super::ChannelOptions;
 use super::store::{Standing, SubscriberStore, add_spellings, read_standings};
 use crate::context::{Context, ExpiryPolicy};
 use crate::expiry::{format_time, is_expired, is_expiring};
+use crate::failure::failure;
 use crate::output::{escape_cell, format_count, format_table};
 
 #[derive(Args)]
@@ -38,6 +39,9 @@ pub async fn list_subscribers(context: &Context, options: ListOptions) -> Result
     let ChannelOptions { channel, admin: admin_options } = &options.target;
     if options.offline {
         let credential: CredentialFile = context.load_secret(&admin_options.credential)?;
+        if credential.name_key.is_none() {
+            return Err(failure!(InvalidInput, "{:?} is not an administrator's credential", admin_options.credential));
+        }
         let list = SubscriberStore::for_credential(&credential, channel).load_list()?;
         let get_standing = |entry: &SubscriberEntry| {
             Standing::new(

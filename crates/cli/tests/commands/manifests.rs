@@ -1,0 +1,221 @@
+//! Signing, pushing and storing manifests, and finding one after the relays have moved.
+
+use std::net::Ipv4Addr;
+
+use crate::support::{Cluster, Node, Workspace, wait_until};
+
+fn get_version(workspace: &Workspace) -> u64 {
+    workspace.run_json("manifest show")["version"].as_u64().unwrap()
+}
+
+fn count_revocations(workspace: &Workspace) -> usize {
+    workspace.run_json("manifest show")["revoked"].as_array().unwrap().len()
+}
+
+#[track_caller]
+fn wait_for_version(workspace: &Workspace, expected: u64) {
+    wait_until(
+        || get_version(workspace) == expected,
+        || format!("the manifest has version {}", get_version(workspace)),
+    );
+}
+
+/// Replaces a file atomically, as a platform or a careful operator does.
+fn replace_manifest(workspace: &Workspace, text: &str) {
+    workspace.write_file("next", text);
+    std::fs::rename(workspace.get_path("next"), workspace.get_path("manifest")).unwrap();
+}
+
+#[test]
+fn manifest_from_a_backup_is_refused_and_drops_no_revocation() {
+    let cluster = Cluster::start(2, 1);
+    let backup = cluster.copy_files();
+    cluster.run_command("credential revoke reporter");
+    cluster.run_command("manifest push");
+
+    // The first has the version of the nodes' manifest, and the second a higher one.
+    for _ in 0..2 {
+        backup.run_command("credential revoke publisher");
+        backup.assert_failure("manifest push", 2, "manifest pull");
+    }
+    assert_eq!(backup.run_json("manifest pull")["changed"], true);
+    backup.run_command("credential revoke publisher");
+    backup.run_command("manifest push");
+    assert_eq!(backup.run_json("manifest pull")["changed"], false);
+    cluster.run_command("manifest pull");
+    for workspace in cluster.iter_nodes().map(|node| &node.workspace).chain([&*cluster]) {
+        assert_eq!((get_version(workspace), count_revocations(workspace)), (4, 2));
+    }
+}
+
+#[test]
+fn fork_that_reaches_one_node_adds_its_revocation_everywhere() {
+    let cluster = Cluster::start(2, 1);
+    let backup = cluster.copy_files();
+    cluster.run_command("credential revoke reporter");
+    cluster.run_command("manifest push");
+    backup.run_command("credential revoke publisher");
+    backup.run_command("manifest sign hosts.txt");
+    replace_manifest(&cluster.relays[0].workspace, &backup.read_file("manifest"));
+    for node in cluster.iter_nodes() {
+        wait_until(|| count_revocations(&node.workspace) == 2, || format!("a {} lacks a revocation", node.role));
+    }
+}
+
+#[test]
+fn push_confirms_only_what_nodes_have_stored() {
+    let mut cluster = Cluster::start(1, 1);
+    for version in 2..6 {
+        cluster.run_command("manifest sign hosts.txt");
+        cluster.run_command("manifest push");
+        cluster
+            .iter_nodes()
+            .for_each(|node| assert_eq!(node.workspace.read_file("manifest"), cluster.read_file("manifest")));
+        assert_eq!(get_version(&cluster), version);
+    }
+    for index in 0..2 {
+        let _lock = cluster.iter_nodes().nth(index).unwrap().workspace.lock_directory();
+        cluster.run_command("manifest sign hosts.txt");
+        cluster.assert_failure("manifest push --timeout 5s", 3, "1 of them applied it but cannot store it");
+    }
+    cluster.run_command("manifest push");
+    cluster.relays[0].process().wait_for_stderr("cannot store the manifest");
+}
+
+#[test]
+fn nodes_follow_their_file_and_each_other() {
+    let mut cluster = Cluster::start(2, 1);
+    cluster.relays[1].kill_process();
+    cluster.run_command("credential revoke publisher");
+    replace_manifest(&cluster.relays[0].workspace, &cluster.read_file("manifest"));
+    for id in [cluster.relays[0].process().id(), cluster.roster[0].process().id()] {
+        assert!(cluster.create_command("sh", "-c").arg(format!("kill -HUP {id}")).status().unwrap().success());
+    }
+    cluster.relays[1].start_process("");
+    cluster.iter_nodes().for_each(|node| wait_for_version(&node.workspace, 2));
+    let is_current = |node: &serde_json::Value| node["manifest_version"] == 2 && node["state"] == "serving";
+    cluster.wait_for_status(|status| status["nodes"].as_array().unwrap().iter().all(is_current));
+}
+
+#[test]
+fn only_a_push_puts_a_signed_manifest_into_effect() {
+    let cluster = Cluster::start(1, 1);
+    let stale_copy = cluster.copy_files();
+    cluster.run_command("manifest sign hosts.txt");
+    for arguments in ["status", "subscriber add ada@example.org --channel news", "subscriber list --channel news"] {
+        cluster.run_command(arguments);
+    }
+    let nodes = &cluster.run_json("status")["nodes"];
+    assert_eq!((&nodes[0]["manifest_version"], &nodes[1]["manifest_version"]), (&1.into(), &1.into()));
+
+    cluster.run_command("manifest push");
+    let files = stale_copy.read_files();
+    stale_copy.run_command("status");
+    assert!(stale_copy.read_files() == files);
+}
+
+#[test]
+fn clients_store_a_newer_manifest() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("subscriber add ada@example.org --channel news");
+    let [studio, desk, office] = [(); 3].map(|()| cluster.copy_files());
+    let mut publisher = studio.spawn_process("publish");
+    let _listener = desk.spawn_process("call listen");
+    publisher.wait_for_state("live");
+    cluster.run_command("credential revoke publisher");
+    cluster.run_command("manifest push");
+
+    publisher.assert_exit(4);
+    studio.assert_failure("publish", 4, "revoked");
+    wait_for_version(&desk, 2);
+    office.run_command("subscriber remove ada@example.org --channel news");
+    assert_eq!(get_version(&office), 2);
+}
+
+#[test]
+fn expired_manifest_prevents_no_removal_or_revocation_and_its_renewal_is_found() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("subscriber add ada@example.org --channel news");
+    cluster.run_command("manifest sign hosts.txt --valid-for 1s");
+    replace_manifest(&cluster.relays[0].workspace, &cluster.read_file("manifest"));
+    cluster.iter_nodes().for_each(|node| wait_for_version(&node.workspace, 2));
+    wait_until(|| cluster.run_to_exit("status").0 == 5, || "the manifest does not expire".to_owned());
+    cluster.assert_failure("publish", 5, "no relay has a newer one");
+    cluster.run_command("subscriber remove ada@example.org --channel news");
+
+    let studio = cluster.copy_files();
+    cluster.run_command("credential revoke reporter");
+    cluster.run_command("manifest push");
+    let publisher = studio.spawn_process("publish");
+    publisher.wait_for_state("live");
+    wait_for_version(&studio, 3);
+}
+
+#[test]
+fn old_ticket_invite_and_credentials_work_after_every_node_has_moved() {
+    let mut cluster = Cluster::create(2, 1);
+    let create_node = |role| Node::new(role, Ipv4Addr::LOCALHOST.into());
+    let new_relays = vec![create_node("relay"), create_node("relay")];
+    let bootstrap_line = format!("bootstrap localhost:{}\n", new_relays[1].address.port());
+    cluster.write_file("named.txt", cluster.read_file("hosts.txt") + &bootstrap_line);
+    cluster.run_command("manifest sign named.txt");
+    cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+    cluster.start_nodes("");
+    cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
+    cluster.run_command("invite create source --output source.invite");
+    let [studio, desk, office] = [(); 3].map(|()| cluster.copy_files());
+
+    // The relays get new keys and addresses. The roster node keeps its key and database. All old ports stay reserved.
+    let mut old_relays = std::mem::replace(&mut cluster.relays, new_relays);
+    old_relays.iter_mut().for_each(Node::kill_process);
+    cluster.roster[0].kill_process();
+    let roster_port = crate::support::Port::reserve();
+    cluster.roster[0].address.set_port(roster_port.number);
+    cluster.write_hosts();
+    let (_, unnamed) = cluster.copy_files().run_to_exit("manifest sign hosts.txt");
+    assert!(unnamed.get_stderr().contains("every issued ticket and invite stops working"), "{}", unnamed.get_stderr());
+    cluster.write_file("named.txt", cluster.read_file("hosts.txt") + &bootstrap_line);
+    assert_eq!(cluster.run_to_exit("manifest sign named.txt").1.get_stderr(), "");
+    cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+    cluster.start_nodes("");
+
+    let _publisher = studio.spawn_process("publish");
+    let _listener = desk.spawn_process("call listen");
+    let mut viewer = cluster.spawn_process("watch ada.ticket");
+    cluster.spawn_process("call dial source.invite").wait_for_frames();
+    viewer.wait_for_frames();
+    office.run_command("subscriber remove ada@example.org --channel news --timeout 60s");
+    viewer.assert_exit(4);
+}
+
+#[test]
+fn monitor_tells_a_dead_encoder_from_a_roster_pause_and_changes_nothing() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create monitor");
+    cluster.run_command("subscriber add ada@example.org --channel news");
+    let monitor = Workspace::new();
+    for name in ["manifest", "monitor.key"] {
+        monitor.write_file(name, cluster.read_file(name));
+    }
+    let wait_for_state = |expected: &str, expected_code| {
+        let run_status =
+            || monitor.run_to_exit("status --channel news --credential monitor.key --require-live --timeout 2s");
+        let is_expected = || {
+            let (exit_code, process) = run_status();
+            exit_code == expected_code && process.get_stdout_text().contains(&format!("Channel news is {expected}"))
+        };
+        wait_until(is_expected, || run_status().1.get_stdout_text());
+    };
+    wait_for_state("offline: 0 viewers, 1 subscriber", 3);
+    let mut publisher = cluster.start_publisher("");
+    wait_for_state("live", 0);
+    publisher.terminate();
+    let _publisher = cluster.start_publisher("--input -");
+    wait_for_state("idle", 3);
+    cluster.roster[0].kill_process();
+    wait_for_state("paused", 3);
+
+    for arguments in ["subscriber remove ada@example.org --channel news", "manifest push"] {
+        monitor.assert_failure(&format!("{arguments} --credential monitor.key"), 2, "has the role monitor");
+    }
+}

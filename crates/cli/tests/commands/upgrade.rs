@@ -1,0 +1,95 @@
+//! A whole deployment that the release 0.1.0 wrote, in `tests/samples/`. Its keys are public and protect nothing.
+
+// Only Linux has the sample's address on its loopback interface.
+#![cfg(target_os = "linux")]
+
+use std::net::TcpListener;
+
+use serde_json::json;
+
+use crate::support::{Process, Workspace, wait_until};
+
+/// The signed files fix the nodes' addresses, so concurrent runs take turns with a listener as their lock.
+const SAMPLE_IP: &str = "127.77.0.1";
+
+struct Deployment {
+    workspace: Workspace,
+    _nodes: [Process; 2],
+    _node_workspace: Workspace,
+    _lock: TcpListener,
+}
+
+fn start_deployment() -> Deployment {
+    let mut lock = None;
+    let acquire_lock = || {
+        lock = TcpListener::bind((SAMPLE_IP, 7400)).ok();
+        lock.is_some()
+    };
+    wait_until(acquire_lock, || "another run uses the sample's addresses".to_owned());
+    let workspace = Workspace::new();
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/release-0.1.0")).unwrap() {
+        let entry = entry.unwrap();
+        std::fs::copy(entry.path(), workspace.get_path(entry.file_name().to_str().unwrap())).unwrap();
+    }
+    let node_workspace = workspace.copy_files();
+    let start_node = |role| node_workspace.spawn_process(&format!("{role} --key {role}.key --metrics 127.0.0.1:0"));
+    let nodes = ["relay", "roster"].map(start_node);
+    wait_until(|| workspace.run_to_exit("status").0 == 0, || nodes[1].get_stderr());
+    Deployment { workspace, _nodes: nodes, _node_workspace: node_workspace, _lock: lock.unwrap() }
+}
+
+#[test]
+fn files_of_the_release_work_unchanged() {
+    let deployment = start_deployment();
+    let workspace = &deployment.workspace;
+    let _publisher = workspace.spawn_process("publish");
+    let _listeners = ["", "--credential encrypted.key --passphrase-file passphrase"]
+        .map(|flags| workspace.spawn_process(&format!("call listen {flags}")));
+    let clients =
+        ["watch ada.ticket", "watch ben.ticket --key ben.key", "call dial source.invite", "call dial encrypted.invite"]
+            .map(|arguments| workspace.spawn_process(arguments));
+    clients.iter().for_each(Process::wait_for_frames);
+    assert!(workspace.read_file("encrypted.invites").starts_with("blindrelay-invite-list-2-sealed-"));
+    workspace.spawn_process("watch removed.ticket").assert_exit(4);
+    workspace.assert_failure("status --credential revoked.key", 4, "revoked");
+    let states = workspace.list_states();
+    assert_eq!(states[..3], ["ada@example.org active", "ben@example.org active", "removed@example.org unknown"]);
+    workspace.assert_failure("subscriber add removed@example.org --channel news --reissue", 2, "readmit");
+
+    // A removal in another spelling, from a directory without the list, voids a ticket of the release.
+    let mut viewer = workspace.spawn_process("watch international.ticket");
+    viewer.wait_for_frames();
+    let other = workspace.copy_files();
+    std::fs::remove_file(other.get_path("news.subscribers")).unwrap();
+    other.run_command("channel create news");
+    other.run_command("subscriber remove 회@bücher.example --channel news --include-unknown");
+    viewer.assert_exit(4);
+
+    workspace.run_command("manifest sign hosts.txt");
+    workspace.run_command("manifest push");
+    assert_eq!(workspace.run_json("manifest show")["revoked"].as_array().unwrap().len(), 1);
+    workspace.run_command("subscriber readmit removed@example.org --channel news -o readmitted.ticket");
+    workspace.spawn_process("watch readmitted.ticket").wait_for_frames();
+}
+
+#[test]
+fn sync_needs_the_local_list_once_after_the_upgrade() {
+    const SYNC: &str = "subscriber sync members.csv --channel news --yes";
+    let deployment = start_deployment();
+    let workspace = &deployment.workspace;
+    let _publisher = workspace.spawn_process("publish");
+    workspace.write_file("members.csv", "ada@example.org\nben@example.org\n회@bücher.example\n");
+    workspace.assert_failure(&format!("{SYNC} -o first.csv"), 3, "--record-local-list");
+    let result = workspace.run_json(&format!("{SYNC} -o first.csv --record-local-list"));
+    assert_eq!((&result["unchanged_count"], &result["issued_count"]), (&json!(3), &json!(0)));
+    let [ada, mut international] =
+        ["ada", "international"].map(|name| workspace.spawn_process(&format!("watch {name}.ticket")));
+    international.wait_for_frames();
+
+    let other = workspace.copy_files();
+    std::fs::remove_file(other.get_path("news.subscribers")).unwrap();
+    other.write_file("members.csv", "ada@example.org\nben@example.org\n");
+    other.run_command(&format!("{SYNC} -o second.csv"));
+    international.assert_exit(4);
+    ada.wait_for_frames();
+}
