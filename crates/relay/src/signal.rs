@@ -1,9 +1,8 @@
 //! Forwarding of end-to-end signals. The route travels with the signal, so relays keep no state for it.
 
 use blindrelay_proto::Route;
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::Message;
-use blindrelay_transport::LinkId;
+use blindrelay_transport::{Flow, LinkId};
 use bytes::Bytes;
 
 use crate::Context;
@@ -11,12 +10,13 @@ use crate::Context;
 const MAX_REQUEST_LENGTH: usize = 2048;
 const MAX_REPLY_LENGTH: usize = 4096;
 /// Signals are dropped while this much waits on the next link. Their senders retry.
-/// It holds the handshakes of about 25,000 viewers, which all arrive together when a publisher restarts.
-const MAX_QUEUED_LENGTH: usize = 12 * 1024 * 1024;
+/// It holds the challenges of 100,000 viewers that change relays together.
+const MAX_QUEUED_LENGTH: usize = 4 * 1024 * 1024;
 
-/// Forwards a request that arrived on `from` to `next_hop`.
+/// Forwards a request that arrived on `from` to `next_hop`, on `flow`.
 pub fn forward_request(
     context: &mut Context<'_>,
+    flow: Flow,
     from: LinkId,
     next_hop: Option<LinkId>,
     mut route: Route,
@@ -26,7 +26,7 @@ pub fn forward_request(
         return context.count_drop("signal_too_long");
     }
     route.0.push(from.0);
-    send_signal(context, next_hop.filter(|next_hop| *next_hop != from), &Message::Request { route, payload });
+    send_signal(context, flow, next_hop.filter(|next_hop| *next_hop != from), &Message::Request { route, payload });
 }
 
 /// Forwards a reply along its route, if `is_member` holds for the next link.
@@ -35,13 +35,13 @@ pub fn forward_reply(context: &mut Context<'_>, mut route: Route, payload: Bytes
         return context.count_drop("signal_too_long");
     }
     let next_hop = route.0.pop().map(LinkId).filter(|link| is_member(*link));
-    send_signal(context, next_hop, &Message::Reply { route, payload });
+    send_signal(context, Flow::Control, next_hop, &Message::Reply { route, payload });
 }
 
-fn send_signal(context: &mut Context<'_>, next_hop: Option<LinkId>, message: &Message) {
+fn send_signal(context: &mut Context<'_>, flow: Flow, next_hop: Option<LinkId>, message: &Message) {
     match next_hop {
         Some(link) if context.endpoint.get_queued_length(link) < MAX_QUEUED_LENGTH => {
-            context.endpoint.send(link, message)
+            context.endpoint.send_message(link, flow, message.encode())
         }
         Some(_) => context.count_drop("signal_queue_full"),
         None => context.count_drop("signal_without_route"),

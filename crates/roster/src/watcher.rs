@@ -104,6 +104,11 @@ impl RosterWatcher {
         self.view.check_subscriber(subscriber, serial)
     }
 
+    /// Returns whether a majority has answered within the last 2 s, which a registration requires.
+    pub fn has_majority(&self, now: Instant) -> bool {
+        self.registration.has_majority_since(now - Duration::from_secs(2))
+    }
+
     /// Records that the publisher was given a frame. Roster nodes report its age to administrators.
     pub fn report_input(&mut self, now: Instant) {
         self.input_time = Some(now);

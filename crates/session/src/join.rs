@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::Route;
-use blindrelay_transport::{Endpoint, LinkId};
+use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -67,11 +67,16 @@ impl JoinMessage {
     }
 }
 
+/// Sends a join or a viewer's signal between servers, or a publisher's reply, behind the link's keys and media.
+pub fn send_admission_message(endpoint: &mut Endpoint, link: LinkId, message: &Message) {
+    endpoint.send_message(link, Flow::Background, message.encode());
+}
+
 /// Returns whether `link` will soon have sent the admission traffic that it has accepted.
 pub fn has_room_for_admissions(endpoint: &Endpoint, link: LinkId) -> bool {
     endpoint.get_status(link).is_some_and(|status| {
         let max_length = (status.rate * MAX_ADMISSION_BACKLOG.as_secs_f64()).max(MIN_BACKLOG_LENGTH);
-        (endpoint.get_queued_length(link) as f64) < max_length
+        (endpoint.get_flow_queued_length(link, Flow::Background) as f64) < max_length
     })
 }
 

@@ -20,7 +20,7 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const TEXT_TYPE: &str = "text/plain; charset=utf-8";
 
-/// The state that `/health` reports. Only `Serving` has the status 200.
+/// The state that `/health` reports. Only `Serving` and `Standby` have the status 200.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Health {
@@ -38,6 +38,8 @@ pub enum Health {
     Paused,
     /// No relay takes a publisher's stream.
     Unreachable,
+    /// A publisher is ready to take over its channel.
+    Standby,
 }
 
 /// The name, help text and value of a metric.
@@ -82,8 +84,11 @@ fn create_response(path: &str, sample: Sample) -> Response<String> {
     let (status, content_type, body) = match path {
         "/metrics" => (StatusCode::OK, OPENMETRICS_TYPE, encode_metrics(sample)),
         "/health" => {
-            let status =
-                if sample.health == Health::Serving { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+            let status = if matches!(sample.health, Health::Serving | Health::Standby) {
+                StatusCode::OK
+            } else {
+                StatusCode::SERVICE_UNAVAILABLE
+            };
             (status, TEXT_TYPE, format!("{}\n", <&str>::from(sample.health)))
         }
         _ => (StatusCode::NOT_FOUND, TEXT_TYPE, "the paths are /metrics and /health\n".to_owned()),

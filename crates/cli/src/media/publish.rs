@@ -25,6 +25,9 @@ pub struct PublishOptions {
     /// The signed manifest
     #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
     manifest: PathBuf,
+    /// Go live only when the channel has had no publisher for 1 s, and wait again when another one takes over
+    #[arg(long)]
+    standby: bool,
     /// Serve /metrics and /health on this TCP address, such as 127.0.0.1:7410
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
@@ -39,8 +42,9 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let source = Source::open(&options.source).await?;
     let metrics = options.metrics.map(PublisherMetrics::start).transpose()?;
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
-    let publisher = Publisher::start(config, &options.session.get_network_options())?;
-    let client = PublishClient { publisher, metrics };
+    let start = if options.standby { Publisher::start_standby } else { Publisher::start };
+    let publisher = start(config, &options.session.get_network_options())?;
+    let client = PublishClient { publisher, metrics, is_standby: options.standby };
     let session = run_session(context.output, &options.session, &client, Some(source), Sink::default());
     context.run_storing_manifests(&options.manifest, || client.publisher.get_trust(), session).await
 }
@@ -48,6 +52,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
 struct PublishClient {
     publisher: Publisher,
     metrics: Option<PublisherMetrics>,
+    is_standby: bool,
 }
 
 impl Client for PublishClient {
@@ -82,6 +87,11 @@ impl Client for PublishClient {
         }
     }
 
+    /// A standby discards its input, so that it takes over with live frames.
+    fn has_fixed_recipients(&self) -> bool {
+        !self.is_standby
+    }
+
     fn sends_all_renditions(&self) -> bool {
         true
     }
@@ -97,6 +107,9 @@ fn describe_state(state: PublisherState) -> State {
         ),
         PublisherState::Unreachable => {
             State::new("unreachable", "no relay takes the stream, so nobody can watch; trying all relays")
+        }
+        PublisherState::Standby => {
+            State::established("standby", "ready to take over when the channel has no publisher")
         }
         PublisherState::Ended(reason) => {
             let failure_kind = match reason {

@@ -68,6 +68,7 @@ impl PublisherMetrics {
                 PublisherState::Live => Health::Serving,
                 PublisherState::Paused => Health::Paused,
                 PublisherState::Unreachable => Health::Unreachable,
+                PublisherState::Standby => Health::Standby,
                 _ => Health::Draining,
             },
             gauges: vec![

@@ -9,9 +9,9 @@ use blindrelay_proto::{
     Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId, UpdateCache,
 };
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::join::{JoinMessage, JoinReceiver, has_room_for_admissions};
+use blindrelay_session::join::{JoinMessage, JoinReceiver, has_room_for_admissions, send_admission_message};
 use blindrelay_session::message::Message;
-use blindrelay_transport::{Endpoint, LinkId};
+use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
 
 use super::subscription_requests::SubscriptionRequests;
@@ -173,7 +173,7 @@ impl Broadcast {
         }
         self.sender
             .get_unstored_generation()
-            .filter(|_| endpoint.get_queued_length(link) == 0)
+            .filter(|_| endpoint.get_flow_queued_length(link, Flow::Bulk) == 0)
             .map(Obligation::KeyUpdate)
     }
 
@@ -225,7 +225,7 @@ impl Broadcast {
 
 fn send_signal(endpoint: &mut Endpoint, mut route: Route, payload: Bytes) {
     match route.0.pop().map(LinkId).filter(|link| endpoint.get_queued_length(*link) < MAX_QUEUED_LENGTH) {
-        Some(link) => endpoint.send(link, &Message::Reply { route, payload }),
+        Some(link) => send_admission_message(endpoint, link, &Message::Reply { route, payload }),
         None => endpoint.counters_mut().increment("signal_queue_full"),
     }
 }

@@ -37,6 +37,8 @@ pub enum PublisherState {
     Paused,
     /// No relay has taken the stream for 2 s, so its frames reach nobody.
     Unreachable,
+    /// It waits for the channel's publisher to fail, and refuses frames until then.
+    Standby,
     /// The final state.
     Ended(PublisherEnd),
 }

@@ -47,6 +47,7 @@ impl Ingest {
         }
         let Some(broadcast) = broadcast else {
             self.last_served_at = Some(now.instant);
+            self.obligation = None;
             return;
         };
         broadcast.grant_requests(now, &mut connection.endpoint, link);

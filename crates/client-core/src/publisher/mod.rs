@@ -51,9 +51,13 @@ pub struct PublisherNode {
     entropy: Entropy,
     connection: RelayConnection,
     watcher: RosterWatcher,
+    takeover: Takeover,
+    /// Whether `watcher` may register its incarnation, or has done so.
+    is_registering: bool,
     broadcast: Option<Broadcast>,
     ingest: Ingest,
     joins: JoinReceivers,
+    /// When `watcher` was created.
     started_at: Instant,
     input: InputStats,
     state: PublisherState,
@@ -63,8 +67,18 @@ pub struct PublisherNode {
 }
 
 impl PublisherNode {
-    /// Returns a publisher that starts connecting at its first `advance`.
-    pub fn new(config: PublisherConfig, now: Now, mut entropy: Entropy) -> Self {
+    /// Returns a publisher that starts connecting at its first `advance`, and replaces the channel's current publisher.
+    pub fn new(config: PublisherConfig, now: Now, entropy: Entropy) -> Self {
+        Self::with_takeover(config, Takeover::Immediate, now, entropy)
+    }
+
+    /// Returns a publisher that goes live once a roster majority has heard no other one for 1 s. It becomes the
+    /// standby again if it is superseded, or if it reaches no relay.
+    pub fn new_standby(config: PublisherConfig, now: Now, entropy: Entropy) -> Self {
+        Self::with_takeover(config, Takeover::AfterSilence, now, entropy)
+    }
+
+    fn with_takeover(config: PublisherConfig, takeover: Takeover, now: Now, mut entropy: Entropy) -> Self {
         let PublisherConfig { signer, trust, audit } = config;
         let channel =
             trust.verify_credential(&signer.credential, now.wall).and_then(|credential| match credential.role {
@@ -89,6 +103,8 @@ impl PublisherNode {
             identity,
             audit,
             entropy,
+            takeover,
+            is_registering: false,
             broadcast: None,
             ingest: Ingest::default(),
             joins: JoinReceivers::default(),
@@ -278,10 +294,7 @@ impl PublisherNode {
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         let endpoint = &mut self.connection.endpoint;
         match (message, &mut self.broadcast) {
-            (Message::Welcome { .. }, _) => {
-                self.connection.report_progress(now.instant, link);
-                self.watcher.start_registration(now, Takeover::Immediate);
-            }
+            (Message::Welcome { .. }, _) => self.connection.report_progress(now.instant, link),
             (Message::Join(join), broadcast) => self.joins.handle_join(now, endpoint, link, join, broadcast.as_mut()),
             (Message::Announce(header), _) => self.handle_announcement(now, &header),
             (message, Some(broadcast)) => broadcast.handle_message(now, endpoint, link, message),
@@ -295,7 +308,47 @@ impl PublisherNode {
             header.channel == self.connection.stream() && header.incarnation > broadcast.incarnation()
         };
         if self.connection.trust.verify(signed, now.wall).is_ok_and(is_newer) {
-            self.end(now.instant, PublisherEnd::Superseded);
+            self.handle_supersession(now.instant);
+        }
+    }
+
+    fn handle_supersession(&mut self, now: Instant) {
+        if self.takeover == Takeover::AfterSilence && !self.has_ended() {
+            self.return_to_standby(now);
+        } else {
+            self.end(now, PublisherEnd::Superseded);
+        }
+    }
+
+    /// Erases the incarnation with all its keys, and prepares one that the roster does not know yet.
+    fn return_to_standby(&mut self, now: Instant) {
+        if let Some(broadcast) = self.broadcast.take() {
+            self.connection.endpoint.counters_mut().merge(broadcast.sender.counters());
+        }
+        self.watcher.close(&mut self.connection.endpoint);
+        self.identity = Identity::generate(&mut self.entropy);
+        self.watcher = RosterWatcher::new(
+            self.connection.trust.clone(),
+            self.signer.clone(),
+            self.connection.stream(),
+            self.identity.public().signing,
+            self.entropy.fork(),
+        );
+        self.is_registering = false;
+        self.started_at = now;
+    }
+
+    /// Registers only while a relay is ready for the stream, because a registration ends the current publisher.
+    fn update_registration(&mut self, now: Now) {
+        let Some(last_served_at) = self.ingest.last_served_at() else { return };
+        if last_served_at == now.instant && !self.is_registering {
+            self.is_registering = true;
+            self.watcher.start_registration(now, self.takeover);
+        }
+        let is_useless = self.is_registering && now.instant >= last_served_at + STATE_TIMEOUT;
+        if is_useless && self.takeover == Takeover::AfterSilence && !self.has_ended() {
+            // The roster stops hearing the incarnation, so a standby that has a relay takes over.
+            self.return_to_standby(now.instant);
         }
     }
 
@@ -319,7 +372,7 @@ impl PublisherNode {
                         Err(_) => self.connection.endpoint.counters_mut().increment("invalid_manifest"),
                     }
                 }
-                (WatcherEvent::Superseded, _) => self.end(now.instant, PublisherEnd::Superseded),
+                (WatcherEvent::Superseded, _) => self.handle_supersession(now.instant),
                 (WatcherEvent::Refused(RosterRefusal::Untrusted(error)), _) => {
                     self.end(now.instant, PublisherEnd::Refused(error))
                 }
@@ -332,7 +385,7 @@ impl PublisherNode {
         let channel = self.connection.stream();
         let mut sender =
             BroadcastSender::new(now, channel, incarnation_number, self.identity.clone(), self.entropy.fork());
-        if let Some(key_log) = self.audit.take() {
+        if let Some(key_log) = self.audit.clone() {
             sender.set_key_log(key_log);
         }
         let broadcast = self.broadcast.insert(Broadcast::new(sender, &self.signer));
@@ -370,11 +423,19 @@ impl PublisherNode {
     fn update_state(&mut self, now: Now) {
         let last_served_at = self.ingest.last_served_at();
         let can_seal = self.broadcast.as_ref().is_some_and(|broadcast| !broadcast.sender.is_paused(now));
+        let is_starting = now.instant < self.started_at + STATE_TIMEOUT;
+        let has_view = self.broadcast.as_ref().is_some_and(|broadcast| broadcast.sender.get_view_age(now).is_some());
+        // A publisher that has just given up its incarnation connects to the roster again.
+        let is_stepping_down = is_starting && matches!(self.state, PublisherState::Live | PublisherState::Standby);
+        let is_standby = self.takeover == Takeover::AfterSilence && !has_view;
         if now.instant >= last_served_at.unwrap_or(self.started_at) + STATE_TIMEOUT {
             self.set_state(PublisherState::Unreachable);
         } else if can_seal && last_served_at.is_some() {
             self.set_state(PublisherState::Live);
-        } else if self.state == PublisherState::Live || now.instant >= self.started_at + STATE_TIMEOUT {
+        } else if is_standby && last_served_at.is_some() && (self.watcher.has_majority(now.instant) || is_stepping_down)
+        {
+            self.set_state(PublisherState::Standby);
+        } else if self.state == PublisherState::Live || !is_starting {
             self.set_state(PublisherState::Paused);
         }
     }
@@ -407,10 +468,11 @@ impl Node for PublisherNode {
             self.connection.close();
         }
         if self.is_running() {
-            self.watcher.advance(now, &mut self.connection.endpoint);
             self.connection.advance_selector(now.instant);
             self.process_events(now);
             self.ingest.update(now, &mut self.connection, self.broadcast.as_mut());
+            self.update_registration(now);
+            self.watcher.advance(now, &mut self.connection.endpoint);
             self.advance_broadcast(now);
             self.update_state(now);
         }

@@ -24,6 +24,13 @@ impl Publisher {
         Driver::spawn(options, |now, entropy| PublisherNode::new(config, now, entropy)).map(Self)
     }
 
+    /// Starts a publisher that goes live only once a roster majority has heard no other publisher of the channel for
+    /// 1 s. Until then, and again after it was superseded, its state is [`Standby`](crate::PublisherState::Standby)
+    /// and it refuses frames.
+    pub fn start_standby(config: PublisherConfig, options: &NetworkOptions) -> Result<Self, Error> {
+        Driver::spawn(options, |now, entropy| PublisherNode::new_standby(config, now, entropy)).map(Self)
+    }
+
     /// Encrypts `frame`, queues it for the relays, and returns its counter. It first waits while the link
     /// to the relay is more than 0.5 s behind.
     ///

@@ -140,3 +140,28 @@ async fn viewer_learns_the_end_of_a_broadcast_and_resumes_with_the_next_publishe
         wait_for_event!(viewer, ViewerEvent::State(ViewerState::BroadcastEnded));
     }
 }
+
+#[tokio::test]
+async fn standby_takes_over_from_a_stopped_publisher_and_yields_to_a_new_one() {
+    let cluster = Cluster::start();
+    let viewer = Viewer::start(cluster.issue_ticket(), &get_loopback_options()).unwrap();
+    let mut active = start_publisher(&cluster).await;
+    let signer = cluster.issue_signer(Role::Publisher(CHANNEL));
+    let config = PublisherConfig { signer, trust: cluster.trust.clone(), audit: None };
+    let standby = Publisher::start_standby(config, &get_loopback_options()).unwrap();
+    let mut last_incarnation = None;
+    for _ in 0..2 {
+        wait_for_event!(standby, PublisherEvent::State(PublisherState::Standby));
+        assert!(matches!(standby.send_frame(build_frame(0)).await, Err(Error::Seal(SealError::Paused))));
+        active.close().await;
+        wait_for_event!(active, PublisherEvent::State(PublisherState::Ended(PublisherEnd::Stopped)));
+        wait_for_event!(standby, PublisherEvent::State(PublisherState::Live));
+        let receive_frame = async {
+            wait_for_event!(viewer, ViewerEvent::Frame(received)
+                if Some(received.position.incarnation) > last_incarnation => received.position.incarnation)
+        };
+        let send_frame = async |frame| standby.send_frame(frame).await;
+        last_incarnation = Some(run_while_sending(send_frame, FRAME_INTERVAL, receive_frame).await);
+        active = start_publisher(&cluster).await;
+    }
+}

@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use blindrelay_proto::Instant;
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::join::{
-    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, has_room_for_admissions,
+    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, has_room_for_admissions, send_admission_message,
 };
 use blindrelay_transport::{Endpoint, LinkId};
 use rustc_hash::FxHashMap;
@@ -103,7 +102,11 @@ impl JoinQueue {
                 continue;
             }
             join.wait += now - arrived_at;
-            endpoint.send(next_hop, &self.neighbors.entry(next_hop).or_default().sender.encode(join));
+            send_admission_message(
+                endpoint,
+                next_hop,
+                &self.neighbors.entry(next_hop).or_default().sender.encode(join),
+            );
             has_sent = true;
         }
         has_sent

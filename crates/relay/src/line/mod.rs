@@ -130,7 +130,7 @@ impl Line {
     pub fn handle_message(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole, message: Message) {
         match (role, message) {
             (PeerRole::Source | PeerRole::Transit, Message::Request { route, payload }) => {
-                self.forward_request(context, link, role, route, payload);
+                self.forward_request(context, Flow::Control, link, role, route, payload);
             }
             (PeerRole::Reporter | PeerRole::Parent, Message::Reply { route, payload }) => {
                 signal::forward_reply(context, route, payload, |link| {
@@ -167,12 +167,12 @@ impl Line {
         self.update_presence(context);
         if self.has_reporter {
             for reporter in &self.reporters {
-                signal::forward_request(context, link, Some(*reporter), route.clone(), payload.clone());
+                signal::forward_request(context, Flow::Control, link, Some(*reporter), route.clone(), payload.clone());
             }
         } else if role == PeerRole::Source {
             let transit = self.transit.get_or_insert_with(|| Box::new(Transit::new(context, self.stream)));
             transit.record_request(context.now.instant);
-            signal::forward_request(context, link, transit.current(), route, payload);
+            signal::forward_request(context, Flow::Control, link, transit.current(), route, payload);
         }
     }
 

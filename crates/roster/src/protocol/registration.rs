@@ -49,6 +49,8 @@ pub struct Registration {
     highest: Option<Incarnation>,
     /// By slot, when the node's latest reply arrived, if that reported the channel as vacant.
     vacancy_times: Vec<Option<Instant>>,
+    /// By slot, when the node's latest reply arrived.
+    reply_times: Vec<Option<Instant>>,
     /// `None` until the owner starts the registration.
     takeover: Option<Takeover>,
     attempt: Option<Attempt>,
@@ -73,6 +75,7 @@ impl Registration {
             replied: SlotSet::default(),
             highest: None,
             vacancy_times: vec![None; node_count],
+            reply_times: vec![None; node_count],
             takeover: None,
             attempt: None,
             attempt_count: 0,
@@ -103,6 +106,7 @@ impl Registration {
         self.node_count = node_count;
         self.replied = SlotSet::default();
         self.vacancy_times = vec![None; node_count];
+        self.reply_times = vec![None; node_count];
         self.attempt = None;
     }
 
@@ -116,6 +120,7 @@ impl Registration {
     /// Records the `incarnation` that the node in `slot` holds, and whether that node reports the channel as vacant.
     pub fn handle_incarnation(&mut self, now: Now, slot: usize, incarnation: Option<Incarnation>, is_vacant: bool) {
         self.replied.set(slot, true);
+        self.reply_times[slot] = Some(now.instant);
         if incarnation > self.highest {
             // The earlier reports of a vacancy are about another publisher.
             self.vacancy_times.fill(None);
@@ -128,6 +133,11 @@ impl Registration {
             }
             _ => self.update_attempt(now),
         }
+    }
+
+    /// Returns whether a majority has replied after `time`.
+    pub fn has_majority_since(&self, time: Instant) -> bool {
+        self.reply_times.iter().filter(|reply_time| **reply_time > Some(time)).count() >= get_majority(self.node_count)
     }
 
     fn is_vacant(&self, now: Instant) -> bool {
