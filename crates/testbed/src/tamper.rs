@@ -142,7 +142,7 @@ struct RelayTap {
     traffic: Box<dyn Write + Send>,
     bytes_per_second: u64,
     /// For each flow, when the bytes that were sampled so far are paid for.
-    sampling_resume_times: [Instant; 3],
+    sampling_resume_times: [Instant; 4],
 }
 
 impl Tap for RelayTap {

@@ -15,8 +15,8 @@ use blindrelay_e2ee::{
 };
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Delegated, Entropy, Identity, Instant, Node, Now, Outbox, Role, Signer, StreamHeader, StreamId, Trust,
-    TrustError,
+    Counters, Delegated, Entropy, Identity, Incarnation, Instant, Node, Now, Outbox, Role, Signer, StreamHeader,
+    StreamId, Trust, TrustError,
 };
 use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, Takeover, WatcherEvent};
 use blindrelay_session::message::{Admission, Message};
@@ -208,6 +208,11 @@ impl PublisherNode {
             admission_delay: sender.map_or(Duration::ZERO, |sender| sender.get_admission_delay(now)),
             roster_view_age: sender.and_then(|sender| sender.get_view_age(now)),
         }
+    }
+
+    /// Returns the incarnation that the roster has registered for this publisher.
+    pub fn get_incarnation(&self) -> Option<Incarnation> {
+        self.broadcast.as_ref().map(Broadcast::incarnation)
     }
 
     /// Returns the ingest relay.

@@ -17,7 +17,7 @@ use blindrelay_proto::{Contact, Delegated, Incarnation, Instant, StreamHeader, S
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, RelayStatus, Start, get_home_steering};
 use blindrelay_session::{Candidate, FailoverReason, RelaySelector, SelectorEvent, SelectorPolicy};
-use blindrelay_transport::{Flow, Event, LinkId};
+use blindrelay_transport::{Event, Flow, LinkId};
 use bytes::Bytes;
 
 use self::audience::Audience;
@@ -175,14 +175,7 @@ impl Broadcast {
                 {
                     neighbor.has_received_request = true;
                 }
-                signal::forward_request(
-                    context,
-                    Flow::Background,
-                    link,
-                    next_hop,
-                    route,
-                    payload,
-                );
+                signal::forward_request(context, Flow::Background, link, next_hop, route, payload);
             }
             (Publisher | Parent | Child, Message::Reply { route, payload })
                 if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.has_received_request) =>

@@ -9,7 +9,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Route, StreamId, VerifyingKey};
 use blindrelay_session::message::{Message, Presence};
 use blindrelay_session::{LinkRole, MessageEndpoint};
-use blindrelay_transport::{Event, LinkId};
+use blindrelay_transport::{Event, Flow, LinkId};
 use bytes::Bytes;
 
 use self::bridges::Bridges;
@@ -130,7 +130,7 @@ impl Line {
     pub fn handle_message(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole, message: Message) {
         match (role, message) {
             (PeerRole::Source | PeerRole::Transit, Message::Request { route, payload }) => {
-                self.forward_request(context, Flow::Control, link, role, route, payload);
+                self.forward_request(context, link, role, route, payload);
             }
             (PeerRole::Reporter | PeerRole::Parent, Message::Reply { route, payload }) => {
                 signal::forward_reply(context, route, payload, |link| {

@@ -39,7 +39,13 @@ impl Route {
     }
 
     pub fn is_broadcast(&self) -> bool {
-        matches!(self.sender, Member::Publisher(_))
+        matches!(self.sender, Member::Publisher(_) | Member::Standby(_))
+    }
+
+    /// Returns the route from the second publisher of the same stream, if there is one.
+    fn get_standby_route(self, plan: &Plan) -> Option<Self> {
+        let Member::Publisher(stream) = self.sender else { return None };
+        plan.has_standby(stream).then_some(Self { sender: Member::Standby(stream), ..self })
     }
 }
 
@@ -50,6 +56,7 @@ struct RouteClass {
     ends: [(u16, Vec<[bool; 2]>); 2],
     rate_bits: [u64; 2],
     is_broadcast: bool,
+    has_standby: bool,
 }
 
 /// The exemptions of each class of routes. They are valid until the next fault is announced.
@@ -68,6 +75,7 @@ impl ExemptionCache {
             ends: [route.receiver, route.sender].map(classify_end),
             rate_bits: [route.min_kbps, route.video_kbps].map(f64::to_bits),
             is_broadcast: route.is_broadcast(),
+            has_standby: route.get_standby_route(&context.plan).is_some(),
         };
         let compute = || Arc::new(compute_exemptions(&context.plan, faults, &context.hostile_periods, route));
         self.0.entry(class).or_insert_with(compute).clone()
@@ -145,6 +153,12 @@ impl Snapshot<'_> {
         voters.filter(|node| self.can_reach(publisher, *node, 0.0)).count() > node_count as usize / 2
     }
 
+    fn can_publish(&self, route: &Route, recovering: &BTreeSet<Member>) -> bool {
+        self.is_working(route.sender)
+            && self.count_serving_relays(route) > 0
+            && self.has_roster_majority(route.sender, recovering)
+    }
+
     fn carries_video(&self, route: &Route) -> bool {
         let get_profile =
             |member| self.conditions.plan.get_link_profile(self.conditions.get_link(member, OTHER_SERVER));
@@ -205,6 +219,8 @@ fn compute_exemptions(
         if !snapshot.carries_video(&route) {
             result.audio_only_periods.push(period.clone());
         }
+        let standby_route = route.get_standby_route(plan).filter(|_| !snapshot.can_publish(&route, &recovering));
+        let route = standby_route.unwrap_or(route);
         let relay_count = snapshot.count_serving_relays(&route);
         let reason = if !snapshot.is_working(route.receiver) {
             ExemptionReason::ClientPaused

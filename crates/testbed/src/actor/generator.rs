@@ -112,9 +112,12 @@ impl Generator {
         };
         let has_removals = share.select_items(&plan.viewers).any(|(_, viewer)| viewer.is_removed());
         let administrator = share.clients.filter(|_| has_removals).map(|(residue, _)| Member::Administrator(residue));
-        let publishers = share.streams.iter().copied().map(Member::Publisher);
+        let create_member = if share.is_standby { Member::Standby } else { Member::Publisher };
+        let publishers = share.streams.iter().copied().map(create_member);
+        // The first publisher takes the channel during the warm-up.
+        let start = if share.is_standby { context.origin } else { Instant::ZERO };
         for member in publishers.clone().chain(administrator) {
-            shared.schedule_task(Instant::ZERO, Task::Start(member));
+            shared.schedule_task(start, Task::Start(member));
         }
         for (index, viewer) in share.select_items(&plan.viewers) {
             shared.schedule_task(context.origin + viewer.join_time, Task::Start(Member::Viewer(index)));
@@ -178,7 +181,8 @@ impl Generator {
 
     /// Gives the result of a job to the publisher of `stream`.
     pub fn handle_job_result(&mut self, now: Now, stream: u32, result: HandshakeResult) {
-        if let Some(&socket) = self.sockets.get(&Member::Publisher(stream)) {
+        let members = [Member::Publisher(stream), Member::Standby(stream)];
+        if let Some(&socket) = members.iter().find_map(|member| self.sockets.get(member)) {
             self.slots[socket].client.handle_job_result(now, result);
             self.set_timer(socket, now.instant);
         }
@@ -293,7 +297,9 @@ impl Generator {
                     Member::Viewer(index) => Box::new(Viewer::new(shared, now, index, instance)),
                     Member::Caller(call) => Box::new(Party::new(shared, now, call, true, instance)),
                     Member::Listener(call) => Box::new(Party::new(shared, now, call, false, instance)),
-                    Member::Publisher(stream) => Box::new(Publisher::new(shared, now, stream, instance)),
+                    Member::Publisher(stream) | Member::Standby(stream) => {
+                        Box::new(Publisher::new(shared, now, member, stream, instance))
+                    }
                     Member::Administrator(index) => Box::new(Administrator::new(shared, now, index)),
                     Member::Relay(_) | Member::Roster(_) => unreachable!("{member} is not a client"),
                 };

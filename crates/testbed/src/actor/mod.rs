@@ -81,6 +81,8 @@ pub struct Share {
     pub clients: Option<(u32, u32)>,
     /// The publishers of these streams.
     pub streams: Vec<u32>,
+    /// Whether those are the streams' second publishers.
+    pub is_standby: bool,
 }
 
 impl Share {

@@ -3,34 +3,38 @@
 use blindrelay_client::node::{PublisherConfig, PublisherEvent, PublisherNode, PublisherState};
 use blindrelay_e2ee::HandshakeResult;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Instant, Node, Now, Outbox};
+use blindrelay_proto::{Incarnation, Instant, Node, Now, Outbox};
 
 use super::Context;
 use super::client::{Client, Exit, Shared};
 use super::emulated_host::{EmulatedHost, Links};
 use crate::media::{MediaSource, number_renditions};
 use crate::plan::Member;
-use crate::record::{SenderInfo, SenderRecorder};
+use crate::record::{RunTime, SenderInfo, SenderRecorder};
 
 pub struct Publisher {
     host: EmulatedHost<PublisherNode>,
     source: MediaSource,
     recorder: SenderRecorder,
     stream: u32,
+    /// The node's incarnation when it last ran.
+    incarnation: Option<Incarnation>,
     /// A pause begins only after the publisher has been live.
     has_started: bool,
     recorded_uplink_length: u64,
 }
 
 impl Publisher {
-    pub fn new(shared: &mut Shared, now: Now, stream: u32, instance: u32) -> Self {
+    pub fn new(shared: &mut Shared, now: Now, member: Member, stream: u32, instance: u32) -> Self {
         let (entropy, context) = (shared.entropy.fork(), &shared.context);
         let recorder = SenderRecorder::new(SenderInfo { stream: Some(stream), instance });
         let (signer, trust) = (context.deployment.issue_publisher(stream), context.deployment.trust.clone());
         let config = PublisherConfig { signer, trust, audit: Some(recorder.create_log()) };
-        let create_node = |now| PublisherNode::new(config, now, entropy);
+        let create_publisher =
+            if context.plan.has_standby(stream) { PublisherNode::new_standby } else { PublisherNode::new };
+        let create_node = |now| create_publisher(config, now, entropy);
         Self {
-            host: EmulatedHost::new(context, Member::Publisher(stream), instance.into(), now, create_node),
+            host: EmulatedHost::new(context, member, instance.into(), now, create_node),
             source: shared.create_source(
                 stream,
                 instance,
@@ -39,8 +43,22 @@ impl Publisher {
             ),
             recorder,
             stream,
+            incarnation: None,
             has_started: false,
             recorded_uplink_length: 0,
+        }
+    }
+
+    /// Makes each incarnation of a stream with a standby an instance of its own, numbered by its start in milliseconds.
+    fn follow_incarnation(&mut self, shared: &Shared, time: RunTime) {
+        let incarnation = self.host.node().get_incarnation();
+        let plan = &shared.context.plan;
+        if incarnation != self.incarnation && plan.has_standby(self.stream) {
+            let instance = (time.as_micros() / 1000) as u32;
+            self.recorder.set_instance(instance);
+            self.source = shared.create_source(self.stream, instance, &plan.streams[self.stream as usize].media, time);
+            self.incarnation = incarnation;
+            self.has_started = false;
         }
     }
 }
@@ -52,6 +70,7 @@ impl Client for Publisher {
 
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
         let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
+        self.follow_incarnation(shared, time);
         let is_capturing = now.instant >= shared.context.origin;
         while is_capturing && let Some(frames) = self.source.poll_renditions(time) {
             let is_refused = self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err();
@@ -62,6 +81,7 @@ impl Client for Publisher {
             self.recorder.record_pause(&mut shared.recorder, time, is_refused && self.has_started);
         }
         self.host.advance(now, outbox);
+        self.follow_incarnation(shared, time);
         let node = self.host.node_mut();
         while let Some(event) = node.poll_event() {
             match event {

@@ -96,15 +96,21 @@ pub fn create_processes(options: &Options, plan: &Plan, directory: &Path) -> any
     let local_streams = (0..plan.streams.len() as u32).filter(|index| layout.is_local(Member::Publisher(*index)));
     let (large, small): (Vec<_>, Vec<_>) = local_streams.partition(is_large);
     for streams in large.chunks(1).chain(small.chunks(SMALL_STREAMS_PER_PROCESS)) {
-        let share = Share { clients: None, streams: streams.to_vec() };
+        let share = Share { clients: None, streams: streams.to_vec(), is_standby: false };
         add_process(ProcessRole::Publisher, streams[0], Job::Generator(share), other_cpus.clone());
+        let streams: Vec<_> = streams.iter().copied().filter(|stream| plan.has_standby(*stream)).collect();
+        if let Some(&first_stream) = streams.first() {
+            let share = Share { clients: None, streams, is_standby: true };
+            let index = plan.streams.len() as u32 + first_stream;
+            add_process(ProcessRole::Publisher, index, Job::Generator(share), other_cpus.clone());
+        }
     }
 
     if let Some((shard_index, shard_count)) = layout.get_client_shard() {
         let count =
             options.generator_count.unwrap_or_else(|| choose_generator_count(plan, shard_count, other_cpus.len()));
         for residue in (0..count).map(|index| index * shard_count + shard_index) {
-            let share = Share { clients: Some((residue, count * shard_count)), streams: Vec::new() };
+            let share = Share { clients: Some((residue, count * shard_count)), streams: Vec::new(), is_standby: false };
             add_process(ProcessRole::Generator, residue, Job::Generator(share), other_cpus.clone());
         }
     }

@@ -60,7 +60,7 @@ impl Process {
     pub fn has_member(&self, member: Member) -> bool {
         match (&self.config.job, member) {
             (Job::Relay(own), Member::Relay(index)) | (Job::Roster(own), Member::Roster(index)) => *own == index,
-            (Job::Generator(share), Member::Publisher(stream)) => share.streams.contains(&stream),
+            (Job::Generator(share), Member::Publisher(stream)) => !share.is_standby && share.streams.contains(&stream),
             _ => false,
         }
     }

@@ -47,6 +47,8 @@ pub enum Member {
     Caller(u32),
     /// The party that receives that call.
     Listener(u32),
+    /// The second publisher of this index in [`Plan::streams`].
+    Standby(u32),
 }
 
 impl Member {
@@ -57,7 +59,7 @@ impl Member {
 
     /// Returns whether a driver kills or pauses this member as a whole process, and not a generator as one client.
     pub fn is_process(self) -> bool {
-        self.is_server() || matches!(self, Self::Publisher(_))
+        self.is_server() || matches!(self, Self::Publisher(_) | Self::Standby(_))
     }
 }
 
@@ -67,6 +69,7 @@ impl fmt::Display for Member {
             Self::Relay(index) => ("relay", index),
             Self::Roster(index) => ("roster", index),
             Self::Publisher(index) => ("publisher", index),
+            Self::Standby(index) => ("standby", index),
             Self::Administrator(index) => ("administrator", index),
             Self::Viewer(index) => ("viewer", index),
             Self::Caller(index) => ("caller", index),
@@ -156,7 +159,7 @@ impl Plan {
             Member::Relay(_) | Member::Roster(_) | Member::Administrator(_) => {
                 self.find_link(network.backbone.as_ref())
             }
-            Member::Publisher(_) => self.find_link(network.publisher.as_ref()),
+            Member::Publisher(_) | Member::Standby(_) => self.find_link(network.publisher.as_ref()),
             Member::Viewer(index) => self.viewers[index as usize].link,
             Member::Caller(index) => self.calls[index as usize].caller_link,
             Member::Listener(index) => self.calls[index as usize].listener_link,
@@ -176,6 +179,11 @@ impl Plan {
             Member::Caller(call) => self.streams.len() as u32 + 2 * call + 1,
             _ => unreachable!("{sender} sends no media"),
         }
+    }
+
+    /// Returns whether `stream` has a second publisher.
+    pub fn has_standby(&self, stream: u32) -> bool {
+        self.scenario.broadcasts[usize::from(self.streams[stream as usize].broadcast)].standby
     }
 
     /// Returns the index of the largest stream of the broadcast `name`.

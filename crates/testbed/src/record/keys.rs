@@ -248,6 +248,11 @@ impl SenderRecorder {
         Self { info, log, paused_since: None }
     }
 
+    /// Attributes later output to `instance`.
+    pub fn set_instance(&mut self, instance: u32) {
+        self.info.instance = instance;
+    }
+
     /// Returns the audit hook to install in the sender.
     pub fn create_log(&self) -> Arc<dyn KeyLog> {
         self.log.clone()

@@ -69,7 +69,7 @@ pub enum Interruption {
     },
     /// The receiver's source port changed.
     Rebind,
-    /// The publisher of `stream` started again.
+    /// The publisher of `stream` started again, or failed while it had a standby.
     PublisherRestart {
         /// The index of the stream.
         stream: u32,
@@ -105,15 +105,22 @@ impl Schedule {
                     .reordering_intervals
                     .push(start..event.duration.map_or(end, |_| event_end + SETTLING_DURATION));
             }
-            let mut settling_duration = SETTLING_DURATION;
             match &event.action {
-                Action::Fault { effect: Effect::Kill(_), target: Target::Publisher(name), .. }
-                    if event.duration.is_some() =>
-                {
+                Action::Fault { effect, target: Target::Publisher(name), .. } => {
                     let earlier = scenario.broadcasts.iter().take_while(|broadcast| broadcast.name != *name);
                     let stream = earlier.map(|broadcast| broadcast.stream_count).sum();
-                    schedule.interruptions.push((event_end, Interruption::PublisherRestart { stream }));
-                    settling_duration = RESTART_SETTLING_DURATION;
+                    let has_standby = scenario.broadcasts.iter().any(|other| other.name == *name && other.standby);
+                    let restart_time = match effect {
+                        Effect::Kill(_) | Effect::Pause | Effect::Partition { .. } if has_standby => Some(start),
+                        Effect::Kill(_) => event.duration.map(|_| event_end),
+                        _ => None,
+                    };
+                    if let Some(time) = restart_time {
+                        schedule.interruptions.push((time, Interruption::PublisherRestart { stream }));
+                        // The return of a publisher that a standby has replaced must disturb nobody.
+                        intervals.push(start..time + RESTART_SETTLING_DURATION);
+                        continue;
+                    }
                 }
                 Action::Fault { effect, target: Target::Relay(_), .. } => {
                     let is_harmless = matches!(effect, Effect::Tamper(tamper) if !tamper.is_replacing);
@@ -123,7 +130,7 @@ impl Schedule {
                 }
                 _ => {}
             }
-            intervals.push(start..event_end + settling_duration);
+            intervals.push(start..event_end + SETTLING_DURATION);
         }
         schedule.interruptions.sort_by_key(|(time, _)| *time);
         intervals.sort_by_key(|interval| interval.start);

@@ -227,6 +227,9 @@ pub struct Broadcast {
     /// The removals that the roster holds before the run, split over the streams like the viewers.
     #[serde(default, deserialize_with = "deserialize_integer")]
     pub earlier_removal_count: u32,
+    /// Whether each stream has a second publisher, and both run in standby mode. Events hit only the first.
+    #[serde(default)]
+    pub standby: bool,
 }
 
 /// The `[calls]` table.

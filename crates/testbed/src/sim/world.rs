@@ -113,11 +113,14 @@ impl<'a> World<'a> {
     /// Runs the scenario. Returns the wire, which holds its record.
     pub fn run(mut self) -> Wire {
         let context = self.context.clone();
+        let streams = 0..context.plan.streams.len() as u32;
         let servers = context.deployment.topology.list_servers().map(|(member, _)| member);
         servers
-            .chain((0..context.plan.streams.len() as u32).map(Member::Publisher))
+            .chain(streams.clone().map(Member::Publisher))
+            .chain(streams.filter(|stream| context.plan.has_standby(*stream)).map(Member::Standby))
             .for_each(|member| self.start_member(member));
-        let clients = self.create_generator(&Share { clients: Some((0, 1)), streams: Vec::new() }, 0);
+        let clients =
+            self.create_generator(&Share { clients: Some((0, 1)), streams: Vec::new(), is_standby: false }, 0);
         self.insert_process(clients);
 
         let end = context.origin + context.plan.scenario.get_duration();
@@ -229,8 +232,9 @@ impl<'a> World<'a> {
                 let disk = self.disks[index as usize].clone();
                 Process::Roster(Box::new(Roster::new(&context, index, instance, self.now, disk, self.entropy.fork())))
             }
-            Member::Publisher(stream) => {
-                self.create_generator(&Share { clients: None, streams: vec![stream] }, instance)
+            Member::Publisher(stream) | Member::Standby(stream) => {
+                let is_standby = member == Member::Standby(stream);
+                self.create_generator(&Share { clients: None, streams: vec![stream], is_standby }, instance)
             }
             _ => unreachable!("{member} is not a process"),
         };

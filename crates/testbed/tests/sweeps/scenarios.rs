@@ -56,3 +56,13 @@ fn real_networks_passes() {
 fn fixed_keyframes_passes() {
     assert_scenario_passes("fixed-keyframes", 2);
 }
+
+#[test]
+fn standby_passes() {
+    assert_scenario_passes("standby", 1);
+}
+
+#[test]
+fn standby_partition_passes() {
+    assert_scenario_passes("standby-partition", 1);
+}
