@@ -49,7 +49,7 @@ pub enum Message {
     Unsubscribe,
     /// A publisher says whether this relay should take its stream. A standby takes it only when it has no other source.
     SetPrimary(bool),
-    /// The relay's own sources have stalled.
+    /// The relay's own sources have stalled, or deliver only a part of the stream.
     SourceLost,
     /// A whole key update.
     KeyUpdate(Bytes),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::admin::{
-    ClusterStatus, PublisherStatus, RelayReport, RosterReport, RosterState, SubscriberState,
+    ClusterStatus, PublisherStatus, RelayReport, RelayStatus, RosterReport, RosterState, SubscriberState,
 };
 use blindrelay_proto::ManifestId;
 use clap::Args;
@@ -180,6 +180,14 @@ fn get_channel_state(status: &ClusterStatus) -> ChannelState {
     }
 }
 
+/// Returns whether `relay` reaches none of the relays that it has probed, although some of those must be running.
+fn is_isolated(relay: &RelayStatus, cluster: &ClusterStatus) -> bool {
+    // A relay that has not probed yet has only just started.
+    let is_running = |report: &&RelayReport| report.status.is_some_and(|status| status.probed_relay_count > 0);
+    let stopped_count = cluster.relays.len() - cluster.relays.iter().filter(is_running).count();
+    relay.unreachable_relay_count == relay.probed_relay_count && relay.probed_relay_count as usize > stopped_count
+}
+
 pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
     let describe_relay = |relay: &RelayReport| NodeReport {
         role: "relay",
@@ -187,6 +195,7 @@ pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
         zone: relay.entry.zone.escape_debug().to_string(),
         state: match relay.status {
             Some(status) if status.is_draining => "draining",
+            Some(relay_status) if is_isolated(&relay_status, status) => "isolated",
             Some(_) => "serving",
             None if relay.refusal.is_some() => "refused",
             None => "unreachable",

@@ -270,6 +270,7 @@ impl ViewerNode {
                 ConnectionEvent::Activated(link) => {
                     if let Some(status) =
                         self.media_link.and_then(|previous| self.connection.endpoint.get_status(previous))
+                        && !self.connection.selector.is_comparing()
                     {
                         self.connection.endpoint.send(link, &Message::ReceiveRate(status.receive_rate as u32));
                     }
@@ -339,7 +340,11 @@ impl ViewerNode {
     fn send_subscription(&mut self, link: LinkId) {
         let Some(incarnation) = self.receiver.get_incarnation() else { return };
         let start = self.relay_monitor.last_sequence().map_or(Start::Keyframe, Start::After);
-        let renditions = self.renditions.request();
+        let mut renditions = self.renditions.request();
+        if self.connection.selector.is_comparing() && !self.connection.selector.is_selected(link) {
+            // The trial must show that it delivers video, without waiting for a keyframe.
+            renditions.current = renditions.current.max(1).min(renditions.max);
+        }
         self.connection
             .endpoint
             .send(link, &Message::Subscribe { incarnation, start, next_generation: None, renditions });

@@ -91,7 +91,7 @@ impl RelayMonitor {
         if self.source_lost_since.is_none() {
             self.source_lost_since = Some(now);
             if connection.get_healthy_links(now).contains(&link) {
-                connection.selector.extend_stall_timeout(now, link);
+                connection.selector.handle_source_fault(now, link);
             }
         }
     }

@@ -43,7 +43,10 @@ pub struct Broadcast {
     source: Option<LinkId>,
     /// The arrival of the newest bundle or incarnation.
     last_progress: Instant,
-    is_source_lost: bool,
+    /// The arrival of the newest bundle that a source delivered whole and with its keys, or of the incarnation.
+    last_delivery: Instant,
+    /// Whether the viewers have been told of the current fault of the sources.
+    is_fault_reported: bool,
     unused_since: Option<Instant>,
 }
 
@@ -60,7 +63,8 @@ impl Broadcast {
             content: None,
             source: None,
             last_progress: now,
-            is_source_lost: false,
+            last_delivery: now,
+            is_fault_reported: false,
             unused_since: None,
         }
     }
@@ -79,7 +83,7 @@ impl Broadcast {
 
     /// Returns whether the child at `link` depends on this relay: the stream is live, and arrives from elsewhere.
     pub fn is_supplying(&self, link: LinkId) -> bool {
-        !self.is_source_lost && self.source != Some(link)
+        !self.is_fault_reported && self.source != Some(link)
     }
 
     pub fn close_parents(&mut self, context: &mut Context<'_>) {
@@ -245,6 +249,7 @@ impl Broadcast {
             self.joins.clear(context.endpoint);
             self.source = Some(link);
             self.last_progress = context.now.instant;
+            self.last_delivery = context.now.instant;
             // Any stall was the publisher's.
             self.parents.report_progress(context.now.instant, link);
         }
@@ -308,11 +313,7 @@ impl Broadcast {
             self.audience.len() > 0 || self.neighbors.values().any(|neighbor| neighbor.role != PeerRole::Parent);
         self.unused_since = if is_needed { None } else { self.unused_since.or(Some(now)) };
         self.update_subscriptions(context);
-        let loss_time = self.last_progress + RELAY_STALL_TIMEOUT;
-        if now >= loss_time && !self.is_source_lost {
-            self.is_source_lost = true;
-            self.audience.send_to_all(context.endpoint, &Message::SourceLost);
-        }
+        let loss_time = self.report_source_fault(context);
         let fanout_time = self.content.as_mut().and_then(|content| {
             for link in content.fanout.advance(now, context.endpoint) {
                 self.audience.attach_slices(context.endpoint, content, link);
@@ -327,7 +328,7 @@ impl Broadcast {
             self.parents.poll_timeout(),
             standby_time,
             unused_time,
-            (loss_time > now).then_some(loss_time),
+            loss_time,
         ])
     }
 

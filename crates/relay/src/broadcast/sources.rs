@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION};
+use blindrelay_proto::timeouts::{RELAY_STALL_TIMEOUT, RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION};
 use blindrelay_proto::{Bundle, Incarnation, Instant};
 use blindrelay_session::message::{Greeting, Message, Supply};
 use blindrelay_session::{FailoverReason, MessageEndpoint};
@@ -160,7 +160,6 @@ impl Broadcast {
         }
         self.source = Some(link);
         self.last_progress = now;
-        self.is_source_lost = false;
     }
 
     /// Judges the neighbor at `link` by its authentic `bundle`. Returns whether it has left out no frame.
@@ -178,8 +177,20 @@ impl Broadcast {
         }
         if delivery.is_complete && withholding != Some(FailoverReason::WithheldKeys) {
             neighbor.record_delivery(delivery.first_arrival);
+            self.last_delivery = self.last_delivery.max(delivery.first_arrival);
         }
         delivery.is_complete
+    }
+
+    /// Tells the viewers once when no source has delivered for `RELAY_STALL_TIMEOUT`. Returns when that is due.
+    pub(super) fn report_source_fault(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        let fault_time = self.last_delivery + RELAY_STALL_TIMEOUT;
+        let has_fault = context.now.instant >= fault_time;
+        if has_fault && !self.is_fault_reported {
+            self.audience.send_to_all(context.endpoint, &Message::SourceLost);
+        }
+        self.is_fault_reported = has_fault;
+        (!has_fault).then_some(fault_time)
     }
 
     pub fn create_greeting(&self, now: Instant) -> Greeting {

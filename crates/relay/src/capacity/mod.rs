@@ -176,14 +176,16 @@ impl Capacity {
         load: u32,
         endpoint: &mut Endpoint,
     ) {
+        let (probed_count, unreachable_count) = self.count_probed_relays();
+        let is_isolated = probed_count > 0 && unreachable_count == probed_count;
         let mut start_probe = |is_local| self.survey.start_probe(now, is_local, config, endpoint);
         if load > CRITICAL_LOAD {
             for _ in 0..CRITICAL_PROBE_COUNT {
                 start_probe(true);
                 start_probe(false);
             }
-        } else if self.update_count % IDLE_PROBE_PERIOD == 1 {
-            let is_local = self.update_count % (2 * IDLE_PROBE_PERIOD) == 1;
+        } else if is_isolated || self.update_count % IDLE_PROBE_PERIOD == 1 {
+            let is_local = (self.update_count / IDLE_PROBE_PERIOD).is_multiple_of(2);
             if !start_probe(is_local) {
                 start_probe(!is_local);
             }

@@ -27,6 +27,7 @@ const DEFECT_DURATION: Duration = VIEWER_STALL_TIMEOUT;
 pub(crate) struct LinkSample {
     pub last_received: Instant,
     pub rtt: Duration,
+    pub base_rtt: Duration,
     pub unanswered_since: Option<Instant>,
     /// The packets from the relay, and those to it.
     pub packet_counts: [PacketCounts; 2],
@@ -37,6 +38,7 @@ impl From<LinkStatus> for LinkSample {
         Self {
             last_received: status.last_received,
             rtt: status.rtt,
+            base_rtt: status.base_rtt,
             unanswered_since: status.unanswered_since,
             packet_counts: [status.received, status.delivered],
         }
@@ -61,8 +63,9 @@ pub(crate) struct LinkMonitor {
     declared_failure: Option<FailoverReason>,
     /// A lesser suspicion of the owner, with its expiry if it has one.
     defect: Option<(FailoverReason, Option<Instant>)>,
-    /// The current suspicion, and the start of the period with any suspicion of the same severity.
-    suspicion: Option<(FailoverReason, Instant)>,
+    /// The current failure and degradation, each with the start of the period in which there has been one.
+    failure: Option<(FailoverReason, Instant)>,
+    degradation: Option<(FailoverReason, Instant)>,
 }
 
 impl LinkMonitor {
@@ -78,7 +81,8 @@ impl LinkMonitor {
             last_progress: now,
             declared_failure: None,
             defect: None,
-            suspicion: None,
+            failure: None,
+            degradation: None,
         }
     }
 
@@ -97,21 +101,25 @@ impl LinkMonitor {
         }
     }
 
+    pub fn base_rtt(&self) -> Duration {
+        self.sample.base_rtt
+    }
+
     pub fn rtt(&self) -> Duration {
         self.sample.rtt
     }
 
     /// Returns the reason and the start of the suspicion at the latest [`update`](Self::update).
     pub fn suspicion(&self) -> Option<(FailoverReason, Instant)> {
-        self.suspicion
+        self.failure.or(self.degradation)
     }
 
     pub fn has_failed(&self) -> bool {
-        self.suspicion.is_some_and(|(reason, _)| reason.is_failure())
+        self.failure.is_some()
     }
 
     pub fn is_silent(&self) -> bool {
-        matches!(self.suspicion, Some((FailoverReason::Silence, _)))
+        matches!(self.failure, Some((FailoverReason::Silence, _)))
     }
 
     /// Records that the link has delivered something that was new at `time`.
@@ -194,11 +202,13 @@ impl LinkMonitor {
         for (detector, counts) in self.losses.iter_mut().zip(sample.packet_counts) {
             detector.record_counts(counts.expected, counts.arrived);
         }
-        let reason = self.find_failure(now, &sample).or_else(|| self.find_degradation(now));
-        self.suspicion = reason.map(|reason| match self.suspicion {
-            Some((previous, since)) if previous.is_failure() == reason.is_failure() => (reason, since),
-            _ => (reason, now),
-        });
+        let continue_period =
+            |previous: Option<(FailoverReason, Instant)>, reason| (reason, previous.map_or(now, |(_, since)| since));
+        self.failure = self.find_failure(now, &sample).map(|reason| continue_period(self.failure, reason));
+        // A failed link delivers nothing that could show its defect.
+        if self.failure.is_none() {
+            self.degradation = self.find_degradation(now).map(|reason| continue_period(self.degradation, reason));
+        }
     }
 
     /// Returns the loss of the worse direction, once enough packets have passed.
@@ -208,13 +218,13 @@ impl LinkMonitor {
 
     /// Returns whether the link has been measured, and is within the bounds of P5.
     pub fn is_measured_as_good(&self) -> bool {
-        self.suspicion.is_none() && self.estimate_loss().is_some_and(|loss| loss < HEAVY_LOSS)
+        self.suspicion().is_none() && self.estimate_loss().is_some_and(|loss| loss < HEAVY_LOSS)
     }
 
     /// Returns whether the link has delivered for `TRIAL_DURATION`, without a defect in that time.
     pub fn is_flawless(&self, now: Instant) -> bool {
         let start = self.defect.and_then(|(_, expiry)| expiry).max(self.proven_at);
-        self.is_proven() && self.suspicion.is_none() && start.is_some_and(|start| now >= start + TRIAL_DURATION)
+        self.is_proven() && self.suspicion().is_none() && start.is_some_and(|start| now >= start + TRIAL_DURATION)
     }
 
     /// Returns whether a link with the round trip `other_rtt` is clearly faster.
@@ -230,7 +240,7 @@ impl LinkMonitor {
 
     /// Returns why this link should be closed in favour of `other`, if `other` has shown that it is better.
     pub fn find_disadvantage(&self, now: Instant, other: &Self) -> Option<FailoverReason> {
-        let (reason, since) = self.suspicion?;
+        let (reason, since) = self.suspicion()?;
         let is_trial_over = other.proven_at.is_some_and(|proven_at| now >= proven_at + TRIAL_DURATION);
         let is_other_better = match reason {
             _ if !self.is_proven() && other.has_caught_up_with(self) => true,
@@ -241,11 +251,11 @@ impl LinkMonitor {
             }
             _ if !is_trial_over || !other.has_caught_up_with(self) => false,
             _ if reason.is_failure() => now >= since + TRIAL_DURATION / 2,
-            _ if other.suspicion.is_some() => false,
+            _ if other.suspicion().is_some() => false,
             FailoverReason::Loss => (self.estimate_loss().zip(other.estimate_loss()))
                 .is_some_and(|(loss, other_loss)| loss > HEAVY_LOSS && other_loss < loss * MAX_LOSS_RATIO),
             FailoverReason::Delay => self.is_slower_than(other.sample.rtt),
-            _ => now >= since + TRIAL_DURATION,
+            _ => now >= since + TRIAL_DURATION / 2,
         };
         is_other_better.then_some(reason)
     }

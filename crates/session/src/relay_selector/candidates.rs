@@ -35,6 +35,7 @@ struct Entry {
     last_attempt: Option<Instant>,
     last_failure: Option<Instant>,
     penalty_sum: u32,
+    has_served_badly: bool,
 }
 
 impl Entry {
@@ -65,7 +66,14 @@ impl CandidateList {
     pub fn replace(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
         let create_entry = |candidate: Candidate| match self.find_index(&candidate.contact) {
             Some(index) => Entry { candidate, ..self.entries[index] },
-            None => Entry { candidate, relay_index: 0, last_attempt: None, last_failure: None, penalty_sum: 0 },
+            None => Entry {
+                candidate,
+                relay_index: 0,
+                last_attempt: None,
+                last_failure: None,
+                penalty_sum: 0,
+                has_served_badly: false,
+            },
         };
         self.entries = candidates.into_iter().map(create_entry).collect();
         let relays =
@@ -92,9 +100,14 @@ impl CandidateList {
         self.find_index(contact).is_some_and(|index| self.entries[index].penalty_sum > 0)
     }
 
+    pub fn has_served_badly(&self, contact: &Contact) -> bool {
+        self.find_index(contact).is_some_and(|index| self.entries[index].has_served_badly)
+    }
+
     pub fn forget_failures(&mut self, contact: &Contact) {
         if let Some(index) = self.find_index(contact) {
             self.entries[index].penalty_sum = 0;
+            self.entries[index].has_served_badly = false;
         }
     }
 
@@ -103,6 +116,7 @@ impl CandidateList {
         let Some(index) = self.find_index(contact) else { return };
         let entry = &mut self.entries[index];
         entry.last_failure = Some(now);
+        entry.has_served_badly |= matches!(penalty, Penalty::Heavy);
         entry.penalty_sum = entry.penalty_sum.saturating_add(penalty as u32);
         if !self.is_ranked {
             entry.candidate.steering = entry.candidate.steering.wrapping_add(1);

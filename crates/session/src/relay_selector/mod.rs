@@ -224,6 +224,12 @@ impl RelaySelector {
         healthy.iter().map(|link| link.id).collect()
     }
 
+    /// Returns whether the selector is comparing a degraded link with others. The own link then has room for more than
+    /// the degraded link delivers.
+    pub fn is_comparing(&self) -> bool {
+        self.search.is_comparing()
+    }
+
     /// Returns the reason of the latest failover, once.
     pub fn take_failover_reason(&mut self) -> Option<FailoverReason> {
         self.last_failover.take()
@@ -257,9 +263,11 @@ impl RelaySelector {
         }
     }
 
-    /// Lets the stall of `link` last one more timeout, counted from `now` at the latest.
-    pub fn extend_stall_timeout(&mut self, now: Instant, link: LinkId) {
+    /// Gives the relay at `link`, which reports a fault of its own source, time to repair it: one more stall timeout,
+    /// counted from `now` at the latest, and a later comparison.
+    pub fn handle_source_fault(&mut self, now: Instant, link: LinkId) {
         if let Some(index) = self.find_index(link) {
+            self.search.defer_comparison(now);
             self.links[index].monitor.extend_stall_timeout(now);
         }
     }

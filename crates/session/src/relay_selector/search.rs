@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, TRIAL_DURATION, VIEWER_STALL_TIMEOUT};
+use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, MAX_SEND_INTERVAL, TRIAL_DURATION, VIEWER_STALL_TIMEOUT};
 use blindrelay_proto::{Contact, ExchangeKey, Instant, codec};
 use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 
@@ -26,18 +26,28 @@ const MAX_ATTEMPT_COUNT: usize = 12;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After the first answer of a round, the others are awaited this long to compare their loads.
 const ANSWER_WINDOW: Duration = Duration::from_millis(25);
+/// They are awaited this long if the best answer so far comes from a relay that is full or lacks part of the stream.
+const POOR_ANSWER_WINDOW: Duration = Duration::from_millis(300);
 /// Each compared load is raised by a random share of up to this, so that a crowd spreads over similar relays.
 const LOAD_DITHER: f64 = 0.25;
 /// A departing relay's viewers compare this many others, so that they find one that has just restarted.
 const DEPARTURE_RACE_COUNT: usize = 6;
+/// The selector returns to a relay that has served badly only if a train shows this many bytes per second.
+const MIN_RETURN_RATE: f64 = 125_000.0;
+/// After a failure on a link with at least this round trip, two relays are tried at once, because each lost packet
+/// costs a fifth of P5's bound.
+const HEDGING_RTT: Duration = Duration::from_millis(400);
 const TRAIN_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_TRIAL_COUNT: usize = 3;
-/// A degraded link is compared with another once the suspicion is this old, which a recovered stall never is.
-const COMPARISON_DELAY: Duration = VIEWER_STALL_TIMEOUT;
+/// A viewer compares a degraded link with another once the suspicion is this old, which a single defect never is.
+/// Publishers and relays take half as long, so that a fault is repaired next to its cause.
+const COMPARISON_DELAY: Duration = VIEWER_STALL_TIMEOUT.saturating_add(BUNDLE_INTERVAL);
+/// A relay that reports a fault of its source gets this time to find another.
+const SOURCE_REPAIR_DURATION: Duration = TRIAL_DURATION.saturating_mul(2);
 /// The pause after a comparison. It grows by `PAUSE_FACTOR` while the suspicion returns within `QUIET_DURATION`.
-const MIN_PAUSE: Duration = Duration::from_secs(3);
+const MIN_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = Duration::from_secs(120);
-const PAUSE_FACTOR: u32 = 4;
+const PAUSE_FACTOR: u32 = 3;
 const QUIET_DURATION: Duration = Duration::from_secs(10);
 /// A comparison or a redirect ends after this long without a trial.
 const SEARCH_TIMEOUT: Duration = TRIAL_DURATION;
@@ -87,7 +97,7 @@ struct OptionalSearch {
     link: LinkId,
     goal: Goal,
     deadline: Instant,
-    /// It gets only one round of handshakes.
+    /// A viewer's search gets only one round of handshakes.
     has_started: bool,
 }
 
@@ -102,6 +112,7 @@ pub(super) struct Search {
     next_comparison: Instant,
     comparison_pause: Duration,
     last_degradation: Instant,
+    last_deferral: Instant,
 }
 
 impl Search {
@@ -142,6 +153,14 @@ impl Search {
     /// Makes the next round due.
     pub fn restart(&mut self, now: Instant) {
         self.next_round = now;
+    }
+
+    /// Postpones the first comparison of a degradation. A relay cannot do that again by repeating its report.
+    pub fn defer_comparison(&mut self, now: Instant) {
+        if now >= self.last_deferral + QUIET_DURATION {
+            self.last_deferral = now;
+            self.next_comparison = self.next_comparison.max(now + SOURCE_REPAIR_DURATION);
+        }
     }
 
     pub fn start_redirect(&mut self, now: Instant, link: LinkId, target: ExchangeKey, max_load: u32) {
@@ -211,10 +230,11 @@ impl RelaySelector {
         let Some((link, since)) = degradation else { return };
         if now >= self.search.last_degradation + QUIET_DURATION {
             self.search.comparison_pause = Duration::ZERO;
-            self.search.next_comparison = now;
+            self.search.next_comparison = self.search.next_comparison.min(now + SOURCE_REPAIR_DURATION);
         }
         self.search.last_degradation = now;
-        if self.search.optional.is_none() && now >= self.search.next_comparison.max(since + COMPARISON_DELAY) {
+        let delay = if self.policy.prefers_earlier { COMPARISON_DELAY / 2 } else { COMPARISON_DELAY };
+        if self.search.optional.is_none() && now >= self.search.next_comparison.max(since + delay) {
             let goal = Goal { purpose: Purpose::Comparison(link), link_count: 1, rank_limit: usize::MAX };
             self.search.optional =
                 Some(OptionalSearch { link, goal, deadline: now + SEARCH_TIMEOUT, has_started: false });
@@ -231,23 +251,40 @@ impl RelaySelector {
         self.close_useless_attempts(now, goal, endpoint);
         let goal = goal?;
         let is_promising = |link: &&ActiveLink| !link.needs_replacement() || !goal.is_urgent();
-        let missing_count = goal.link_count.saturating_sub(self.trial_links().filter(is_promising).count());
+        let is_distant = |link: &ActiveLink| link.monitor.is_silent() && link.monitor.base_rtt() >= HEDGING_RTT;
+        let is_hedged = !self.policy.prefers_earlier
+            && self.selected_links().any(is_distant)
+            && !self.trial_links().any(|link| link.monitor.is_proven());
+        let missing_count =
+            (goal.link_count + usize::from(is_hedged)).saturating_sub(self.trial_links().filter(is_promising).count());
         if missing_count == 0 {
             return None;
         }
         if let Some(first_answer) = self.search.attempts.iter().filter_map(|attempt| attempt.answered_at).min() {
             let is_complete = self.search.attempts.iter().all(|attempt| attempt.answered_at.is_some());
-            if !is_complete && now < first_answer + ANSWER_WINDOW {
-                return Some(first_answer + ANSWER_WINDOW);
-            }
             let index = self.find_best_answer(endpoint)?;
-            if let (Purpose::Comparison(_), Some(rate)) = (goal.purpose, self.trial_rate) {
+            let best_answer = &self.search.attempts[index];
+            let is_full = endpoint.get_status(best_answer.link).is_some_and(|status| status.peer_load >= FULL_LOAD);
+            let is_poor =
+                best_answer.greeting.supply == Supply::Incomplete || (is_full && !self.policy.prefers_earlier);
+            let window_end = first_answer + if is_poor { POOR_ANSWER_WINDOW } else { ANSWER_WINDOW };
+            if !is_complete && now < window_end {
+                return Some(window_end);
+            }
+            let min_rate = match goal.purpose {
+                Purpose::Comparison(_) => self.trial_rate,
+                Purpose::Preference => {
+                    self.candidates.has_served_badly(&self.search.attempts[index].contact).then_some(MIN_RETURN_RATE)
+                }
+                _ => None,
+            };
+            if let Some(rate) = min_rate {
                 return Some(self.advance_train(now, index, rate, endpoint));
             }
             self.activate_attempt(now, index, endpoint);
             return Some(now);
         }
-        let is_due = match self.search.optional.as_mut().filter(|_| !goal.is_urgent()) {
+        let is_due = match self.search.optional.as_mut().filter(|_| !goal.is_urgent() && !self.policy.prefers_earlier) {
             Some(search) => !std::mem::replace(&mut search.has_started, true),
             None => now >= self.search.next_round,
         };
@@ -319,6 +356,9 @@ impl RelaySelector {
         if meter.permits_rate(rate) {
             self.activate_attempt(now, index, endpoint);
         } else {
+            let attempt = self.search.attempts.remove(index);
+            self.candidates.record_failure(now, &attempt.contact, Penalty::Light);
+            endpoint.close(attempt.link);
             self.search.end_optional_search(now);
         }
         now
