@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::future::{pending, poll_fn};
 use std::io::IsTerminal;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -119,7 +119,7 @@ pub trait Client {
         false
     }
 
-    /// Is called twice a second.
+    /// Is called twice a second if the session has a source.
     async fn handle_progress(&self, _totals: &Totals) {}
 
     /// Returns whether the recipients of the input are known before the session is established.
@@ -146,6 +146,12 @@ struct Session<'a, C> {
     is_established: Cell<bool>,
 }
 
+/// Returns the output of `future` if it is ready.
+pub async fn poll_once<F: Future>(mut future: Pin<&mut F>) -> Option<F::Output> {
+    let result = poll_fn(|context| Poll::Ready(future.as_mut().poll(context))).await;
+    if let Poll::Ready(output) = result { Some(output) } else { None }
+}
+
 /// Runs `client` until it ends, `source` ends, the duration passes or a stop signal arrives.
 pub async fn run_session(
     output: Output,
@@ -165,6 +171,7 @@ pub async fn run_session(
         is_keyframe_requested: Cell::new(false),
         is_established: Cell::new(false),
     };
+    let has_source = source.is_some();
     let mut updates = pin!(session.handle_updates(sink));
     let mut has_updates_ended = false;
     let mut result = tokio::select! {
@@ -175,7 +182,7 @@ pub async fn run_session(
         result = session.send_input(source) => result,
         () = signals.wait_for_signal() => Ok(()),
         () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
-        () = session.report_progress() => Ok(()),
+        () = session.report_progress(has_source) => Ok(()),
     };
     client.close().await;
     if !has_updates_ended {
@@ -202,12 +209,15 @@ impl<C: Client> Session<'_, C> {
         }
     }
 
-    async fn report_progress(&self) {
+    async fn report_progress(&self, has_source: bool) {
         let has_status_line = !self.output.is_json && std::io::stderr().is_terminal();
+        // A viewer that shows no progress wakes only for its warnings.
+        let is_reported = has_source || has_status_line || self.output.is_json;
+        let interval = if is_reported { PROGRESS_INTERVAL } else { WARNING_INTERVAL / 2 };
         let mut warned_totals = Totals::default();
         let mut next_warning_time = Instant::now();
         loop {
-            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            tokio::time::sleep(interval).await;
             let totals = self.totals.borrow().clone();
             self.print_json_event("progress", &totals);
             self.client.handle_progress(&totals).await;
@@ -280,7 +290,7 @@ impl<C: Client> Session<'_, C> {
     /// Flushes `sink` only if no update is ready, so that the frames of one batch share a write.
     async fn wait_for_update(&self, sink: &mut Sink) -> Result<Option<Update>> {
         let mut update = pin!(self.client.next_update());
-        if let Poll::Ready(update) = poll_fn(|context| Poll::Ready(update.as_mut().poll(context))).await {
+        if let Some(update) = poll_once(update.as_mut()).await {
             return Ok(update);
         }
         sink.flush(&self.totals).await?;

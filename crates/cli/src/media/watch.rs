@@ -1,6 +1,9 @@
 //! `watch`.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 
 use anyhow::Result;
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerState};
@@ -10,11 +13,14 @@ use blindrelay_proto::ViewerAccess;
 use clap::Args;
 
 use super::position::{PositionFile, create_directory};
-use super::session::{Client, SessionOptions, State, Update, run_session};
+use super::session::{Client, SessionOptions, State, Update, poll_once, run_session};
 use super::sink::{Sink, SinkOptions};
 use crate::context::{Context, load_access_envelope};
 use crate::failure::{FailureKind, classify_refusal, failure};
 use crate::input::names::parse_label;
+
+/// The most events that are read ahead of the output. A crash skips their frames.
+const MAX_BATCH_SIZE: usize = 32;
 
 #[derive(Args)]
 pub struct WatchOptions {
@@ -48,7 +54,14 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
     let viewer = Viewer::start(config, &options.session.get_network_options())?;
     // This fails only if the viewer has ended, which the session reports.
     let _ = viewer.set_max_rendition(options.max_rendition).await;
-    run_session(context.output, &options.session, &WatchClient { viewer, position_file }, None, sink).await
+    run_session(
+        context.output,
+        &options.session,
+        &WatchClient { viewer, position_file, events: RefCell::default() },
+        None,
+        sink,
+    )
+    .await
 }
 
 fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Result<ViewerAccess> {
@@ -63,6 +76,30 @@ fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Resul
 struct WatchClient {
     viewer: Viewer,
     position_file: Option<PositionFile>,
+    /// Events whose position is saved.
+    events: RefCell<VecDeque<ViewerEvent>>,
+}
+
+impl WatchClient {
+    /// Waits for an event, takes those that are ready with it, and saves the position of all with one write.
+    async fn read_batch(&self) -> Option<()> {
+        let mut events = VecDeque::from([self.viewer.next_event().await?]);
+        while events.len() < MAX_BATCH_SIZE
+            && let Some(Some(event)) = poll_once(pin!(self.viewer.next_event())).await
+        {
+            events.push_back(event);
+        }
+        let position = events.iter().rev().find_map(|event| match event {
+            ViewerEvent::Frame(received) => Some(received.position),
+            _ => None,
+        });
+        if let Some((file, position)) = self.position_file.as_ref().zip(position) {
+            // A full disk must not stop playback.
+            let _ = file.save(position, get_now().instant);
+        }
+        self.events.replace(events);
+        Some(())
+    }
 }
 
 impl Client for WatchClient {
@@ -71,15 +108,13 @@ impl Client for WatchClient {
     }
 
     async fn next_update(&self) -> Option<Update> {
-        Some(match self.viewer.next_event().await? {
+        if self.events.borrow().is_empty() {
+            self.read_batch().await?;
+        }
+        let event = self.events.borrow_mut().pop_front()?;
+        Some(match event {
             ViewerEvent::State(state) => Update::State(describe_state(state)),
-            ViewerEvent::Frame(received) => {
-                if let Some(file) = &self.position_file {
-                    // A full disk must not stop playback.
-                    let _ = file.save(received.position, get_now().instant);
-                }
-                Update::Frame(received)
-            }
+            ViewerEvent::Frame(received) => Update::Frame(received),
             ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => Update::Gap { frame_count },
             ViewerEvent::Failover { reason } => Update::Failover { reason: reason.name() },
             ViewerEvent::RelayChanged { address } => Update::RelayChanged { address },
