@@ -119,6 +119,11 @@ Examples:
   blindrelay roster
   blindrelay -C /var/lib/blindrelay-roster roster --json")]
     Roster(daemon::roster::RosterOptions),
+    /// Run a gateway beside a relay or roster node, for browsers and for networks that block UDP
+    #[command(after_help = "Examples:
+  blindrelay gateway
+  blindrelay gateway --node 127.0.0.1:7401 --certificate /etc/ssl/relay.pem --certificate-key /etc/ssl/relay.key")]
+    Gateway(daemon::gateway::GatewayOptions),
     /// Show the health of the relays, the roster and a channel
     #[command(after_help = "Examples:
   blindrelay status
@@ -183,6 +188,7 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
         Command::Credential(command) => command.run(context),
         Command::Relay(options) => daemon::relay::run_relay(context, options),
         Command::Roster(options) => daemon::roster::run_roster(context, options),
+        Command::Gateway(options) => daemon::gateway::run_gateway(context, options),
         Command::Status(options) => block_on(commands::status::show_status(context, options)),
         Command::Completions { shell } => print_completions(shell),
     }?;

@@ -16,6 +16,7 @@ pub mod job_pool;
 pub mod process;
 pub mod socket;
 mod system;
+pub mod tcp;
 
 pub use alarm::Alarm;
 pub use blocking::Blocking;

@@ -11,6 +11,7 @@ pub mod counters;
 pub mod credential;
 pub mod endpoint;
 pub mod entropy;
+pub mod gateway_message;
 pub mod id;
 pub mod identity;
 pub mod key_update;

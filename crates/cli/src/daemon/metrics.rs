@@ -33,6 +33,8 @@ pub enum Health {
     StorageError,
     StorageStalled,
     ManifestExpired,
+    /// A gateway's TLS certificate has expired.
+    CertificateExpired,
     Unresponsive,
     /// A publisher has no fresh view of the roster.
     Paused,

@@ -1,5 +1,6 @@
-//! `relay` and `roster`: the process around a node, with its signals, logs, metrics and stored manifest.
+//! `relay`, `roster` and `gateway`: the process around a node, with its signals, logs, metrics and stored manifest.
 
+pub mod gateway;
 mod http;
 mod manifest;
 pub mod metrics;
@@ -96,15 +97,43 @@ impl NodeOptions {
     }
 }
 
-/// Prefers a dual-stack socket, since the node's peers may have either address family.
 fn select_bind_address(advertised: SocketAddr, address_count: usize) -> SocketAddr {
     if advertised.ip().is_loopback() && address_count == 1 {
         advertised
-    } else if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() {
-        (Ipv6Addr::UNSPECIFIED, advertised.port()).into()
     } else {
-        (Ipv4Addr::UNSPECIFIED, advertised.port()).into()
+        get_unspecified_address(advertised.port())
     }
+}
+
+/// Prefers a dual-stack socket, since peers may have either address family.
+fn get_unspecified_address(port: u16) -> SocketAddr {
+    if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() {
+        (Ipv6Addr::UNSPECIFIED, port).into()
+    } else {
+        (Ipv4Addr::UNSPECIFIED, port).into()
+    }
+}
+
+fn start_logger(context: &Context) -> Result<()> {
+    standard_error::start_thread(context.output)?;
+    let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).with_target(false).log_internal_errors(false);
+    if context.output.is_json {
+        logger.json().flatten_event(true).init()
+    } else {
+        logger.init()
+    }
+    Ok(())
+}
+
+/// Returns a flag that SIGTERM or SIGINT sets.
+fn register_stop_flag() -> Result<Arc<AtomicBool>> {
+    let is_stop_requested = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        // A second signal ends the process without waiting for a drain.
+        signal_hook::flag::register_conditional_default(signal, is_stop_requested.clone())?;
+        signal_hook::flag::register(signal, is_stop_requested.clone())?;
+    }
+    Ok(is_stop_requested)
 }
 
 /// Publishes a node's metrics, logs its changes and stores its manifest.
@@ -121,19 +150,8 @@ struct Monitor {
 
 impl Monitor {
     fn start(context: &Context, options: &NodeOptions, setup: &NodeSetup) -> Result<Self> {
-        standard_error::start_thread(context.output)?;
-        let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).with_target(false).log_internal_errors(false);
-        if context.output.is_json {
-            logger.json().flatten_event(true).init()
-        } else {
-            logger.init()
-        }
-        let is_stop_requested = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            // A second signal ends the process without waiting for a drain.
-            signal_hook::flag::register_conditional_default(signal, is_stop_requested.clone())?;
-            signal_hook::flag::register(signal, is_stop_requested.clone())?;
-        }
+        start_logger(context)?;
+        let is_stop_requested = register_stop_flag()?;
         let default_address = (Ipv4Addr::LOCALHOST, setup.bind_address.port()).into();
         Ok(Self {
             metrics: MetricsServer::start(options.metrics.unwrap_or(default_address))?,

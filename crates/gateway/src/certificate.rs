@@ -1,0 +1,105 @@
+//! The TLS certificate, which follows its files.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use blindrelay_proto::UnixTime;
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use zeroize::Zeroizing;
+
+/// Why a certificate cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum CertificateError {
+    /// A file cannot be read.
+    #[error("cannot read {0:?}: {1}")]
+    Read(PathBuf, io::Error),
+    /// The certificate file has no valid certificate.
+    #[error("{0:?} has no valid certificate in PEM format")]
+    InvalidChain(PathBuf),
+    /// The key file has no valid key.
+    #[error("{0:?} has no unencrypted private key in PEM format")]
+    InvalidKey(PathBuf),
+    /// The key has an unsupported type, or is not that of the first certificate.
+    #[error("the key in {0:?} cannot be used with the certificate: {1}")]
+    Mismatch(PathBuf, rustls::Error),
+}
+
+#[derive(Debug)]
+struct LoadedCertificate {
+    key: Arc<CertifiedKey>,
+    expiry: UnixTime,
+}
+
+/// A certificate chain and its private key. Handshakes use the newest valid contents of the files.
+#[derive(Debug)]
+pub struct Certificate {
+    chain_path: PathBuf,
+    key_path: PathBuf,
+    loaded: RwLock<LoadedCertificate>,
+}
+
+impl Certificate {
+    /// Reads two PEM files, which may be the same file.
+    pub fn load(chain_path: &Path, key_path: &Path) -> Result<Self, CertificateError> {
+        let loaded = RwLock::new(read_certificate(chain_path, key_path)?);
+        Ok(Self { chain_path: chain_path.to_owned(), key_path: key_path.to_owned(), loaded })
+    }
+
+    /// Reads the files again, and returns whether the chain has changed. After an error the previous one stays in use.
+    pub fn reload_files(&self) -> Result<bool, CertificateError> {
+        let new = read_certificate(&self.chain_path, &self.key_path)?;
+        let mut loaded = self.loaded.write().unwrap_or_else(PoisonError::into_inner);
+        let has_changed = loaded.key.cert != new.key.cert;
+        *loaded = new;
+        Ok(has_changed)
+    }
+
+    /// Returns the end of the first certificate's validity.
+    pub fn get_expiry(&self) -> UnixTime {
+        self.loaded.read().unwrap_or_else(PoisonError::into_inner).expiry
+    }
+
+    /// Returns a TLS configuration that presents this certificate and negotiates `alpn_protocol`.
+    pub(crate) fn create_tls_config(self: &Arc<Self>, alpn_protocol: &[u8]) -> ServerConfig {
+        let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default versions")
+            .with_no_client_auth()
+            .with_cert_resolver(self.clone());
+        config.alpn_protocols = vec![alpn_protocol.to_vec()];
+        config
+    }
+}
+
+impl ResolvesServerCert for Certificate {
+    fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.loaded.read().unwrap_or_else(PoisonError::into_inner).key.clone())
+    }
+}
+
+fn read_certificate(chain_path: &Path, key_path: &Path) -> Result<LoadedCertificate, CertificateError> {
+    let invalid_chain = || CertificateError::InvalidChain(chain_path.to_owned());
+    let chain = CertificateDer::pem_slice_iter(&read_pem_file(chain_path)?).collect::<Result<Vec<_>, _>>();
+    let chain = chain.map_err(|_| invalid_chain())?;
+    let (_, leaf) =
+        x509_parser::parse_x509_certificate(chain.first().ok_or_else(invalid_chain)?).map_err(|_| invalid_chain())?;
+    let expiry = UnixTime(leaf.validity().not_after.timestamp().try_into().unwrap_or(0));
+    let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?)
+        .map_err(|_| CertificateError::InvalidKey(key_path.to_owned()))?;
+    let key = CertifiedKey::from_der(chain, key, &default_provider())
+        .map_err(|cause| CertificateError::Mismatch(key_path.to_owned(), cause))?;
+    Ok(LoadedCertificate { key: Arc::new(key), expiry })
+}
+
+/// Returns the file without a UTF-8 byte-order mark, which would hide its first section from the PEM parser.
+fn read_pem_file(path: &Path) -> Result<Zeroizing<Vec<u8>>, CertificateError> {
+    let bytes = Zeroizing::new(std::fs::read(path).map_err(|cause| CertificateError::Read(path.to_owned(), cause))?);
+    Ok(Zeroizing::new(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec()))
+}

@@ -1,0 +1,116 @@
+//! A session's UDP socket, which exchanges datagrams with the node and with nobody else.
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use blindrelay_net::clock::get_instant;
+use blindrelay_net::{ReceiveBuffer, Socket};
+use blindrelay_proto::Outbox;
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::time::Instant;
+
+use crate::admission::{ClientAddress, Permit};
+use crate::{IDLE_TIMEOUT, Shared};
+
+/// Bounds the kernel memory of a session that is not read. It holds the burst of a keyframe.
+const RECEIVE_BUFFER_LENGTH: usize = 1 << 20;
+
+thread_local! {
+    static RECEIVE_BUFFER: RefCell<ReceiveBuffer> = RefCell::default();
+}
+
+pub struct NodeSocket {
+    socket: AsyncFd<Socket>,
+    outbox: Outbox,
+    last_received: Instant,
+    permit: Permit,
+    shared: Arc<Shared>,
+}
+
+impl NodeSocket {
+    /// Returns `None`, and counts it, if the system refuses a socket.
+    pub fn bind(permit: Permit, shared: Arc<Shared>) -> Option<Self> {
+        let bind_socket = || -> io::Result<_> {
+            let socket = Socket::bind((select_source_address(permit.address(), &shared), 0).into())?;
+            socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
+            #[allow(unsafe_code)]
+            // SAFETY: `Socket` owns one descriptor for its whole life, and this module never replaces the `Socket`.
+            Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
+        };
+        let socket = bind_socket().inspect_err(|_| shared.count_event("node_socket_failed")).ok()?;
+        Some(Self { socket, outbox: Outbox::default(), last_received: Instant::now(), permit, shared })
+    }
+
+    /// Queues `datagram` for [`flush_datagrams`](Self::flush_datagrams), unless it exceeds a limit.
+    pub fn queue_datagram(&mut self, datagram: &[u8]) {
+        if !(1..=MAX_DATAGRAM_LENGTH).contains(&datagram.len()) {
+            return self.shared.count_event("invalid_datagram_length");
+        }
+        if !self.permit.admit_datagram(get_instant()) {
+            return self.shared.count_event("address_datagram_rate_exceeded");
+        }
+        self.shared.node_sent_bytes.fetch_add(datagram.len() as u64, Ordering::Relaxed);
+        self.outbox.push(self.shared.node_address, datagram);
+    }
+
+    pub fn flush_datagrams(&mut self) {
+        self.socket.get_mut().send(&mut self.outbox);
+    }
+
+    /// Waits until the socket is readable, and passes one batch of the node's datagrams to `handle_datagram`.
+    /// It is cancel safe.
+    pub async fn receive_datagrams(&mut self, mut handle_datagram: impl FnMut(&[u8])) -> io::Result<()> {
+        let mut guard = self.socket.readable_mut().await?;
+        let mut received_length = 0;
+        let has_more = RECEIVE_BUFFER.with_borrow_mut(|buffer| {
+            guard.get_inner_mut().receive(buffer, |source, datagram| {
+                if source == self.shared.node_address {
+                    received_length += datagram.len() as u64;
+                    handle_datagram(datagram);
+                } else {
+                    self.shared.count_event("foreign_datagram");
+                }
+            })
+        });
+        if !has_more {
+            guard.clear_ready();
+        }
+        if received_length > 0 {
+            self.shared.node_received_bytes.fetch_add(received_length, Ordering::Relaxed);
+            self.last_received = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// Returns when the session is idle, unless the node sends a datagram before that.
+    pub fn get_idle_deadline(&self) -> Instant {
+        self.last_received + IDLE_TIMEOUT
+    }
+}
+
+impl Drop for NodeSocket {
+    fn drop(&mut self) {
+        self.shared.merge_counters(&self.socket.get_ref().get_counters());
+    }
+}
+
+/// A node limits handshakes for each source address. All of 127.0.0.0/8 is local on Linux, so each client address gets
+/// its own address there, and one client cannot use up the limit of the others.
+fn select_source_address(client: ClientAddress, shared: &Shared) -> IpAddr {
+    match shared.node_address.ip() {
+        IpAddr::V4(node) if node.is_loopback() && cfg!(target_os = "linux") => {
+            let [first, second, third, ..] = shared.source_hasher.hash_one(client).to_le_bytes();
+            // 127.0.0.0/16 stays with the host's own services, and 127.255.255.255 is a broadcast address.
+            Ipv4Addr::new(127, first.clamp(1, 254), second, third).into()
+        }
+        node if node.is_loopback() => node,
+        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    }
+}

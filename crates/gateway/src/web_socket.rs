@@ -1,0 +1,121 @@
+//! Sessions over WebSocket: each binary message holds several datagrams.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindrelay_net::clock::get_instant;
+use blindrelay_net::tcp::configure_tunnel_socket;
+use blindrelay_proto::gateway_message::{MAX_MESSAGE_LENGTH, append_datagram, split_message};
+use futures_util::{SinkExt, StreamExt};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use tokio_rustls::TlsAcceptor;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+
+use crate::admission::{Carrier, Permit};
+use crate::node_socket::NodeSocket;
+use crate::{Certificate, HANDSHAKE_TIMEOUT, Shared};
+
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// The most messages that wait for a client whose TCP connection is stalled. The link treats further ones as lost.
+const MAX_QUEUED_MESSAGE_COUNT: usize = 32;
+/// Viewers send little, and every session holds this much.
+const READ_BUFFER_LENGTH: usize = 4096;
+
+pub fn create_acceptor(certificate: &Arc<Certificate>) -> TlsAcceptor {
+    Arc::new(certificate.create_tls_config(b"http/1.1")).into()
+}
+
+pub async fn accept_sessions(listener: TcpListener, acceptor: Option<TlsAcceptor>, shared: Arc<Shared>) {
+    loop {
+        let Ok((stream, address)) = listener.accept().await else {
+            shared.count_event("accept_failed");
+            tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            continue;
+        };
+        match shared.sessions.admit_session(get_instant(), address.ip(), Carrier::WebSocket) {
+            Ok(permit) => drop(tokio::spawn(serve_connection(stream, acceptor.clone(), permit, shared.clone()))),
+            Err(reason) => shared.count_event(reason),
+        }
+    }
+}
+
+async fn serve_connection(stream: TcpStream, acceptor: Option<TlsAcceptor>, permit: Permit, shared: Arc<Shared>) {
+    configure_tunnel_socket(&stream);
+    let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+    let Some(acceptor) = acceptor else { return serve_session(stream, deadline, permit, shared).await };
+    match timeout_at(deadline, acceptor.accept(stream)).await {
+        Ok(Ok(stream)) => serve_session(stream, deadline, permit, shared).await,
+        _ => shared.count_event("handshake_failed"),
+    }
+}
+
+async fn serve_session(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    handshake_deadline: Instant,
+    permit: Permit,
+    shared: Arc<Shared>,
+) {
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_LENGTH)
+        .write_buffer_size(0)
+        .max_write_buffer_size(4 * MAX_MESSAGE_LENGTH)
+        .max_message_size(Some(MAX_MESSAGE_LENGTH))
+        .max_frame_size(Some(MAX_MESSAGE_LENGTH));
+    let handshake = tokio_tungstenite::accept_async_with_config(stream, Some(config));
+    let Ok(Ok(web_socket)) = timeout_at(handshake_deadline, handshake).await else {
+        return shared.count_event("handshake_failed");
+    };
+    let Some(mut node) = NodeSocket::bind(permit, shared.clone()) else { return };
+
+    let (mut sink, mut stream) = web_socket.split();
+    let (queue, mut queued_messages) = mpsc::channel(MAX_QUEUED_MESSAGE_COUNT);
+    let mut writer = pin!(async {
+        while let Some(message) = queued_messages.recv().await {
+            if sink.send(Message::binary(message)).await.is_err() {
+                break;
+            }
+        }
+    });
+    let mut idle_timer = pin!(tokio::time::sleep_until(node.get_idle_deadline()));
+    let mut messages: Vec<Vec<u8>> = Vec::new();
+    loop {
+        tokio::select! {
+            () = &mut writer => return,
+            result = node.receive_datagrams(|datagram| append_datagram(&mut messages, datagram)) => {
+                if result.is_err() {
+                    return;
+                }
+                for message in messages.drain(..) {
+                    if queue.try_send(message).is_err() {
+                        shared.count_event("client_queue_full");
+                    }
+                }
+            }
+            message = stream.next() => {
+                let is_valid = match message {
+                    Some(Ok(Message::Binary(message))) => {
+                        split_message(&message, |datagram| node.queue_datagram(datagram)).is_ok()
+                    }
+                    Some(Ok(Message::Ping(_) | Message::Pong(_))) => true,
+                    Some(Ok(Message::Text(_) | Message::Frame(_))) => false,
+                    Some(Ok(Message::Close(_)) | Err(_)) | None => return,
+                };
+                node.flush_datagrams();
+                if !is_valid {
+                    return shared.count_event("malformed_message");
+                }
+            }
+            () = &mut idle_timer => {
+                if idle_timer.deadline() == node.get_idle_deadline() {
+                    return shared.count_event("session_idle");
+                }
+                idle_timer.as_mut().reset(node.get_idle_deadline());
+            }
+        }
+    }
+}

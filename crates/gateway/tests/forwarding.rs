@@ -1,0 +1,187 @@
+//! A gateway between real clients and a UDP socket that stands for the node, all on loopback.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindrelay_gateway::{Certificate, CertificateError, Gateway, GatewayConfig, Limits};
+use futures_util::{SinkExt, StreamExt};
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConfig, RootCertStore};
+use tempfile::TempDir;
+use tokio::net::{TcpSocket, TcpStream, UdpSocket};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct CertificateFiles(TempDir);
+
+impl CertificateFiles {
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Writes a new self-signed certificate as a Windows editor would, and returns it.
+    fn write_certificate(&self) -> CertificateDer<'static> {
+        let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        for (name, text) in [("chain.pem", generated.cert.pem()), ("key.pem", generated.signing_key.serialize_pem())] {
+            std::fs::write(self.get_path(name), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+        }
+        generated.cert.der().clone()
+    }
+}
+
+struct Fixture {
+    gateway: Gateway,
+    node: UdpSocket,
+    files: CertificateFiles,
+    certificate: Arc<Certificate>,
+    /// The certificate that clients trust.
+    root: CertificateDer<'static>,
+}
+
+impl Fixture {
+    async fn start(limits: Limits) -> Self {
+        let files = CertificateFiles(tempfile::tempdir().unwrap());
+        let root = files.write_certificate();
+        let certificate = Certificate::load(&files.get_path("chain.pem"), &files.get_path("key.pem")).unwrap();
+        let certificate = Arc::new(certificate);
+        let node = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let start_gateway = |_| {
+            Gateway::start(GatewayConfig {
+                bind_address: (Ipv4Addr::LOCALHOST, 0).into(),
+                node_address: node.local_addr().unwrap(),
+                certificate: Some(certificate.clone()),
+                limits,
+                thread_count: 1,
+            })
+            .ok()
+        };
+        // The ephemeral TCP port may be in use for UDP.
+        let gateway = (0..20).find_map(start_gateway).unwrap();
+        Self { gateway, node, files, certificate, root }
+    }
+
+    fn create_tls_config(&self) -> ClientConfig {
+        let mut roots = RootCertStore::empty();
+        roots.add(self.root.clone()).unwrap();
+        let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth()
+    }
+
+    /// Connects from 127.0.0.`host`.
+    async fn connect_web_socket(&self, host: u8) -> Option<WebSocketStream<TlsStream<TcpStream>>> {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        let stream = socket.connect(self.gateway.local_address()).await.ok()?;
+        let connector = TlsConnector::from(Arc::new(self.create_tls_config()));
+        let stream = connector.connect("127.0.0.1".try_into().unwrap(), stream).await.ok()?;
+        Some(tokio_tungstenite::client_async("wss://127.0.0.1/", stream).await.ok()?.0)
+    }
+
+    async fn connect_web_transport(&self) -> Option<wtransport::Connection> {
+        let mut tls = self.create_tls_config();
+        tls.alpn_protocols = vec![wtransport::tls::WEBTRANSPORT_ALPN.to_vec()];
+        let builder = wtransport::ClientConfig::builder().with_bind_address((Ipv4Addr::LOCALHOST, 0).into());
+        let endpoint = wtransport::Endpoint::client(builder.with_custom_tls(tls).build()).unwrap();
+        endpoint.connect(format!("https://{}/", self.gateway.local_address())).await.ok()
+    }
+
+    async fn receive_at_node(&self) -> (Vec<u8>, SocketAddr) {
+        let mut buffer = [0; 2000];
+        let (length, source) = tokio::time::timeout(TIMEOUT, self.node.recv_from(&mut buffer)).await.unwrap().unwrap();
+        (buffer[..length].to_vec(), source)
+    }
+
+    async fn wait_for_event(&self, reason: &str) {
+        let poll_counter = async {
+            while self.gateway.get_stats().counters.get(reason) == 0 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, poll_counter).await.expect(reason);
+    }
+}
+
+#[tokio::test]
+async fn web_socket_carries_only_the_datagrams_of_the_node() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut client = fixture.connect_web_socket(1).await.unwrap();
+    client.send(Message::binary(&b"\0\x03one\0\x03two"[..])).await.unwrap();
+    let (first, session_address) = fixture.receive_at_node().await;
+    assert_eq!([first, fixture.receive_at_node().await.0], [b"one", b"two"]);
+
+    let other_sender = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    other_sender.send_to(b"foreign", session_address).await.unwrap();
+    fixture.wait_for_event("foreign_datagram").await;
+    fixture.node.send_to(b"reply", session_address).await.unwrap();
+    assert_eq!(client.next().await.unwrap().unwrap().into_data(), &b"\0\x05reply"[..]);
+
+    client.send(Message::binary(&b"\0\x09short"[..])).await.unwrap();
+    fixture.wait_for_event("malformed_message").await;
+    assert!(!matches!(client.next().await, Some(Ok(_))));
+}
+
+#[tokio::test]
+async fn web_transport_carries_the_base_datagram_length() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let client = fixture.connect_web_transport().await.unwrap();
+    client.send_datagram([1; 952]).unwrap();
+    let (datagram, session_address) = fixture.receive_at_node().await;
+    assert_eq!(datagram, [1; 952]);
+    fixture.node.send_to(&[2; 1452], session_address).await.unwrap();
+    fixture.node.send_to(&[3; 952], session_address).await.unwrap();
+    assert_eq!(*client.receive_datagram().await.unwrap(), [3; 952]);
+    let stats = fixture.gateway.get_stats();
+    assert_eq!((stats.counters.get("datagram_exceeds_mtu"), stats.web_transport_session_count), (1, 1));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn node_sees_one_source_address_for_each_client_address() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut sources = Vec::new();
+    for host in [1, 1, 2] {
+        let mut client = fixture.connect_web_socket(host).await.unwrap();
+        client.send(Message::binary(&b"\0\x01x"[..])).await.unwrap();
+        sources.push(fixture.receive_at_node().await.1.ip());
+    }
+    assert_eq!(sources[0], sources[1]);
+    assert_ne!(sources[0], sources[2]);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn both_carriers_count_towards_the_limit_of_an_address() {
+    let fixture = Fixture::start(Limits { max_address_session_count: 2, ..Limits::DEFAULT }).await;
+    let _sessions = (fixture.connect_web_socket(1).await.unwrap(), fixture.connect_web_transport().await.unwrap());
+    assert!(fixture.connect_web_socket(1).await.is_none());
+    assert!(fixture.connect_web_transport().await.is_none());
+    assert_eq!(fixture.gateway.get_stats().counters.get("address_session_limit_reached"), 2);
+    assert!(fixture.connect_web_socket(2).await.is_some());
+}
+
+#[tokio::test]
+async fn reload_replaces_the_certificate_only_with_a_valid_one() {
+    let mut fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut earlier_client = fixture.connect_web_socket(1).await.unwrap();
+    assert!(!fixture.certificate.reload_files().unwrap());
+
+    let key_path = fixture.files.get_path("key.pem");
+    let old_key = std::fs::read(&key_path).unwrap();
+    fixture.files.write_certificate();
+    std::fs::write(&key_path, old_key).unwrap();
+    assert!(matches!(fixture.certificate.reload_files(), Err(CertificateError::Mismatch(..))));
+    assert!(fixture.connect_web_socket(1).await.is_some());
+
+    fixture.root = fixture.files.write_certificate();
+    assert!(fixture.connect_web_socket(1).await.is_none());
+    assert!(fixture.certificate.reload_files().unwrap());
+    assert!(fixture.connect_web_socket(1).await.is_some() && fixture.connect_web_transport().await.is_some());
+    earlier_client.send(Message::binary(&b"\0\x01x"[..])).await.unwrap();
+    assert_eq!(fixture.receive_at_node().await.0, b"x");
+}
