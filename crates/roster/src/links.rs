@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::codec::{decode, encode};
+use blindrelay_proto::timeouts::{PING_TIMEOUT, SLOW_PING_DELAY};
 use blindrelay_proto::{
     Identity, Instant, Manifest, ManifestId, Now, Reachable, RosterEntry, Signed, Signer, Trust, TrustError,
 };
@@ -17,7 +18,7 @@ use crate::message::{HELLO_CONTEXT, Hello, Principal, Reply, Request};
 use crate::protocol::quorum::get_blocking_count;
 
 /// A restarted node is silent on its old links. After this much silence plus a round trip, a second link is tried.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(350);
+const SILENCE_TIMEOUT: Duration = SLOW_PING_DELAY.saturating_add(PING_TIMEOUT);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// Longer messages use the bulk flow, so that they do not delay short ones.

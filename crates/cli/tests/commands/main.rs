@@ -9,6 +9,7 @@ mod manifests;
 mod media;
 mod monitoring;
 mod operations;
+mod roster;
 mod subscribers;
 #[path = "../support/mod.rs"]
 mod support;
