@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::{Message, MessageEndpoint};
 
-/// The credit that a link starts with, and the most hellos of one link that its receiver holds.
+/// The credit that a link starts with. It takes a publisher's downlink of 2 Mbit/s for about 70 ms.
+pub const INITIAL_JOIN_CREDIT: u64 = 64;
+/// The most hellos of one link that are in flight or held by its receiver.
 /// It sustains 40,000 admissions a second over a round trip of 100 ms.
-pub const JOIN_WINDOW: u64 = 4096;
+pub const MAX_JOIN_WINDOW: u64 = 4096;
 /// Exceeds the length of a hello with any ticket.
 pub const MAX_HELLO_LENGTH: usize = 1024;
-/// Credit is granted in steps of at least this size.
-const MIN_CREDIT_INCREMENT: u64 = JOIN_WINDOW / 8;
 /// How many of the prefixes that were last sent in full both ends of a link remember.
 const PREFIX_TABLE_LENGTH: usize = 32;
 /// Admission traffic is added to a link only while less than this much of it waits there.
@@ -94,7 +94,7 @@ pub struct JoinSender {
 
 impl Default for JoinSender {
     fn default() -> Self {
-        Self { prefixes: VecDeque::new(), sent_count: 0, limit: JOIN_WINDOW }
+        Self { prefixes: VecDeque::new(), sent_count: 0, limit: INITIAL_JOIN_CREDIT }
     }
 }
 
@@ -133,7 +133,7 @@ pub struct JoinReceiver {
 
 impl Default for JoinReceiver {
     fn default() -> Self {
-        Self { prefixes: VecDeque::new(), received_count: 0, limit: JOIN_WINDOW }
+        Self { prefixes: VecDeque::new(), received_count: 0, limit: INITIAL_JOIN_CREDIT }
     }
 }
 
@@ -160,10 +160,11 @@ impl JoinReceiver {
         Some(Join { route, wait: Duration::from_millis(wait_ms.into()), prefix, suffix })
     }
 
-    /// Grants `link` the credit that keeps the `queued_count` hellos that are held for it within [`JOIN_WINDOW`].
-    pub fn grant_credit(&mut self, endpoint: &mut Endpoint, link: LinkId, queued_count: usize) {
-        let limit = self.received_count + JOIN_WINDOW.saturating_sub(queued_count as u64);
-        if limit >= self.limit + MIN_CREDIT_INCREMENT {
+    /// Lets `link` have `window` hellos in flight, as far as they and the `queued_count` hellos that are held for it
+    /// stay within [`MAX_JOIN_WINDOW`].
+    pub fn grant_credit(&mut self, endpoint: &mut Endpoint, link: LinkId, window: u64, queued_count: usize) {
+        let limit = self.received_count + window.min(MAX_JOIN_WINDOW.saturating_sub(queued_count as u64));
+        if limit > self.limit + window / 8 {
             self.limit = limit;
             endpoint.send(link, &Message::JoinCredit { limit });
         }
@@ -207,7 +208,7 @@ mod tests {
         while sender.has_credit() {
             assert!(decode(&mut receiver, sender.encode(create_join(0))).is_some());
         }
-        assert_eq!(sender.sent_count, JOIN_WINDOW);
+        assert_eq!(sender.sent_count, INITIAL_JOIN_CREDIT);
         assert_eq!(decode(&mut receiver, sender.encode(create_join(0))), None);
     }
 }

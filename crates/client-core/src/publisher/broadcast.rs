@@ -1,7 +1,5 @@
 //! One registered incarnation of a publisher: its bundles, key updates and admissions on the links to relays.
 
-use std::collections::BTreeMap;
-
 use blindrelay_e2ee::{BroadcastSender, OutgoingFrame, SealError, split_hello};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, HEARTBEAT_INTERVAL};
@@ -9,7 +7,7 @@ use blindrelay_proto::{
     Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId, UpdateCache,
 };
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::join::{JoinMessage, JoinReceiver, has_room_for_admissions, send_admission_message};
+use blindrelay_session::join::{has_room_for_admissions, send_admission_message};
 use blindrelay_session::message::Message;
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
@@ -19,7 +17,7 @@ use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
 /// Signals are dropped while this much waits on their link. Viewers retry.
-const MAX_QUEUED_LENGTH: usize = 8 * 1024 * 1024;
+pub const MAX_QUEUED_LENGTH: usize = 8 * 1024 * 1024;
 
 /// What a publisher waits for from its ingest relay.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,43 +34,6 @@ pub struct Broadcast {
     /// Recent key updates, for a relay that subscribes.
     updates: UpdateCache,
     requests: SubscriptionRequests,
-}
-
-/// The credit of each link to a relay. It outlasts an incarnation, like the link.
-#[derive(Default)]
-pub struct JoinReceivers(BTreeMap<LinkId, JoinReceiver>);
-
-impl JoinReceivers {
-    /// Passes a viewer's hello to `broadcast`, if there is one.
-    pub fn handle_join(
-        &mut self,
-        now: Now,
-        endpoint: &mut Endpoint,
-        link: LinkId,
-        message: JoinMessage,
-        broadcast: Option<&mut Broadcast>,
-    ) {
-        match (self.0.entry(link).or_default().decode(link, message), broadcast) {
-            (Some(join), Some(broadcast)) => {
-                broadcast.sender.record_relay_wait(now, join.wait);
-                broadcast.sender.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
-            }
-            _ => endpoint.counters_mut().increment("invalid_join"),
-        }
-    }
-
-    pub fn remove_link(&mut self, link: LinkId) {
-        self.0.remove(&link);
-    }
-
-    /// Renews the credit of the links that keep up with their replies, while `queued_count` hellos are unanswered.
-    pub fn grant_credit(&mut self, endpoint: &mut Endpoint, queued_count: usize) {
-        for (link, receiver) in &mut self.0 {
-            if endpoint.get_queued_length(*link) < MAX_QUEUED_LENGTH / 2 {
-                receiver.grant_credit(endpoint, *link, queued_count);
-            }
-        }
-    }
 }
 
 impl Broadcast {

@@ -3,6 +3,7 @@
 mod broadcast;
 mod event;
 mod ingest;
+mod join_credit;
 mod subscription_requests;
 
 use std::collections::VecDeque;
@@ -23,9 +24,10 @@ use blindrelay_session::message::{Admission, Message};
 use blindrelay_session::{LinkRole, MessageEndpoint};
 use blindrelay_transport::{LinkId, Tap};
 
-use self::broadcast::{Broadcast, JoinReceivers};
+use self::broadcast::Broadcast;
 pub use self::event::{InputStats, PublisherEnd, PublisherEvent, PublisherState, PublisherStatus, UplinkStatus};
 use self::ingest::Ingest;
+use self::join_credit::JoinCredit;
 use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayConnection};
 use crate::sending::FLUSH_DURATION;
 
@@ -56,7 +58,7 @@ pub struct PublisherNode {
     is_registering: bool,
     broadcast: Option<Broadcast>,
     ingest: Ingest,
-    joins: JoinReceivers,
+    joins: JoinCredit,
     /// When `watcher` was created.
     started_at: Instant,
     input: InputStats,
@@ -107,7 +109,7 @@ impl PublisherNode {
             is_registering: false,
             broadcast: None,
             ingest: Ingest::default(),
-            joins: JoinReceivers::default(),
+            joins: JoinCredit::default(),
             started_at: now.instant,
             input: InputStats::default(),
             state: PublisherState::Starting,
@@ -411,7 +413,7 @@ impl PublisherNode {
             }
         }
         let queued_count = self.get_stats().pending_handshake_count;
-        self.joins.grant_credit(&mut self.connection.endpoint, queued_count);
+        self.joins.grant_credit(now.instant, &mut self.connection.endpoint, queued_count);
     }
 
     fn advance_broadcast(&mut self, now: Now) {

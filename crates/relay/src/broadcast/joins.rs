@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use blindrelay_proto::Instant;
 use blindrelay_session::join::{
-    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, has_room_for_admissions, send_admission_message,
+    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, MAX_JOIN_WINDOW, has_room_for_admissions,
+    send_admission_message,
 };
 use blindrelay_transport::{Endpoint, LinkId};
 use rustc_hash::FxHashMap;
@@ -53,7 +54,7 @@ impl JoinQueue {
     pub fn push_from_relay(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, message: JoinMessage) {
         let neighbor = self.neighbors.entry(link).or_default();
         let Some(join) = neighbor.receiver.decode(link, message) else {
-            neighbor.receiver.grant_credit(endpoint, link, neighbor.queue.len());
+            neighbor.receiver.grant_credit(endpoint, link, MAX_JOIN_WINDOW, neighbor.queue.len());
             return endpoint.counters_mut().increment("invalid_join");
         };
         neighbor.queue.push_back(QueuedJoin { join, arrived_at: now });
@@ -133,7 +134,7 @@ impl JoinQueue {
     fn pop_relay_join(&mut self, endpoint: &mut Endpoint, link: LinkId) -> Option<QueuedJoin> {
         let neighbor = self.neighbors.get_mut(&link)?;
         let join = neighbor.queue.pop_front()?;
-        neighbor.receiver.grant_credit(endpoint, link, neighbor.queue.len());
+        neighbor.receiver.grant_credit(endpoint, link, MAX_JOIN_WINDOW, neighbor.queue.len());
         Some(join)
     }
 }
