@@ -190,6 +190,7 @@ mod tests {
     #[test]
     fn prefix_is_sent_again_only_after_it_has_left_the_table() {
         let (mut sender, mut receiver) = (JoinSender::default(), JoinReceiver::default());
+        receiver.limit = MAX_JOIN_WINDOW;
         let mut is_sent_in_full = |prefix_byte| {
             let message = sender.encode(create_join(prefix_byte));
             let length = message.encode().len();
