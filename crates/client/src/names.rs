@@ -17,6 +17,9 @@ const JOINERS: [char; 2] = ['\u{200c}', '\u{200d}'];
 /// of an email address is in its ASCII form (UTS 46), without a final dot.
 pub fn normalize_subscriber_name(name: &str) -> String {
     let name = normalize_name(name);
+    if has_one_spelling(&name) {
+        return name;
+    }
     let Some((local_part, domain)) = name.rsplit_once('@') else { return fold_text(&name) };
     let ascii_domain = idna::domain_to_ascii(domain).unwrap_or_else(|_| fold_text(domain));
     format!("{}@{}", fold_text(local_part), ascii_domain.trim_end_matches('.'))
@@ -30,6 +33,9 @@ pub fn normalize_channel_name(name: &str) -> String {
 /// Returns the forms other than the canonical one in which the release 0.1.0 could have hashed the subscriber `name`.
 pub(crate) fn list_legacy_spellings(name: &str) -> Vec<String> {
     let given = normalize_name(name);
+    if has_one_spelling(&given) {
+        return Vec::new();
+    }
     let canonical = normalize_subscriber_name(name);
     let mut spellings = vec![given.clone()];
     for form in [&given, &canonical] {
@@ -59,13 +65,18 @@ pub fn has_invisible_character(name: &str) -> bool {
     })
 }
 
+/// Returns whether the lower-case `name` is canonical and has no other form, as nearly all names are.
+fn has_one_spelling(name: &str) -> bool {
+    name.is_ascii() && !name.contains("xn--") && !name.ends_with('.')
+}
+
 fn list_normalization_forms(text: &str) -> [String; 2] {
     let composed = ComposingNormalizerBorrowed::new_nfc().normalize(text);
     [composed.into_owned(), DecomposingNormalizerBorrowed::new_nfd().normalize(text).into_owned()]
 }
 
 /// Returns `text` in lower case and in normalization form KC, without ignorable characters.
-fn fold_text(text: &str) -> String {
+pub fn fold_text(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }

@@ -1,5 +1,5 @@
 //! The list of hosts from which a manifest is made. Each line is `ROLE ENDPOINT... PUBLIC_KEY [ZONE]`, or
-//! `bootstrap NAME:PORT`.
+//! `bootstrap NAME:PORT`. A spreadsheet's export with a header may have these columns in any order, and others.
 
 use std::collections::HashSet;
 use std::io;
@@ -12,6 +12,7 @@ use blindrelay_proto::{
 use url::{Host, Url};
 
 use super::names::{parse_label, quote_excerpt};
+use super::rows::{Rows, find_cells, find_header_row, normalize_heading};
 
 const MAX_RELAY_COUNT: usize = 10_000;
 const ROSTER_NODE_COUNTS: [usize; 3] = [1, 3, 5];
@@ -21,6 +22,10 @@ const MAX_BOOTSTRAP_NAME_COUNT: usize = 4;
 const MAX_ENDPOINT_LENGTH: usize = 300;
 /// Follows the `#` in a gateway's URL, which then starts no comment.
 const HASH_PREFIX: &str = "sha256=";
+
+/// The headings, after [`normalize_heading`], of the role, the endpoints, the public key and the zone.
+const HEADINGS: [&[&str]; 4] =
+    [&["role"], &["address", "addresses", "endpoint", "endpoints", "gateway"], &["key", "publickey"], &["zone"]];
 
 /// Returns the addresses of a name.
 pub type Resolver<'a> = &'a dyn Fn(&HostName) -> io::Result<Vec<SocketAddr>>;
@@ -38,9 +43,24 @@ pub struct Hosts {
 /// `resolve_name` supplies the addresses of a node that is listed with a name and no address.
 pub fn parse_hosts(text: &str, resolve_name: Resolver<'_>) -> Result<Hosts, String> {
     let mut parser = Parser { hosts: Hosts::default(), addresses: HashSet::new(), keys: HashSet::new(), resolve_name };
-    let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
-    for (index, line) in lines.enumerate() {
-        parser.add_line(line).map_err(|cause| format!("line {}: {cause}", index + 1))?;
+    let text = text.trim_start_matches('\u{feff}');
+    let mut add_line = |number, line: &str| parser.add_line(line).map_err(|cause| format!("line {number}: {cause}"));
+    match detect_table(text) {
+        Some(Table { delimiter, header_number, column_indexes }) => {
+            for row in Rows::new(text, delimiter) {
+                let row = row?;
+                // A row above the header is a title, unless it has a key.
+                if row.line_number > header_number || row.cells.as_slice().contains("blindrelay-") {
+                    let cells: Vec<_> = column_indexes.iter().map(|index| row.get_cell(*index)).collect();
+                    add_line(row.line_number, &cells.join(" "))?;
+                }
+            }
+        }
+        None => {
+            for (index, line) in text.lines().flat_map(|line| line.split('\r')).enumerate() {
+                add_line(index + 1, line)?;
+            }
+        }
     }
     let hosts = parser.hosts;
     if !(1..=MAX_RELAY_COUNT).contains(&hosts.relays.len()) {
@@ -50,6 +70,30 @@ pub fn parse_hosts(text: &str, resolve_name: Resolver<'_>) -> Result<Hosts, Stri
         return Err(format!("{} roster nodes are listed; expected 1, 3 or 5", hosts.roster.len()));
     }
     Ok(hosts)
+}
+
+/// The layout of a spreadsheet's export.
+struct Table {
+    delimiter: u8,
+    header_number: usize,
+    /// The columns that make up a line, in order.
+    column_indexes: Vec<usize>,
+}
+
+fn detect_table(text: &str) -> Option<Table> {
+    let (delimiter, row) = find_header_row(text, |cell| cell.eq_ignore_ascii_case("role"))?;
+    let [roles, endpoints, keys, mut zones] =
+        HEADINGS.map(|headings| find_cells(&row, |cell| headings.contains(&normalize_heading(cell).as_str())));
+    // In the order of a line, the fourth column is the zone whatever its heading.
+    if zones.is_empty() && row.cells.len() == 4 && (&roles[..], &endpoints[..], &keys[..]) == (&[0], &[1], &[2]) {
+        zones.push(3);
+    }
+    let is_complete = !endpoints.is_empty() && !keys.is_empty();
+    is_complete.then(|| Table {
+        delimiter,
+        header_number: row.line_number,
+        column_indexes: [roles, endpoints, keys, zones].concat(),
+    })
 }
 
 struct Parser<'a> {
@@ -227,6 +271,10 @@ mod tests {
             "\u{feff}Role;Address;Key;Zone\r\n;;;\r\nRelay;\"[::1]:1\";{first};West\r\nroster;127.0.0.1:2;{second};"
         );
         assert_eq!(parse_hosts(&export).unwrap(), plain);
+        let reordered = format!(
+            "Nodes 2027\nZone,Public key,Note,Role,Address\nwest,{first},a b,relay,[::1]:1\n,{second},,roster,127.0.0.1:2"
+        );
+        assert_eq!(parse_hosts(&reordered).unwrap(), plain);
         assert_eq!((plain.relays[0].zone.as_str(), plain.roster[0].contact.address.port()), ("west", 2));
     }
 

@@ -2,4 +2,5 @@
 
 pub mod hosts;
 pub mod names;
+mod rows;
 pub mod spreadsheet;

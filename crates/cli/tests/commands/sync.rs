@@ -35,7 +35,7 @@ fn sync_from_any_directory_makes_the_channel_match_the_export() {
     assert_eq!((&plan["new"], &plan["removed_count"]), (&json!(["fay@example.org"]), &json!(1)));
     viewer.wait_for_frames();
     let output = second.run_command(&format!("{SYNC} -o new.csv"));
-    assert!(output.starts_with("Keep 4 subscribers.\nIssue tickets to 1 new member:\n  fay@example.org\n"), "{output}");
+    assert!(output.contains("Keep 4 subscribers.\nIssue tickets to 1 new member:\n  fay@example.org\n"), "{output}");
     viewer.assert_exit(4);
     let tickets = second.read_file("new.csv");
     assert!(tickets.starts_with("email,ticket,Name,Status\nfay@example.org,blindrelay-ticket-"), "{tickets}");
@@ -76,6 +76,11 @@ fn all_invalid_rows_are_listed_and_can_be_skipped() {
     cluster.run_command(&format!("{SYNC} --skip-invalid"));
     assert_eq!(cluster.list_states(), ["jo@example.org active"]);
 
-    cluster.write_file("members.csv", "a title\nand prose\n");
-    assert_eq!(cluster.run_to_exit("subscriber sync members.csv --channel news -o more.csv --skip-invalid --yes").0, 2);
+    for failed_export in ["a title\nand prose\n", ""] {
+        cluster.write_file("members.csv", failed_export);
+        assert_eq!(
+            cluster.run_to_exit("subscriber sync members.csv --channel news -o more.csv --skip-invalid --yes").0,
+            2
+        );
+    }
 }

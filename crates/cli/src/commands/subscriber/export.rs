@@ -28,6 +28,15 @@ pub struct RowOptions {
 }
 
 impl RowOptions {
+    /// Reads an export of current members. An empty one, as a failed export leaves, is an error.
+    pub fn load_members(&self, context: &Context, path: &Path, ignores_status: bool) -> Result<Spreadsheet> {
+        let spreadsheet = self.load_spreadsheet(context, path, !ignores_status)?;
+        if spreadsheet.members.is_empty() {
+            return Err(failure!(InvalidInput, "{path:?}: the file contains no email address"));
+        }
+        Ok(spreadsheet)
+    }
+
     /// Reads the file at `path`. With `checks_status`, a selected row that marks a former member is an error.
     pub fn load_spreadsheet(&self, context: &Context, path: &Path, checks_status: bool) -> Result<Spreadsheet> {
         let options = ReadOptions { column: self.column.as_deref(), filters: &self.filters, checks_status };

@@ -12,7 +12,6 @@ use super::issue::Issuer;
 use super::store::Standing;
 use crate::context::Context;
 use crate::expiry::format_time;
-use crate::failure::failure;
 use crate::output::format_count;
 
 #[derive(Args)]
@@ -35,10 +34,7 @@ pub struct ImportOptions {
 }
 
 pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Result<()> {
-    let spreadsheet = options.rows.load_spreadsheet(context, &options.file, !options.ignore_status)?;
-    if spreadsheet.members.is_empty() {
-        return Err(failure!(InvalidInput, "{:?}: the file contains no email address", options.file));
-    }
+    let spreadsheet = options.rows.load_members(context, &options.file, options.ignore_status)?;
     let issuer = Issuer::open(context, &options.ticket)?;
     let table = TicketTable::new(&options.output, &spreadsheet.other_headings)?;
 

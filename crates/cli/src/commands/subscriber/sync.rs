@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use blindrelay_client::admin::{Holders, SubscriberState};
-use blindrelay_client::store::SubscriberEntry;
+use blindrelay_client::store::{SubscriberEntry, SubscriberList};
 use blindrelay_proto::SubscriberId;
 use clap::Args;
 use serde_json::{Value, json};
@@ -26,6 +26,7 @@ use crate::output::format_count;
 const CONFIRMATION_DIVISOR: usize = 5;
 /// The most names of one group that the plan prints as text, except in a dry run.
 const MAX_PRINTED_NAME_COUNT: usize = 20;
+const NO_TICKETS: &str = "the removals are confirmed; run the command again for the tickets";
 const UNKNOWN_HOLDERS: &str = "nothing was changed, because it is not known who holds tickets";
 
 #[derive(Args)]
@@ -72,7 +73,7 @@ struct Plan<'a> {
 }
 
 pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) -> Result<()> {
-    let spreadsheet = options.rows.load_spreadsheet(context, &options.file, !options.ignore_status)?;
+    let spreadsheet = options.rows.load_members(context, &options.file, options.ignore_status)?;
     let issuer = Issuer::open_with_optional_list(context, &options.ticket)?;
     let output = options.output.as_ref().filter(|_| !options.dry_run);
     let table = output.map(|path| TicketTable::new(path, &spreadsheet.other_headings)).transpose()?;
@@ -83,14 +84,22 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     value["filtered_count"] = spreadsheet.filtered_count.into();
     value["invalid_count"] = spreadsheet.invalid_rows.len().into();
     value["dry_run"] = options.dry_run.into();
+    let describe_plan = |max_name_count| match spreadsheet.filtered_count {
+        0 => plan.describe(options.readmit, max_name_count),
+        count => format!(
+            "Skip {} because of --where.\n{}",
+            format_count(count, "row"),
+            plan.describe(options.readmit, max_name_count)
+        ),
+    };
     let (Some(path), Some(table)) = (output, table) else {
-        let text = plan.describe(options.readmit, usize::MAX) + "\nDry run: nothing was changed.";
+        let text = describe_plan(usize::MAX) + "\nDry run: nothing was changed.";
         return Ok(context.output.print_result(value, text)?);
     };
     if context.output.is_json {
         context.output.print_notice(json!({ "event": "plan", "plan": value }), "");
     } else {
-        context.output.print_result((), plan.describe(options.readmit, MAX_PRINTED_NAME_COUNT))?;
+        context.output.print_result((), describe_plan(MAX_PRINTED_NAME_COUNT))?;
     }
     if !options.yes {
         confirm_removals(&plan)?;
@@ -100,18 +109,14 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     let channel = issuer.list.get_channel();
     remove_names(context, admin, channel, &plan.absent_names).await?;
     admin.remove_pseudonyms(channel, &plan.absent_ids).await.context(NOT_CONFIRMED)?;
-    let result = issuer.store.update_list(LOCK_TIMEOUT, |list| {
+    let change = |list: &mut SubscriberList| {
         mark_removed(list, &plan.absent_names);
         // The list learns the names of members whom another administrator added.
         plan.unchanged.iter().for_each(|member| list.insert_entry(&member.subscriber.name).is_removed = false);
-    });
+    };
+    issuer.store.update_list(LOCK_TIMEOUT, change).context(NO_TICKETS)?;
     let readmitted = if options.readmit { &plan.returning[..] } else { &[] };
-    let skipped = async {
-        result?;
-        issuer.write_tickets(context, table, &plan.new, readmitted).await
-    }
-    .await;
-    let skipped = skipped.context("the removals are confirmed; run the command again for the tickets")?;
+    let skipped = issuer.write_tickets(context, table, &plan.new, readmitted).await.context(NO_TICKETS)?;
     for member in &skipped {
         context
             .output

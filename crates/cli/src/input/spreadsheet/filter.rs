@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::str::FromStr;
 
-use super::rows::{Header, Row, normalize_heading};
+use blindrelay_client::names::fold_text;
+
 use crate::input::names::quote_excerpt;
+use crate::input::rows::{Header, Row, normalize_heading};
 
 /// The values, after [`normalize_heading`], with which membership and mailing systems mark a former member.
 const LAPSED_VALUES: [&str; 20] = [
@@ -34,7 +36,8 @@ const MAX_STATUS_LENGTH: usize = 32;
 /// The most distinct values of a column that an error message lists.
 const MAX_REPORTED_VALUE_COUNT: usize = 8;
 
-/// `HEADING=VALUE,...` or `HEADING!=VALUE,...`. Letter case and surrounding spaces make no difference.
+/// `HEADING=VALUE,...` or `HEADING!=VALUE,...`. Letter case, character width, surrounding spaces and a final period
+/// make no difference.
 #[derive(Clone, Debug)]
 pub struct RowFilter {
     heading: String,
@@ -49,10 +52,14 @@ impl FromStr for RowFilter {
         let (heading, values) = text.split_once('=').ok_or("expected HEADING=VALUE or HEADING!=VALUE")?;
         Ok(Self {
             heading: heading.trim_end_matches('!').to_owned(),
-            values: values.split(',').map(|value| value.trim().to_lowercase()).collect(),
+            values: values.split(',').map(normalize_value).collect(),
             is_negated: heading.ends_with('!'),
         })
     }
+}
+
+fn normalize_value(value: &str) -> String {
+    fold_text(value.trim().trim_end_matches('.'))
 }
 
 struct ColumnFilter<'a> {
@@ -80,7 +87,7 @@ impl<'a> RowSelector<'a> {
     pub fn select_row(&mut self, row: &Row) -> bool {
         let mut is_selected = true;
         for column in &mut self.0 {
-            let value = row.get_cell(column.index).to_lowercase();
+            let value = normalize_value(row.get_cell(column.index));
             let is_accepted = column.filter.values.contains(&value) != column.filter.is_negated;
             if !is_accepted && column.rejected_values.len() < MAX_REPORTED_VALUE_COUNT {
                 column.rejected_values.insert(value);

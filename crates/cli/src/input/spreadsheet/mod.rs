@@ -3,7 +3,6 @@
 //! A row that may name a subscriber is never skipped silently: it is read, rejected by a filter, or reported.
 
 mod filter;
-mod rows;
 #[cfg(test)]
 mod tests;
 
@@ -17,8 +16,8 @@ use blindrelay_proto::PublicIdentity;
 
 pub use self::filter::RowFilter;
 use self::filter::RowSelector;
-use self::rows::{Header, Row, Rows, detect_layout, is_address_heading, normalize_heading};
 use super::names::{parse_address, quote_excerpt};
+use super::rows::{Header, Row, Rows, detect_layout, is_address_heading, normalize_heading};
 use crate::output::FORMULA_PREFIXES;
 
 const MAX_SUBSCRIBER_COUNT: usize = 2_000_000;

@@ -68,7 +68,8 @@ fn overlong_row_is_refused() {
 
 #[test]
 fn former_members_need_a_filter() {
-    let text = "email,Member status,plan\na@x.org,Active,gold\nb@x.org,Cancelled,gold\nc@x.org,trial,free\n,lapsed,\n";
+    let text =
+        "email,Member status,plan\na@x.org,Ａctive.,gold\nb@x.org,Cancelled,gold\nc@x.org,trial,free\n,lapsed,\n";
     assert_eq!(parse_filtered(text, &["member status=active, TRIAL"]).unwrap(), ["a@x.org", "c@x.org"]);
     assert_eq!(parse_filtered(text, &["memberstatus!=cancelled,lapsed", "plan=gold"]).unwrap(), ["a@x.org"]);
     for (filters, expected) in [

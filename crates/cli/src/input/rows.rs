@@ -2,6 +2,7 @@
 
 use std::io::{Read, Take};
 
+use blindrelay_client::names::fold_text;
 use csv::StringRecord;
 
 use crate::input::names::{parse_address, quote_excerpt};
@@ -105,15 +106,26 @@ fn count_line_breaks(text: &str) -> usize {
 
 /// Returns `heading` in lower case, without spaces and punctuation.
 pub fn normalize_heading(heading: &str) -> String {
-    heading.to_lowercase().chars().filter(|character| character.is_alphanumeric() || *character == '@').collect()
+    fold_text(heading).chars().filter(|character| character.is_alphanumeric() || *character == '@').collect()
 }
 
 pub fn is_address_heading(heading: &str) -> bool {
     ADDRESS_HEADINGS.contains(&normalize_heading(heading).as_str())
 }
 
-fn find_cells(row: &Row, is_match: impl Fn(&str) -> bool) -> Vec<usize> {
+pub fn find_cells(row: &Row, is_match: impl Fn(&str) -> bool) -> Vec<usize> {
     (0..row.cells.len()).filter(|index| is_match(&row.cells[*index])).collect()
+}
+
+fn read_first_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    Rows::new(text, delimiter).take(HEADER_SEARCH_ROW_COUNT).flatten()
+}
+
+/// Returns the first row that has a cell for which `is_heading` holds, with the delimiter that makes it widest.
+pub fn find_header_row(text: &str, is_heading: impl Fn(&str) -> bool) -> Option<(u8, Row)> {
+    let find_row = |delimiter| read_first_rows(text, delimiter).find(|row| row.cells.iter().any(&is_heading));
+    let candidates = DELIMITERS.into_iter().filter_map(|delimiter| Some((delimiter, find_row(delimiter)?)));
+    candidates.max_by_key(|(_, row)| row.cells.len())
 }
 
 /// Returns the delimiter that yields the widest header, or without a header the widest row.
@@ -123,15 +135,11 @@ pub fn detect_layout(text: &str, column: Option<&str>) -> Result<(u8, Option<Hea
         Some(heading) => normalize_heading(cell) == *heading,
         None => is_address_heading(cell),
     };
-    let read_first_rows = |delimiter| Rows::new(text, delimiter).take(HEADER_SEARCH_ROW_COUNT).flatten();
-    let candidates = DELIMITERS.into_iter().filter_map(|delimiter| {
-        Some((delimiter, read_first_rows(delimiter).find(|row| row.cells.iter().any(is_heading))?))
-    });
-    let Some((delimiter, row)) = candidates.max_by_key(|(_, row)| row.cells.len()) else {
+    let Some((delimiter, row)) = find_header_row(text, is_heading) else {
         if let Some(column) = column {
             return Err(format!("no column has the heading {}", quote_excerpt(column)));
         }
-        let get_width = |delimiter: &u8| read_first_rows(*delimiter).map(|row| row.cells.len()).max();
+        let get_width = |delimiter: &u8| read_first_rows(text, *delimiter).map(|row| row.cells.len()).max();
         return Ok((DELIMITERS.into_iter().max_by_key(get_width).unwrap_or(b','), None));
     };
     let [address_index] = find_cells(&row, is_heading)[..] else {
