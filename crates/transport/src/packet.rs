@@ -13,8 +13,8 @@ pub const TAG_LENGTH: usize = 16;
 pub const PREFIX_LENGTH: usize = 6;
 /// The prefix and the counter. It is the nonce of a data packet.
 pub const DATA_HEADER_LENGTH: usize = PREFIX_LENGTH + 4;
-/// Timestamp and flags, at the start of the plaintext.
-pub const PREAMBLE_LENGTH: usize = 3;
+/// The timestamp and two bytes of flags, at the start of the plaintext.
+pub const PREAMBLE_LENGTH: usize = 4;
 /// Everything in a data packet but its feedback and body.
 pub const DATA_OVERHEAD: usize = DATA_HEADER_LENGTH + PREAMBLE_LENGTH + TAG_LENGTH;
 pub const SYMBOL_HEADER_LENGTH: usize = 4;
@@ -124,6 +124,8 @@ pub struct Preamble {
     /// The sender has no more symbols of this block to send until it is asked.
     pub ends_block: bool,
     pub half: BurstHalf,
+    /// The sender has found its path overloaded by traffic other than this link's.
+    pub is_overloaded: bool,
 }
 
 impl Preamble {
@@ -135,6 +137,7 @@ impl Preamble {
             requests_report: false,
             ends_block: false,
             half: BurstHalf::Neither,
+            is_overloaded: false,
         }
     }
 
@@ -142,12 +145,12 @@ impl Preamble {
         let [high, low] = self.timestamp.to_be_bytes();
         let flags =
             u8::from(self.has_feedback) << 7 | u8::from(self.requests_report) << 6 | u8::from(self.ends_block) << 5;
-        [high, low, flags | (self.half as u8) << 3 | self.body_type as u8]
+        [high, low, flags | (self.half as u8) << 3 | self.body_type as u8, self.is_overloaded.into()]
     }
 
     /// Splits `plaintext` into the preamble and the rest.
     pub fn decode(plaintext: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        let (&[high, low, flags], remainder) = plaintext.split_first_chunk().ok_or(DecodeError)?;
+        let (&[high, low, flags, more_flags], remainder) = plaintext.split_first_chunk().ok_or(DecodeError)?;
         let preamble = Self {
             timestamp: u16::from_be_bytes([high, low]),
             body_type: BodyType::from_repr(flags & 0x07).ok_or(DecodeError)?,
@@ -155,6 +158,7 @@ impl Preamble {
             requests_report: flags & 0x40 != 0,
             ends_block: flags & 0x20 != 0,
             half: BurstHalf::from_repr(flags >> 3 & 0x03).ok_or(DecodeError)?,
+            is_overloaded: more_flags & 0x01 != 0,
         };
         Ok((preamble, remainder))
     }
@@ -235,6 +239,8 @@ pub struct ArrivalReport {
     pub longest_train: Train,
     /// The packets of padding that had the greatest length, modulo 256.
     pub size_probe_count: u8,
+    /// The packets that were longer than `BASE_DATAGRAM_LENGTH`, modulo 256.
+    pub long_count: u8,
 }
 
 /// Cumulative counts, so that a lost report loses no information. Lengths and durations wrap.

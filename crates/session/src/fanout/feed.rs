@@ -24,8 +24,10 @@ const MAX_BATCH_LENGTH: f64 = 120_000.0;
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// It then goes on with the bundles of this period, without video.
 const LIVE_DURATION: Duration = Duration::from_millis(200);
-/// A link that is too narrow for the video still gets the keyframe if it takes no longer than this.
-const MAX_KEYFRAME_DURATION_S: f64 = 1.0;
+/// A link that is too narrow for the video still gets the keyframe if that takes less than a viewer's stall timeout.
+const MAX_KEYFRAME_DURATION_S: f64 = 0.8;
+/// 2^64 divided by the golden ratio, which maps consecutive link IDs to evenly spread values.
+const PHASE_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const TOP_LAYER: u8 = MAX_LAYER_COUNT as u8 - 1;
 
 /// Which rendition a viewer gets.
@@ -83,6 +85,7 @@ pub struct Feed {
     min_switch_index: u64,
     /// The peer holds the bundles up to this sequence number, which may not have reached the cache yet.
     held_sequence: u64,
+    interval_us: u32,
     join: Option<Box<Join>>,
 }
 
@@ -98,6 +101,9 @@ impl Feed {
             (Some(_), Start::Keyframe) if requested_layer > 0 => keyframe.map_or(0, |(_, layer)| layer),
             (Some(_), _) => 0,
         };
+        let lowest_layer = cache.get_lowest_rendition();
+        let has_video = requested_layer > 0 && cache.rendition_rates()[usize::from(lowest_layer)] > 0.0;
+        let resumes_without_video = matches!(start, Start::After(_)) && layer == 0 && has_video;
         let create_join = |(keyframe_index, _)| {
             let end_index = cache.get_end_index();
             Box::new(Join { keyframe_index, end_index, deadline: now + BACKLOG_TIMEOUT, is_skipping: layer == 0 })
@@ -107,12 +113,13 @@ impl Feed {
             layer,
             is_selective: request.is_some(),
             requested_layer,
-            allowed_layer: layer.max(cache.get_lowest_rendition()),
+            allowed_layer: if resumes_without_video { 0 } else { layer.max(lowest_layer) },
             is_started: false,
             is_behind: false,
             live_index: cache.get_end_index(),
             min_switch_index: 0,
             held_sequence: if let Start::After(sequence) = start { sequence } else { 0 },
+            interval_us: 0,
             join: keyframe.map(create_join),
         }
     }
@@ -172,9 +179,20 @@ impl Feed {
             let drain_s = (queued_length - max_queued_length) / status.policy.pacing_rate;
             now + Duration::from_secs_f64(drain_s.max(MIN_POLL_INTERVAL_S)).min(MAX_POLL_INTERVAL)
         } else {
-            get_next_send(now, due_time, status.send_interval)
+            self.get_next_send(now, due_time, link, status.send_interval)
         };
         Turn { has_sent, next_time }
+    }
+
+    /// Keeps the feed's phase, so that feeds that a stall made due together spread out again. When the interval grows,
+    /// each feed takes another share of the growth at first, which spreads their phases over the new interval.
+    fn get_next_send(&mut self, now: Instant, due_time: Instant, link: LinkId, interval: Duration) -> Instant {
+        let interval_us = interval.as_micros() as u64;
+        let growth_us = interval_us.saturating_sub(std::mem::replace(&mut self.interval_us, interval_us as u32).into());
+        let share = link.0.wrapping_mul(PHASE_MULTIPLIER) >> 56;
+        let Some(elapsed_count) = ((now - due_time).as_micros() as u64).checked_div(interval_us) else { return now };
+        let delay_us = interval_us * (elapsed_count + 1) - growth_us * share / 256;
+        due_time.min(now + interval) + Duration::from_micros(delay_us)
     }
 
     fn get_layers(&self) -> LayerSet {
@@ -342,10 +360,4 @@ impl Feed {
 /// Returns the highest layer up to `max_layer` that `rates` offers, or 0.
 fn find_offered_layer(rates: &LayerRates, max_layer: u8) -> u8 {
     (1..=max_layer).rfind(|layer| rates[usize::from(*layer)] > 0.0).unwrap_or(0)
-}
-
-/// Keeps the feed's phase, so that feeds that a stall made due together spread out again.
-fn get_next_send(now: Instant, due_time: Instant, interval: Duration) -> Instant {
-    let elapsed_count = ((now - due_time).as_micros() as u64).checked_div(interval.as_micros() as u64);
-    elapsed_count.map_or(now, |count| due_time.min(now + interval) + interval * (count as u32 + 1))
 }

@@ -19,6 +19,8 @@ pub use self::reason::FailoverReason;
 const MAX_RTT: Duration = MAX_ROUND_TRIP.saturating_add(MAX_SEND_INTERVAL);
 /// A link is better if it loses at most this share of what the other loses.
 const MAX_LOSS_RATIO: f64 = 0.65;
+/// The least stall timeout while media is arriving in part. On a thin link, a second copy would only delay the repair.
+const REPAIR_STALL_TIMEOUT: Duration = Duration::from_millis(1600);
 /// A reported defect lasts this long, which covers the time to the next bundle.
 const DEFECT_DURATION: Duration = VIEWER_STALL_TIMEOUT;
 
@@ -29,6 +31,7 @@ pub(crate) struct LinkSample {
     pub rtt: Duration,
     pub base_rtt: Duration,
     pub unanswered_since: Option<Instant>,
+    pub has_incomplete_media: bool,
     /// The packets from the relay, and those to it.
     pub packet_counts: [PacketCounts; 2],
 }
@@ -40,6 +43,7 @@ impl From<LinkStatus> for LinkSample {
             rtt: status.rtt,
             base_rtt: status.base_rtt,
             unanswered_since: status.unanswered_since,
+            has_incomplete_media: status.has_incomplete_media,
             packet_counts: [status.received, status.delivered],
         }
     }
@@ -168,7 +172,8 @@ impl LinkMonitor {
 
     fn get_stall_time(&self, sample: &LinkSample) -> Option<Instant> {
         let timeout = self.stall_timeout.or((!self.is_proven()).then_some(TRIAL_DURATION))?;
-        Some(self.last_progress + timeout + sample.rtt.min(MAX_ROUND_TRIP) * 2)
+        let timeout = timeout + sample.rtt.min(MAX_ROUND_TRIP) * 2;
+        Some(self.last_progress + if sample.has_incomplete_media { timeout.max(REPAIR_STALL_TIMEOUT) } else { timeout })
     }
 
     /// Returns when the link fails unless it shows more life or progress.

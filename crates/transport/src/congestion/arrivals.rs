@@ -7,7 +7,9 @@ use blindrelay_proto::Instant;
 
 use super::TARGET_DELAY_S;
 use super::windowed::WindowedMinimum;
-use crate::packet::{ArrivalReport, ArrivalTotals, BurstHalf, DelayRange, Train, subtract_timestamps, to_timestamp};
+use crate::packet::{
+    ArrivalReport, ArrivalTotals, BASE_DATAGRAM_LENGTH, BurstHalf, DelayRange, Train, subtract_timestamps, to_timestamp,
+};
 
 /// The rest of a longer run of lost packets is an outage, which says nothing about the sender's rate.
 const MAX_LOSS_RUN_LENGTH: u32 = 16;
@@ -15,6 +17,9 @@ const MAX_LOSS_RUN_LENGTH: u32 = 16;
 const STALL_RATIO: f32 = 3.0;
 const MIN_STALL_US: u32 = 10_000;
 const MAX_HELD_COUNT: usize = 512;
+/// Until this many packets have shown whether the path reorders, a gap counts as lost only after this time.
+const INITIAL_PACKET_COUNT: u32 = 64;
+const INITIAL_HOLD_DURATION: Duration = Duration::from_millis(20);
 /// A train gives a bound of the path's rate if it has this length, allowing for this much jitter.
 const MIN_RATE_TRAIN_LENGTH: u32 = 2400;
 const RATE_JITTER_S: f32 = 0.01;
@@ -87,6 +92,7 @@ pub struct Arrivals {
     longest_train: Train,
     delay_range: Option<DelayRange>,
     size_probe_count: u8,
+    long_count: u8,
     /// The time between two packets of a train, smoothed.
     packet_gap_us: f32,
     /// Packets behind a gap that is younger than the reordering window, sorted by counter.
@@ -106,11 +112,12 @@ impl Arrivals {
     pub fn record_packet(&mut self, packet: ArrivedPacket) -> bool {
         let is_newest = packet.counter >= self.end_counter;
         self.end_counter = self.end_counter.max(packet.counter.saturating_add(1));
+        self.long_count = self.long_count.wrapping_add(u8::from(usize::from(packet.length) > BASE_DATAGRAM_LENGTH));
         let overtaken_s = if is_newest { 0.0 } else { self.measure_overtaking(&packet) };
         self.overtaken_s.add_value(packet.arrival, -overtaken_s);
         if self.held.is_empty() && packet.counter <= self.totals.expected_count {
             self.measure_packet(packet);
-        } else if self.held.is_empty() && self.get_reordering_window().is_zero() {
+        } else if self.held.is_empty() && self.get_hold_duration().is_zero() {
             self.gap_time = packet.arrival;
             self.measure_packet(packet);
         } else {
@@ -160,7 +167,13 @@ impl Arrivals {
             delay_range: self.delay_range.take(),
             longest_train: std::mem::take(&mut self.longest_train),
             size_probe_count: self.size_probe_count,
+            long_count: self.long_count,
         }
+    }
+
+    fn get_hold_duration(&self) -> Duration {
+        let is_new = self.totals.received_count < INITIAL_PACKET_COUNT;
+        self.get_reordering_window().max(if is_new { INITIAL_HOLD_DURATION } else { Duration::ZERO })
     }
 
     fn measure_overtaking(&self, packet: &ArrivedPacket) -> f32 {
@@ -174,7 +187,7 @@ impl Arrivals {
         while let Some(&packet) = self.held.front() {
             if packet.counter > self.totals.expected_count {
                 let gap_time = self.held.iter().map(|held| held.arrival).fold(now, Instant::min);
-                if now <= gap_time + self.get_reordering_window() && self.held.len() < MAX_HELD_COUNT {
+                if now <= gap_time + self.get_hold_duration() && self.held.len() < MAX_HELD_COUNT {
                     return;
                 }
                 self.gap_time = gap_time;

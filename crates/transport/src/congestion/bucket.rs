@@ -8,9 +8,10 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 
-use super::TARGET_DELAY_S;
 use super::pacer::TIMER_TICK_S;
 use super::sample::Sample;
+use super::{MIN_LONG_DATAGRAM_RATE, TARGET_DELAY_S};
+use crate::packet::BASE_DATAGRAM_LENGTH;
 
 const INITIAL_RATE: f64 = 250_000.0;
 const MAX_HINTED_RATE: f64 = 1_500_000.0;
@@ -37,6 +38,7 @@ const RATE_GROWTH_S: f64 = 2.5;
 const BURST_GROWTH_S: f64 = 8.0;
 /// Before the first decrease, a sample raises the rate by up to this factor, as far as half of its train rate.
 const MAX_STARTUP_GROWTH: f64 = 4.0;
+const MIN_USABLE_TRAIN_LENGTH: f64 = 2800.0;
 /// The memory of the longest train.
 const TRAIN_WINDOW_S: f64 = 4.0;
 /// A path is narrow if the demand exceeds its rate by this factor. Jitter slows trains by less.
@@ -56,9 +58,19 @@ pub fn get_probe_target(demand: f64) -> f64 {
 pub enum Change {
     None,
     BurstLimit,
+    /// The rate, to that of the trains.
     Rate,
+    /// The rate, after an overflow that neither the trains nor the burst length explain.
+    OverflowRate,
     /// The rate, because trains show that the new or probed layer does not fit.
     NarrowRate,
+}
+
+impl Change {
+    /// Returns whether the cause was an overflow that the link's own trains do not explain.
+    pub fn is_unexplained(self) -> bool {
+        matches!(self, Self::BurstLimit | Self::OverflowRate)
+    }
 }
 
 pub struct Input<'a> {
@@ -70,6 +82,13 @@ pub struct Input<'a> {
     /// The wire rates of the present layer and of the probed one.
     pub demand: f64,
     pub probe_demand: Option<f64>,
+}
+
+impl Input<'_> {
+    /// Returns whether a delay or an overflow shows that the sample's trains have met a bottleneck, and not jitter.
+    fn has_queue_sign(&self) -> bool {
+        self.sample.train_rate > 0.0 && (self.sample.max_delay_s > TARGET_DELAY_S || self.passed_share.is_some())
+    }
 }
 
 pub struct BucketFit {
@@ -84,6 +103,8 @@ pub struct BucketFit {
     burst_limit: Option<(f64, Instant)>,
     /// A decaying maximum of the bytes that one burst has passed.
     passed_length: f64,
+    /// The link rate of the latest sample with trains.
+    link_rate: f64,
     start_end: Instant,
 }
 
@@ -96,6 +117,7 @@ impl BucketFit {
             rate_decrease_time: None,
             burst_limit: None,
             passed_length: 0.0,
+            link_rate: MAX_RATE,
             start_end: Instant::ZERO,
         }
     }
@@ -119,7 +141,9 @@ impl BucketFit {
 
     /// A burst holds at least two datagrams, which make a train, and what accumulates in one timer tick.
     fn get_min_burst_length(&self) -> f64 {
-        2.0 * MAX_DATAGRAM_LENGTH as f64 + self.rate * TIMER_TICK_S
+        let datagram_length =
+            if self.rate < MIN_LONG_DATAGRAM_RATE { BASE_DATAGRAM_LENGTH } else { MAX_DATAGRAM_LENGTH };
+        2.0 * datagram_length as f64 + self.rate * TIMER_TICK_S
     }
 
     pub fn apply_hint(&mut self, rate: f64) {
@@ -128,11 +152,19 @@ impl BucketFit {
         }
     }
 
-    pub fn start_media(&mut self, now: Instant, demand: f64) {
+    /// A feed that `is_lowered` from the start follows one on which its path carried no more.
+    pub fn start_media(&mut self, now: Instant, demand: f64, is_lowered: bool) {
         self.start_end = now + START_DURATION;
-        if self.has_no_limit() {
+        if is_lowered {
+            self.rate = self.rate.min(demand * MAX_HEADROOM).max(MIN_RATE);
+        } else if self.has_no_limit() {
             self.apply_floor(demand * INITIAL_HEADROOM);
         }
+    }
+
+    /// Returns the highest rate that the latest trains support.
+    pub fn get_max_rate(&self) -> f64 {
+        self.link_rate * DECREASE_FACTOR
     }
 
     pub fn apply_floor(&mut self, floor: f64) {
@@ -144,6 +176,9 @@ impl BucketFit {
         let decay = TRAIN_WINDOW_S / (TRAIN_WINDOW_S + sample.duration_s);
         self.passed_length = (self.passed_length * decay).max(sample.max_train_length);
         let link_rate = sample.get_link_rate();
+        if self.has_usable_train(sample) {
+            self.link_rate = link_rate;
+        }
         let mut change = Change::None;
         if self.detect_narrow_path(input) {
             change = Change::NarrowRate;
@@ -152,7 +187,10 @@ impl BucketFit {
         {
             // A longer route or another flow's queue leaves trains fast, and so lowers nothing.
             change = Change::Rate;
-        } else if sample.max_train_duration_s > MAX_BURST_DURATION_S && self.rate > link_rate {
+        } else if self.rate > link_rate
+            && (sample.max_train_duration_s > MAX_BURST_DURATION_S
+                || (input.passed_share.is_some() && input.has_queue_sign()))
+        {
             change = Change::Rate;
         }
         if change != Change::None {
@@ -171,6 +209,11 @@ impl BucketFit {
         change
     }
 
+    /// Returns whether `sample` has a train that jitter does not make much faster than the path.
+    pub fn has_usable_train(&self, sample: &Sample) -> bool {
+        sample.max_train_length >= (self.get_burst_length() / 2.0).min(MIN_USABLE_TRAIN_LENGTH)
+    }
+
     fn has_no_limit(&self) -> bool {
         self.bottleneck_rate == 0.0
     }
@@ -180,7 +223,7 @@ impl BucketFit {
         let sample = input.sample;
         let link_rate = sample.get_link_rate();
         let has_spread_train = sample.max_train_duration_s >= SPREAD_TRAIN_DURATION_S;
-        let has_delay = has_spread_train || (sample.max_delay_s > TARGET_DELAY_S && sample.train_rate > 0.0);
+        let has_delay = has_spread_train || input.has_queue_sign();
         match input.probe_demand {
             Some(demand) if has_spread_train => get_probe_target(demand) > link_rate * MAX_LINK_SHARE,
             Some(demand) => has_delay && demand > link_rate * NARROW_RATIO,
@@ -202,13 +245,14 @@ impl BucketFit {
         }
         self.rate *= passed_share * DECREASE_FACTOR;
         self.rate_decrease_time = Some(input.sample.now);
-        Change::Rate
+        Change::OverflowRate
     }
 
     fn grow_limits(&mut self, input: &Input<'_>) {
         let sample = input.sample;
         let probe_target = input.probe_demand.map(get_probe_target);
-        if input.is_limited || probe_target.is_some_and(|target| self.rate < target) {
+        let needs_more = input.is_limited || probe_target.is_some_and(|target| self.rate < target);
+        if needs_more && self.has_usable_train(sample) {
             if probe_target.is_some() {
                 self.rate_decrease_time = None;
             }

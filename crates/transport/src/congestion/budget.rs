@@ -1,7 +1,8 @@
 //! The budget that the links of one endpoint share.
 //!
 //! A bottleneck that many links pass, such as a relay's uplink, spreads no single link's trains. So the links vote on
-//! whether they see it, and the budget takes layers from the newest links until the rest fit.
+//! whether they see it. The endpoint then sends fewer datagrams, and if that is not enough, the budget takes layers
+//! from the newest links until the rest fit.
 
 use std::time::Duration;
 
@@ -12,19 +13,22 @@ use super::{Controller, Pacer, TARGET_DELAY_S};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Votes lose this share of their weight in each update.
-const VOTE_DECAY: f64 = 0.25;
+const VOTE_DECAY: f64 = 0.4;
 /// An overload needs this many links with media, this mean vote, and this many standard deviations of random votes.
 const MIN_LINK_COUNT: usize = 10;
 const MIN_MEAN_VOTE: f64 = 0.3;
 const MIN_DEVIATION_COUNT: f64 = 4.0;
-/// A link votes only if it has recently been free of decreases for this long.
+/// A link votes only if it has recently been free of decreases for this long, or since its start for that.
 const VOTE_WINDOW: Duration = Duration::from_secs(5);
+const MIN_VOTER_AGE: Duration = Duration::from_millis(1500);
 /// One decrease for each round of reports.
 const DECREASE_INTERVAL: Duration = Duration::from_secs(1);
+/// The endpoint counts as overloaded for this long after the last votes for that.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(15);
 /// The budget's share of a bottleneck. The rest is for keyframes, which all links send at once.
 const BOTTLENECK_SHARE: f64 = 0.8;
 /// At `t` after its decrease, a budget that is in use grows by the share `t / GROWTH_S²` each second.
-const GROWTH_S: f64 = 15.0;
+const GROWTH_S: f64 = 9.0;
 /// A learned budget ends when it exceeds the demand by this factor.
 const MAX_SPARE_RATIO: f64 = 1.5;
 /// The bucket of a configured limit holds this much of its rate.
@@ -36,6 +40,7 @@ pub struct Vote(i8);
 
 /// The part of a link's controller that votes.
 pub struct Voter {
+    start: Instant,
     next_vote: Instant,
     vote_end: Instant,
     last_delay_s: f64,
@@ -44,14 +49,16 @@ pub struct Voter {
 
 impl Voter {
     pub fn new(now: Instant) -> Self {
-        Self { next_vote: now, vote_end: now, last_delay_s: 0.0, delivery_rate: 0.0 }
+        Self { start: now, next_vote: now, vote_end: now, last_delay_s: 0.0, delivery_rate: 0.0 }
     }
 
-    /// A new link, and one that congests a bottleneck of its own again and again, vote 0. Random loss, jitter and a
+    /// A new link, and one that overflows a bottleneck of its own again and again, vote only on queues.
+    /// Random loss, jitter and a
     /// longer route give as many votes against as for.
     pub fn cast_vote(&mut self, sample: &Sample, decrease_time: Instant) -> Option<Vote> {
         self.delivery_rate += (sample.delivery_rate - self.delivery_rate) * sample.duration_s.min(1.0);
-        if sample.now > decrease_time + VOTE_WINDOW {
+        let min_age = if decrease_time == self.start { MIN_VOTER_AGE } else { VOTE_WINDOW };
+        if sample.now > decrease_time + min_age {
             self.vote_end = sample.now + VOTE_WINDOW;
         }
         if sample.now < self.next_vote {
@@ -61,12 +68,13 @@ impl Voter {
         let last_delay_s = std::mem::replace(&mut self.last_delay_s, sample.min_delay_s);
         let has_queue = last_delay_s.min(sample.min_delay_s) > TARGET_DELAY_S;
         let evidence = match sample.tail_loss_count {
+            _ if sample.has_heavy_loss() => 1.0,
             0.0 if has_queue => sample.min_delay_s - last_delay_s,
             _ if has_queue && sample.min_delay_s > last_delay_s + TARGET_DELAY_S / 4.0 => 1.0,
             tail_loss_count => tail_loss_count,
         };
         let sign = i8::from(evidence > 0.0) - i8::from(evidence < 0.0);
-        Some(Vote(if sample.now < self.vote_end { sign } else { 0 }))
+        Some(Vote(if sample.now < self.vote_end || sample.has_shared_queue() { sign } else { 0 }))
     }
 }
 
@@ -85,8 +93,10 @@ pub struct EgressBudget {
     /// What the votes have shown; infinite without a shared bottleneck.
     learned_rate: f64,
     tally: Tally,
+    has_overload_votes: bool,
     next_update: Instant,
     decrease_time: Instant,
+    overload_end: Instant,
     is_congested: bool,
     /// What the links need without video, while the budget is congested.
     base_demand: f64,
@@ -99,8 +109,10 @@ impl EgressBudget {
             pacer: Pacer::default(),
             learned_rate: f64::INFINITY,
             tally: Tally::default(),
+            has_overload_votes: false,
             next_update: Instant::ZERO,
             decrease_time: Instant::ZERO,
+            overload_end: Instant::ZERO,
             is_congested: false,
             base_demand: 0.0,
         }
@@ -111,9 +123,19 @@ impl EgressBudget {
         self.is_congested
     }
 
+    /// Returns whether every link should send as few datagrams and as little redundancy as it can.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        self.is_congested || now < self.overload_end
+    }
+
     /// Returns the share of the configured limit that the links need without video, or 0 if their video fits too.
     pub fn get_base_share(&self) -> f64 {
         self.max_rate.filter(|_| self.is_congested).map_or(0.0, |max_rate| self.base_demand / max_rate)
+    }
+
+    /// Treats the endpoint as overloaded for a moment, without votes.
+    pub fn record_overload(&mut self, now: Instant) {
+        self.overload_end = self.overload_end.max(now + DECREASE_INTERVAL);
     }
 
     pub fn record_vote(&mut self, vote: Vote) {
@@ -140,33 +162,35 @@ impl EgressBudget {
             return false;
         }
         self.next_update = now + UPDATE_INTERVAL;
-        self.tally.count *= 1.0 - VOTE_DECAY;
-        self.tally.sum *= 1.0 - VOTE_DECAY;
-        self.tally.variance *= (1.0 - VOTE_DECAY).powi(2);
-        self.max_rate.is_some() || self.learned_rate.is_finite() || self.has_overload_votes()
-    }
-
-    fn has_overload_votes(&self) -> bool {
         let Tally { count, sum, variance } = self.tally;
-        sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt()).max(1.0)
+        self.has_overload_votes = sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt()).max(1.0);
+        let weight = if self.has_overload_votes { 0.0 } else { 1.0 - VOTE_DECAY };
+        self.tally = Tally { count: count * weight, sum: sum * weight, variance: variance * weight * weight };
+        self.max_rate.is_some() || self.learned_rate.is_finite() || self.has_overload_votes
     }
 
     /// Adjusts the budget and divides it. The controllers that come first in `links` keep their layers.
     pub fn update_links(&mut self, now: Instant, links: &mut [&mut Controller]) {
         let next_update = self.next_update;
         let demand: f64 = links.iter().map(|link| link.layers.get_sought_rate(next_update) / link.media_share).sum();
-        if links.len() >= MIN_LINK_COUNT && self.has_overload_votes() {
-            if now > self.decrease_time + DECREASE_INTERVAL {
-                let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
+        let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
+        if links.len() >= MIN_LINK_COUNT && self.has_overload_votes {
+            if !self.is_overloaded(now) {
+                self.decrease_time = now;
+            } else if now > self.decrease_time + DECREASE_INTERVAL {
                 self.learned_rate = delivery_rate.min(demand) * BOTTLENECK_SHARE;
                 self.decrease_time = now;
             }
-            self.tally = Tally::default();
+            self.overload_end = now + OVERLOAD_DURATION;
         } else if self.learned_rate > demand * MAX_SPARE_RATIO {
             self.learned_rate = f64::INFINITY;
         } else {
             let elapsed_s = (now - self.decrease_time).as_secs_f64();
             self.learned_rate *= 1.0 + UPDATE_INTERVAL.as_secs_f64() * elapsed_s / GROWTH_S.powi(2);
+            if now > self.decrease_time + VOTE_WINDOW {
+                // What has been delivered without votes passes the bottleneck.
+                self.learned_rate = self.learned_rate.max(delivery_rate * BOTTLENECK_SHARE);
+            }
         }
         let rate = self.max_rate.map_or(self.learned_rate, |rate| self.learned_rate.min(rate * BOTTLENECK_SHARE));
         self.is_congested = demand > rate;

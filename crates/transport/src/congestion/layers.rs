@@ -12,6 +12,7 @@ use crate::LinkConfig;
 
 /// A probe succeeds once the layer's rate has arrived for this long, which outlasts a policer's bucket.
 const PROBE_HOLD_S: f64 = 0.5;
+const SHARED_QUEUE_WEIGHT: f64 = 0.5;
 /// The wait before a probe is this share of the time since the layer was first lowered, within limits.
 const PROBE_WAIT_SHARE: f64 = 0.25;
 const MIN_PROBE_WAIT_S: f64 = 0.4;
@@ -87,6 +88,9 @@ impl LayerSelector {
             lower_time: now,
             ..Self::new(self.wait_phase)
         };
+        if layer == 0 {
+            self.lower_layer(now, 0);
+        }
     }
 
     /// Returns whether a higher layer is on offer, so that a probe may be due.
@@ -152,7 +156,9 @@ impl LayerSelector {
         let demand = self.get_rate(layer) / media_share;
         let is_probing = self.get_probed_rate(sample.now).is_some();
         let max_lag_s = config.max_lag.as_secs_f64();
-        let mut lag_s = sample.min_delay_s;
+        // A lower layer shortens a shared queue only if the other links lower theirs too, which the budget arranges.
+        let queue_lag_s = sample.min_delay_s * if sample.has_shared_queue() { SHARED_QUEUE_WEIGHT } else { 1.0 };
+        let mut lag_s = queue_lag_s;
         // A rate that has met no bottleneck is still growing, so its backlog proves nothing.
         if input.is_rate_measured {
             let catch_up_length = (input.rate - demand).max(0.0) * config.catch_up_duration.as_secs_f64();
@@ -162,8 +168,8 @@ impl LayerSelector {
         if layer > 0 && (lag_s > max_lag_s || is_too_narrow) {
             self.lower_layer(sample.now, self.find_layer(layer - 1, input.rate * media_share));
         } else if is_probing {
-            let is_rate_lowered = matches!(input.change, Change::Rate | Change::NarrowRate);
-            if is_rate_lowered || sample.min_delay_s > max_lag_s {
+            let is_rate_lowered = !matches!(input.change, Change::None | Change::BurstLimit);
+            if is_rate_lowered || queue_lag_s > max_lag_s {
                 let is_harmless = input.change == Change::NarrowRate && sample.min_delay_s <= TARGET_DELAY_S;
                 self.schedule_probe(sample.now, if is_harmless { MAX_HARMLESS_PROBE_WAIT_S } else { MAX_PROBE_WAIT_S });
             } else {

@@ -39,6 +39,10 @@ use crate::packet::ArrivalReport;
 /// A one-way delay this far above the path's minimum shows a queue. It lies above the jitter of a mobile link and below
 /// the length of a common drop-tail queue.
 const TARGET_DELAY_S: f64 = 0.1;
+/// Below this rate a link sends no long datagrams, because two of them would fill its queue.
+pub(crate) const MIN_LONG_DATAGRAM_RATE: f64 = 30_000.0;
+/// A path counts as overloaded for this long after the last evidence.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
 /// The least pacing rate, as a multiple of the demand of layer 0.
 const BASE_LAYER_HEADROOM: f64 = 1.25;
 /// Layer 0 has that floor only up to this demand, because a data track may use any rate.
@@ -71,17 +75,19 @@ pub(crate) struct Controller {
     policy: SendPolicy,
     /// `get_media_share` of `policy.repair_loss`.
     media_share: f64,
-    /// Whether the pacer has held bytes back since the last sample.
+    /// Whether the pacer has held bytes back since the last sample with a train.
     is_limited: bool,
     /// Whether the latest sample showed a standing queue.
     has_queue: bool,
     is_rate_measured: bool,
+    is_path_overloaded: bool,
     round_trip: RoundTrip,
     layers: LayerSelector,
     bucket: BucketFit,
     loss: LossEstimator,
     sampler: Sampler,
     voter: Voter,
+    overload_end: Instant,
 }
 
 impl Controller {
@@ -102,12 +108,14 @@ impl Controller {
             is_limited: false,
             has_queue: false,
             is_rate_measured: false,
+            is_path_overloaded: false,
             round_trip: RoundTrip::new(rtt),
             layers: LayerSelector::new(seed),
             bucket,
             loss,
             sampler: Sampler::new(now),
             voter: Voter::new(now),
+            overload_end: Instant::ZERO,
         }
     }
 
@@ -125,6 +133,12 @@ impl Controller {
 
     pub fn has_queue(&self) -> bool {
         self.has_queue
+    }
+
+    /// Returns whether a queue or an overflow that the link's own trains do not explain was seen recently. Pacing does
+    /// not relieve such a path, but fewer datagrams from every link on it do.
+    pub fn is_path_overloaded(&self) -> bool {
+        self.is_path_overloaded
     }
 
     /// Returns whether the pacing rate is near a bottleneck that the link has met, rather than a lower bound.
@@ -163,10 +177,10 @@ impl Controller {
         self.update_policy(now);
     }
 
-    /// Starts a feed on `layer`.
+    /// Starts a feed on `layer`. Layer 0 means that the peer's previous link carried no more.
     pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
         self.layers.start(now, demand, layer);
-        self.bucket.start_media(now, self.get_source_rate() / self.media_share);
+        self.bucket.start_media(now, self.get_source_rate() / self.media_share, self.layers.is_lowered());
         self.update_policy(now);
     }
 
@@ -194,10 +208,15 @@ impl Controller {
         let sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
         self.has_queue = sample.min_delay_s > TARGET_DELAY_S;
         let vote = self.voter.cast_vote(&sample, self.bucket.decrease_time());
-        let is_limited = std::mem::take(&mut self.is_limited);
+        let is_limited = self.is_limited;
+        self.is_limited &= !self.bucket.has_usable_train(&sample);
         // Bursts that were sent before the last decrease say nothing about the present bucket.
         let is_current = sample.start >= self.bucket.decrease_time();
         let change = if is_current { self.update_bucket(&sample, is_limited) } else { bucket::Change::None };
+        if sample.has_shared_queue() || (change.is_unexplained() && sample.has_heavy_loss()) {
+            self.overload_end = now + OVERLOAD_DURATION;
+        }
+        self.is_path_overloaded = now < self.overload_end;
         let backlog_length = (queued_length + self.layers.backlog_length()) as f64;
         self.apply_rate_floor(&sample, backlog_length, config);
         let input = LayerInput {
@@ -235,7 +254,8 @@ impl Controller {
         // With no layer left to drop and no queue, a backlog means that other flows' packets displace the audio.
         let has_only_audio = self.layers.is_base_layer_only() && base_demand <= MAX_PROTECTED_DEMAND;
         if has_only_audio && sample.max_delay_s <= TARGET_DELAY_S {
-            floor += backlog_length.min(base_demand) / config.max_lag.as_secs_f64();
+            let drain_rate = backlog_length.min(base_demand) / config.max_lag.as_secs_f64();
+            floor = floor.max((floor + drain_rate).min(self.bucket.get_max_rate()));
         }
         self.bucket.apply_floor(floor);
     }

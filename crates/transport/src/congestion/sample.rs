@@ -11,6 +11,8 @@ use crate::packet::{ArrivalReport, ArrivalTotals, Train, subtract_timestamps, to
 
 /// Shorter samples give noisy train rates.
 const MIN_DURATION_S: f64 = 0.1;
+const MAX_SHARED_QUEUE_SHARE: f64 = 0.33;
+const HEAVY_LOSS: f64 = 0.4;
 
 /// What the peer received between two reports.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +43,17 @@ impl Sample {
     /// Returns the rate of the bottleneck, provided that a delay shows one. Jitter spreads trains too.
     pub fn get_link_rate(&self) -> f64 {
         self.train_rate.max(self.delivery_rate)
+    }
+
+    /// Returns whether a queue stands at a bottleneck of which this link's packets take only a small share.
+    pub fn has_shared_queue(&self) -> bool {
+        self.min_delay_s > TARGET_DELAY_S
+            && (self.train_rate == 0.0 || self.delivery_rate < self.train_rate * MAX_SHARED_QUEUE_SHARE)
+    }
+
+    /// Returns whether the sample lost far more than a link's own loss explains.
+    pub fn has_heavy_loss(&self) -> bool {
+        self.lost_count > self.expected_count * HEAVY_LOSS
     }
 
     /// Returns a rate that the path has. Packets that a stall held arrive together, so after one a train proves only

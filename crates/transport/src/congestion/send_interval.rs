@@ -20,6 +20,9 @@ const MIN_LOSSY_LOSS: f64 = 0.02;
 /// Its interval is this, plus the factor times that of a clean link.
 const MIN_LOSSY_INTERVAL_S: f64 = 0.025;
 const LOSSY_FACTOR: f64 = 2.5;
+/// It also waits, up to a limit, until a batch has several symbols, because redundancy comes in whole symbols.
+const MIN_LOSSY_BATCH_LENGTH: f64 = 3500.0;
+const MAX_LOSSY_BATCH_INTERVAL_S: f64 = 0.08;
 /// The headers and the signature of a batch, and the most that they may take of a link's rate.
 const BATCH_OVERHEAD_LENGTH: f64 = 300.0;
 const MAX_OVERHEAD_SHARE: f64 = 0.05;
@@ -49,21 +52,26 @@ impl SendInterval {
         self.interval_s
     }
 
-    /// Returns the interval in seconds for `link`. A congested egress gets the longest, because many networks are
+    /// Returns the interval in seconds for `link`. An overloaded path gets the longest, because many networks are
     /// limited in datagrams rather than bytes.
-    pub fn get_interval_s(&self, link: &Controller, is_egress_congested: bool) -> f64 {
-        let load_interval_s = if is_egress_congested { MAX_INTERVAL_S } else { self.interval_s };
+    pub fn get_interval_s(&self, link: &Controller, is_overloaded: bool) -> f64 {
+        if is_overloaded {
+            return MAX_INTERVAL_S;
+        }
         let rate_interval_s = BATCH_OVERHEAD_LENGTH / MAX_OVERHEAD_SHARE / link.policy.pacing_rate;
-        let mut interval_s = load_interval_s;
+        let mut interval_s = self.interval_s;
         let mut repair_duration_s = link.base_rtt().as_secs_f64();
         if link.policy.repair_loss > MIN_LOSSY_LOSS {
-            interval_s = MIN_LOSSY_INTERVAL_S + LOSSY_FACTOR * load_interval_s;
+            interval_s = MIN_LOSSY_INTERVAL_S + LOSSY_FACTOR * self.interval_s;
+            let batch_interval_s = MIN_LOSSY_BATCH_LENGTH / link.get_source_rate();
+            interval_s = interval_s.max(batch_interval_s.min(MAX_LOSSY_BATCH_INTERVAL_S));
             repair_duration_s *= 2.0;
         }
-        if link.is_rate_measured {
+        interval_s = interval_s.min((DELAY_BUDGET_S - repair_duration_s).max(MIN_BUDGET_INTERVAL_S));
+        if link.is_rate_measured || link.is_congested() {
             interval_s = interval_s.max(rate_interval_s);
         }
-        interval_s.min((DELAY_BUDGET_S - repair_duration_s).clamp(MIN_BUDGET_INTERVAL_S, MAX_INTERVAL_S))
+        interval_s.min(MAX_INTERVAL_S)
     }
 }
 

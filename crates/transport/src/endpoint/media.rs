@@ -17,8 +17,9 @@ impl Endpoint {
     /// Records the `demand` of the feed of `link`, and returns what it may send, or `None` if `link` is not established.
     pub fn update_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand) -> Option<MediaStatus> {
         let link = find_link_mut(&mut self.slots, link)?;
+        link.is_egress_overloaded = self.budget.is_overloaded(now);
         let interval_s = match link.config.is_batched {
-            true => self.send_interval.get_interval_s(&link.controller, self.budget.is_congested()),
+            true => self.send_interval.get_interval_s(&link.controller, link.is_overloaded()),
             false => 0.0,
         };
         Some(link.update_media(now, demand, interval_s))

@@ -335,8 +335,11 @@ impl Endpoint {
     fn advance_link(&mut self, now: Instant, id: LinkId, outbox: &mut Outbox) {
         let Some(slot) = self.slots.get_mut(id.index()).filter(|slot| slot.id == id) else { return };
         slot.is_ready = false;
+        let is_overloaded = self.budget.is_overloaded(now);
         let deadline = match &mut slot.state {
-            State::Connecting(initiator) => initiator.advance(now, outbox).then(|| initiator.poll_timeout()),
+            State::Connecting(initiator) => {
+                initiator.advance(now, is_overloaded, outbox).then(|| initiator.poll_timeout())
+            }
             State::Responded(link) => Some(link.get_end_time()).filter(|end_time| *end_time > now),
             State::Established(link) => {
                 let is_closing = link.is_closing();
@@ -345,6 +348,11 @@ impl Endpoint {
                         self.output.deliver(id, delivery);
                     }
                 };
+                // All links of a client leave through its one access link.
+                if self.responder.is_none() && link.has_overload_evidence() {
+                    self.budget.record_overload(now);
+                }
+                link.is_egress_overloaded = is_overloaded;
                 let previous_length = link.sent_length();
                 let is_open = link.advance(now, outbox, &mut self.counters, &mut deliver);
                 let sent_length = link.sent_length() - previous_length;

@@ -267,7 +267,15 @@ impl FlowReceiver {
     }
 
     /// Adds the requests that are due to `feedback`. The sender ignores those that crossed its answer.
-    pub fn take_requests(&mut self, now: Instant, flow: Flow, rtt: Duration, feedback: &mut Feedback) {
+    /// Without `may_repeat`, a round has one request.
+    pub fn take_requests(
+        &mut self,
+        now: Instant,
+        flow: Flow,
+        rtt: Duration,
+        may_repeat: bool,
+        feedback: &mut Feedback,
+    ) {
         let due_slots =
             self.slots.iter_mut().enumerate().filter(|(_, slot)| !slot.is_complete() && slot.next_request <= now);
         for (offset, slot) in due_slots.take(MAX_REQUEST_COUNT - feedback.requests.len()) {
@@ -278,7 +286,7 @@ impl FlowReceiver {
             slot.copy_count = slot.copy_count.saturating_add(1);
             let interval =
                 if slot.copy_count < REQUEST_COPY_COUNT { REQUEST_COPY_INTERVAL } else { LATE_COPY_INTERVAL };
-            slot.next_request = (now + interval).min(slot.round_end);
+            slot.next_request = if may_repeat { (now + interval).min(slot.round_end) } else { slot.round_end };
             feedback.requests.push(RepairRequest {
                 flow,
                 block: self.next_sequence.wrapping_add(offset as u16),

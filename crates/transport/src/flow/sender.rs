@@ -1,6 +1,7 @@
 //! The sending half of a flow: which symbols of which blocks are due.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
@@ -13,12 +14,14 @@ use crate::packet::{BASE_DATAGRAM_LENGTH, RepairRequest, SymbolHeader};
 
 /// The accepted probability that the first answer to a repair request does not complete the block.
 const REPAIR_FAILURE_TARGET: f64 = 0.045;
+const LEAN_REPAIR_FAILURE_TARGET: f64 = 0.25;
 /// Each further answer has this many more symbols, because repeated failures point to runs of losses.
 const ESCALATION_COUNT: usize = 2;
 /// After this many answers for one block, further ones are `LATE_REPAIR_INTERVAL` apart. The peer controls the
 /// estimates of round trip and rate, so they do not limit what its requests cost.
 const MAX_PROMPT_ANSWER_COUNT: u8 = 6;
 const LATE_REPAIR_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_FAILED_LONG_ANSWER_COUNT: u8 = 2;
 /// Queued messages are joined into batches of up to this length.
 const MAX_JOINED_LENGTH: usize = 36_000;
 /// No more messages are encoded while this much is unacknowledged, which the peer's buffers can hold.
@@ -30,6 +33,10 @@ const PROBE_MARGIN: Duration = Duration::from_millis(30);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_REPEAT_COUNT: u16 = 16;
 const MAX_REPEATED_BLOCK_COUNT: usize = 3;
+/// Repeats take at most this many bytes per second, which is half of a link that just carries audio.
+const MAX_REPEAT_RATE: usize = 10_000;
+/// A flow that repeats splits a longer batch, so that each repeat is short.
+const MAX_UNSPLIT_LENGTH: usize = 250;
 
 /// When a reliable message is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,7 +130,7 @@ impl FlowSender {
     }
 
     /// Turns queued messages into blocks while the window has room and fewer than `max_due_length` bytes are due.
-    pub fn encode_messages(&mut self, loss: f64, failure_target: f64, max_due_length: usize) {
+    pub fn encode_messages(&mut self, loss: f64, failure_target: f64, may_repeat: bool, max_due_length: usize) {
         let failure_target = if self.is_urgent { failure_target } else { 1.0 };
         while self.can_encode() && self.due_length < max_due_length {
             // The first message stands alone, so that it fits the receiver's limit for unauthorized links.
@@ -135,8 +142,12 @@ impl FlowSender {
             };
             let message_count =
                 self.messages.iter().take(MAX_BATCH_MESSAGE_COUNT).take_while(is_within_limit).count().max(1);
-            let batch = Batch::new(self.messages.range(..message_count), BatchShape::default());
-            self.message_length -= self.messages.drain(..message_count).map(|message| message.len()).sum::<usize>();
+            let length: usize = self.messages.range(..message_count).map(Bytes::len).sum();
+            let is_split = may_repeat && self.is_urgent && length > MAX_UNSPLIT_LENGTH;
+            let batch =
+                Batch::new(self.messages.range(..message_count), BatchShape { is_split, ..BatchShape::default() });
+            self.messages.drain(..message_count);
+            self.message_length -= length;
             self.push_batch(&batch, 0, Instant::ZERO, |count| get_symbol_count(count, loss, failure_target));
         }
     }
@@ -216,13 +227,13 @@ impl FlowSender {
         Some(position)
     }
 
-    /// Returns whether the oldest block has long datagrams, of which none has arrived although its first burst ended
-    /// before `max_repair_start`.
-    pub fn has_lost_long_block(&self, max_repair_start: Instant) -> bool {
+    /// Returns whether the oldest block shows that the path drops long datagrams. Nothing of it has arrived, and either
+    /// its repair failed repeatedly, or its first burst ended in `silent_period`, since which no long datagram arrived.
+    pub fn has_lost_long_block(&self, silent_period: Range<Instant>) -> bool {
         self.blocks.front().is_some_and(|block| {
             !block.has_arrived
-                && block.repair_start < max_repair_start
                 && block.block.get_datagram_length() > BASE_DATAGRAM_LENGTH
+                && (block.answer_count > MAX_FAILED_LONG_ANSWER_COUNT || silent_period.contains(&block.repair_start))
         })
     }
 
@@ -245,13 +256,14 @@ impl FlowSender {
     }
 
     /// Plans more symbols for `request`, which knows of everything that was sent until `covered_time`, if
-    /// `is_affordable` accepts their bytes.
+    /// `is_affordable` accepts their bytes. Without `has_margin` they only replace the missing symbols and their loss.
     pub fn handle_request(
         &mut self,
         now: Instant,
         request: &RepairRequest,
         covered_time: Instant,
         loss: f64,
+        has_margin: bool,
         is_affordable: impl FnOnce(usize) -> bool,
     ) {
         let offset = self.get_offset(request);
@@ -269,7 +281,10 @@ impl FlowSender {
             missing_count => missing_count.min(source_count),
         };
         let extra_count = if block.answer_count < MAX_PROMPT_ANSWER_COUNT { block.answer_count.into() } else { 0 };
-        let count = get_symbol_count(missing_count, loss, REPAIR_FAILURE_TARGET) + ESCALATION_COUNT * extra_count;
+        let count = match has_margin {
+            true => get_symbol_count(missing_count, loss, REPAIR_FAILURE_TARGET) + ESCALATION_COUNT * extra_count,
+            false => get_symbol_count(missing_count, loss, LEAN_REPAIR_FAILURE_TARGET),
+        };
         if is_affordable(count * block.block.get_datagram_length()) {
             block.answer_count = block.answer_count.saturating_add(1);
             self.plan_symbols(offset, count);
@@ -292,18 +307,25 @@ impl FlowSender {
         if self.blocks.is_empty() || self.get_sendable_length() > 0 {
             return None;
         }
-        let factor = 1 + u32::from(self.probe_count) / 8;
-        Some(
-            self.last_sent
-                + if self.is_repeating(may_repeat) { REPEAT_INTERVAL } else { (rtt + PROBE_MARGIN) * factor },
-        )
+        if !self.is_repeating(may_repeat) {
+            return Some(self.last_sent + (rtt + PROBE_MARGIN) * (1 + u32::from(self.probe_count) / 8));
+        }
+        let offsets = self.iterate_probed_offsets(may_repeat);
+        let length: usize = offsets.map(|offset| 2 * self.blocks[offset].block.get_datagram_length()).sum();
+        let interval = REPEAT_INTERVAL.max(Duration::from_millis((length * 1000 / MAX_REPEAT_RATE) as u64));
+        Some(self.last_sent + interval.min(rtt + PROBE_MARGIN))
     }
 
-    /// Plans one more symbol of the newest block, or two if the flow is urgent. A repeat also covers the oldest blocks.
-    pub fn plan_probe(&mut self, may_repeat: bool) {
-        let Some(newest_offset) = self.blocks.len().min(WINDOW_BLOCK_COUNT).checked_sub(1) else { return };
+    /// A probe covers the newest block, and a repeat also the oldest.
+    fn iterate_probed_offsets(&self, may_repeat: bool) -> impl Iterator<Item = usize> + use<> {
+        let newest_offset = self.blocks.len().min(WINDOW_BLOCK_COUNT).checked_sub(1);
         let repeated_count = if self.is_repeating(may_repeat) { MAX_REPEATED_BLOCK_COUNT - 1 } else { 0 };
-        for offset in (0..repeated_count.min(newest_offset)).chain([newest_offset]) {
+        (0..repeated_count.min(newest_offset.unwrap_or(0))).chain(newest_offset)
+    }
+
+    /// Plans one more symbol of each probed block, or two if the flow is urgent.
+    pub fn plan_probe(&mut self, may_repeat: bool) {
+        for offset in self.iterate_probed_offsets(may_repeat) {
             self.plan_symbols(offset, 1 + usize::from(self.is_urgent));
         }
         self.probe_count = self.probe_count.saturating_add(1);

@@ -68,7 +68,7 @@ fn repair_request_in_every_millisecond_gets_a_bounded_answer() {
     for time_ms in 0..20_000 {
         let now = Instant::from_micros(time_ms * 1000);
         let request = RepairRequest { flow: Flow::Control, block: 0, missing_count: 0 };
-        sender.handle_request(now, &request, now, 0.15, |_| true);
+        sender.handle_request(now, &request, now, 0.15, true, |_| true);
         let (count, _) = sender.measure_symbols(usize::MAX);
         sender.send_symbols(now, count, |header, _, _| indexes.push(header.index));
     }

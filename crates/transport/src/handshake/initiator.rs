@@ -1,5 +1,6 @@
 //! The connecting side of the link handshake.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_crypto::LinkCipher;
@@ -16,10 +17,14 @@ use crate::link::Link;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The initiation is sent twice at intervals of half the elapsed time, within these limits. Loss is the likely cause
-/// of an early silence, and a queue that of a long one.
+/// The initiation is repeated at intervals of a quarter of the elapsed time, within these limits. Loss is the likely
+/// cause of an early silence, and a queue that of a long one.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(70);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(350);
+/// The first attempt has two copies. More would fill a narrow or overloaded path with responses, so only the
+/// attempts of this period have them, in which a run of losses is the likely cause of the silence.
+const DENSE_PERIOD: Range<Duration> = Duration::from_millis(250)..Duration::from_millis(1200);
+const DENSE_COPY_COUNT: usize = 5;
 /// The first round trip includes any retries, so it is capped until the link has measured one.
 const MAX_INITIAL_RTT: Duration = Duration::from_millis(600);
 
@@ -67,7 +72,7 @@ impl Initiator {
     }
 
     /// Sends the initiation if it is due. Returns false once the attempt has timed out.
-    pub fn advance(&mut self, now: Instant, outbox: &mut Outbox) -> bool {
+    pub fn advance(&mut self, now: Instant, is_overloaded: bool, outbox: &mut Outbox) -> bool {
         let elapsed = now - self.started;
         if now >= self.next_send && elapsed < CONNECT_TIMEOUT {
             let mut datagram =
@@ -79,8 +84,15 @@ impl Initiator {
                 noise_message: &self.noise_message,
             }));
             datagram.resize(datagram.len().max(self.min_length), 0);
-            (0..2).for_each(|_| outbox.push(self.contact.address, &datagram));
-            self.next_send = now + (elapsed / 2).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+            let copy_count = match elapsed {
+                _ if is_overloaded => 1,
+                elapsed if DENSE_PERIOD.contains(&elapsed) => DENSE_COPY_COUNT,
+                elapsed if elapsed < MIN_RETRY_INTERVAL || elapsed >= DENSE_PERIOD.end => 2,
+                _ => 1,
+            };
+            (0..copy_count).for_each(|_| outbox.push(self.contact.address, &datagram));
+            let min_interval = if is_overloaded { MAX_RETRY_INTERVAL } else { MIN_RETRY_INTERVAL };
+            self.next_send = now + (elapsed / 4).clamp(min_interval, MAX_RETRY_INTERVAL);
         }
         elapsed < CONNECT_TIMEOUT
     }

@@ -22,6 +22,8 @@ const MAX_DEFERRAL: Duration = Duration::from_millis(240);
 /// The control flow repeats by a timer on a link with more loss than this, unless a queue may be the cause.
 const MIN_REPEAT_LOSS: f64 = 0.02;
 const MAX_REPEAT_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// On an overloaded path the peer holds its acknowledgements back, and the round trip is growing.
+const OVERLOAD_PROBE_DELAY: Duration = Duration::from_millis(250);
 
 /// The packets of one send.
 #[derive(Default)]
@@ -107,9 +109,12 @@ impl Link {
         if !self.sending_flows.contains(flow) {
             return 0;
         }
+        let may_repeat = self.may_repeat(flow);
+        let loss = self.get_repair_loss();
+        let failure_target = self.relax_failure_target(FAILURE_TARGETS[flow as usize]);
         let sender = &mut self.senders[flow as usize];
         if flow != Flow::Media {
-            sender.encode_messages(self.controller.policy().repair_loss, FAILURE_TARGETS[flow as usize], max_length);
+            sender.encode_messages(loss, failure_target, may_repeat, max_length);
         }
         let (count, length) = sender.measure_symbols(max_length);
         burst.symbol_counts[flow as usize] = count;
@@ -127,13 +132,14 @@ impl Link {
         if !self.sending_flows.contains(flow) {
             return None;
         }
-        self.senders[flow as usize].get_probe_time(self.controller.rtt(), self.may_repeat(flow))
+        let rtt = self.controller.rtt() + if self.is_overloaded() { OVERLOAD_PROBE_DELAY } else { Duration::ZERO };
+        self.senders[flow as usize].get_probe_time(rtt, self.may_repeat(flow))
     }
 
     fn may_repeat(&self, flow: Flow) -> bool {
         flow == Flow::Control
             && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
-            && !self.controller.has_queue()
+            && !self.is_overloaded()
             && self.get_queue_delay() < MAX_REPEAT_QUEUE_DELAY
     }
 

@@ -4,17 +4,24 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
+use crate::packet::ArrivalReport;
+
 /// The wait after a probe starts at this and doubles, up to the power of two below.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_DOUBLING_COUNT: u8 = 8;
+/// An outage or an overload also stops long datagrams, and each fallback resends batches. So it lasts this long.
+const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct DatagramSize {
     next_probe: Instant,
     is_long: bool,
     doubling_count: u8,
-    /// The peer's count of probes in its latest report.
-    reported_count: u8,
+    /// The counts in the peer's latest report.
+    size_probe_count: u8,
+    long_count: u8,
+    /// A long datagram arrived after the packet that was sent at about this time.
+    last_long_arrival: Instant,
 }
 
 impl DatagramSize {
@@ -32,15 +39,24 @@ impl DatagramSize {
         is_due
     }
 
-    pub fn handle_report(&mut self, size_probe_count: u8) {
-        self.is_long |= size_probe_count != self.reported_count;
-        self.reported_count = size_probe_count;
+    pub fn last_long_arrival(&self) -> Instant {
+        self.last_long_arrival
+    }
+
+    /// The newest packet in `report` was sent at `newest_send_time`.
+    pub fn handle_report(&mut self, report: &ArrivalReport, newest_send_time: Instant) {
+        self.is_long |= report.size_probe_count != self.size_probe_count;
+        self.size_probe_count = report.size_probe_count;
+        if report.long_count != self.long_count {
+            self.long_count = report.long_count;
+            self.last_long_arrival = newest_send_time;
+        }
     }
 
     /// Returns to the base length, because long datagrams have stopped arriving.
-    pub fn fall_back(&mut self) {
+    pub fn fall_back(&mut self, now: Instant) {
         self.is_long = false;
-        self.next_probe = Instant::ZERO;
+        self.next_probe = now + FALLBACK_DURATION;
         self.doubling_count = 0;
     }
 }

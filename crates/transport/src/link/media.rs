@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 
 use super::datagram_size::DatagramSize;
 use super::{BURST_ALLOWANCE, Link};
+use crate::congestion::MIN_LONG_DATAGRAM_RATE;
 use crate::flow::get_symbol_count;
 use crate::{Batch, BatchShape, Flow, MediaDemand, SendPolicy};
 
@@ -19,8 +19,8 @@ const LONG_RTT: Duration = Duration::from_millis(150);
 /// Everything waits for a feed's first batches, so they get this failure target.
 const START_DURATION: Duration = Duration::from_millis(250);
 const START_FAILURE_TARGET: f64 = 0.005;
-/// Redundancy up to the median loss costs next to nothing, because it would be requested anyway.
-const MAX_FAILURE_TARGET: f64 = 0.5;
+/// Redundancy up to the median loss may overdraw half of the credit, because most of it would be requested anyway.
+const MEDIAN_FAILURE_TARGET: f64 = 0.5;
 /// The wire bytes of a batched link per byte of its batches: a base, a slope per unit of loss, and two limits for
 /// short and long round trips.
 const BASE_WIRE_RATIO: f64 = 1.05;
@@ -30,14 +30,13 @@ const MAX_LONG_RTT_WIRE_RATIO: f64 = 1.8;
 /// A batched link may use this rate beyond that ratio, which protects a stream of low rate.
 const SPARE_RATE: f64 = 3000.0;
 /// Media and its redundancy fill at most this share of a measured bottleneck.
-const MAX_BOTTLENECK_SHARE: f64 = 0.85;
+const MAX_BOTTLENECK_SHARE: f64 = 0.75;
 /// The credit for redundancy stays within this many bytes of zero.
 const MAX_CREDIT_LENGTH: f32 = 12_000.0;
 /// A probe's trains hold this much of its rate, and at least two datagrams.
 const PADDING_TRAIN_DURATION_S: f64 = 0.1;
-const MIN_PADDING_TRAIN_LENGTH: f64 = 2.0 * MAX_DATAGRAM_LENGTH as f64;
-/// Below this source rate, long datagrams save less than a probe costs.
-const MIN_LONG_DATAGRAM_RATE: f64 = 25_000.0;
+/// Below this source rate, few batches fill a long datagram.
+const MIN_SIZE_PROBE_RATE: f64 = 12_000.0;
 /// A link whose feed has sent nothing for this long takes no part in the endpoint's budget.
 const MEDIA_IDLE_DURATION: Duration = Duration::from_secs(2);
 
@@ -81,6 +80,10 @@ pub struct MediaState {
 }
 
 impl MediaState {
+    pub fn has_repair_credit(&self) -> bool {
+        self.repair_credit > -MAX_CREDIT_LENGTH / 2.0
+    }
+
     pub fn record_repair(&mut self, length: usize) {
         self.repair_credit = (self.repair_credit - length as f32).max(-MAX_CREDIT_LENGTH);
     }
@@ -116,15 +119,20 @@ impl Link {
 
     pub fn get_batch_shape(&self) -> BatchShape {
         BatchShape {
-            has_long_datagrams: self.media.size.is_long(),
-            is_split: self.media.interval_s >= LONG_INTERVAL_S && self.controller.policy().repair_loss > MIN_SPLIT_LOSS,
+            has_long_datagrams: self.media.size.is_long()
+                && self.controller.policy().pacing_rate >= MIN_LONG_DATAGRAM_RATE,
+            is_split: self.media.interval_s >= LONG_INTERVAL_S
+                && self.controller.policy().repair_loss > MIN_SPLIT_LOSS
+                && !self.is_overloaded(),
         }
     }
 
     pub fn push_media(&mut self, now: Instant, batch: &Batch, position: u64) {
         let policy = *self.controller.policy();
         let source_rate = self.controller.get_source_rate();
+        let loss = self.get_repair_loss();
         let failure_target = self.get_failure_target(now);
+        let max_failure_target = if self.media.has_repair_credit() { MEDIAN_FAILURE_TARGET } else { 1.0 };
         let datagram_length = batch.get_datagram_length() as f32;
         let allowed_length = (self.get_max_wire_ratio(source_rate) * batch.get_length() as f64) as f32;
         let mut credit = self.media.repair_credit + allowed_length;
@@ -135,9 +143,9 @@ impl Link {
             // The source symbols of the batch's later blocks keep their share of the credit.
             let reserved_length = allowed_length * remaining_length.max(0.0) / batch.get_length() as f32;
             let affordable_count = ((credit - reserved_length) / datagram_length) as usize;
-            let mut count = get_symbol_count(source_count, policy.repair_loss, failure_target);
+            let mut count = get_symbol_count(source_count, loss, failure_target);
             if count > affordable_count {
-                count = affordable_count.max(get_symbol_count(source_count, policy.repair_loss, MAX_FAILURE_TARGET));
+                count = affordable_count.max(get_symbol_count(source_count, loss, max_failure_target));
             }
             credit -= count as f32 * datagram_length;
             wire_length += count as f32 * datagram_length;
@@ -146,15 +154,18 @@ impl Link {
         self.senders[Flow::Media as usize].push_batch(batch, position, now + BURST_ALLOWANCE, get_count);
         self.sending_flows.set_flow(Flow::Media, true);
 
+        let min_train_length = 2.0 * self.get_batch_shape().get_max_datagram_length() as f64;
         let media = &mut self.media;
         media.repair_credit = credit.clamp(-MAX_CREDIT_LENGTH, MAX_CREDIT_LENGTH);
         let elapsed = now - std::mem::replace(&mut media.last_batch, now);
-        let train_length = (policy.padding_rate * PADDING_TRAIN_DURATION_S).max(MIN_PADDING_TRAIN_LENGTH) as f32;
+        let train_length = (policy.padding_rate * PADDING_TRAIN_DURATION_S).max(min_train_length) as f32;
         let max_padding_length = if policy.padding_rate > 0.0 { 3.0 * train_length } else { 0.0 };
         media.padding_length += (policy.padding_rate * elapsed.as_secs_f64()) as f32 - wire_length;
         media.padding_length = media.padding_length.clamp(-max_padding_length, max_padding_length);
         media.is_padding_due = media.padding_length > 0.0 && media.padding_length + wire_length >= train_length;
-        media.is_size_probe_due |= source_rate >= MIN_LONG_DATAGRAM_RATE && media.size.take_probe(now);
+        media.is_size_probe_due |= source_rate >= MIN_SIZE_PROBE_RATE
+            && policy.pacing_rate >= MIN_LONG_DATAGRAM_RATE
+            && media.size.take_probe(now);
     }
 
     pub fn abandon_media(&mut self) -> Option<u64> {
@@ -166,6 +177,9 @@ impl Link {
     }
 
     fn get_failure_target(&self, now: Instant) -> f64 {
+        if self.is_overloaded() {
+            return self.relax_failure_target(self.config.failure_target);
+        }
         if now < self.media.start_end {
             return self.config.failure_target.min(START_FAILURE_TARGET);
         }
@@ -181,8 +195,8 @@ impl Link {
         let policy = self.controller.policy();
         let source_rate = source_rate.max(SPARE_RATE);
         let mut ratio = f64::from(u8::MAX);
-        if self.config.is_batched {
-            ratio = match self.controller.base_rtt() >= LONG_RTT {
+        if self.config.is_batched || self.is_overloaded() {
+            ratio = match self.controller.base_rtt() >= LONG_RTT && !self.is_overloaded() {
                 true => MAX_LONG_RTT_WIRE_RATIO,
                 false => (BASE_WIRE_RATIO + WIRE_RATIO_SLOPE * policy.repair_loss).min(MAX_WIRE_RATIO),
             };

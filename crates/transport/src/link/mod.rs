@@ -32,6 +32,10 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most bytes that may wait in one flow.
 const MAX_QUEUED_LENGTH: usize = 4 * MAX_MESSAGE_LENGTH;
 const MAX_QUEUED_PACKET_COUNT: usize = 64;
+const MAX_REQUEST_CREDIT: f32 = 12.0;
+/// On an overloaded path, redundancy covers at most this loss, and failure targets are this many times higher.
+const MAX_OVERLOAD_LOSS: f64 = 0.1;
+const OVERLOAD_FAILURE_FACTOR: f64 = 15.0;
 /// How long the pacer or a stall may delay a media block's first burst without shortening its time for repair.
 const BURST_ALLOWANCE: Duration = Duration::from_secs(2);
 
@@ -63,6 +67,9 @@ pub(crate) struct Link {
     sending_flows: FlowSet,
     receiving_flows: FlowSet,
     is_initiator: bool,
+    /// What the endpoint's budget and the peer's newest packet state.
+    pub is_egress_overloaded: bool,
+    is_peer_overloaded: bool,
     /// The packets that carry the next feedback.
     feedback_copy_count: u8,
     ping_delay_ms: u16,
@@ -78,6 +85,8 @@ pub(crate) struct Link {
     limits: ReceiveLimits,
     /// Bounds the share of the pacing rate that answers to repair requests take.
     retry_limit: RateLimit,
+    /// The copies of repair requests that may still be sent. Arriving packets earn them.
+    request_credit: f32,
     /// For each flow, the bytes of its guaranteed share that it has not used yet.
     share_credits: [f32; Flow::ALL.len()],
     receivers: [FlowReceiver; Flow::ALL.len()],
@@ -111,6 +120,8 @@ impl Link {
             sending_flows: FlowSet::default(),
             receiving_flows: FlowSet::default(),
             is_initiator,
+            is_egress_overloaded: false,
+            is_peer_overloaded: false,
             feedback_copy_count: 1,
             ping_delay_ms: SLOW_PING_DELAY.as_millis() as u16,
             queued_packets: Vec::new(),
@@ -123,6 +134,7 @@ impl Link {
             arrivals: Arrivals::default(),
             limits: if is_initiator { ReceiveLimits::LARGE } else { ReceiveLimits::SMALL },
             retry_limit: RateLimit::default(),
+            request_credit: MAX_REQUEST_CREDIT,
             share_credits: Default::default(),
             receivers: Default::default(),
             pending_address: None,
@@ -133,6 +145,22 @@ impl Link {
 
     pub fn sent_length(&self) -> u64 {
         self.sent_length
+    }
+
+    /// Returns whether either end has found the path overloaded. Both then save datagrams: batches, reports, requests and
+    /// pings are further apart, and there is less redundancy.
+    pub fn is_overloaded(&self) -> bool {
+        self.has_overload_evidence() || self.is_egress_overloaded
+    }
+
+    /// Returns whether this link itself or its peer has found the overload.
+    pub fn has_overload_evidence(&self) -> bool {
+        self.controller.is_path_overloaded() || self.is_peer_overloaded
+    }
+
+    /// Only this is stated to the peer. If it included the peer's own statement, neither would ever end.
+    fn has_found_overload(&self) -> bool {
+        self.controller.is_path_overloaded() || self.is_egress_overloaded
     }
 
     pub fn get_queued_length(&self, flow: Flow) -> usize {
@@ -198,6 +226,16 @@ impl Link {
 
     fn get_queue_delay(&self) -> Duration {
         self.controller.rtt().saturating_sub(self.controller.base_rtt())
+    }
+
+    /// Returns the loss that redundancy is computed for. An overload's own loss gets none, or repair would feed it.
+    fn get_repair_loss(&self) -> f64 {
+        let loss = self.controller.policy().repair_loss;
+        if self.is_overloaded() { loss.min(MAX_OVERLOAD_LOSS) } else { loss }
+    }
+
+    fn relax_failure_target(&self, failure_target: f64) -> f64 {
+        if self.is_overloaded() { failure_target * OVERLOAD_FAILURE_FACTOR } else { failure_target }
     }
 
     /// Returns how long a receiver waits for a missing media block.

@@ -9,7 +9,7 @@ use blindrelay_proto::{Counters, Entropy, Instant, codec};
 use bytes::Bytes;
 
 use super::transmit::MAX_FEEDBACK_COPY_COUNT;
-use super::{Link, QueuedPacket};
+use super::{Link, MAX_REQUEST_CREDIT, QueuedPacket};
 use crate::DropReason;
 use crate::congestion::{ArrivedPacket, Vote};
 use crate::flow::{Flow, ReceiveLimits, RequestTiming, WINDOW_BLOCK_COUNT};
@@ -25,7 +25,9 @@ const PACING_TIMEOUT: Duration = Duration::from_millis(120);
 const JITTER_MARGIN_MS: i32 = 15;
 /// The most that answers to repair requests take of the pacing rate, so that trouble never multiplies the load.
 const RETRY_SHARE: f64 = 0.5;
-/// Long datagrams have stopped arriving when none of a block has, although a packet that was sent this much later has.
+/// Requests are repeated only while they are fewer than this share of the arriving packets.
+const REQUEST_SHARE: f32 = 0.2;
+/// Long datagrams have stopped arriving when none has since a block of them, but a packet this much later has.
 const LONG_BLOCK_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// What a link hands to its endpoint.
@@ -53,8 +55,12 @@ impl Link {
         self.last_received = now;
         let packet = ArrivedPacket { arrival: now, counter, timestamp, length: length as u16, half };
         let is_newest = self.arrivals.record_packet(packet);
+        self.request_credit = (self.request_credit + REQUEST_SHARE).min(MAX_REQUEST_CREDIT);
+        if is_newest {
+            self.is_peer_overloaded = preamble.is_overloaded;
+        }
         if preamble.requests_report || self.arrivals.is_delay_spread() {
-            self.schedule_report(now, SHORT_REPORT_INTERVAL);
+            self.schedule_report(now, SHORT_REPORT_INTERVAL * (1 + u32::from(self.is_overloaded())));
         }
         if preamble.has_feedback {
             let (feedback, remainder) = Feedback::decode(body).map_err(|_| DropReason::MalformedDatagram)?;
@@ -194,17 +200,20 @@ impl Link {
             let queued_length = self.get_queued_length(Flow::Media);
             let vote = self.controller.handle_report(now, &feedback.arrivals, timestamp, queued_length, self.config);
             vote.into_iter().for_each(|vote| deliver(Delivery::Vote(vote)));
-            self.media.size.handle_report(feedback.arrivals.size_probe_count);
-            if self.senders[Flow::Media as usize].has_lost_long_block(newest_send_time - LONG_BLOCK_TIMEOUT) {
-                self.media.size.fall_back();
-                self.media.needs_resend = true;
+            self.media.size.handle_report(&feedback.arrivals, newest_send_time);
+            let silent_period = self.media.size.last_long_arrival()..newest_send_time - LONG_BLOCK_TIMEOUT;
+            if self.senders[Flow::Media as usize].has_lost_long_block(silent_period) {
+                self.media.size.fall_back(now);
+                self.media.needs_resend = !self.is_egress_overloaded;
             }
         }
         self.skip_media_before(feedback.oldest_media_block, counters, deliver);
     }
 
     fn handle_requests(&mut self, now: Instant, feedback: &Feedback, covered_time: Instant, counters: &mut Counters) {
-        let policy = *self.controller.policy();
+        let retry_rate = RETRY_SHARE * self.controller.policy().pacing_rate;
+        let loss = self.get_repair_loss();
+        let is_overloaded = self.is_overloaded();
         for request in &feedback.requests {
             let sender = &mut self.senders[request.flow as usize];
             if request.flow == Flow::Media && !sender.holds_block(request) {
@@ -212,9 +221,13 @@ impl Link {
                 self.schedule_feedback(now);
                 continue;
             }
-            sender.handle_request(now, request, covered_time, policy.repair_loss, |length| {
-                let is_affordable = request.flow == Flow::Control
-                    || self.retry_limit.consume_token(now, RETRY_SHARE * policy.pacing_rate / length as f64);
+            sender.handle_request(now, request, covered_time, loss, !is_overloaded, |length| {
+                let is_affordable = match request.flow {
+                    Flow::Control => true,
+                    // The pacing rate of an overloaded path may be far above this link's share of it.
+                    Flow::Media if is_overloaded && !self.media.has_repair_credit() => false,
+                    _ => self.retry_limit.consume_token(now, retry_rate / length as f64),
+                };
                 if !is_affordable {
                     counters.increment(DropReason::RetryBudgetExhausted);
                 } else if request.flow == Flow::Media {

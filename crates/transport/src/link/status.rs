@@ -51,10 +51,14 @@ pub struct LinkStatus {
     pub max_layer: usize,
     /// Whether the link's controller or the endpoint's budget has lowered `max_layer` below the highest on offer.
     pub is_congested: bool,
+    /// Whether other traffic overloads the path, so that the link and its owner should send fewer datagrams.
+    pub is_path_overloaded: bool,
     /// A lower bound of the bottleneck rate from the peer, in bytes per second; 0 if unknown.
     pub receive_rate: f64,
     /// The share of the peer's packets of about the last 2 s that were lost.
     pub receive_loss: f64,
+    /// Whether a media block from the peer has arrived in part, and waits for its rest or its repair.
+    pub has_incomplete_media: bool,
     /// The packets from the peer.
     pub received: PacketCounts,
     /// The packets to the peer, as of its latest report.
@@ -89,8 +93,10 @@ impl Link {
             is_rate_measured: controller.is_rate_measured(),
             max_layer: controller.policy().max_layer,
             is_congested: controller.is_congested(),
+            is_path_overloaded: self.is_overloaded(),
             receive_rate: self.arrivals.get_rate_bound(),
             receive_loss: self.arrivals.get_loss(),
+            has_incomplete_media: self.receiving_flows.contains(Flow::Media),
             received: self.arrivals.totals().into(),
             delivered: (&controller.last_report().totals).into(),
             queued_media_length: self.get_queued_length(Flow::Media),

@@ -18,6 +18,9 @@ use crate::packet::{
 
 /// A responder pings along with its bursts after this much silence, which is more than the interval of reports.
 const RESPONDER_PING_DELAY: Duration = Duration::from_millis(700);
+/// The least times between two packets of feedback and between two pings on an overloaded path.
+const OVERLOAD_FEEDBACK_INTERVAL: Duration = Duration::from_millis(120);
+const OVERLOAD_PING_INTERVAL: Duration = Duration::from_millis(150);
 /// A ping asks for one more copy of its answer for each such period of silence, which outlasts a run of losses.
 const PING_COPY_PERIOD: Duration = Duration::from_millis(400);
 pub(super) const MAX_FEEDBACK_COPY_COUNT: u8 = 4;
@@ -41,6 +44,7 @@ struct PacketWriter<'a> {
     burst_count: usize,
     burst_index: usize,
     requests_report: bool,
+    is_overloaded: bool,
 }
 
 impl PacketWriter<'_> {
@@ -49,6 +53,7 @@ impl PacketWriter<'_> {
         preamble.has_feedback = may_carry_feedback
             && !self.feedback.is_empty()
             && bare_length + self.feedback.len() <= BASE_DATAGRAM_LENGTH;
+        preamble.is_overloaded = self.is_overloaded;
         let feedback = if preamble.has_feedback { std::mem::take(&mut self.feedback) } else { &[] };
         let datagram = self.outbox.append(self.destination, bare_length + feedback.len());
         self.sealer.seal(&[&preamble.encode(), feedback, body[0], body[1]], datagram);
@@ -114,7 +119,8 @@ impl Link {
             signals.fill(Some(Signal::Close));
         } else if is_ping_due {
             let copy_count = 1 + (now - self.last_received).as_micros() / PING_COPY_PERIOD.as_micros();
-            signals[0] = Some(Signal::Ping { copy_count: copy_count.min(MAX_FEEDBACK_COPY_COUNT.into()) as u8 });
+            let max_count = if self.is_overloaded() { 1 } else { MAX_FEEDBACK_COPY_COUNT };
+            signals[0] = Some(Signal::Ping { copy_count: copy_count.min(max_count.into()) as u8 });
             self.last_ping = now;
         }
         if is_sending || is_ping_due {
@@ -153,7 +159,9 @@ impl Link {
             || self.controller.policy().padding_rate > 0.0
             || self.controller.has_queue()
             || self.senders[Flow::Media as usize].get_block_count() > WINDOW_BLOCK_COUNT / 4;
+        let is_overloaded = self.has_found_overload();
         let mut writer = PacketWriter {
+            is_overloaded,
             sealer: &mut self.sealer,
             outbox,
             destination: self.address,
@@ -206,7 +214,8 @@ impl Link {
     fn get_feedback_time(&self) -> Instant {
         let request_times =
             self.receiving_flows.iter().filter_map(|flow| self.receivers[flow as usize].get_request_time());
-        request_times.fold(self.feedback_deadline, Instant::min)
+        let time = request_times.fold(self.feedback_deadline, Instant::min);
+        if self.is_overloaded() { time.max(self.last_feedback + OVERLOAD_FEEDBACK_INTERVAL) } else { time }
     }
 
     fn get_skip_time(&self) -> Instant {
@@ -219,13 +228,14 @@ impl Link {
 
     /// Returns when the next ping is due, or `Instant::MAX`. A responder pings only while it `is_sending`.
     fn get_ping_time(&self, is_sending: bool) -> Instant {
+        let min_interval = if self.is_overloaded() { OVERLOAD_PING_INTERVAL } else { PING_INTERVAL };
         if !self.is_initiator {
-            let time = (self.last_received + RESPONDER_PING_DELAY).max(self.last_ping + PING_INTERVAL * 2);
+            let time = (self.last_received + RESPONDER_PING_DELAY).max(self.last_ping + min_interval * 2);
             return if is_sending { time } else { Instant::MAX };
         }
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
         let delay = Duration::from_millis(self.ping_delay_ms.into());
-        let interval = (PING_INTERVAL + self.get_queue_delay() / 2)
+        let interval = (min_interval + self.get_queue_delay() / 2)
             .max((self.last_ping - self.last_received).saturating_sub(delay) / 3);
         let report_time = self.unanswered_since + REPORT_TIMEOUT + self.controller.rtt();
         let report_interval = interval.max((self.last_ping - report_time) / 3);
@@ -250,11 +260,19 @@ impl Link {
             oldest_media_block: self.senders[Flow::Media as usize].oldest_sequence(),
             requests: Default::default(),
         };
+        let may_repeat = !self.is_overloaded() && self.request_credit > 0.0;
         for flow in [Flow::Control, Flow::Media, Flow::Bulk, Flow::Background] {
             if self.receiving_flows.contains(flow) {
-                self.receivers[flow as usize].take_requests(now, flow, self.controller.rtt(), &mut feedback);
+                self.receivers[flow as usize].take_requests(
+                    now,
+                    flow,
+                    self.controller.rtt(),
+                    may_repeat,
+                    &mut feedback,
+                );
             }
         }
+        self.request_credit = (self.request_credit - f32::from(!feedback.requests.is_empty())).max(-1.0);
         feedback
     }
 }
