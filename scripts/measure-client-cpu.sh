@@ -3,6 +3,7 @@
 #
 # usage: scripts/measure-client-cpu.sh BINARY [VIDEO_KBPS...]
 set -euo pipefail
+shopt -s nullglob
 
 binary=$(realpath "$1")
 shift
@@ -56,7 +57,7 @@ for video_kbps in "$@"; do
             }
             for (name in total) printf "%5d kbit/s %-12s %6.2f ms/s:%s\n", video_kbps, name, total[name] / 1e6 / duration_s, threads[name]
         }' before.txt - | sort
-    kill "${clients[@]}"
-    wait "${clients[@]}"
+    kill "${clients[@]}" || true
+    wait "${clients[@]}" || true
     grep -H summary ./*.log
 done

@@ -165,6 +165,8 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
         return Ok(bench::run_worker(options));
     }
     blindrelay_net::process::disable_core_dumps()?;
+    // Handling the signal turns a write beyond a limit on file size into an error, instead of the end of the process.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, std::sync::Arc::default())?;
     let context = &Context { output: Output { is_json: arguments.json }, passphrase_file: arguments.passphrase_file };
     match arguments.command {
         #[cfg(feature = "testbed")]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use blindrelay_net::process::{Signal, kill_on_parent_death, send_signal};
 
-use crate::support::{BINARY, Cluster, Port, Process, wait_until};
+use crate::support::{BINARY, Cluster, Port, Process, TIMEOUT, wait_until};
 
 /// A child with standard streams of the test's choice. It is killed when dropped.
 struct RawProcess(Child);
@@ -39,6 +39,8 @@ impl Drop for RawProcess {
 /// Returns the test's end of a stream, the child's end, and how many bytes fill the direction from the child.
 fn create_full_stream(is_blocking: bool) -> (UnixStream, Stdio, usize) {
     let (own_end, mut child_end) = UnixStream::pair().unwrap();
+    own_end.set_read_timeout(Some(TIMEOUT)).unwrap();
+    own_end.set_write_timeout(Some(TIMEOUT)).unwrap();
     child_end.set_nonblocking(true).unwrap();
     let length = std::iter::from_fn(|| child_end.write(&[b'\n'; 1024]).ok()).sum();
     child_end.set_nonblocking(!is_blocking).unwrap();
@@ -221,4 +223,15 @@ fn import_works_when_few_threads_can_start() {
     let mut command = cluster.create_command("sh", "-c");
     Process::spawn(command.args([script, BINARY]).env("RUST_MIN_STACK", "2000000000")).assert_exit(0);
     assert_eq!(cluster.read_file("tickets.csv").lines().count(), 201);
+}
+
+#[test]
+fn viewer_plays_where_no_file_may_grow() {
+    let cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("");
+    cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
+    let mut command = cluster.create_command("sh", "-c");
+    command.args(["ulimit -f 0 && exec \"$0\" watch ada.ticket --output -", BINARY]);
+    let mut viewer = RawProcess::spawn(command.stdout(Stdio::piped()).stderr(Stdio::null()));
+    viewer.0.stdout.as_mut().unwrap().read_exact(&mut [0; 100_000]).unwrap();
 }

@@ -32,10 +32,10 @@ pub struct NetworkOptions {
 pub enum Error {
     /// The operating system refused a socket or a thread.
     #[error("cannot start the client: {0}")]
-    Start(#[from] std::io::Error),
+    Start(std::io::Error),
     /// [`NetworkOptions::link`] is invalid.
     #[error("invalid link profile: {0}")]
-    LinkProfile(#[from] blindrelay_net::impairment::ProfileError),
+    LinkProfile(blindrelay_net::impairment::ProfileError),
     /// The frame was not sent. Later frames may be.
     #[error(transparent)]
     Seal(#[from] SealError),
@@ -45,4 +45,17 @@ pub enum Error {
     /// The client has ended. Its last event gives the reason.
     #[error("the client has ended")]
     Closed,
+}
+
+// `#[from]` would also make the cause the error's source, and a report of the chain would print it twice.
+impl From<std::io::Error> for Error {
+    fn from(cause: std::io::Error) -> Self {
+        Self::Start(cause)
+    }
+}
+
+impl From<blindrelay_net::impairment::ProfileError> for Error {
+    fn from(cause: blindrelay_net::impairment::ProfileError) -> Self {
+        Self::LinkProfile(cause)
+    }
 }
