@@ -2,45 +2,18 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::Layer;
+use blindrelay_proto::{BitrateEstimator, Instant};
 
-/// The time constant of the bitrate's average, which spans several keyframe intervals.
-const RATE_WINDOW_S: f64 = 5.0;
-/// The bitrate is averaged over at least this long, so that a first keyframe does not inflate it.
-const MIN_RATE_DURATION_S: f64 = 1.0;
 /// A rendition has stopped when another rendition has a frame that is this much newer than its last.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// The bitrate of one layer. It does not decay without frames, so it is still valid when they resume.
-#[derive(Clone, Default)]
-struct RateEstimator {
-    /// Exponentially decayed totals of the bytes and of the time.
-    length: f64,
-    duration_s: f64,
-    last_frame: Option<Instant>,
-}
-
-impl RateEstimator {
-    fn record_frame(&mut self, now: Instant, length: usize) {
-        let elapsed_s = self.last_frame.map_or(0.0, |last_frame| (now - last_frame).as_secs_f64());
-        let decay = RATE_WINDOW_S / (RATE_WINDOW_S + elapsed_s);
-        self.length = self.length * decay + length as f64;
-        self.duration_s = self.duration_s * decay + elapsed_s;
-        self.last_frame = Some(now);
-    }
-
-    fn get_kbps(&self) -> u32 {
-        (self.length * 8.0 / 1000.0 / self.duration_s.max(MIN_RATE_DURATION_S)).ceil() as u32
-    }
-}
 
 /// The frame count, bitrate and hash chain of each layer that has had a frame.
 #[derive(Default)]
 pub struct LayerTable {
     /// The hashes are those before the open bundle.
     layers: Vec<Layer>,
-    rates: Vec<RateEstimator>,
+    rates: Vec<BitrateEstimator>,
 }
 
 impl LayerTable {
@@ -49,14 +22,15 @@ impl LayerTable {
         let index = usize::from(layer);
         if index >= self.layers.len() {
             self.layers.resize(index + 1, Layer::default());
-            self.rates.resize(index + 1, RateEstimator::default());
+            self.rates.resize(index + 1, BitrateEstimator::default());
         }
         self.rates[index].record_frame(now, length);
         self.layers[index].frame_count += 1;
         self.layers[index].kbps = self.rates[index].get_kbps();
         if layer > 0 {
             for other in 1..self.layers.len() as u8 {
-                if self.rates[usize::from(other)].last_frame.is_some_and(|last_frame| now - last_frame > STOP_TIMEOUT) {
+                if self.rates[usize::from(other)].last_frame().is_some_and(|last_frame| now - last_frame > STOP_TIMEOUT)
+                {
                     self.stop_layer(other);
                 }
             }
@@ -66,7 +40,7 @@ impl LayerTable {
     /// States a bitrate of 0 for `layer` until its next frame.
     pub fn stop_layer(&mut self, layer: u8) {
         if let Some(rate) = self.rates.get_mut(usize::from(layer)) {
-            rate.last_frame = None;
+            rate.interrupt();
             self.layers[usize::from(layer)].kbps = 0;
         }
     }

@@ -5,6 +5,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod access;
+mod bitrate;
 pub mod bundle;
 pub mod codec;
 pub mod counters;
@@ -28,6 +29,7 @@ pub mod trust;
 pub mod update_cache;
 
 pub use access::{Bootstrap, BootstrapRelay, Invite, TicketFile, ViewerAccess};
+pub use bitrate::BitrateEstimator;
 pub use bundle::{Bundle, Track};
 pub use codec::DecodeError;
 pub use counters::Counters;

@@ -10,7 +10,7 @@ const HEARTBEAT_INTERVAL_MS: u64 = 200;
 const MAX_SEND_INTERVAL_MS: u64 = 200;
 const PING_INTERVAL_MS: u64 = 40;
 
-/// A publisher finishes a bundle at this interval.
+/// A publisher finishes a bundle at this interval, or sooner on a fast link.
 pub const BUNDLE_INTERVAL: Duration = Duration::from_millis(BUNDLE_INTERVAL_MS);
 /// An idle or paused publisher sends an empty bundle at this interval.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);

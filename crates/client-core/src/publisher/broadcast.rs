@@ -1,10 +1,12 @@
 //! One registered incarnation of a publisher: its bundles, key updates and admissions on the links to relays.
 
+use std::time::Duration;
+
 use blindrelay_e2ee::{BroadcastSender, OutgoingFrame, SealError, split_hello};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, HEARTBEAT_INTERVAL};
 use blindrelay_proto::{
-    Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId, UpdateCache,
+    Counters, Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId, UpdateCache,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::join::{has_room_for_admissions, send_admission_message};
@@ -12,12 +14,18 @@ use blindrelay_session::message::Message;
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
 
+use super::renditions::RenditionFilter;
 use super::subscription_requests::SubscriptionRequests;
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
 /// Signals are dropped while this much waits on their link. Viewers retry.
 pub const MAX_QUEUED_LENGTH: usize = 8 * 1024 * 1024;
+
+/// A bundle lasts as long as the uplink needs for this many bytes, so that its signature, hashes and packet headers of
+/// about 250 bytes take at most 2.5% of the link. `BUNDLE_INTERVAL` is the upper limit.
+const BUNDLE_INTERVAL_LENGTH: f64 = 10_000.0;
+const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What a publisher waits for from its ingest relay.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +42,10 @@ pub struct Broadcast {
     /// Recent key updates, for a relay that subscribes.
     updates: UpdateCache,
     requests: SubscriptionRequests,
+    renditions: RenditionFilter,
+    /// The step of `renditions` that the link to the ingest relay carries.
+    step: u8,
+    last_counter: Option<u64>,
 }
 
 impl Broadcast {
@@ -45,6 +57,9 @@ impl Broadcast {
             header: Box::new(signer.sign(header)),
             updates: UpdateCache::default(),
             requests: SubscriptionRequests::default(),
+            renditions: RenditionFilter::default(),
+            step: u8::MAX,
+            last_counter: None,
         }
     }
 
@@ -56,22 +71,44 @@ impl Broadcast {
         endpoint.send(link, &Message::Announce(self.header.clone()));
     }
 
-    /// Seals the renditions of one picture into one bundle, and returns the counter of the last.
-    pub fn seal_frames(&mut self, now: Now, frames: Vec<OutgoingFrame>) -> Result<u64, SealError> {
+    /// Adapts the bundle interval and the renditions to the link to the ingest relay.
+    pub fn follow_uplink(&mut self, endpoint: &Endpoint, link: LinkId) {
+        let Some(status) = endpoint.get_status(link) else { return };
+        let interval = Duration::from_secs_f64(BUNDLE_INTERVAL_LENGTH / status.rate);
+        self.outgoing.bundle_interval = interval.clamp(MIN_BUNDLE_INTERVAL, BUNDLE_INTERVAL);
+        self.step = if status.is_congested { status.max_layer as u8 } else { u8::MAX };
+    }
+
+    /// Seals the renditions of one picture that the uplink has room for into one bundle.
+    /// Returns the counter of the newest sealed frame.
+    pub fn seal_frames(
+        &mut self,
+        now: Now,
+        mut frames: Vec<OutgoingFrame>,
+        counters: &mut Counters,
+    ) -> Result<u64, SealError> {
+        if frames.is_empty() {
+            return Err(SealError::InvalidRendition);
+        }
+        frames.iter().for_each(|frame| self.renditions.record_frame(now.instant, frame));
+        self.outgoing.fanout.set_offered_rates(self.renditions.get_step_rates(now.instant));
+        for frame in frames.extract_if(.., |frame| !self.renditions.accept_frame(now.instant, frame, self.step)) {
+            self.sender.stop_rendition(frame.rendition);
+            counters.increment("rendition_frame_dropped");
+        }
         // A keyframe starts a bundle, so that a viewer can start there without earlier frames.
         if frames.iter().any(|frame| frame.get_layer() > 0 && frame.frame.is_keyframe) {
             self.flush_frames(now);
         }
-        let mut counter = Err(SealError::InvalidRendition);
         for frame in frames {
             let length = frame.frame.payload.len();
-            counter = Ok(self.sender.seal_frame(now, frame)?);
+            self.last_counter = Some(self.sender.seal_frame(now, frame)?);
             self.outgoing.record_frame(length);
             if self.sender.is_bundle_full() {
                 self.finish_bundle(now);
             }
         }
-        counter
+        self.last_counter.ok_or(SealError::Paused)
     }
 
     /// Sends the remaining frames, and then the signed notice that no more follow.

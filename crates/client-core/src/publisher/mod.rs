@@ -4,6 +4,7 @@ mod broadcast;
 mod event;
 mod ingest;
 mod join_credit;
+mod renditions;
 mod subscription_requests;
 
 use std::collections::VecDeque;
@@ -128,14 +129,17 @@ impl PublisherNode {
         self.send_renditions(now, vec![frame.into()])
     }
 
-    /// Seals the renditions of one picture into one bundle, and returns the counter of the last.
+    /// Seals the renditions of one picture into one bundle, except those that the uplink has no room for.
+    /// Returns the counter of the newest sealed frame.
     pub fn send_renditions(&mut self, now: Now, frames: Vec<OutgoingFrame>) -> Result<u64, SealError> {
         let frame_count = frames.len() as u64;
         let byte_count: usize = frames.iter().map(|frame| frame.frame.payload.len()).sum();
         self.watcher.report_input(now.instant);
         let has_ended = self.has_ended();
         let result = match &mut self.broadcast {
-            Some(broadcast) if !has_ended => broadcast.seal_frames(now, frames),
+            Some(broadcast) if !has_ended => {
+                broadcast.seal_frames(now, frames, self.connection.endpoint.counters_mut())
+            }
             _ => Err(SealError::Paused),
         };
         if result.is_ok() {
@@ -423,6 +427,9 @@ impl PublisherNode {
             && let Some(bits_per_second) = broadcast.outgoing.update_bitrate(now.instant, status.get_media_rate())
         {
             self.events.push_back(PublisherEvent::Bitrate { bits_per_second });
+        }
+        if let Some(link) = self.ingest.link() {
+            broadcast.follow_uplink(&self.connection.endpoint, link);
         }
         broadcast.advance(now, &mut self.connection);
     }

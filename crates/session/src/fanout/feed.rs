@@ -212,7 +212,8 @@ impl Feed {
     fn get_demand(&self, cache: &Cache) -> MediaDemand {
         let indexes = self.next_index.max(self.live_index)..cache.get_end_index();
         let backlog_length = if self.is_behind { cache.get_length(indexes, self.get_layers()) } else { 0 };
-        MediaDemand { layer_rates: self.get_layer_rates(cache), backlog_length: backlog_length as u32 }
+        let layer_rates = cache.offered_rates.unwrap_or_else(|| self.get_layer_rates(cache));
+        MediaDemand { layer_rates, backlog_length: backlog_length as u32 }
     }
 
     /// Returns the layer to which the feed switches at that layer's next keyframe.

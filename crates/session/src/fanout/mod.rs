@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 pub use self::feed::RenditionRequest;
 use self::feed::{Feed, is_silent};
 use crate::message::Start;
-use crate::stream_cache::{Cache, MAX_CACHED_LENGTH};
+use crate::stream_cache::{Cache, LayerRates, MAX_CACHED_LENGTH};
 
 /// A new bundle triggers the feeds that are due within this time, so that they need not wait for the next.
 const EARLY_MARGIN: Duration = Duration::from_millis(5);
@@ -57,6 +57,12 @@ impl Fanout {
     pub fn append(&mut self, now: Instant, bytes: Bytes, bundle: &Bundle<'_>, origin: Option<LinkId>) {
         self.cache.append(now, bytes, bundle, origin);
         self.next_scan = now;
+    }
+
+    /// Makes the links' controllers choose among `rates` instead of among the cached layers. The owner then appends only
+    /// frames of layers up to a link's `max_layer`.
+    pub fn set_offered_rates(&mut self, rates: Option<LayerRates>) {
+        self.cache.offered_rates = rates;
     }
 
     /// Returns the sequence number of the newest bundle.

@@ -54,6 +54,8 @@ pub struct BatchKey {
 
 /// Bundles are addressed by an index that counts every bundle ever appended.
 pub struct Cache {
+    /// What a publisher could send if its link allowed it, in place of the rates of the cached layers.
+    pub offered_rates: Option<LayerRates>,
     stream: StreamId,
     bundles: VecDeque<CachedBundle>,
     first_index: u64,
@@ -70,6 +72,7 @@ pub struct Cache {
 impl Cache {
     pub fn new(stream: StreamId) -> Self {
         Self {
+            offered_rates: None,
             stream,
             bundles: VecDeque::new(),
             first_index: 0,

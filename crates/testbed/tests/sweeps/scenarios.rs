@@ -66,3 +66,9 @@ fn standby_passes() {
 fn standby_partition_passes() {
     assert_scenario_passes("standby-partition", 1);
 }
+
+#[test]
+fn layers_on_narrow_uplinks_pass() {
+    assert_scenario_passes("layers-uplink", 3);
+    assert_scenario_passes("layers-thin-uplink", 3);
+}
