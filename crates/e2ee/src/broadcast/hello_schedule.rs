@@ -9,7 +9,7 @@ const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(700);
 const RETRY_INTERVAL_INCREMENT: Duration = Duration::from_millis(200);
 /// The interval stays constant for this many retries, so that a joiner whose first three requests were lost in a
 /// relay's failover still plays within 3 s.
-const CONSTANT_RETRY_COUNT: u32 = 3;
+pub const CONSTANT_RETRY_COUNT: u32 = 3;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The longest admission delay that a viewer waits for without repeating its hello.
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(25);

@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use super::backlog::{Backlog, Progress, release_frames};
 use super::compact_ticket::CompactTicket;
-use super::hello_schedule::{HelloSchedule, Retry};
+use super::hello_schedule::{CONSTANT_RETRY_COUNT, HelloSchedule, Retry};
 use super::path::{KeyPath, SliceError};
 use super::receiver::ReceiverEvent;
 use super::signal::{
@@ -36,7 +36,7 @@ pub const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
 const HELLO_LIFETIME: Duration = Duration::from_secs(5);
 /// The most hellos whose replies are awaited.
 const MAX_HELLO_COUNT: usize = 3;
-/// After this many unanswered challenges the session is presumed lost.
+/// After this many unanswered challenges, while bundles arrive, the session is presumed lost.
 const MAX_CHALLENGE_COUNT: u32 = 6;
 /// How long the correct slice may take after a rejected or premature one, before a new handshake.
 const SLICE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -100,6 +100,8 @@ pub struct Subscription {
     /// Exists while a handshake is unfinished.
     hello_schedule: Option<HelloSchedule>,
     challenge_retry: Option<Retry>,
+    /// Whether an authentic bundle has arrived since the last challenge was sent.
+    has_new_bundle: bool,
     membership: Option<Membership>,
     was_confirmed: bool,
     /// Whether the viewer followed an earlier incarnation, so that frames before its first one count as missing.
@@ -120,6 +122,7 @@ impl Subscription {
             hellos: Vec::new(),
             hello_schedule: Some(HelloSchedule::default()),
             challenge_retry: None,
+            has_new_bundle: false,
             membership: None,
             was_confirmed: false,
             is_successor,
@@ -280,6 +283,7 @@ impl Subscription {
         {
             return Err(BundleError::Stale);
         }
+        self.has_new_bundle = true;
         if let (Some(heartbeat), Some(schedule)) = (bundle.heartbeat, &mut self.hello_schedule) {
             schedule.handle_admission_delay(now, Duration::from_millis(heartbeat.admission_delay_ms.into()));
         }
@@ -378,7 +382,13 @@ impl Subscription {
         if membership.opener.anchor.poll_challenge(now) {
             self.challenge_retry.get_or_insert_default();
         }
-        if self.challenge_retry.as_mut().is_some_and(|retry| retry.poll_send(now)) {
+        if let Some(retry) = &mut self.challenge_retry
+            && retry.poll_send(now)
+        {
+            // While the stream is interrupted, a missing answer says nothing about the session.
+            if !std::mem::take(&mut self.has_new_bundle) {
+                retry.send_count = retry.send_count.min(CONSTANT_RETRY_COUNT);
+            }
             let nonce = (now - membership.admitted_at).as_millis() as u64;
             self.send_message(now, &ViewerMessage::Challenge { nonce }, context);
         }

@@ -140,3 +140,16 @@ fn truncated_and_altered_signals_are_counted_and_disturb_nobody() {
     assert_eq!(broadcast.sender.get_stats().admission_count, 1);
     broadcast.assert_gapless(0);
 }
+
+#[test]
+fn unanswered_challenges_cause_a_new_handshake_only_while_bundles_arrive() {
+    for receives_bundles in [false, true] {
+        let mut broadcast = Broadcast::with_viewers(1);
+        let now = broadcast.now();
+        broadcast.viewers[0].receiver.handle_path_change(now);
+        broadcast.viewers[0].receives_bundles = receives_bundles;
+        broadcast.signal_loss_percent = 100;
+        broadcast.run(9000);
+        assert_eq!(broadcast.viewers[0].receiver.counters().get("handshake_repeated"), receives_bundles.into());
+    }
+}
