@@ -3,6 +3,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod call;
+mod manifest_download;
 mod publisher;
 mod relay_connection;
 mod sending;

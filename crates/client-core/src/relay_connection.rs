@@ -12,6 +12,8 @@ use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, Sel
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 
+use crate::manifest_download::ManifestDownload;
+
 /// A client reports a fault once no relay has served it for this long, which no failover takes.
 const FAULT_DELAY: Duration = MAX_RESUME_DURATION.saturating_sub(Duration::from_secs(1));
 /// A refusal explains a fault for this long. Refusing relays are asked again sooner.
@@ -67,6 +69,7 @@ pub struct RelayConnection {
     pub selector: RelaySelector,
     pub trust: Trust,
     has_merged_trust: bool,
+    manifest_download: ManifestDownload,
     membership: Membership,
     /// The links on which the relay has accepted the hello.
     welcomed_links: Vec<LinkId>,
@@ -88,6 +91,7 @@ impl RelayConnection {
             selector: RelaySelector::new(policy, []),
             trust,
             has_merged_trust: false,
+            manifest_download: ManifestDownload::default(),
             membership,
             welcomed_links: Vec::new(),
             last_served: None,
@@ -158,15 +162,23 @@ impl RelayConnection {
         let last_received = statuses.map(|status| status.last_received).max();
         self.last_served = self.last_served.max(last_received).or(Some(now));
         self.selector.advance(now, &mut self.endpoint);
+        if let Some((link, request)) = self.manifest_download.poll_request(now, self.trust.manifest_id()) {
+            self.endpoint.send(link, &request);
+        }
     }
 
     pub fn close(&mut self) {
+        self.manifest_download = ManifestDownload::default();
         self.selector.close(&mut self.endpoint);
         self.endpoint.close_all();
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.endpoint.poll_timeout(), self.selector.poll_timeout()])
+        find_earliest([
+            self.endpoint.poll_timeout(),
+            self.selector.poll_timeout(),
+            self.manifest_download.poll_timeout(),
+        ])
     }
 
     pub fn poll_event(&mut self, now: Now) -> Option<ConnectionEvent> {
@@ -193,6 +205,7 @@ impl RelayConnection {
                 }
                 Some(SelectorEvent::Released(link)) => {
                     self.welcomed_links.retain(|welcomed_link| *welcomed_link != link);
+                    self.manifest_download.remove_link(link);
                     return Some(ConnectionEvent::Released(link));
                 }
                 None => {}
@@ -201,7 +214,10 @@ impl RelayConnection {
                 event if !self.selector.links().any(|link| link == event.link()) => {
                     Some(ConnectionEvent::Foreign(event))
                 }
-                Event::Message { link, flow: Flow::Media, payload } => Some(ConnectionEvent::Bundle(link, payload)),
+                Event::Message { link, flow: Flow::Media, payload } => {
+                    self.manifest_download.handle_media(now.instant);
+                    Some(ConnectionEvent::Bundle(link, payload))
+                }
                 Event::Message { link, payload, .. } => {
                     self.endpoint.decode_message(&payload).and_then(|message| self.handle_message(now, link, message))
                 }
@@ -226,14 +242,26 @@ impl RelayConnection {
         }
     }
 
+    fn handle_manifest_result(&mut self, result: Result<bool, TrustError>) -> Option<ConnectionEvent> {
+        let has_changed = result.inspect_err(|_| self.endpoint.counters_mut().increment("invalid_manifest")).ok()?;
+        has_changed.then_some(ConnectionEvent::ManifestChanged)
+    }
+
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) -> Option<ConnectionEvent> {
         match message {
             Message::Manifest(manifest) => {
-                let is_newer = self.trust.update_manifest(manifest, now.wall);
-                is_newer
-                    .inspect_err(|_| self.endpoint.counters_mut().increment("invalid_manifest"))
-                    .ok()?
-                    .then_some(ConnectionEvent::ManifestChanged)
+                let result = self.trust.update_manifest(manifest, now.wall);
+                self.handle_manifest_result(result)
+            }
+            Message::ManifestOffer(id) => {
+                self.manifest_download.handle_offer(now.instant, link, id);
+                None
+            }
+            Message::ManifestChunk { id, total_length, offset, bytes } => {
+                let encoded =
+                    self.manifest_download.handle_chunk(now.instant, link, (id, total_length), offset, &bytes)?;
+                let result = self.trust.update_from_encoded(&encoded, now.wall);
+                self.handle_manifest_result(result)
             }
             Message::Refusal(refusal) => {
                 self.selector.handle_refusal(now.instant, link, refusal, &mut self.endpoint);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, RwLock};
 
-use crate::codec::encode;
+use crate::codec::{decode, encode};
 use crate::credential::{Credential, Delegable, Delegated, TrustError};
 use crate::id::{hash_parts, truncate};
 use crate::identity::VerifyingKey;
@@ -128,6 +128,15 @@ impl Trust {
             check_expiry(expiry, wall)?;
         }
         Ok(self.add_verified(&[manifest]))
+    }
+
+    /// Like [`update_manifest`](Self::update_manifest), for the [`encoded_manifests`](Self::encoded_manifests) of a peer.
+    pub fn update_from_encoded(&mut self, bytes: &[u8], wall: UnixTime) -> Result<bool, TrustError> {
+        let mut updated = self.clone();
+        for manifest in decode::<Vec<Signed<Manifest>>>(bytes).map_err(|_| TrustError::InvalidSignature)? {
+            updated.update_manifest(manifest, wall)?;
+        }
+        Ok(self.merge(&updated))
     }
 
     /// Adopts the manifests of `other`, unless it trusts another organization. Returns whether anything changed.

@@ -1,45 +1,45 @@
-//! When a relay sends its manifest to a peer that it has admitted.
+//! How a relay gives its manifests to the peers that it has admitted.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use blindrelay_proto::{Instant, ManifestId, Trust};
-use blindrelay_session::MessageEndpoint;
-use blindrelay_transport::{Endpoint, LinkId};
+use blindrelay_proto::{ManifestId, Trust};
+use blindrelay_session::message::Message;
+use bytes::Bytes;
 
 use crate::admission::PeerRole;
 
-/// A manifest up to this length, about 100 relays, takes at most 0.2 s of a 300 kbit/s link.
-const MAX_IMMEDIATE_LENGTH: usize = 8192;
-/// A longer one waits this long, so that it shares the link with no join and no call setup.
-const DEFERRAL: Duration = Duration::from_secs(2);
+/// Manifests up to this length, about 100 relays, take at most 0.2 s of a 300 kbit/s link.
+const MAX_UNSOLICITED_LENGTH: usize = 8192;
+const MAX_CHUNK_LENGTH: usize = 16 * 1024;
 
-/// The peers that have yet to get the manifest. Each admitted link has at most one entry.
-#[derive(Default)]
-pub struct ManifestSchedule {
-    peer_manifests: BTreeMap<(Instant, LinkId), ManifestId>,
+/// The encoded messages that bring a peer up to date.
+pub struct ManifestMessages {
+    id: ManifestId,
+    manifests: Vec<Bytes>,
+    /// Replaces long manifests for a peer that receives media on a link which may be thin. It fetches them slowly.
+    offer: Option<[Bytes; 1]>,
 }
 
-impl ManifestSchedule {
-    /// Schedules the manifests of `trust` for the peer on `link`, unless its `peer_manifest` is up to date.
-    pub fn add_peer(&mut self, now: Instant, trust: &Trust, link: LinkId, role: PeerRole, peer_manifest: ManifestId) {
-        if trust.manifest_id().has_news_for(peer_manifest) {
-            let is_joining = matches!(role, PeerRole::Viewer | PeerRole::Source);
-            let is_deferred = is_joining && trust.encoded_manifests().len() > MAX_IMMEDIATE_LENGTH;
-            self.peer_manifests.insert((if is_deferred { now + DEFERRAL } else { now }, link), peer_manifest);
-        }
+impl ManifestMessages {
+    pub fn new(trust: &Trust) -> Self {
+        let id = trust.manifest_id();
+        let manifests = trust.signed_manifests().iter().map(|manifest| Message::Manifest(manifest.clone()).encode());
+        let is_long = trust.encoded_manifests().len() > MAX_UNSOLICITED_LENGTH;
+        Self { id, manifests: manifests.collect(), offer: is_long.then(|| [Message::ManifestOffer(id).encode()]) }
     }
 
-    /// Sends the manifests that are due. The endpoint ignores a link that has closed.
-    pub fn send_due_manifests(&mut self, now: Instant, trust: &Trust, endpoint: &mut Endpoint) {
-        while let Some(entry) = self.peer_manifests.first_entry().filter(|entry| entry.key().0 <= now) {
-            let ((_, link), peer_manifest) = entry.remove_entry();
-            endpoint.send_missing_manifests(link, trust, peer_manifest);
+    /// Returns the messages for a peer of `role` that has `peer_manifest`.
+    pub fn select_messages(&self, role: PeerRole, peer_manifest: ManifestId) -> &[Bytes] {
+        match (&self.offer, role) {
+            _ if !self.id.has_news_for(peer_manifest) => &[],
+            (Some(offer), PeerRole::Viewer | PeerRole::Source | PeerRole::Reporter) => offer,
+            _ => &self.manifests,
         }
     }
+}
 
-    /// Returns when the next manifest is due.
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        self.peer_manifests.keys().next().map(|(due_time, _)| *due_time)
-    }
+/// Returns the answer to a [`Message::ManifestChunkRequest`]. It has no bytes if `offset` is beyond the end.
+pub fn create_chunk(trust: &Trust, offset: u32, length: u16) -> Message {
+    let encoded = trust.encoded_manifests();
+    let rest = encoded.get(offset as usize..).unwrap_or_default();
+    let bytes = Bytes::copy_from_slice(&rest[..rest.len().min(length.into()).min(MAX_CHUNK_LENGTH)]);
+    Message::ManifestChunk { id: trust.manifest_id(), total_length: encoded.len() as u32, offset, bytes }
 }

@@ -21,7 +21,7 @@ use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
 use crate::capacity::Capacity;
 use crate::line::Line;
-use crate::manifest::ManifestSchedule;
+use crate::manifest::{ManifestMessages, create_chunk};
 use crate::stats::LinkQuality;
 use crate::{Context, RelayStats};
 
@@ -109,7 +109,7 @@ pub struct RelayNode {
     timers: BTreeSet<(Instant, StreamKey)>,
     /// The stream of each link to a parent.
     parent_streams: BTreeMap<LinkId, StreamKey>,
-    manifest_schedule: ManifestSchedule,
+    manifest_messages: ManifestMessages,
     manifest_responder: ManifestResponder,
     stored_manifest: ManifestId,
     capacity: Capacity,
@@ -133,7 +133,7 @@ impl RelayNode {
         };
         Self {
             capacity: Capacity::new(now.instant, entropy.fork()),
-            manifest_schedule: ManifestSchedule::default(),
+            manifest_messages: ManifestMessages::new(&config.trust),
             manifest_responder: ManifestResponder::new(config.trust.organization()),
             stored_manifest: ManifestId::default(),
             config,
@@ -189,12 +189,14 @@ impl RelayNode {
     }
 
     fn handle_manifest_change(&mut self, now: Now) {
+        self.manifest_messages = ManifestMessages::new(&self.config.trust);
+        let peers = self.peers.iter().map(|(link, peer)| (*link, peer.grant.role));
+        let parents = self.parent_streams.keys().map(|link| (*link, PeerRole::Parent));
         // An administrator that pushes a manifest has it already.
-        let peers = self.peers.iter().filter(|(_, peer)| peer.grant.role != PeerRole::Administrator);
-        let links: Vec<_> = peers.map(|(link, _)| link).chain(self.parent_streams.keys()).collect();
-        for manifest in self.config.trust.signed_manifests() {
-            let payload = Message::Manifest(manifest.clone()).encode();
-            links.iter().for_each(|link| self.endpoint.send_message(**link, Flow::Bulk, payload.clone()));
+        for (link, role) in peers.chain(parents).filter(|(_, role)| *role != PeerRole::Administrator) {
+            for payload in self.manifest_messages.select_messages(role, ManifestId::default()) {
+                self.endpoint.send_message(link, Flow::Bulk, payload.clone());
+            }
         }
         for stream in self.streams.keys().copied().collect::<Vec<_>>() {
             self.update_stream(now, stream, |service, context| {
@@ -324,6 +326,9 @@ impl RelayNode {
             }
             (None, _) => self.refuse_link(link, TrustError::Unauthorized.into()),
             (Some(_), None) => {}
+            (Some(_), Some(Message::ManifestChunkRequest { offset, length })) => {
+                self.endpoint.send(link, &create_chunk(&self.config.trust, offset, length));
+            }
             (Some(_), Some(Message::Manifest(manifest))) => {
                 if self.update_manifest(now, manifest).is_err() {
                     self.endpoint.counters_mut().increment("invalid_manifest");
@@ -366,7 +371,9 @@ impl RelayNode {
             Service::Broadcast(broadcast) => broadcast.add_peer(context, link, role),
             Service::Line(line) => line.add_peer(context, link, &grant),
         });
-        self.manifest_schedule.add_peer(now.instant, &self.config.trust, link, role, hello.manifest);
+        for payload in self.manifest_messages.select_messages(role, hello.manifest) {
+            self.endpoint.send_message(link, Flow::Bulk, payload.clone());
+        }
         Ok(())
     }
 
@@ -527,7 +534,6 @@ impl Node for RelayNode {
         let due_timers: Vec<_> =
             self.timers.extract_if(..=(now.instant, StreamKey::Line(StreamId([u8::MAX; 16]))), |_| true).collect();
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
-        self.manifest_schedule.send_due_manifests(now.instant, &self.config.trust, &mut self.endpoint);
         self.manifest_responder.flush_responses(outbox);
         self.endpoint
             .record_utilization(now.instant, f64::from(self.capacity.load_meter.get_utilization_percent()) / 100.0);
@@ -547,7 +553,6 @@ impl Node for RelayNode {
         find_earliest([
             self.endpoint.poll_timeout(),
             stream_time,
-            self.manifest_schedule.poll_timeout(),
             self.manifest_responder.has_responses().then_some(Instant::ZERO),
             Some(self.next_grant_check),
             Some(self.capacity.poll_timeout()),

@@ -88,6 +88,12 @@ pub enum Message {
     Join(JoinMessage),
     /// The receiver may send joins until it has sent `limit` on this link.
     JoinCredit { limit: u64 },
+    /// Sent to a viewer or call party in place of manifests that are too long to send at once.
+    ManifestOffer(ManifestId),
+    /// Asks for up to `length` bytes of the relay's encoded manifests.
+    ManifestChunkRequest { offset: u32, length: u16 },
+    /// The answer to such a request.
+    ManifestChunk { id: ManifestId, total_length: u32, offset: u32, bytes: Bytes },
 }
 
 /// A worker's answer to a link handshake that names a broadcast. The initiator is still anonymous.
@@ -254,8 +260,11 @@ pub trait MessageEndpoint {
 
 impl MessageEndpoint for Endpoint {
     fn send(&mut self, link: LinkId, message: &Message) {
-        let flow =
-            if matches!(message, Message::KeyUpdate(_) | Message::Manifest(_)) { Flow::Bulk } else { Flow::Control };
+        let flow = if matches!(message, Message::KeyUpdate(_) | Message::Manifest(_) | Message::ManifestChunk { .. }) {
+            Flow::Bulk
+        } else {
+            Flow::Control
+        };
         self.send_message(link, flow, message.encode());
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use blindrelay_client::admin::{Admin, AdminError, Subscriber, SubscriberState};
-use blindrelay_client::{Entropy, Manifest, Role, StreamId, TrustError, get_now};
+use blindrelay_client::{Call, Entropy, Manifest, Role, StreamId, TrustError, VerifyingKey, Viewer, get_now};
 
 use crate::TIMEOUT;
-use crate::cluster::{Cluster, get_expiry};
+use crate::cluster::{Cluster, get_expiry, get_loopback_options};
 
 fn start_admin(cluster: &Cluster, role: Role) -> Admin {
     let expiry = get_expiry() + Duration::from_secs(3600);
@@ -79,4 +79,23 @@ async fn status_follows_a_newer_list_of_relays() {
     let relays = admin.get_status(None).await.unwrap().relays;
     assert_eq!(relays.iter().map(|relay| relay.entry.clone()).collect::<Vec<_>>(), manifest.relays);
     assert!(relays[0].status.is_some());
+}
+
+#[tokio::test]
+async fn viewer_and_reporter_fetch_a_manifest_that_is_too_long_to_send_at_once() {
+    let cluster = Cluster::start();
+    let options = get_loopback_options();
+    let reporter = Call::listen(cluster.issue_signer(Role::Reporter), cluster.trust.clone(), [], &options).unwrap();
+    let mut manifest = cluster.trust.manifest().unwrap().clone();
+    manifest.version += 1;
+    manifest.revoked = (0..1000).map(|_| VerifyingKey(Entropy::from_system().generate_array())).collect();
+    let trust = cluster.organization.sign_manifest(manifest).to_trust(get_now().wall).unwrap();
+    cluster.relays.iter().for_each(|relay| assert!(relay.merge_trust(&trust)));
+    let viewer = Viewer::start(cluster.issue_ticket(), &options).unwrap();
+    let wait_for_manifests = async {
+        while [viewer.get_trust(), reporter.get_trust()].iter().any(|own| own.manifest_id() != trust.manifest_id()) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_manifests).await.unwrap();
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::{Cipher, PROBE_LENGTH, REQUEST_TYPE, RESPONSE_TYPE, Request, Response, Token};
 use crate::node::MAX_DATAGRAM_LENGTH;
 use crate::time::find_earliest;
-use crate::{Counters, Entropy, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, Trust, UnixTime, codec};
+use crate::{Counters, Entropy, Instant, ManifestId, Node, Now, Outbox, Trust, UnixTime};
 
 /// The time after which an unanswered request is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -150,22 +150,15 @@ impl ManifestFetcher {
                 if download.chunks.len() == usize::from(download.chunk_count) {
                     let bytes: Vec<u8> = download.chunks.values().flatten().copied().collect();
                     self.sources.remove(&response.token);
-                    match self.adopt_manifests(&bytes) {
-                        Some(()) => self.answer_count += 1,
-                        None => self.counters.increment("invalid_manifest"),
+                    match self.trust.update_from_encoded(&bytes, UnixTime(0)) {
+                        Ok(_) => self.answer_count += 1,
+                        Err(_) => self.counters.increment("invalid_manifest"),
                     }
                 }
             }
             // The response to a request that was repeated.
             _ => {}
         }
-    }
-
-    fn adopt_manifests(&mut self, bytes: &[u8]) -> Option<()> {
-        for manifest in codec::decode::<Vec<Signed<Manifest>>>(bytes).ok()? {
-            self.trust.update_manifest(manifest, UnixTime(0)).ok()?;
-        }
-        Some(())
     }
 
     /// Drops the sources that have timed out or have nothing new, and starts one download for each distinct identifier.
