@@ -1,5 +1,8 @@
 # The roster
 
+This entry describes format version 1. [roster-history.md](roster-history.md) has what replaced its log, digests and file
+layout, and [roster-data-loss.md](roster-data-loss.md) how a lost database is detected.
+
 ## Problem
 
 A publisher may seal only while it has proof, at most 2.5 s old, that it has seen every confirmed removal. The proof

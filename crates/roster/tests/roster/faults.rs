@@ -1,5 +1,6 @@
 //! Crashes, stale disks, full disks and partitions.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_net::{Direction, Impairment};
@@ -193,31 +194,51 @@ fn stalled_fsync_is_reported_after_5_s() {
     cluster.wait_until(|cluster| cluster.get_state(0) == NodeState::Serving);
 }
 
+const MISSED_COUNT: usize = 9_000;
+
+/// Removes the subscribers with `indices` at 200 a second, and returns the bytes that node 0 sent and received meanwhile.
+fn remove_steadily(cluster: &mut Cluster, indices: Range<usize>) -> usize {
+    cluster.traffic.clear();
+    for start in indices.step_by(10) {
+        cluster.start_removal(start..start + 10);
+        cluster.run_for(50);
+    }
+    cluster.traffic[&0]
+}
+
+/// Stops node 0 while `remove_missed` removes the first `MISSED_COUNT` subscribers, and checks the cost of its return.
 /// A removal takes 18 bytes in a message. The traffic of the same period without a backlog is subtracted.
+fn check_catch_up_cost(node_count: usize, remove_missed: impl FnOnce(&mut Cluster)) {
+    let mut cluster = Cluster::new(node_count, Impairment::Clean, 1);
+    let disk = MemoryStorage::from(create_records(100_000..200_000));
+    cluster.machines.iter_mut().for_each(|machine| machine.disk = disk.clone());
+    cluster.start_all_nodes();
+    let usual_length = remove_steadily(&mut cluster, 10_000..10_600);
+    cluster.cut_power(0);
+    remove_missed(&mut cluster);
+    cluster.start_node(0);
+    let catch_up_length = remove_steadily(&mut cluster, 10_600..11_200) - usual_length;
+    println!("{node_count} nodes: {catch_up_length} B sent and received for {} B", 18 * MISSED_COUNT);
+    assert!(catch_up_length < 3 * 18 * MISSED_COUNT);
+    cluster.run_for(500);
+    assert_eq!(cluster.get_node(0).get_status().entry_count, 100_000 + 1_200 + MISSED_COUNT as u64);
+}
+
 #[test]
-fn catch_up_costs_less_than_three_times_the_missed_removals() {
-    const MISSED_COUNT: usize = 9_000;
+fn catch_up_after_45_s_costs_less_than_three_times_the_missed_removals() {
     for node_count in [3, 5] {
-        let mut cluster = Cluster::start_with_history(node_count, Impairment::Clean, 1, 100_000);
-        let mut next_index = 100_000;
-        let mut remove_steadily = |cluster: &mut Cluster, removal_count: usize| {
-            cluster.traffic.clear();
-            for _ in 0..removal_count / 10 {
-                cluster.start_removal(next_index..next_index + 10);
-                next_index += 10;
-                cluster.run_for(50);
-            }
-            cluster.traffic[&0]
-        };
-        let usual_length = remove_steadily(&mut cluster, 600);
-        cluster.cut_power(0);
-        remove_steadily(&mut cluster, MISSED_COUNT);
-        cluster.start_node(0);
-        let catch_up_length = remove_steadily(&mut cluster, 600) - usual_length;
-        println!("{node_count} nodes: {catch_up_length} B sent and received for {} B", 18 * MISSED_COUNT);
-        assert!(catch_up_length < 3 * 18 * MISSED_COUNT);
-        cluster.run_for(500);
-        assert_eq!(cluster.get_node(0).get_status().entry_count, 100_000 + 1_200 + MISSED_COUNT as u64);
+        check_catch_up_cost(node_count, |cluster| _ = remove_steadily(cluster, 0..MISSED_COUNT));
+    }
+}
+
+/// Each `pause_ms` makes the peers reconnect at another time after the restart.
+#[test]
+fn peers_do_not_fetch_back_what_a_restarted_node_copied_from_one_of_them() {
+    for pause_ms in (1_050..2_000).step_by(75) {
+        check_catch_up_cost(5, |cluster| {
+            cluster.remove_subscribers(0..MISSED_COUNT);
+            cluster.run_for(pause_ms);
+        });
     }
 }
 

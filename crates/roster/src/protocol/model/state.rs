@@ -252,8 +252,10 @@ impl State {
             machine.syncs[peer] = Exchange::Request(request);
         }
         if let Some(records) = machine.replica.poll_storage_write(NODE_TIME) {
+            // Only the models with one crash delay a write of the header alone, which keeps the others tractable.
+            let is_delayed = model.has_slow_disks && (!records.entries.is_empty() || model.max_crash_count == 1);
             machine.unsynced = Some(records);
-            if !model.has_slow_disks {
+            if !is_delayed {
                 return self.apply_action(model, Action::Fsync(slot));
             }
         }
