@@ -1,6 +1,5 @@
 //! The layout of datagrams, and of the plaintext inside data packets.
 
-use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{DecodeError, Instant, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -273,13 +272,15 @@ impl ArrivalTotals {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Train {
     pub length: u32,
+    /// The first packet's part of `length`, which took none of `duration_ms`.
+    pub first_length: u16,
     pub duration_ms: u16,
 }
 
 impl Train {
-    /// Returns a lower bound of the bottleneck's bytes per second. The first packet took none of `duration_ms`.
+    /// Returns a lower bound of the bottleneck's bytes per second.
     pub fn get_rate_bound(self) -> f64 {
-        (f64::from(self.length) - MAX_DATAGRAM_LENGTH as f64).max(0.0) * 1000.0 / (f64::from(self.duration_ms) + 1.0)
+        (f64::from(self.length) - f64::from(self.first_length)).max(0.0) * 1000.0 / (f64::from(self.duration_ms) + 1.0)
     }
 
     pub fn keep_longer(&mut self, other: Self) {

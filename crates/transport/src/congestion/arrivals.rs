@@ -47,7 +47,7 @@ struct Gap {
 #[derive(Default)]
 struct OpenTrain {
     start: Instant,
-    first_length: u32,
+    first_length: u16,
     /// The sum of the gaps, and the longest of them.
     total: Gap,
     longest: Gap,
@@ -65,7 +65,7 @@ impl OpenTrain {
     }
 
     fn get_length(&self) -> u32 {
-        self.first_length.saturating_add(self.total.length)
+        u32::from(self.first_length).saturating_add(self.total.length)
     }
 
     /// A bottleneck spreads a train evenly. One gap that is far longer than the others is a stall, and counts as they do.
@@ -219,11 +219,15 @@ impl Arrivals {
             self.totals.train_duration_us = self.totals.train_duration_us.wrapping_add(added_us);
         } else {
             self.complete_train(arrival);
-            self.train = OpenTrain { start: arrival, first_length: packet.length.into(), ..OpenTrain::default() };
+            self.train = OpenTrain { start: arrival, first_length: packet.length, ..OpenTrain::default() };
         }
         self.train.half_sum = self.train.half_sum.wrapping_add(packet.half.get_sign());
         let duration_ms = (self.train.get_duration_us() / 1000).try_into().unwrap_or(u16::MAX);
-        self.longest_train.keep_longer(Train { length: self.train.get_length(), duration_ms });
+        self.longest_train.keep_longer(Train {
+            length: self.train.get_length(),
+            first_length: self.train.first_length,
+            duration_ms,
+        });
         self.expected_weight += skipped_count as f32 + 1.0;
         self.lost_weight += skipped_count as f32;
         self.totals.expected_count = packet.counter.saturating_add(1);

@@ -22,7 +22,7 @@ const MAX_BURST_DURATION_S: f64 = 0.1;
 const MAX_BURST_LENGTH: f64 = 128_000.0;
 /// Multiples of the demand: a feed's first rate, which drains a joiner's backlog; the rate after an overflow, which
 /// still passes a keyframe; and the target of a probe.
-const INITIAL_HEADROOM: f64 = 1.5;
+const INITIAL_HEADROOM: f64 = 1.35;
 const MAX_HEADROOM: f64 = 2.5;
 const PROBE_HEADROOM: f64 = 1.1;
 const DECREASE_FACTOR: f64 = 0.9;
@@ -64,13 +64,6 @@ pub enum Change {
     OverflowRate,
     /// The rate, because trains show that the new or probed layer does not fit.
     NarrowRate,
-}
-
-impl Change {
-    /// Returns whether the cause was an overflow that the link's own trains do not explain.
-    pub fn is_unexplained(self) -> bool {
-        matches!(self, Self::BurstLimit | Self::OverflowRate)
-    }
 }
 
 pub struct Input<'a> {

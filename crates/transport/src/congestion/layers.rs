@@ -13,6 +13,7 @@ use crate::LinkConfig;
 /// A probe succeeds once the layer's rate has arrived for this long, which outlasts a policer's bucket.
 const PROBE_HOLD_S: f64 = 0.5;
 const SHARED_QUEUE_WEIGHT: f64 = 0.5;
+const START_DURATION: Duration = Duration::from_secs(2);
 /// The wait before a probe is this share of the time since the layer was first lowered, within limits.
 const PROBE_WAIT_SHARE: f64 = 0.25;
 const MIN_PROBE_WAIT_S: f64 = 0.4;
@@ -60,7 +61,7 @@ pub struct LayerSelector {
     wait_phase: u8,
     probe_time: Instant,
     hold: Option<Hold>,
-    /// When the layer was first lowered, and when it was last raised.
+    /// When the feed started or its layer was first lowered, and when it was last raised.
     lower_time: Instant,
     raise_time: Instant,
 }
@@ -160,7 +161,9 @@ impl LayerSelector {
         let queue_lag_s = sample.min_delay_s * if sample.has_shared_queue() { SHARED_QUEUE_WEIGHT } else { 1.0 };
         let mut lag_s = queue_lag_s;
         // A rate that has met no bottleneck is still growing, so its backlog proves nothing.
-        if input.is_rate_measured {
+        // Nor does a new feed's, which was cached before it started.
+        let is_starting = !self.has_lowered && sample.now < self.lower_time + START_DURATION && input.rate >= demand;
+        if input.is_rate_measured && !is_starting {
             let catch_up_length = (input.rate - demand).max(0.0) * config.catch_up_duration.as_secs_f64();
             lag_s += (input.backlog_length - catch_up_length).max(0.0) / input.rate;
         }

@@ -213,7 +213,7 @@ impl Controller {
         // Bursts that were sent before the last decrease say nothing about the present bucket.
         let is_current = sample.start >= self.bucket.decrease_time();
         let change = if is_current { self.update_bucket(&sample, is_limited) } else { bucket::Change::None };
-        if sample.has_shared_queue() || (change.is_unexplained() && sample.has_heavy_loss()) {
+        if sample.has_shared_queue() || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
             self.overload_end = now + OVERLOAD_DURATION;
         }
         self.is_path_overloaded = now < self.overload_end;

@@ -12,6 +12,7 @@ use crate::packet::{ArrivalReport, ArrivalTotals, Train, subtract_timestamps, to
 /// Shorter samples give noisy train rates.
 const MIN_DURATION_S: f64 = 0.1;
 const MAX_SHARED_QUEUE_SHARE: f64 = 0.33;
+const MIN_DECISIVE_TRAIN_MS: u16 = 50;
 const HEAVY_LOSS: f64 = 0.4;
 
 /// What the peer received between two reports.
@@ -129,6 +130,11 @@ impl Sampler {
             f64::from((new.train_duration_us.wrapping_sub(old.train_duration_us) as i32).max(0)) / 1e6;
         let mean_train_rate = train_length / (train_duration_s + TIMER_TICK_S);
         let longest_train = std::mem::take(&mut self.longest_train);
+        // Jitter and stalls distort a long train least.
+        let train_rate = match longest_train.duration_ms >= MIN_DECISIVE_TRAIN_MS {
+            true => longest_train.get_rate_bound(),
+            false => longest_train.get_rate_bound().max(mean_train_rate),
+        };
         let sample = Sample {
             now,
             start: self.send_time,
@@ -138,8 +144,7 @@ impl Sampler {
             tail_loss_count: f64::from(new.tail_loss_count.wrapping_sub(old.tail_loss_count)),
             received_length,
             delivery_rate: received_length / duration_s.max(send_duration_s) / (1.0 - link_loss),
-            // Jitter slows a long train least.
-            train_rate: mean_train_rate.max(longest_train.get_rate_bound()),
+            train_rate,
             max_train_length: longest_train.length.into(),
             max_train_duration_s: f64::from(longest_train.duration_ms) / 1000.0,
             min_delay_s: self.min_delay_s,

@@ -200,8 +200,8 @@ fn reordering_is_no_loss_once_it_has_been_seen() {
 
 #[test]
 fn long_run_of_losses_is_an_outage() {
-    let totals = record_bursts(10, |counter| (!(10..90).contains(&counter)).then_some(10)).pop().unwrap().totals;
-    assert_eq!((totals.expected_count, totals.received_count, totals.outage_count), (100, 20, 64));
+    let totals = record_bursts(11, |counter| (!(10..90).contains(&counter)).then_some(10)).pop().unwrap().totals;
+    assert_eq!((totals.expected_count, totals.received_count, totals.outage_count), (110, 30, 64));
 }
 
 #[test]

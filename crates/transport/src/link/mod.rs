@@ -32,7 +32,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most bytes that may wait in one flow.
 const MAX_QUEUED_LENGTH: usize = 4 * MAX_MESSAGE_LENGTH;
 const MAX_QUEUED_PACKET_COUNT: usize = 64;
-const MAX_REQUEST_CREDIT: f32 = 12.0;
+const MAX_REQUEST_CREDIT: f32 = 24.0;
 /// On an overloaded path, redundancy covers at most this loss, and failure targets are this many times higher.
 const MAX_OVERLOAD_LOSS: f64 = 0.1;
 const OVERLOAD_FAILURE_FACTOR: f64 = 15.0;

@@ -26,7 +26,7 @@ const JITTER_MARGIN_MS: i32 = 15;
 /// The most that answers to repair requests take of the pacing rate, so that trouble never multiplies the load.
 const RETRY_SHARE: f64 = 0.5;
 /// Requests are repeated only while they are fewer than this share of the arriving packets.
-const REQUEST_SHARE: f32 = 0.2;
+const REQUEST_SHARE: f32 = 0.35;
 /// Long datagrams have stopped arriving when none has since a block of them, but a packet this much later has.
 const LONG_BLOCK_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -224,8 +224,8 @@ impl Link {
             sender.handle_request(now, request, covered_time, loss, !is_overloaded, |length| {
                 let is_affordable = match request.flow {
                     Flow::Control => true,
-                    // The pacing rate of an overloaded path may be far above this link's share of it.
-                    Flow::Media if is_overloaded && !self.media.has_repair_credit() => false,
+                    // The pacing rate may be far above this link's share of an overloaded egress.
+                    Flow::Media if self.is_egress_overloaded && !self.media.has_repair_credit() => false,
                     _ => self.retry_limit.consume_token(now, retry_rate / length as f64),
                 };
                 if !is_affordable {
