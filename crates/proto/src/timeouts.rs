@@ -41,9 +41,11 @@ pub const RELAY_STALL_TIMEOUT: Duration = SOURCE_TIMEOUT.saturating_add(Duration
 /// Without a new bundle for this long, a viewer tries another relay.
 pub const VIEWER_STALL_TIMEOUT: Duration = RELAY_STALL_TIMEOUT.saturating_add(MAX_SEND_INTERVAL);
 
-/// Without a reply to a request, or without the key update of a bundle, for this long, a relay tries another source.
+/// Without a reply to a request for this long, a relay tries another source.
 pub const RELAY_WITHHOLDING_TIMEOUT: Duration = RELAY_STALL_TIMEOUT.saturating_add(HEARTBEAT_INTERVAL);
-/// Without an admission or a readable frame for this long, a viewer tries another relay.
+/// Without the key of a bundle for this long, a viewer tries another relay.
+pub const VIEWER_KEY_TIMEOUT: Duration = RELAY_WITHHOLDING_TIMEOUT.saturating_add(BUNDLE_INTERVAL.saturating_mul(2));
+/// Without an admission for this long, a viewer tries another relay.
 pub const VIEWER_WITHHOLDING_TIMEOUT: Duration =
     RELAY_WITHHOLDING_TIMEOUT.saturating_add(MAX_SEND_INTERVAL.saturating_mul(2));
 

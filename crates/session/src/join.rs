@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::Route;
+use blindrelay_proto::{Instant, Route};
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,7 @@ pub const MAX_JOIN_WINDOW: u64 = 4096;
 pub const MAX_HELLO_LENGTH: usize = 1024;
 /// How many of the prefixes that were last sent in full both ends of a link remember.
 const PREFIX_TABLE_LENGTH: usize = 32;
+const PREFIX_LIFETIME: Duration = Duration::from_millis(500);
 /// Admission traffic is added to a link only while less than this much of it waits there.
 pub const MAX_ADMISSION_BACKLOG: Duration = Duration::from_millis(50);
 const MIN_BACKLOG_LENGTH: f64 = 8192.0;
@@ -88,13 +89,14 @@ fn insert_prefix(table: &mut VecDeque<Bytes>, prefix: &[u8]) {
 /// A relay's end of a link towards the publisher.
 pub struct JoinSender {
     prefixes: VecDeque<Bytes>,
+    prefix_expiry: Instant,
     sent_count: u64,
     limit: u64,
 }
 
 impl Default for JoinSender {
     fn default() -> Self {
-        Self { prefixes: VecDeque::new(), sent_count: 0, limit: INITIAL_JOIN_CREDIT }
+        Self { prefixes: VecDeque::new(), prefix_expiry: Instant::ZERO, sent_count: 0, limit: INITIAL_JOIN_CREDIT }
     }
 }
 
@@ -107,6 +109,15 @@ impl JoinSender {
     /// Returns whether the receiver has granted credit for another hello.
     pub fn has_credit(&self) -> bool {
         self.sent_count < self.limit
+    }
+
+    /// Makes the next hellos carry their prefixes in full, if `PREFIX_LIFETIME` has passed since the last time. That
+    /// repairs a receiver's table that an altered or withheld message has corrupted.
+    pub fn expire_prefixes(&mut self, now: Instant) {
+        if now >= self.prefix_expiry {
+            self.prefixes.clear();
+            self.prefix_expiry = now + PREFIX_LIFETIME;
+        }
     }
 
     /// Uses one credit, and returns the message for `join`. The link must deliver all such messages in order.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
-use blindrelay_proto::timeouts::TRIAL_DURATION;
+use blindrelay_proto::timeouts::{SOURCE_TIMEOUT, TRIAL_DURATION};
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_transport::LinkId;
 
@@ -25,6 +25,16 @@ pub struct Delivery {
     pub first_arrival: Instant,
     /// Whether the link has left out no frame that the receiver needs.
     pub is_complete: bool,
+    /// Whether it has left out even audio or data, which no bandwidth limit causes before a stall.
+    pub has_gap: bool,
+}
+
+/// The newest bundle of one link.
+struct LinkPosition {
+    link: LinkId,
+    frame_counts: [u64; MAX_LAYER_COUNT],
+    /// `None` for its first bundle, which shows no omission yet.
+    delivery: Option<Delivery>,
 }
 
 /// Follows the authentic bundles of one incarnation, from all links.
@@ -33,8 +43,7 @@ pub struct StreamMonitor {
     needs_all_layers: bool,
     /// The sequence numbers of the recent bundles, each with its first arrival.
     arrivals: VecDeque<(u64, Instant)>,
-    /// The frame counts of the newest bundle of each link.
-    frame_counts: Vec<(LinkId, [u64; MAX_LAYER_COUNT])>,
+    links: Vec<LinkPosition>,
     /// The timestamp and the arrival of the newest bundle that has a timestamp.
     last_timestamp: Option<(u64, Instant)>,
     lag: Duration,
@@ -46,7 +55,7 @@ impl StreamMonitor {
         Self {
             needs_all_layers,
             arrivals: VecDeque::new(),
-            frame_counts: Vec::new(),
+            links: Vec::new(),
             last_timestamp: None,
             lag: Duration::ZERO,
         }
@@ -59,7 +68,7 @@ impl StreamMonitor {
 
     /// Forgets the position of `link`, whose subscription has ended.
     pub fn remove_link(&mut self, link: LinkId) {
-        self.frame_counts.retain(|(other_link, _)| *other_link != link);
+        self.links.retain(|position| position.link != link);
     }
 
     /// Records that the bundle with `sequence` number is here. Returns when it or a later one first arrived, or `None`
@@ -91,31 +100,59 @@ impl StreamMonitor {
         if Some(bundle.sequence) > self.last_sequence() {
             self.update_lag(now, bundle);
         }
-        let omission = self.find_omission(link, bundle);
-        let first_arrival = self.record_sequence(now, bundle.sequence)?;
+        let first_arrival = self.record_sequence(now, bundle.sequence);
+        let omission = self.update_position(link, bundle, first_arrival);
+        let first_arrival = first_arrival?;
         selector.report_progress(first_arrival, link);
         if let Some(reason) = omission.or((self.lag > MAX_LAG).then_some(FailoverReason::Lag)) {
             selector.report_defect(now, link, reason);
         }
-        Some(Delivery { first_arrival, is_complete: omission.is_none() })
+        Some(Delivery {
+            first_arrival,
+            is_complete: omission.is_none(),
+            has_gap: omission == Some(FailoverReason::WithheldFrames),
+        })
+    }
+
+    /// Returns whether `link` leaves out frames that another link is currently delivering. Its bundles must not be used
+    /// first, because each would exclude the complete copy.
+    pub fn is_outdone(&self, now: Instant, link: LinkId) -> bool {
+        let deliveries = || self.links.iter().filter_map(|position| Some((position.link, position.delivery?)));
+        let is_current = |delivery: Delivery| delivery.is_complete && now < delivery.first_arrival + SOURCE_TIMEOUT;
+        deliveries().any(|(other_link, delivery)| other_link == link && !delivery.is_complete)
+            && deliveries().any(|(_, delivery)| is_current(delivery))
     }
 
     /// Returns what `link` has left out since its previous bundle, according to the signed frame counts.
-    fn find_omission(&mut self, link: LinkId, bundle: &Bundle<'_>) -> Option<FailoverReason> {
+    fn update_position(
+        &mut self,
+        link: LinkId,
+        bundle: &Bundle<'_>,
+        first_arrival: Option<Instant>,
+    ) -> Option<FailoverReason> {
         let counts = bundle.get_frame_counts();
-        let Some((_, stored_counts)) = self.frame_counts.iter_mut().find(|(other_link, _)| *other_link == link) else {
-            self.frame_counts.push((link, counts));
+        let Some(position) = self.links.iter_mut().find(|position| position.link == link) else {
+            self.links.push(LinkPosition { link, frame_counts: counts, delivery: None });
             return None;
         };
-        let previous_counts = std::mem::replace(stored_counts, counts);
         let preceding_counts = bundle.get_preceding_counts();
-        let lacks_frames = |layer: usize| preceding_counts[layer] > previous_counts[layer];
-        let has_frames = |layer: usize| counts[layer] > preceding_counts[layer];
-        if lacks_frames(0) {
-            return Some(FailoverReason::WithheldFrames);
-        }
-        let is_satisfied = !self.needs_all_layers && (1..MAX_LAYER_COUNT).any(has_frames);
-        (!is_satisfied && (1..MAX_LAYER_COUNT).any(lacks_frames)).then_some(FailoverReason::MissingLayer)
+        let lacks_frames = |layer: usize| preceding_counts[layer] > position.frame_counts[layer];
+        let has_video = (1..MAX_LAYER_COUNT).any(|layer| counts[layer] > preceding_counts[layer]);
+        let lacks_video = (1..MAX_LAYER_COUNT).any(lacks_frames) && (self.needs_all_layers || !has_video);
+        let lacks_base = lacks_frames(0);
+        let omission = if lacks_base {
+            Some(FailoverReason::WithheldFrames)
+        } else {
+            lacks_video.then_some(FailoverReason::MissingLayer)
+        };
+        // A bundle between two pictures shows nothing about the video.
+        let was_complete = position.delivery.is_some_and(|delivery| delivery.is_complete);
+        let is_complete =
+            omission.is_none() && (has_video || was_complete || counts[1..].iter().all(|count| *count == 0));
+        position.frame_counts = counts;
+        position.delivery =
+            first_arrival.map(|first_arrival| Delivery { first_arrival, is_complete, has_gap: lacks_base });
+        omission
     }
 
     fn update_lag(&mut self, now: Instant, bundle: &Bundle<'_>) {

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use blindrelay_e2ee::KeyLog;
 use blindrelay_e2ee::audit::decode_plaintext;
-use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
-use blindrelay_proto::{Bundle, Instant};
+use blindrelay_proto::bundle::{FrameHeader, LayerSet, SealedFrame};
+use blindrelay_proto::{Bundle, Instant, StreamHeader, codec};
+use blindrelay_session::message::Message;
 use blindrelay_sframe::{Header, SealingKey};
 use blindrelay_transport::{Flow, LinkId, Tap};
 use bytes::Bytes;
@@ -64,6 +65,7 @@ struct Adversary {
     /// The last bundle that was altered or forged, and the result. Most links get the same bundle in a row.
     last_rewrite: Option<(Bytes, Bytes)>,
     keyed_forgery_count: u64,
+    header: Option<StreamHeader>,
 }
 
 struct Shared {
@@ -87,6 +89,7 @@ impl TapHandle {
             keyring: Arc::default(),
             last_rewrite: None,
             keyed_forgery_count: 0,
+            header: None,
         };
         Self(Arc::new(Shared { rewrite_end_us: AtomicU64::new(0), adversary: Mutex::new(adversary) }))
     }
@@ -97,6 +100,7 @@ impl TapHandle {
             handle: self.clone(),
             traffic,
             bytes_per_second,
+            has_header: false,
             sampling_resume_times: Default::default(),
         })
     }
@@ -141,12 +145,20 @@ struct RelayTap {
     handle: TapHandle,
     traffic: Box<dyn Write + Send>,
     bytes_per_second: u64,
+    has_header: bool,
     /// For each flow, when the bytes that were sampled so far are paid for.
     sampling_resume_times: [Instant; 4],
 }
 
 impl Tap for RelayTap {
     fn observe(&mut self, now: Instant, flow: Flow, payload: &[u8]) {
+        if !self.has_header
+            && flow == Flow::Control
+            && let Ok(Message::Announce(header)) = codec::decode(payload)
+        {
+            self.handle.lock_adversary().header = Some(header.get_unverified().clone());
+            self.has_header = true;
+        }
         let resume_time = &mut self.sampling_resume_times[flow as usize];
         if *resume_time <= now {
             let cost = Duration::from_micros(payload.len() as u64 * 1_000_000 / self.bytes_per_second.max(1));
@@ -179,7 +191,28 @@ fn sample_history(history: &mut VecDeque<Bytes>, payload: &Bytes, generator: &mu
 }
 
 impl Adversary {
+    fn is_withheld(&mut self, payload: &[u8]) -> bool {
+        let Some(tamper) = self.tamper else { return false };
+        let is_affected = matches!(
+            (tamper.mode, codec::decode(payload)),
+            (TamperMode::WithholdKeys, Ok(Message::KeyUpdate(_) | Message::KeySlice(_)))
+                | (TamperMode::WithholdReplies, Ok(Message::Reply { .. }))
+        );
+        is_affected && self.generator.random_bool(tamper.percent / 100.0)
+    }
+
+    /// Returns `None` for a bundle of any other incarnation than the first that was announced to the relay.
+    fn omit_video(&self, payload: &[u8]) -> Option<Bytes> {
+        let header = self.header.as_ref()?;
+        let mut bundle = Bundle::decode(payload).ok()?;
+        bundle.retain_layers(&header.channel, LayerSet::WITHOUT_VIDEO);
+        bundle.verify(&header.channel, &header.incarnation.signing_key).then(|| bundle.encode().into())
+    }
+
     fn rewrite_control(&mut self, link: LinkId, payload: Bytes) -> Vec<Bytes> {
+        if self.is_withheld(&payload) {
+            return Vec::new();
+        }
         let Some(fault) = self.control_fault.filter(|_| !payload.is_empty()) else { return vec![payload] };
         let earlier = sample_history(&mut self.links.entry(link).or_default().messages, &payload, &mut self.generator);
         let [is_dropped, is_altered, is_replayed] = [fault.drop_percent, fault.alter_percent, fault.replay_percent]
@@ -199,6 +232,8 @@ impl Adversary {
         let tamper = self.tamper.filter(|tamper| self.generator.random_bool(tamper.percent / 100.0));
         match tamper.map(|tamper| tamper.mode) {
             None => {}
+            Some(TamperMode::WithholdKeys | TamperMode::WithholdReplies) => return vec![payload],
+            Some(TamperMode::WithholdVideo) => return vec![self.omit_video(&payload).unwrap_or(payload)],
             Some(TamperMode::Replay) => output.extend(earlier),
             Some(TamperMode::Delay) => state.delayed.push_back((now + DELAY, payload.clone())),
             Some(mode @ (TamperMode::Alter | TamperMode::Forge)) => output.extend(self.falsify_bundle(&payload, mode)),

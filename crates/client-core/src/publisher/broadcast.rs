@@ -26,6 +26,8 @@ pub const MAX_QUEUED_LENGTH: usize = 8 * 1024 * 1024;
 /// about 250 bytes take at most 2.5% of the link. `BUNDLE_INTERVAL` is the upper limit.
 const BUNDLE_INTERVAL_LENGTH: f64 = 10_000.0;
 const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(5);
+/// The bytes of key updates that a relay gets before its subscription is granted.
+const MAX_EARLY_UPDATE_LENGTH: usize = 8192;
 
 /// What a publisher waits for from its ingest relay.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,7 +134,10 @@ impl Broadcast {
         match message {
             Message::Subscribe { incarnation, start, next_generation, .. } if incarnation == self.incarnation() => {
                 if !self.outgoing.fanout.is_subscribed(link) {
-                    self.requests.insert(now.instant, link, start, next_generation.unwrap_or(0));
+                    let next_generation = next_generation.unwrap_or(0);
+                    self.sender.handle_update_stored(now, next_generation.saturating_sub(1));
+                    let next_generation = self.send_short_updates(endpoint, link, next_generation);
+                    self.requests.insert(now.instant, link, start, next_generation);
                 }
             }
             Message::Unsubscribe => self.unsubscribe(link),
@@ -146,6 +151,21 @@ impl Broadcast {
         }
     }
 
+    /// Sends the key updates from `next_generation` on, as far as they burden no uplink, because a relay that lacks them
+    /// must not wait for its subscription. Returns the generation of the first update that was not sent.
+    fn send_short_updates(&self, endpoint: &mut Endpoint, link: LinkId, mut next_generation: u64) -> u64 {
+        let mut length = 0;
+        for update in self.updates.iterate_updates(next_generation) {
+            length += update.bytes().len();
+            if length > MAX_EARLY_UPDATE_LENGTH {
+                break;
+            }
+            endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
+            next_generation = update.generation() + 1;
+        }
+        next_generation
+    }
+
     /// Ends the subscription of `link`, or its request for one.
     pub fn unsubscribe(&mut self, link: LinkId) {
         self.requests.remove(link);
@@ -157,7 +177,6 @@ impl Broadcast {
         let fanout = &mut self.outgoing.fanout;
         while let Some((link, request)) = self.requests.poll_grant(now.instant, ingest_link, fanout, endpoint) {
             fanout.subscribe(now.instant, link, request.start);
-            self.sender.handle_update_stored(now, request.next_generation.saturating_sub(1));
             for update in self.updates.iterate_updates(request.next_generation) {
                 endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
             }

@@ -9,6 +9,7 @@ use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::LinkId;
 
 use super::broadcast::{Broadcast, Obligation};
+use super::subscription_requests::is_late;
 use crate::relay_connection::RelayConnection;
 
 #[derive(Default)]
@@ -54,7 +55,13 @@ impl Ingest {
         let obligation = broadcast.get_obligation(&connection.endpoint, link);
         if obligation != Some(Obligation::Subscription) {
             self.last_served_at = Some(now.instant);
-            if !broadcast.outgoing.fanout.is_complete(link) {
+            let fanout = &broadcast.outgoing.fanout;
+            // A standby's copy shows that the ingest relay does not supply the others, and the uplink must choose.
+            let has_second_copy =
+                connection.selector.active_links().any(|other| other != link && fanout.is_subscribed(other));
+            if !fanout.is_complete(link)
+                || (has_second_copy && is_late(now.instant, link, fanout, &connection.endpoint))
+            {
                 connection.selector.report_defect(now.instant, link, FailoverReason::MissingLayer);
             }
         }

@@ -17,6 +17,12 @@ const MAX_BACKLOG: Duration = HEARTBEAT_INTERVAL;
 /// A standby withdraws its request within this time if the stream resumes through the ingest relay.
 const STANDBY_DELAY: Duration = SOURCE_TIMEOUT;
 
+/// Returns whether the media for `link` waits too long, in `fanout` or in a queue on the path.
+pub fn is_late(now: Instant, link: LinkId, fanout: &Fanout, endpoint: &Endpoint) -> bool {
+    let queue_delay = endpoint.get_status(link).map_or(Duration::ZERO, |status| status.queue_delay);
+    fanout.get_backlog(now, link, 0, endpoint).is_none_or(|backlog| backlog + queue_delay > MAX_BACKLOG)
+}
+
 pub struct Request {
     pub start: Start,
     pub next_generation: u64,
@@ -48,8 +54,9 @@ impl SubscriptionRequests {
         if self.0.is_empty() {
             return None;
         }
-        let is_late = fanout.get_backlog(now, ingest_link, 0, endpoint).is_none_or(|backlog| backlog > MAX_BACKLOG);
-        if fanout.is_subscribed(ingest_link) && (is_late || !fanout.is_complete(ingest_link)) {
+        if fanout.is_subscribed(ingest_link)
+            && (is_late(now, ingest_link, fanout, endpoint) || !fanout.is_complete(ingest_link))
+        {
             self.0.values_mut().for_each(|request| request.grant_time = now + STANDBY_DELAY);
         }
         let (link, mut request) =

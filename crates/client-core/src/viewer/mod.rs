@@ -382,6 +382,11 @@ impl ViewerNode {
     }
 
     fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
+        if self.relay_monitor.defer_bundle(now.instant, link, &mut self.connection)
+            && self.reorder_buffer.insert(now.instant, &bytes)
+        {
+            return;
+        }
         for earlier_bytes in self.reorder_buffer.take_earlier_bundles(&bytes) {
             self.use_held_bundle(now, earlier_bytes);
         }

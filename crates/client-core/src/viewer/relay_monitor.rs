@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_e2ee::BroadcastReceiver;
-use blindrelay_proto::timeouts::{VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT};
+use blindrelay_proto::timeouts::{VIEWER_KEY_TIMEOUT, VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT};
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_session::{FailoverReason, SelectorPolicy, StreamMonitor};
 use blindrelay_transport::LinkId;
@@ -96,6 +96,19 @@ impl RelayMonitor {
         }
     }
 
+    /// Returns whether the bundle that `link` has delivered must wait, because a trial delivers more. It then counts as
+    /// deficient progress.
+    pub fn defer_bundle(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) -> bool {
+        let is_deferred = connection.selector.is_comparing()
+            && connection.selector.is_selected(link)
+            && self.stream.is_outdone(now, link);
+        if is_deferred {
+            connection.report_progress(now, link);
+            connection.selector.report_defect(now, link, FailoverReason::MissingLayer);
+        }
+        is_deferred
+    }
+
     /// Records an authentic bundle from the reorder buffer. A joiner still needs its keyframe, so it ignores them.
     pub fn record_held_bundle(&mut self, now: Instant, sequence: u64) {
         if self.last_sequence().is_some() {
@@ -154,9 +167,13 @@ impl RelayMonitor {
     fn check_shortage(&mut self, now: Instant, link: LinkId, reason: FailoverReason, connection: &mut RelayConnection) {
         let shortage = self.shortages.entry(link).or_insert(Shortage { since: now, is_reported: false });
         let rtt = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
-        let factor =
-            if self.is_in_crowd { CROWD_FACTOR } else { 1 } << (self.suspicion_count / 2).min(MAX_TIMEOUT_EXPONENT);
-        if !shortage.is_reported && now >= shortage.since + VIEWER_WITHHOLDING_TIMEOUT * factor + rtt {
+        let base_timeout = match reason {
+            FailoverReason::WithheldKeys => VIEWER_KEY_TIMEOUT,
+            _ if self.is_in_crowd => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR,
+            _ => VIEWER_WITHHOLDING_TIMEOUT,
+        };
+        let timeout = base_timeout * (1 << (self.suspicion_count / 2).min(MAX_TIMEOUT_EXPONENT)) + rtt;
+        if !shortage.is_reported && now >= shortage.since + timeout {
             shortage.is_reported = true;
             self.suspicion_count += 1;
             connection.selector.suspect(link, reason);

@@ -93,6 +93,7 @@ impl JoinQueue {
     /// Sends hellos to `next_hop` as far as its credit and its link allow. Returns whether it sent any.
     pub fn forward(&mut self, now: Instant, endpoint: &mut Endpoint, next_hop: LinkId) -> bool {
         let mut has_sent = false;
+        self.neighbors.entry(next_hop).or_default().sender.expire_prefixes(now);
         while !self.turns.is_empty()
             && self.neighbors.entry(next_hop).or_default().sender.has_credit()
             && has_room_for_admissions(endpoint, next_hop)

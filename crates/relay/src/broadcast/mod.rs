@@ -47,6 +47,8 @@ pub struct Broadcast {
     last_delivery: Instant,
     /// Whether the viewers have been told of the current fault of the sources.
     is_fault_reported: bool,
+    /// Whether the fault is that nothing arrives at all.
+    is_stalled: bool,
     unused_since: Option<Instant>,
 }
 
@@ -65,6 +67,7 @@ impl Broadcast {
             last_progress: now,
             last_delivery: now,
             is_fault_reported: false,
+            is_stalled: false,
             unused_since: None,
         }
     }
@@ -83,7 +86,7 @@ impl Broadcast {
 
     /// Returns whether the child at `link` depends on this relay: the stream is live, and arrives from elsewhere.
     pub fn is_supplying(&self, link: LinkId) -> bool {
-        !self.is_fault_reported && self.source != Some(link)
+        !self.is_stalled && self.source != Some(link)
     }
 
     pub fn close_parents(&mut self, context: &mut Context<'_>) {

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{RELAY_STALL_TIMEOUT, RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION};
+use blindrelay_proto::timeouts::{
+    HEARTBEAT_INTERVAL, RELAY_STALL_TIMEOUT, RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION,
+};
 use blindrelay_proto::{Bundle, Incarnation, Instant};
 use blindrelay_session::message::{Greeting, Message, Supply};
 use blindrelay_session::{FailoverReason, MessageEndpoint};
@@ -19,6 +21,8 @@ use crate::admission::PeerRole;
 
 /// Every viewer gets this key generation with its admission, so it needs no key update.
 const FIRST_GENERATION: u64 = 1;
+/// A key update leaves the publisher well before the first bundle of its generation, so it is overdue soon after that.
+const KEY_UPDATE_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
 
 /// A publisher, parent or child.
 pub struct Neighbor {
@@ -38,6 +42,10 @@ pub struct Neighbor {
     pub next_generation: u64,
     /// Since when its bundles belong to a generation whose update it has not sent.
     lacks_keys_since: Option<Instant>,
+    /// When it last skipped bundles.
+    last_gap: Option<Instant>,
+    /// It does not count as a working source before this time, because it has skipped bundles repeatedly.
+    gap_penalty_end: Instant,
     /// When the oldest hello was forwarded to it that no reply has followed.
     pub unanswered_since: Option<Instant>,
     /// What it was withholding at its latest bundle.
@@ -58,6 +66,8 @@ impl Neighbor {
             has_sent_bundle: false,
             next_generation: 0,
             lacks_keys_since: None,
+            last_gap: None,
+            gap_penalty_end: Instant::ZERO,
             unanswered_since: None,
             withholding: None,
             delivery_period: None,
@@ -91,6 +101,13 @@ impl Neighbor {
         };
     }
 
+    fn record_gap(&mut self, now: Instant) {
+        if self.last_gap.is_some_and(|last_gap| now < last_gap + TRIAL_DURATION) {
+            self.gap_penalty_end = now + TRIAL_DURATION;
+        }
+        self.last_gap = Some(now);
+    }
+
     /// Records that a viewer's hello was forwarded to the neighbor.
     pub fn record_join(&mut self, now: Instant) {
         self.has_received_request = true;
@@ -104,12 +121,11 @@ impl Neighbor {
         if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.is_paused || heartbeat.admission_delay_ms > 0) {
             self.unanswered_since = None;
         }
-        let is_overdue =
-            |since: Option<Instant>| since.is_some_and(|since| now >= since + RELAY_WITHHOLDING_TIMEOUT + rtt);
-        if is_overdue(self.lacks_keys_since) {
+        let is_overdue = |since: Option<Instant>, timeout| since.is_some_and(|since| now >= since + timeout + rtt);
+        if is_overdue(self.lacks_keys_since, KEY_UPDATE_TIMEOUT) {
             Some(FailoverReason::WithheldKeys)
         } else {
-            is_overdue(self.unanswered_since).then_some(FailoverReason::WithheldSignals)
+            is_overdue(self.unanswered_since, RELAY_WITHHOLDING_TIMEOUT).then_some(FailoverReason::WithheldSignals)
         }
     }
 
@@ -175,7 +191,12 @@ impl Broadcast {
                 None => self.parents.clear_suspicion(link),
             }
         }
-        if delivery.is_complete && withholding != Some(FailoverReason::WithheldKeys) {
+        if delivery.has_gap {
+            neighbor.record_gap(now);
+        }
+        if withholding == Some(FailoverReason::WithheldKeys) || now < neighbor.gap_penalty_end {
+            neighbor.delivery_period = None;
+        } else if delivery.is_complete {
             neighbor.record_delivery(delivery.first_arrival);
             self.last_delivery = self.last_delivery.max(delivery.first_arrival);
         }
@@ -190,6 +211,7 @@ impl Broadcast {
             self.audience.send_to_all(context.endpoint, &Message::SourceLost);
         }
         self.is_fault_reported = has_fault;
+        self.is_stalled = context.now.instant >= self.last_progress + RELAY_STALL_TIMEOUT;
         (!has_fault).then_some(fault_time)
     }
 

@@ -100,6 +100,13 @@ impl CandidateList {
         self.find_index(contact).is_some_and(|index| self.entries[index].penalty_sum > 0)
     }
 
+    /// Returns the candidates that have served badly, and have failed in any way within `duration`.
+    pub fn list_suspects(&self, now: Instant, duration: Duration) -> Vec<Contact> {
+        let is_suspect =
+            |entry: &&Entry| entry.has_served_badly && entry.last_failure.is_some_and(|time| now < time + duration);
+        self.entries.iter().filter(is_suspect).map(|entry| entry.candidate.contact).collect()
+    }
+
     pub fn has_served_badly(&self, contact: &Contact) -> bool {
         self.find_index(contact).is_some_and(|index| self.entries[index].has_served_badly)
     }

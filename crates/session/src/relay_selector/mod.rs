@@ -76,16 +76,6 @@ impl ActiveLink {
         self.state == LinkState::Selected
     }
 
-    /// A relay that restarted, or that withheld one message, serves a new link although the old one is useless.
-    fn excludes_second_link(&self, now: Instant, contact: &Contact) -> bool {
-        self.contact.key == contact.key
-            && match self.monitor.suspicion() {
-                Some((FailoverReason::Silence, since)) => now < since + TRIAL_DURATION / 2,
-                Some((reason, since)) if reason.is_failure() => now < since + TRIAL_DURATION * 2,
-                _ => true,
-            }
-    }
-
     fn needs_replacement(&self) -> bool {
         self.monitor.has_failed() || self.departure.is_some()
     }
@@ -384,6 +374,19 @@ impl RelaySelector {
 
     fn find_link(&self, id: LinkId) -> Option<&ActiveLink> {
         self.links.iter().find(|link| link.id == id)
+    }
+
+    /// Returns whether a link to the relay of `contact` exists that a second one could not improve on. A relay that
+    /// restarted, or that withheld one message, serves a new link although the old one is useless.
+    fn has_link_to(&self, now: Instant, contact: &Contact) -> bool {
+        let has_alternative = self.candidates.get_relay_count() > self.policy.link_count;
+        self.links.iter().filter(|link| link.contact.key == contact.key).any(|link| match link.monitor.suspicion() {
+            Some((reason, since)) if reason.is_failure() => {
+                let prefers_others = has_alternative && reason != FailoverReason::Silence;
+                now < since + if prefers_others { TRIAL_DURATION * 2 } else { TRIAL_DURATION / 2 }
+            }
+            _ => true,
+        })
     }
 
     fn selected_links(&self) -> impl Iterator<Item = &ActiveLink> {

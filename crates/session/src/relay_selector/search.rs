@@ -37,6 +37,9 @@ const MIN_RETURN_RATE: f64 = 125_000.0;
 /// After a failure on a link with at least this round trip, two relays are tried at once, because each lost packet
 /// costs a fifth of P5's bound.
 const HEDGING_RTT: Duration = Duration::from_millis(400);
+/// No trial shows whether a relay will withhold the next key or reply. So a receiver of a stream does not move
+/// voluntarily to a relay that has served it badly within this time.
+const SUSPECT_DURATION: Duration = Duration::from_secs(120);
 const TRAIN_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_TRIAL_COUNT: usize = 3;
 /// A viewer compares a degraded link with another once the suspicion is this old, which a single defect never is.
@@ -106,6 +109,8 @@ pub(super) struct Search {
     attempts: Vec<Attempt>,
     /// The start of the current search for a replacement.
     replacement_start: Option<Instant>,
+    /// The rounds of handshakes since then.
+    round_count: usize,
     optional: Option<OptionalSearch>,
     next_round: Instant,
     budget: RateLimit,
@@ -195,6 +200,7 @@ impl RelaySelector {
         if link_count > 0 {
             if self.search.replacement_start.is_none() {
                 self.search.replacement_start = Some(now);
+                self.search.round_count = 0;
                 self.search.restart(now);
             }
             return Some(Goal { purpose: Purpose::Replacement, link_count, rank_limit: usize::MAX });
@@ -298,7 +304,7 @@ impl RelaySelector {
     fn close_useless_attempts(&mut self, now: Instant, goal: Option<Goal>, endpoint: &mut Endpoint) {
         for index in (0..self.search.attempts.len()).rev() {
             let attempt = &self.search.attempts[index];
-            let is_duplicate = self.links.iter().any(|link| link.excludes_second_link(now, &attempt.contact));
+            let is_duplicate = self.has_link_to(now, &attempt.contact);
             let Some(goal) = goal.filter(|goal| attempt.rank < goal.rank_limit && !is_duplicate) else {
                 endpoint.close(self.search.attempts.remove(index).link);
                 continue;
@@ -414,8 +420,22 @@ impl RelaySelector {
         }
     }
 
+    /// Returns whether a viewer's relay, which still answers, has stopped delivering.
+    fn has_stream_stalled(&self) -> bool {
+        let is_stalled = |link: &ActiveLink| {
+            link.monitor.is_proven() && matches!(link.monitor.suspicion(), Some((FailoverReason::Stall, _)))
+        };
+        !self.policy.prefers_earlier && self.selected_links().any(is_stalled)
+    }
+
     fn get_round_interval(&self, now: Instant) -> Duration {
-        let base_interval = if self.policy.prefers_earlier { ROUND_INTERVAL * 2 } else { ROUND_INTERVAL };
+        let base_interval = if self.has_stream_stalled() {
+            ROUND_INTERVAL * 3
+        } else if self.policy.prefers_earlier {
+            ROUND_INTERVAL * 2
+        } else {
+            ROUND_INTERVAL
+        };
         let rtt = self.links.iter().map(|link| link.monitor.rtt()).min().unwrap_or_default();
         let interval = base_interval.max(rtt.min(MAX_SEND_INTERVAL * 2) * 5 / 4);
         let is_stalled = |link: &ActiveLink| link.monitor.has_failed() && !link.monitor.is_silent();
@@ -429,16 +449,28 @@ impl RelaySelector {
     }
 
     fn start_round(&mut self, now: Instant, goal: Goal, missing_count: usize, endpoint: &mut Endpoint) {
-        let is_first_round = self.search.replacement_start == Some(now);
+        self.search.round_count += 1;
+        let is_first_round = goal.is_urgent() && self.search.round_count == 1;
         let has_working_link = self.links.iter().any(|link| !link.monitor.has_failed());
         let attempt_count = match goal.purpose {
             Purpose::Preference => 1,
             _ if self.is_departing() => DEPARTURE_RACE_COUNT,
+            // Most stalls are the publisher's and end soon, so the audience starts with one handshake each.
+            _ if self.has_stream_stalled() => self.policy.race_count.min(self.search.round_count),
             _ => self.policy.race_count.max(missing_count),
         };
         // A race against a remote relay could be won by that relay.
         let is_local = is_first_round && !self.policy.prefers_earlier;
         self.search.next_round = now + self.get_round_interval(now);
+        let is_voluntary = matches!(goal.purpose, Purpose::Preference | Purpose::Redirect { .. })
+            && self.policy.stall_timeout.is_some();
+        let suspects = if is_voluntary { self.candidates.list_suspects(now, SUSPECT_DURATION) } else { Vec::new() };
+        let linked_keys: Vec<_> = self
+            .links
+            .iter()
+            .filter(|link| self.has_link_to(now, &link.contact))
+            .map(|link| link.contact.key)
+            .collect();
         for attempt_index in 0..attempt_count {
             if self.search.attempts.len() >= MAX_ATTEMPT_COUNT || self.search.budget.get_usage(now) >= 1.0 {
                 return;
@@ -446,9 +478,10 @@ impl RelaySelector {
             let rank_limit = if is_local && attempt_index > 0 { 1 } else { goal.rank_limit };
             let is_allowed = |contact: &Contact, rank: usize| {
                 rank < rank_limit
+                    && !suspects.contains(contact)
                     && !matches!(goal.purpose, Purpose::Redirect { target, .. } if target != contact.key)
                     && self.search.attempts.iter().all(|attempt| attempt.contact != *contact)
-                    && !self.links.iter().any(|link| link.excludes_second_link(now, contact))
+                    && !linked_keys.contains(&contact.key)
             };
             let Some((candidate, rank)) = self.candidates.take_next(now, !has_working_link, is_allowed) else { return };
             let has_token = self.search.budget.consume_token(now, MAX_ATTEMPT_RATE);

@@ -99,6 +99,12 @@ pub enum TamperMode {
     Forge,
     /// The frame, 15 s late.
     Delay,
+    /// The bundle without its video.
+    WithholdVideo,
+    /// Nothing in place of a key update or slice.
+    WithholdKeys,
+    /// Nothing in place of a reply from the publisher or reporter.
+    WithholdReplies,
 }
 
 /// Selects among the relays.

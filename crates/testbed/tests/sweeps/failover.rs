@@ -62,3 +62,47 @@ fn a_rolling_restart_leaves_the_load_balanced() {
     );
     assert_sweep_passes(&text, &FaultConfig::default());
 }
+
+/// Runs a broadcast with churn on four relays through `event`, which starts at 5 s and lasts to the end.
+#[track_caller]
+fn assert_broadcast_survives(event: &str, publisher_kbps: u32, expect: &str) {
+    let text = format!(
+        "name = 'failover'\nseed = 1\nduration_s = 18\ncluster = {{ relay_count = 4, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32, video_kbps = 300, keyframe_interval_s = 1.0 }}
+        link.l = {{ loss_percent = 5, rtt_ms = 40 }}\nlink.up = {{ rtt_ms = 40, bandwidth_kbps = {publisher_kbps} }}
+        network = {{ backbone = 'l', publisher = 'up', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 12, joins_per_s = 2, removals_per_s = 2 }}]
+        event = [{{ at_s = 5, duration_s = 12.9, {event} }}]\nexpect = {{ {expect} }}"
+    );
+    assert_sweep_passes(&text, &FaultConfig::default());
+}
+
+/// A fault that is repaired within P5's 3 s freezes at most that and one keyframe interval of the 17 s.
+const SHORT_FREEZE: &str = "'viewers.all.frozen_percent' = { max = 23.5 }";
+
+#[test]
+fn ingest_relay_cannot_withhold_keys_replies_or_video() {
+    for mode in ["withhold_keys", "withhold_replies", "withhold_video"] {
+        let event = format!("action = 'tamper', target = 'relay:ingest', mode = '{mode}', percent = 100");
+        assert_broadcast_survives(&event, 0, SHORT_FREEZE);
+    }
+}
+
+#[test]
+fn ingest_relay_cannot_withhold_keys_on_an_uplink_with_room_for_one_copy() {
+    let event = "action = 'tamper', target = 'relay:ingest', mode = 'withhold_keys', percent = 100";
+    assert_broadcast_survives(event, 650, "'viewers.audio.all.delivered_percent' = { min = 99.0 }");
+}
+
+#[test]
+fn ingest_relay_that_is_cut_from_the_other_relays_stops_no_join() {
+    for one_way in [false, true] {
+        let event = format!("action = 'partition', target = 'relay:ingest', peer = 'relay:all', one_way = {one_way}");
+        assert_broadcast_survives(&event, 0, SHORT_FREEZE);
+    }
+}
+
+#[test]
+fn viewers_find_the_stream_when_no_relay_reaches_another() {
+    assert_broadcast_survives("action = 'partition', target = 'relay:all', peer = 'relay:all'", 0, SHORT_FREEZE);
+}

@@ -1,0 +1,271 @@
+//! The relay selector against emulated relays, each test over several seeds.
+
+mod network;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use blindrelay_net::impairment::LinkProfile;
+use blindrelay_session::message::{FULL_LOAD, Message, Refusal, Supply};
+use blindrelay_session::{FailoverReason, MessageEndpoint};
+
+use crate::network::{Network, RANKED_POLICY, VIEWER_POLICY, create_profile};
+
+const SEEDS: Range<u64> = 0..20;
+
+/// Starts a viewer among four relays for each seed, and passes the index of its relay to `check`.
+fn check_viewers(check: impl Fn(&mut Network, usize)) {
+    for seed in SEEDS {
+        println!("seed {seed}");
+        let mut network = Network::start(VIEWER_POLICY, 4, seed);
+        let index = network.get_healthy_relays()[0];
+        check(&mut network, index);
+    }
+}
+
+/// Asserts that the viewer has left the relay at `index` for `reason` within `duration_ms`, and holds one link.
+#[track_caller]
+fn assert_failover(network: &mut Network, index: usize, duration_ms: u64, reason: FailoverReason) {
+    network.run_for_ms(duration_ms);
+    assert_eq!(network.failovers, [reason]);
+    assert!(matches!(network.get_healthy_relays()[..], [other_index] if other_index != index));
+    assert_eq!(network.client.node().counters().get(&format!("failover_{}", reason.name())), 1);
+}
+
+#[test]
+fn dead_relay_is_replaced_within_500_ms() {
+    check_viewers(|network, index| {
+        network.relays[index].is_running = false;
+        assert_failover(network, index, 1500, FailoverReason::Silence);
+        assert!(network.max_gap <= Duration::from_millis(500), "{:?}", network.max_gap);
+    });
+}
+
+#[test]
+fn relay_that_hears_nothing_is_replaced_although_it_sends() {
+    check_viewers(|network, index| {
+        network.relays[index].is_hearing = false;
+        let link = network.get_healthy_links()[0];
+        network.client.node_mut().send(link, &Message::Unsubscribe);
+        assert_failover(network, index, 2500, FailoverReason::Silence);
+    });
+}
+
+#[test]
+fn relay_that_withholds_the_stream_is_replaced() {
+    check_viewers(|network, index| {
+        network.relays[index].supply = Supply::Stalled;
+        assert_failover(network, index, 2200, FailoverReason::Stall);
+        assert!(network.max_gap <= Duration::from_millis(1000), "{:?}", network.max_gap);
+    });
+}
+
+#[test]
+fn lossy_relay_is_replaced() {
+    check_viewers(|network, index| {
+        network.set_own_link(create_profile(15.0, 40.0));
+        network.set_relay_link(index, create_profile(55.0, 40.0));
+        assert_failover(network, index, 10_000, FailoverReason::Loss);
+    });
+}
+
+#[test]
+fn slow_relay_is_replaced() {
+    check_viewers(|network, index| {
+        network.selector.pin(network.get_healthy_links().first().copied());
+        // The delay grows too slowly for a silence.
+        for rtt_ms in (100..1400).step_by(50) {
+            network.set_relay_link(index, create_profile(0.0, rtt_ms.into()));
+            let link = network.get_healthy_links()[0];
+            network.client.node_mut().send(link, &Message::Unsubscribe);
+            network.run_for_ms(300);
+        }
+        assert_failover(network, index, 5000, FailoverReason::Delay);
+    });
+}
+
+#[test]
+fn relay_that_omits_a_layer_is_replaced() {
+    check_viewers(|network, index| {
+        network.selector.set_trial_rate(200_000.0);
+        network.relays[index].supply = Supply::Incomplete;
+        assert_failover(network, index, 3000, FailoverReason::MissingLayer);
+        assert!(network.max_gap <= Duration::from_millis(50), "{:?}", network.max_gap);
+    });
+}
+
+#[test]
+fn narrow_own_link_gets_no_second_subscription() {
+    check_viewers(|network, index| {
+        network.selector.set_trial_rate(200_000.0);
+        network.set_own_link(LinkProfile { bandwidth_kbps: 400.0, ..create_profile(0.0, 40.0) });
+        network.relays[index].supply = Supply::Incomplete;
+        network.run_for_ms(30_000);
+        assert_eq!(network.activation_count, 0);
+    });
+}
+
+#[test]
+fn lossy_own_link_causes_few_trials_and_no_move() {
+    check_viewers(|network, _| {
+        network.set_own_link(create_profile(45.0, 40.0));
+        network.run_for_ms(60_000);
+        assert!(network.failovers.is_empty() && network.activation_count <= 6, "{}", network.activation_count);
+    });
+}
+
+#[test]
+fn outage_of_the_own_link_moves_nobody() {
+    check_viewers(|network, _| {
+        for outage_ms in [400, 800, 2000] {
+            network.set_own_link(create_profile(100.0, 40.0));
+            network.run_for_ms(outage_ms);
+            network.set_own_link(create_profile(0.0, 40.0));
+            network.run_for_ms(3000);
+        }
+        assert_eq!((&network.failovers[..], network.selector.links().count()), (&[][..], 1));
+    });
+}
+
+#[test]
+fn absent_publisher_moves_nobody_and_causes_few_handshakes() {
+    check_viewers(|network, index| {
+        for relay in &mut network.relays {
+            relay.supply = Supply::Stalled;
+            relay.stated_supply = Supply::Stalled;
+        }
+        network.run_for_ms(60_000);
+        network.relays.iter_mut().for_each(|relay| relay.initiation_count = 0);
+        network.run_for_ms(60_000);
+        // Each handshake sends its initiation twice.
+        assert!(network.relays.iter().map(|relay| relay.initiation_count).sum::<usize>() <= 60);
+        assert_eq!(network.activation_count, 0);
+        // The other relays have the stream a little earlier.
+        for relay in network.relays.iter_mut().filter(|relay| usize::from(relay.contact.address.port()) != index) {
+            relay.supply = Supply::Complete;
+            relay.stated_supply = Supply::Complete;
+        }
+        network.run_for_ms(700);
+        network.relays[index].supply = Supply::Complete;
+        network.run_for_ms(3000);
+        assert_eq!((&network.failovers[..], network.get_healthy_relays()), (&[][..], vec![index]));
+    });
+}
+
+#[test]
+fn joiner_finds_the_one_relay_of_twelve_that_has_the_stream() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 12, seed);
+        for relay in &mut network.relays[..11] {
+            relay.supply = Supply::Stalled;
+            relay.stated_supply = Supply::Stalled;
+        }
+        network.run_for_ms(1500);
+        assert_eq!(network.get_healthy_relays(), [11]);
+    }
+}
+
+#[test]
+fn joiner_passes_over_dead_and_full_relays() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 12, seed);
+        network.relays[..8].iter_mut().for_each(|relay| relay.is_running = false);
+        network.relays[8..11].iter_mut().for_each(|relay| relay.refusal = Some(Refusal::Full));
+        network.run_for_ms(1000);
+        assert_eq!(network.get_healthy_relays(), [11]);
+    }
+}
+
+#[test]
+fn draining_relay_is_left_without_a_gap() {
+    check_viewers(|network, index| {
+        let relay = &mut network.relays[index];
+        relay.endpoint.send(relay.links[0], &Message::Refusal(Refusal::Draining));
+        assert_failover(network, index, 500, FailoverReason::Draining);
+        assert!(network.max_gap <= Duration::from_millis(50), "{:?}", network.max_gap);
+    });
+}
+
+#[test]
+fn redirect_is_followed_only_to_a_relay_with_room() {
+    check_viewers(|network, index| {
+        let target_index = (index + 1) % 4;
+        for (load, expected_index) in [(FULL_LOAD / 2, index), (0, target_index)] {
+            network.relays[target_index].endpoint.set_load(load);
+            let (link, target) = (network.get_healthy_links()[0], network.relays[target_index].contact.key);
+            network.selector.handle_redirect(network.now.instant, link, target, FULL_LOAD / 2);
+            network.run_for_ms(2000);
+            assert_eq!(network.get_healthy_relays(), [expected_index]);
+        }
+        assert_eq!(network.failovers, [FailoverReason::Rebalance]);
+        assert!(network.max_gap <= Duration::from_millis(50), "{:?}", network.max_gap);
+    });
+}
+
+#[test]
+fn viewer_leaves_a_dead_zone_and_returns_to_it() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        network.selector.set_local_count(1);
+        network.relays[0].is_running = false;
+        network.run_for_ms(400);
+        assert!(matches!(network.get_healthy_relays()[..], [index] if index > 0));
+        network.run_for_ms(5000);
+        network.relays[0].is_running = true;
+        network.run_for_ms(5000);
+        assert_eq!(
+            (network.get_healthy_relays(), &network.failovers[..]),
+            (vec![0], &[FailoverReason::Preference][..])
+        );
+    }
+}
+
+#[test]
+fn relay_that_states_no_load_gets_at_most_three_quarters_of_the_joiners() {
+    let joins_first_relay = |seed: &u64| {
+        let mut network = Network::new(VIEWER_POLICY, 3, *seed);
+        network.relays[1..].iter_mut().for_each(|relay| relay.endpoint.set_load(FULL_LOAD / 2));
+        network.run_for_ms(300);
+        network.get_healthy_relays() == [0]
+    };
+    let join_count = (0..400).filter(joins_first_relay).count();
+    assert!((200..=300).contains(&join_count), "{join_count}");
+}
+
+#[test]
+fn ranked_selector_contacts_further_relays_only_after_a_failure() {
+    for seed in SEEDS {
+        let mut network = Network::start(RANKED_POLICY, 5, seed);
+        network.run_for_ms(5000);
+        assert_eq!(network.get_healthy_relays(), [0, 1]);
+        assert!(network.relays.iter().all(|relay| relay.initiation_count == 0));
+        network.relays[0].is_running = false;
+        network.run_for_ms(2000);
+        assert_eq!(network.get_healthy_relays(), [1, 2]);
+        assert!(network.relays[3..].iter().all(|relay| relay.initiation_count == 0));
+        network.relays[0].is_running = true;
+        network.run_for_ms(5000);
+        assert_eq!(network.get_healthy_relays(), [0, 1]);
+        for (link_count, expected_relays) in [(4, &[0, 1, 2, 3][..]), (2, &[0, 1])] {
+            network.selector.set_link_count(link_count);
+            network.run_for_ms(1000);
+            assert_eq!(network.get_healthy_relays(), expected_relays);
+        }
+    }
+}
+
+#[test]
+fn ranked_selector_does_not_return_to_a_relay_that_is_still_narrow() {
+    for seed in SEEDS {
+        let mut network = Network::start(RANKED_POLICY, 3, seed);
+        network.set_relay_link(0, LinkProfile { bandwidth_kbps: 400.0, ..create_profile(0.0, 40.0) });
+        network.relays[0].supply = Supply::Incomplete;
+        network.run_for_ms(2000);
+        network.relays[0].supply = Supply::Complete;
+        network.run_for_ms(30_000);
+        assert_eq!(
+            (network.get_healthy_relays(), &network.failovers[..]),
+            (vec![1, 2], &[FailoverReason::MissingLayer][..])
+        );
+    }
+}
