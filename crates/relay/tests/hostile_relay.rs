@@ -11,6 +11,7 @@ use blindrelay_proto::{
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_session::Fanout;
 use blindrelay_session::MessageEndpoint;
+use blindrelay_session::join::{INITIAL_JOIN_CREDIT, JoinMessage, JoinReceiver};
 use blindrelay_session::message::{Admission, Message, Start};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
@@ -239,4 +240,32 @@ fn key_update_is_served_until_10_seconds_after_its_successor_arrived() {
         _ => None,
     };
     assert_eq!(network.find_messages(viewer).filter_map(get_generation).collect::<Vec<_>>(), [2, 3]);
+}
+
+#[test]
+fn flood_of_hellos_stays_within_the_credit_and_delays_a_viewer_by_one_turn() {
+    let mut network = Network::new();
+    let (publisher, identity, _) = network.connect_publisher();
+    network.send_heartbeat(publisher, &identity, 1);
+    let (hostile, viewer) = (network.connect_hostile_relay(CHANNEL), network.connect_viewer());
+    let create_join = |suffix| Message::Join(JoinMessage::from_viewer(Bytes::new(), vec![suffix].into()));
+    for _ in 0..4 {
+        (0..50).for_each(|_| network.peers.send(hostile, &create_join(0)));
+        network.run_for(10);
+    }
+    // The second hello replaces the first, which is still waiting for credit.
+    network.send_message(viewer, &create_join(1));
+    network.send_message(viewer, &create_join(2));
+    network.send_message(publisher, &Message::JoinCredit { limit: INITIAL_JOIN_CREDIT + 4 });
+    network.run_for(20);
+
+    let suffixes: Vec<_> = (network.messages.iter())
+        .filter_map(|(link, message)| match message {
+            Message::Join(join) if *link == publisher => Some(join.clone()),
+            _ => None,
+        })
+        .scan(JoinReceiver::with_limit(u64::MAX), |receiver, join| receiver.decode(publisher, join))
+        .map(|join| join.suffix[0])
+        .collect();
+    assert_eq!(suffixes[INITIAL_JOIN_CREDIT as usize..], [0, 2, 0, 0]);
 }

@@ -144,11 +144,16 @@ pub struct JoinReceiver {
 
 impl Default for JoinReceiver {
     fn default() -> Self {
-        Self { prefixes: VecDeque::new(), received_count: 0, limit: INITIAL_JOIN_CREDIT }
+        Self::with_limit(INITIAL_JOIN_CREDIT)
     }
 }
 
 impl JoinReceiver {
+    /// Returns a receiver that accepts `limit` hellos before it grants any credit.
+    pub fn with_limit(limit: u64) -> Self {
+        Self { prefixes: VecDeque::new(), received_count: 0, limit }
+    }
+
     /// Returns the hello in `message` with `link` added to its route, unless it is malformed or exceeds the credit.
     pub fn decode(&mut self, link: LinkId, message: JoinMessage) -> Option<Join> {
         let JoinMessage { mut route, wait_ms, prefix, suffix } = message;
@@ -200,8 +205,7 @@ mod tests {
 
     #[test]
     fn prefix_is_sent_again_only_after_it_has_left_the_table() {
-        let (mut sender, mut receiver) = (JoinSender::default(), JoinReceiver::default());
-        receiver.limit = MAX_JOIN_WINDOW;
+        let (mut sender, mut receiver) = (JoinSender::default(), JoinReceiver::with_limit(u64::MAX));
         let mut is_sent_in_full = |prefix_byte| {
             let message = sender.encode(create_join(prefix_byte));
             let length = message.encode().len();

@@ -77,8 +77,7 @@ pub struct BroadcastSender {
     header: StreamHeader,
     identity: Identity,
     entropy: Entropy,
-    /// The start of this incarnation, unless it is the first of its channel.
-    restarted_at: Option<Instant>,
+    started_at: Instant,
     schedule: KeySchedule,
     tree: KeyTree,
     sessions: SessionTable,
@@ -115,7 +114,7 @@ impl BroadcastSender {
             header: StreamHeader { channel, incarnation, exchange_key: identity.public().exchange },
             identity,
             entropy,
-            restarted_at: (incarnation_number > 1).then_some(now.instant),
+            started_at: now.instant,
             schedule: KeySchedule::new(FrameSealer::new(now.instant, auditor)),
             tree: KeyTree::new(),
             sessions: SessionTable::default(),

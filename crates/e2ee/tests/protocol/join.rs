@@ -65,7 +65,10 @@ fn joiner_reads_nothing_before_the_documented_window() {
     for (keyframe_interval_ms, window_start_ms) in [(2000, 112_000), (8720, 104_640), (100_000, 112_150)] {
         for is_rotating in [false, true] {
             let mut broadcast = Broadcast::new(3);
-            broadcast.time_ms -= 10;
+            // The incarnation's first 30 s are over.
+            broadcast.time_ms -= 30_000;
+            broadcast.restart_sender(1);
+            broadcast.time_ms += 30_000 - 10;
             broadcast.keyframe_interval_ms = keyframe_interval_ms;
             broadcast.add_viewer(0);
             (if is_rotating { Broadcast::run_rotating } else { Broadcast::run })(&mut broadcast, 13_610);

@@ -72,3 +72,8 @@ fn layers_on_narrow_uplinks_pass() {
     assert_scenario_passes("layers-uplink", 3);
     assert_scenario_passes("layers-thin-uplink", 3);
 }
+
+#[test]
+fn restart_uplink_passes() {
+    assert_scenario_passes("restart-uplink", 1);
+}

@@ -182,7 +182,8 @@ impl BroadcastSender {
         if self.schedule.poll_keyframe_request(now) {
             self.output.push_event(SenderEvent::KeyframeRequested);
         }
-        let member_since = (self.restarted_at.filter(|restarted_at| now < *restarted_at + REJOIN_PERIOD))
+        let member_since = (now < self.started_at + REJOIN_PERIOD)
+            .then_some(self.started_at)
             .or_else(|| self.sessions.find_device(ticket).map(|session| session.admitted_at));
         Grant {
             cursor: KeyCursor { incarnation: self.header.incarnation.number, leaf, next_generation },
