@@ -161,7 +161,7 @@ impl LinkMonitor {
         // Only a ping brings a packet on an idle link, so that needs the whole round trip.
         let is_streaming = self.stall_timeout.is_some()
             && self.is_proven()
-            && sample.last_received < self.last_progress + MAX_SEND_INTERVAL;
+            && (sample.has_incomplete_media || sample.last_received < self.last_progress + MAX_SEND_INTERVAL);
         let max_allowance = if is_streaming { MAX_SILENCE_ALLOWANCE } else { Duration::MAX };
         let silence_time = first_ping + PING_TIMEOUT + (sample.rtt * 3 / 2).min(max_allowance);
         // A relay that does not hear this side goes on sending for a while.
