@@ -50,6 +50,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The roster node {{ $labels.instance }} is not serving."
+      - alert: BlindrelayGatewayDown
+        expr: up{job="blindrelay-gateway"} == 0 or blindrelay_serving{job="blindrelay-gateway"} == 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is not serving."
+      - alert: BlindrelayCertificateExpiring
+        expr: blindrelay_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
       - alert: BlindrelayRosterMajorityLost
         expr: (sum(blindrelay_serving{job="blindrelay-roster"}) or vector(0)) <= count(up{job="blindrelay-roster"}) / 2
         for: 10s

@@ -17,3 +17,6 @@ scrape_configs:
   - job_name: blindrelay-publisher
     static_configs:
       - targets: ["10.0.0.21:7410"]
+  - job_name: blindrelay-gateway
+    static_configs:
+      - targets: ["10.0.0.1:7443", "10.0.0.2:7443"]

@@ -18,11 +18,12 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    fn start(cluster: &Cluster, publisher_port: &Port) -> Self {
+    fn start(cluster: &Cluster, publisher_port: &Port, gateway_port: &Port) -> Self {
         let list_targets = |nodes: &[Node]| nodes.iter().map(|node| node.address.to_string()).collect();
-        let jobs: [(_, Vec<_>); 3] = [
+        let jobs: [(_, Vec<_>); 4] = [
             ("blindrelay-relay", list_targets(&cluster.relays)),
             ("blindrelay-roster", list_targets(&cluster.roster)),
+            ("blindrelay-gateway", vec![format!("127.0.0.1:{}", gateway_port.number)]),
             ("blindrelay-publisher", vec![format!("127.0.0.1:{}", publisher_port.number)]),
         ];
         let config = json!({
@@ -68,6 +69,14 @@ impl Prometheus {
     }
 }
 
+fn start_gateway(cluster: &Cluster, port: &Port, metrics_port: &Port) -> Process {
+    let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    cluster.write_file("fullchain.pem", certified.cert.pem());
+    cluster.write_file("privkey.pem", certified.signing_key.serialize_pem());
+    let addresses = format!("--listen 127.0.0.1:{} --metrics 127.0.0.1:{}", port.number, metrics_port.number);
+    cluster.spawn_process(&format!("gateway --node {} {addresses}", cluster.relays[0].address))
+}
+
 fn list_dashboard_queries() -> Vec<String> {
     let text = std::fs::read_to_string(Path::new(DEPLOY_DIRECTORY).join("grafana-dashboard.json")).unwrap();
     let dashboard: Value = serde_json::from_str(&text).unwrap();
@@ -91,7 +100,7 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
     let mut cluster = Cluster::start(3, 3);
     Process::spawn(cluster.create_command("promtool", "check config prometheus.yml").current_dir(DEPLOY_DIRECTORY))
         .assert_exit(0);
-    let [input_port, metrics_port] = [(); 2].map(|()| Port::reserve());
+    let [input_port, metrics_port, gateway_port, gateway_metrics_port] = [(); 4].map(|()| Port::reserve());
     let flags = format!("--input udp://127.0.0.1:{} --metrics 127.0.0.1:{}", input_port.number, metrics_port.number);
     let _publisher = cluster.start_publisher(&flags);
     let (encoder, stop_receiver) = mpsc::channel::<()>();
@@ -102,9 +111,10 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
         }
     });
     let _viewer = cluster.start_viewer("ada", "");
-    let prometheus = Prometheus::start(&cluster, &metrics_port);
+    let gateway = start_gateway(&cluster, &gateway_port, &gateway_metrics_port);
+    let prometheus = Prometheus::start(&cluster, &metrics_port, &gateway_metrics_port);
     list_rule_metrics().iter().for_each(|name| prometheus.wait_for_data(name));
-    prometheus.wait_for_data("count(blindrelay_serving == 1) == 7");
+    prometheus.wait_for_data("count(blindrelay_serving == 1) == 8");
     prometheus.wait_for_alerts(&[]);
     assert_eq!(fetch_path(metrics_port.number, "/health"), (200, "serving\n".to_owned()));
 
@@ -116,12 +126,14 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
     assert!(queries.len() > 20);
     queries.iter().for_each(|query| prometheus.wait_for_data(query));
 
+    drop(gateway);
     cluster.roster[1].kill_process();
     prometheus.wait_for_alerts(&[
         "EncoderStopped",
         "RelayDown",
         "RosterNodeDown",
         "RosterMajorityLost",
+        "GatewayDown",
         "BroadcastInterrupted",
     ]);
     assert_eq!(fetch_path(metrics_port.number, "/health"), (503, "paused\n".to_owned()));

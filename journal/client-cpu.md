@@ -1,0 +1,39 @@
+# The CPU time of the commands
+
+**Problem.** Nobody had timed `publish`, `watch` and `call` themselves. The goal was to fix the worst gap, and to halve the
+4.6 ms a second of a `watch`.
+
+**Method.** `scripts/measure-client-cpu.sh` reads each thread's run time and wakeups. Both binaries ran at the same time on a
+virtual machine with 32 cores and a load of 25 to 45, so the figures are only comparable with each other.
+
+**What costs.** Not bytes: from 300 kbit/s to 8 Mbit/s a sender's time stayed the same within the noise. The profiles are flat,
+with no function above 8%. Each wakeup costs 70 to 250 µs, because it starts with cold caches. A sender's real work, 80
+encryptions and 25 signatures a second, should take about 1 ms; it took 27 to 45.
+
+| Change, by itself | Before | After |
+| --- | --- | --- |
+| `--output -`: one write for each batch on a thread, instead of two hops through tokio's blocking pool for each frame | 16.2 ms/s, 368 wakeups/s | 5.2 ms/s, 31 wakeups/s |
+| `send_frame` takes the node's lock and arms a timer, instead of a round trip to the node's thread (`publish`, 300 kbit/s) | 38.8 ms/s, 369 wakeups/s | 31.1 ms/s, 210 wakeups/s |
+| The same for `call dial` | 35.2 ms/s, 408 wakeups/s | 25.8 ms/s, 231 wakeups/s |
+| `watch` saves its position once for each batch, and sleeps 5 s when it shows no progress | 30 wakeups/s of the main thread | 27; the time is within the noise |
+
+I expected the sender's time to halve with its wakeups. It fell by a fifth: the wakeups that went were the cheap ones, which
+followed another within microseconds.
+
+**Against the release**, in ms a second, three runs:
+
+| Command | Release, 300 kbit/s | Now | Release, 8 Mbit/s | Now |
+| --- | --- | --- | --- | --- |
+| `publish` | 34–42 | 35–38 | 32–40 | 34–37 |
+| `call dial` | 32–41 | 30–34 | 27–41 | 30–34 |
+| `watch` | 4.4–5.3 | 11–14 | 7.4–8.4 | 11–14 |
+| `watch --output -` | 12–19 | 13–16 | 13–22 | 14–19 |
+
+**The goal for `watch` is missed: it costs 2.6 times as much.** An idle relay now sends 25 batches a second where it sent 5,
+which buys up to 160 ms less delay, and each batch costs a wakeup of two threads and a signature check. With the relay forced
+to 200 ms, before the last change above, `watch` took 4.8 ms/s against 4.6, and with `--output -` 5.3 against 18. The sender's gain
+is likewise used up by the wakeups that the protocol has gained since the release.
+
+**Not built.** Running the node on the command's own thread would remove about a quarter of a viewer's time, but a stalled
+disk or output would then delay repairs. At 200 ms, two timers for each batch wake the viewer without sending anything. A
+viewer that asks its relay for a longer send interval would cost about 5 ms/s again; a phone may want that.
