@@ -10,7 +10,7 @@ use blindrelay_proto::manifest_fetch::ManifestResponder;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Entropy, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
-    VerifyingKey, codec,
+    VerifyingKey,
 };
 use blindrelay_session::message::{Hello, Message, Refusal, RelayStatus};
 use blindrelay_session::{LinkRole, MessageEndpoint, send_train};
@@ -118,6 +118,7 @@ pub struct RelayNode {
     /// The viewer that was last asked to move.
     last_redirected: LinkId,
     next_grant_check: Instant,
+    last_handshake: Instant,
     drain_deadline: Option<Instant>,
     is_drained: bool,
 }
@@ -131,13 +132,16 @@ impl RelayNode {
             steering: config.worker_index,
             max_egress_rate: config.max_egress_rate,
         };
+        let capacity = Capacity::new(now.instant, entropy.fork());
+        let mut endpoint = Endpoint::new(endpoint_config, entropy);
+        endpoint.defer_handshakes();
         Self {
-            capacity: Capacity::new(now.instant, entropy.fork()),
+            capacity,
             manifest_messages: ManifestMessages::new(&config.trust),
             manifest_responder: ManifestResponder::new(config.trust.organization()),
             stored_manifest: ManifestId::default(),
             config,
-            endpoint: Endpoint::new(endpoint_config, entropy),
+            endpoint,
             peers: BTreeMap::new(),
             link_counts: BTreeMap::new(),
             viewer_count: 0,
@@ -147,6 +151,7 @@ impl RelayNode {
             measured_links: BTreeSet::new(),
             last_redirected: LinkId(u64::MAX),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
+            last_handshake: Instant::ZERO,
             drain_deadline: None,
             is_drained: false,
         }
@@ -513,16 +518,7 @@ impl Node for RelayNode {
             let counters = self.endpoint.counters_mut();
             return self.manifest_responder.handle_request(&self.config.trust, source, datagram, counters);
         }
-        let mut create_greeting = |request: &[u8]| {
-            let key = <[u8; 16]>::try_from(request).map(|id| StreamKey::Broadcast(StreamId(id)));
-            match key.ok().and_then(|key| self.streams.get(&key)) {
-                Some(Stream { service: Service::Broadcast(broadcast), .. }) => {
-                    codec::encode(&broadcast.create_greeting(now.instant))
-                }
-                _ => Vec::new(),
-            }
-        };
-        self.endpoint.handle_datagram_with_answer(now.instant, source, datagram, &mut create_greeting);
+        self.endpoint.handle_datagram(now, source, datagram);
         self.process_events(now);
     }
 
@@ -535,18 +531,22 @@ impl Node for RelayNode {
             self.timers.extract_if(..=(now.instant, StreamKey::Line(StreamId([u8::MAX; 16]))), |_| true).collect();
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
         self.manifest_responder.flush_responses(outbox);
-        self.endpoint
-            .record_utilization(now.instant, f64::from(self.capacity.load_meter.get_utilization_percent()) / 100.0);
+        self.endpoint.record_utilization(now.instant, self.capacity.load_meter.recent_utilization());
         self.endpoint.advance(now, outbox);
         self.process_events(now);
-        self.capacity
-            .load_meter
-            .record_turn(now.instant, self.poll_timeout().is_some_and(|timeout| timeout <= now.instant));
+        self.accept_handshakes(now);
         self.advance_capacity(now);
         self.update_drain(now.instant);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
+        if self.endpoint.has_deferred_handshake() { Some(Instant::ZERO) } else { self.get_work_time() }
+    }
+}
+
+impl RelayNode {
+    /// Returns when anything other than a handshake is due.
+    fn get_work_time(&self) -> Option<Instant> {
         let stream_time = self.timers.first().map(|(deadline, _)| *deadline);
         let drain_time =
             self.drain_deadline.map(|deadline| if self.has_dependent_peers() { deadline } else { Instant::ZERO });

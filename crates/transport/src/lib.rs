@@ -43,6 +43,7 @@ enum DropReason {
     ReplayedDatagram,
     UnexpectedHandshake,
     HandshakeRateExceeded,
+    HandshakeExpired,
     LinkLimitReached,
     ReceiveBufferFull,
     MessageTooLong,

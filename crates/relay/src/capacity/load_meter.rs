@@ -6,13 +6,16 @@ use blindrelay_proto::Instant;
 
 /// Long enough to average over the peak that a keyframe causes, or the arrival of a failed relay's viewers.
 const TIME_CONSTANT_S: f64 = 1.0;
-/// A worker that has a backlog for more than this share of the time is overloaded.
-const MAX_BACKLOG_SHARE: f64 = 0.88;
-/// So is one that works for more than this share. Unread datagrams are not part of its backlog.
-const MAX_UTILIZATION: f64 = 0.985;
-/// Such a worker is saturated if it also has not been idle in the latest few of these periods.
+/// A worker is overloaded if it works for more than this share of the time, not counting joins.
+const MAX_UTILIZATION: f64 = 0.92;
+/// A join costs about this many times its handshake. The rest is its hello and the video since the last keyframe.
+const JOIN_COST_FACTOR: f64 = 4.0;
+/// A worker is saturated if it works for this share, not counting handshakes, and has not been idle in the latest few
+/// periods of `SHORT_TIME_CONSTANT_S`.
+const SATURATED_UTILIZATION: f64 = 0.97;
 const SHORT_TIME_CONSTANT_S: f64 = 0.25;
-const SATURATED_UTILIZATION: f64 = 0.99;
+/// The rest of a longer time between two turns went to receiving.
+const MAX_HANDSHAKE_DURATION: Duration = Duration::from_micros(500);
 /// A longer turn is a pause of the process, not work.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(20);
 
@@ -26,24 +29,30 @@ pub enum Pressure {
     Saturated,
 }
 
-/// Measures the shares of time in which a worker is working, and in which it has work left over from its previous turn.
+/// Measures the shares of time in which a worker is working, and in which it runs handshakes.
 #[derive(Default)]
 pub struct LoadMeter {
     last_turn: Instant,
-    has_backlog: bool,
-    backlog_share: f64,
+    has_handshakes: bool,
+    handshake_share: f64,
+    /// The part of `handshake_share` from while the worker admitted viewers.
+    admitted_share: f64,
     last_work_end: Instant,
     utilization: f64,
     recent_utilization: f64,
 }
 
 impl LoadMeter {
-    /// Records the end of one turn of the event loop.
-    pub fn record_turn(&mut self, now: Instant, has_backlog: bool) {
+    /// Records the start of the last step of a turn, and whether that step runs handshakes. The next turn then follows at
+    /// once, to send their responses.
+    pub fn record_turn(&mut self, now: Instant, has_handshakes: bool) {
         let elapsed = now - std::mem::replace(&mut self.last_turn, now);
-        let had_backlog = std::mem::replace(&mut self.has_backlog, has_backlog);
-        let (elapsed, sample) = if had_backlog { (elapsed.min(MAX_TURN_DURATION), 1.0) } else { (elapsed, 0.0) };
-        update_average(&mut self.backlog_share, sample, elapsed, TIME_CONSTANT_S);
+        let had_handshakes = std::mem::replace(&mut self.has_handshakes, has_handshakes);
+        let (elapsed, sample) =
+            if had_handshakes { (elapsed.min(MAX_HANDSHAKE_DURATION), 1.0) } else { (elapsed, 0.0) };
+        let admitted_sample = if self.get_pressure() == Pressure::None { sample } else { 0.0 };
+        update_average(&mut self.handshake_share, sample, elapsed, TIME_CONSTANT_S);
+        update_average(&mut self.admitted_share, admitted_sample, elapsed, TIME_CONSTANT_S);
     }
 
     /// Records that the worker waited until `start` and then worked until `end`.
@@ -59,13 +68,19 @@ impl LoadMeter {
         (self.utilization * 100.0).round() as u8
     }
 
+    /// Returns the share of about the last 250 ms in which the worker was working.
+    pub fn recent_utilization(&self) -> f64 {
+        self.recent_utilization
+    }
+
     pub fn get_pressure(&self) -> Pressure {
-        if self.backlog_share <= MAX_BACKLOG_SHARE && self.utilization <= MAX_UTILIZATION {
-            Pressure::None
-        } else if self.recent_utilization <= SATURATED_UTILIZATION {
+        let utilization = self.utilization - self.handshake_share;
+        if utilization.min(self.recent_utilization) > SATURATED_UTILIZATION {
+            Pressure::Saturated
+        } else if utilization - (JOIN_COST_FACTOR - 1.0) * self.admitted_share > MAX_UTILIZATION {
             Pressure::Overloaded
         } else {
-            Pressure::Saturated
+            Pressure::None
         }
     }
 }
@@ -79,7 +94,7 @@ fn utilization_follows_the_working_time() {
     let mut meter = LoadMeter::default();
     for (period, work_us, expected_percent, pressure) in [
         (0, 700, 70, Pressure::None),
-        (1, 988, 99, Pressure::Overloaded),
+        (1, 950, 95, Pressure::Overloaded),
         (2, 1000, 100, Pressure::Saturated),
         (3, 100, 10, Pressure::None),
     ] {
@@ -91,12 +106,14 @@ fn utilization_follows_the_working_time() {
 }
 
 #[test]
-fn overload_follows_the_backlog() {
-    let mut meter = LoadMeter::default();
-    for (period, idle_interval, is_overloaded) in [(0, 4, false), (1, 20, true), (2, 3, false)] {
-        for turn in 0..4000 {
-            meter.record_turn(Instant::from_micros((period * 4000 + turn) * 1000), turn % idle_interval != 0);
+fn worker_that_spends_its_spare_time_on_joins_is_not_overloaded() {
+    for (handshake_period, pressure) in [(15, Pressure::None), (200, Pressure::Saturated)] {
+        let mut meter = LoadMeter::default();
+        for turn in 0..20_000 {
+            let start = Instant::from_micros(turn * 400);
+            meter.record_turn(start, turn % handshake_period == 0);
+            meter.record_work(start, start + Duration::from_micros(400));
         }
-        assert_eq!(meter.get_pressure() == Pressure::Overloaded, is_overloaded, "period {period}");
+        assert_eq!(meter.get_pressure(), pressure, "handshakes in one of {handshake_period} turns");
     }
 }

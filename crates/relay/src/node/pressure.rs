@@ -1,17 +1,48 @@
 //! Applies a worker's [`Capacity`](crate::capacity::Capacity) to its peers.
 
 use std::ops::Bound;
+use std::time::Duration;
 
-use blindrelay_proto::Now;
+use blindrelay_proto::{Now, StreamId, codec};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal};
 use blindrelay_transport::LinkId;
 
-use super::{Peer, RelayNode, Service, StreamKey};
+use super::{Peer, RelayNode, Service, Stream, StreamKey};
 use crate::admission::PeerRole;
 use crate::capacity::{Plan, Pressure};
 
+/// The handshakes that one turn runs, about 0.3 ms of work, before the worker looks for other work again.
+const TURN_HANDSHAKE_COUNT: usize = 4;
+/// A worker that is never free runs one turn of handshakes in this period, so that servers and calls can still connect.
+const MAX_HANDSHAKE_PAUSE: Duration = Duration::from_millis(20);
+
 impl RelayNode {
+    /// Runs waiting handshakes if nothing else is due. A crowd then joins as fast as the spare time allows, and does
+    /// not delay the media of those who are already there.
+    pub(super) fn accept_handshakes(&mut self, now: Now) {
+        let is_accepting = self.endpoint.has_deferred_handshake()
+            && (now.instant >= self.last_handshake + MAX_HANDSHAKE_PAUSE
+                || self.get_work_time().is_none_or(|time| time > now.instant));
+        self.capacity.load_meter.record_turn(now.instant, is_accepting);
+        if !is_accepting {
+            return;
+        }
+        self.last_handshake = now.instant;
+        let mut create_greeting = |request: &[u8]| {
+            let key = <[u8; 16]>::try_from(request).map(|id| StreamKey::Broadcast(StreamId(id)));
+            match key.ok().and_then(|key| self.streams.get(&key)) {
+                Some(Stream { service: Service::Broadcast(broadcast), .. }) => {
+                    codec::encode(&broadcast.create_greeting(now.instant))
+                }
+                _ => Vec::new(),
+            }
+        };
+        for _ in 0..TURN_HANDSHAKE_COUNT {
+            self.endpoint.accept_handshake(now.instant, &mut create_greeting);
+        }
+    }
+
     /// Returns whether the worker's pressure excludes the sender of `hello`. It is checked before any signature.
     pub(super) fn is_excluded(&self, hello: &Hello) -> bool {
         let max_pressure = match &hello.admission {

@@ -172,7 +172,9 @@ impl Network {
         for transmit in outbox.iter() {
             let relay = &mut self.relays[usize::from(transmit.destination.port())];
             for datagram in transmit.datagrams().filter(|_| relay.is_running && relay.is_hearing) {
-                relay.endpoint.handle_datagram_with_answer(now, client_address, &mut datagram.to_vec(), &mut |_| {
+                relay.endpoint.defer_handshakes();
+                relay.endpoint.handle_datagram(self.now, client_address, &mut datagram.to_vec());
+                relay.endpoint.accept_handshake(now, &mut |_| {
                     relay.initiation_count += 1;
                     codec::encode(&Greeting { supply: relay.stated_supply, header: None })
                 });

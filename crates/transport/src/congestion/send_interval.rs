@@ -9,10 +9,10 @@ const MAX_INTERVAL_S: f64 = MAX_SEND_INTERVAL.as_secs_f64();
 /// The batches per second that a worker sends at most. It sets the interval before any load has been measured.
 const MAX_BATCH_RATE: f64 = 100_000.0;
 /// The interval grows while the worker is busier than this, and shrinks otherwise.
-const TARGET_UTILIZATION: f64 = 0.8;
+const TARGET_UTILIZATION: f64 = 0.75;
 /// The relative change of the interval per second and unit of utilization. With a utilization that is averaged over
-/// 1 s, the loop's damping ratio stays above 0.6.
-const GAIN_PER_S: f64 = 1.5;
+/// 250 ms, the loop's damping ratio stays above 0.6.
+const GAIN_PER_S: f64 = 4.0;
 /// An interval of zero grows as fast as one of this length.
 const MIN_SCALE_S: f64 = 0.01;
 /// A link with more loss than this pays for a short batch with redundancy and repair requests.
@@ -86,7 +86,7 @@ mod tests {
         let mut intervals_s = Vec::new();
         for step in 0..6000 {
             let batch_rate = link_count as f64 / interval.interval_s.max(0.0125);
-            utilization += ((fixed_utilization + batch_rate * send_cost_s).min(1.0) - utilization) * 0.01;
+            utilization += ((fixed_utilization + batch_rate * send_cost_s).min(1.0) - utilization) * 0.04;
             interval.record_utilization(Instant::from_micros(step * 10_000), utilization, link_count);
             if step % 100 == 99 {
                 intervals_s.push(interval.interval_s);

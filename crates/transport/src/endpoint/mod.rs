@@ -60,6 +60,7 @@ pub struct Endpoint {
     config: EndpointConfig,
     entropy: Entropy,
     responder: Option<Responder>,
+    defers_handshakes: bool,
     peer_versions: Option<std::ops::RangeInclusive<u8>>,
     slots: Slab<Slot>,
     next_serial: u64,
@@ -87,6 +88,7 @@ impl Endpoint {
             config,
             entropy,
             peer_versions: None,
+            defers_handshakes: false,
             slots: Slab::new(),
             ready: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -403,7 +405,10 @@ fn find_link_mut(slots: &mut Slab<Slot>, id: LinkId) -> Option<&mut Link> {
 
 impl Node for Endpoint {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.handle_datagram_with_answer(now.instant, source, datagram, &mut |_| Vec::new());
+        self.output.now = now.instant;
+        if let Err(reason) = self.dispatch_datagram(now.instant, source, datagram) {
+            self.counters.increment(reason);
+        }
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {

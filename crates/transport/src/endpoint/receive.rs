@@ -8,55 +8,53 @@ use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 
 use super::{Endpoint, Event, INDEX_BIT_COUNT, LinkId, State};
 use crate::DropReason;
-use crate::handshake::{Verdict, decode_version_refusal};
+use crate::handshake::{Responder, Verdict, decode_version_refusal};
 use crate::link::Delivery;
 use crate::packet::{PREFIX_LENGTH, PacketType, decode_prefix};
 
 const MAX_QUEUED_REPLY_COUNT: usize = 4096;
 
 impl Endpoint {
-    fn handle_initiation(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        body: &[u8],
-        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
-    ) -> Result<(), DropReason> {
-        let has_room = self.slots.len() < self.config.max_link_count.min(1 << (INDEX_BIT_COUNT - 1));
-        let local_id = has_room.then(|| self.get_vacant_connection_id());
+    fn handle_initiation(&mut self, now: Instant, source: SocketAddr, body: &[u8]) -> Result<(), DropReason> {
         let responder = self.responder.as_mut().ok_or(DropReason::UnexpectedHandshake)?;
         if self.replies.len() >= MAX_QUEUED_REPLY_COUNT {
             return Err(DropReason::SendQueueFull);
         }
-        let reply = match responder.handle_initiation(now, source, body, local_id, answer_request, &mut self.entropy)? {
-            Verdict::Reply(reply) => reply,
+        match responder.handle_initiation(now, source, body)? {
+            Verdict::Queued => {}
+            Verdict::Reply(reply) => self.replies.push((source, reply)),
             Verdict::RefuseVersion(reply) => {
                 self.counters.increment(DropReason::UnsupportedVersion);
-                reply
+                self.replies.push((source, reply));
             }
-            Verdict::Accept(reply, link) => {
-                self.insert_link(State::Responded(link));
-                reply
-            }
-        };
-        self.replies.push((source, reply));
+        }
         Ok(())
     }
 
-    /// Like `handle_datagram`. If `datagram` starts a handshake with a [request](Self::connect_with_request), the response
-    /// carries what `answer_request` returns for it, up to [`MAX_ANSWER_LENGTH`](crate::MAX_ANSWER_LENGTH) bytes.
+    /// Leaves handshakes to [`accept_handshake`](Self::accept_handshake), so that the owner decides when it has the time.
+    pub fn defer_handshakes(&mut self) {
+        self.defers_handshakes = true;
+    }
+
+    /// Returns whether a handshake waits for [`accept_handshake`](Self::accept_handshake).
+    pub fn has_deferred_handshake(&self) -> bool {
+        self.responder.as_ref().is_some_and(Responder::has_initiation)
+    }
+
+    /// Runs the oldest waiting handshake. If it has a [request](Self::connect_with_request), the response carries what
+    /// `answer_request` returns for that, up to [`MAX_ANSWER_LENGTH`](crate::MAX_ANSWER_LENGTH) bytes.
     ///
     /// The initiator is anonymous, and has not proved its address.
-    pub fn handle_datagram_with_answer(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        datagram: &mut [u8],
-        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
-    ) {
-        self.output.now = now;
-        if let Err(reason) = self.dispatch_datagram(now, source, datagram, answer_request) {
-            self.counters.increment(reason);
+    pub fn accept_handshake(&mut self, now: Instant, answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>) {
+        let has_room = self.slots.len() < self.config.max_link_count.min(1 << (INDEX_BIT_COUNT - 1));
+        let local_id = has_room.then(|| self.get_vacant_connection_id());
+        let Some(responder) = self.responder.as_mut().filter(|responder| responder.has_initiation()) else { return };
+        match responder.accept_initiation(now, local_id, answer_request, &mut self.entropy) {
+            Ok((source, response, link)) => {
+                self.insert_link(State::Responded(link));
+                self.replies.push((source, response));
+            }
+            Err(reason) => self.counters.increment(reason),
         }
     }
 
@@ -66,18 +64,21 @@ impl Endpoint {
         self.peer_versions.clone()
     }
 
-    fn dispatch_datagram(
+    pub(super) fn dispatch_datagram(
         &mut self,
         now: Instant,
         source: SocketAddr,
         datagram: &mut [u8],
-        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
     ) -> Result<(), DropReason> {
         let (packet_type, connection_id) = decode_prefix(datagram)
             .filter(|_| datagram.len() <= MAX_DATAGRAM_LENGTH)
             .ok_or(DropReason::MalformedDatagram)?;
         if packet_type == PacketType::Initiation {
-            return self.handle_initiation(now, source, &datagram[PREFIX_LENGTH..], answer_request);
+            self.handle_initiation(now, source, &datagram[PREFIX_LENGTH..])?;
+            if !self.defers_handshakes {
+                self.accept_handshake(now, &mut |_| Vec::new());
+            }
+            return Ok(());
         }
         let index = LinkId(u32::from_be_bytes(connection_id.token).into()).index();
         let slot = self

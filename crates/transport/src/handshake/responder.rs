@@ -1,7 +1,6 @@
 //! The accepting side of the link handshake, which bounds the work that unauthenticated packets can cause.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -33,25 +32,40 @@ const RESPONSE_LIFETIME: Duration = Duration::from_secs(3);
 /// Stands until the link has measured a round trip.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
 
+const MAX_QUEUED_COUNT: usize = 8192;
+/// An initiation that has waited this long is dropped.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
+
 /// The result of an initiation.
 pub(crate) enum Verdict {
     /// Send this datagram: a cookie, or the response to a repeated initiation.
     Reply(Vec<u8>),
-    /// Send this datagram and keep the link.
-    Accept(Vec<u8>, Box<Link>),
+    /// The initiation waits for [`Responder::accept_initiation`].
+    Queued,
     /// Send this datagram, which names the supported versions.
     RefuseVersion(Vec<u8>),
 }
 
 type InitiationKey = (SocketAddr, [u8; 32]);
 
+/// An initiation that has passed the rate limits.
+struct QueuedInitiation {
+    key: InitiationKey,
+    arrival: Instant,
+    initiator_id: ConnectionId,
+    noise_message: Vec<u8>,
+    max_response_length: usize,
+}
+
 pub(crate) struct Responder {
     identity: Identity,
     cookie_key: HmacKey,
     rate_limit: RateLimit,
     source_limits: Vec<RateLimit>,
-    /// Recent responses by source and ephemeral key. The rate limit bounds their number.
-    responses: HashMap<InitiationKey, Vec<u8>>,
+    /// `MAX_QUEUED_COUNT` bounds its length.
+    queue: VecDeque<QueuedInitiation>,
+    /// The responses to recent initiations by source and ephemeral key, or `None` while one is queued.
+    responses: HashMap<InitiationKey, Option<Vec<u8>>>,
     response_expiries: VecDeque<(Instant, InitiationKey)>,
     /// Stated in responses, so that initiators can pick the less loaded of two responders.
     pub load: u32,
@@ -64,22 +78,15 @@ impl Responder {
             cookie_key: HmacKey::new(&*Zeroizing::new(entropy.generate_array::<32>())),
             rate_limit: RateLimit::default(),
             source_limits: vec![RateLimit::default(); SOURCE_BUCKET_COUNT],
+            queue: VecDeque::new(),
             responses: HashMap::new(),
             response_expiries: VecDeque::new(),
             load: 0,
         }
     }
 
-    /// Answers the `body` of an initiation. `local_id` is for the new link, and `None` if there is no room for one.
-    pub fn handle_initiation(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        body: &[u8],
-        local_id: Option<ConnectionId>,
-        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
-        entropy: &mut Entropy,
-    ) -> Result<Verdict, DropReason> {
+    /// Screens the `body` of an initiation, without any public-key operation.
+    pub fn handle_initiation(&mut self, now: Instant, source: SocketAddr, body: &[u8]) -> Result<Verdict, DropReason> {
         let ((version, initiator_id), _): ((u8, _), _) =
             codec::decode_prefix(body).map_err(|_| DropReason::MalformedDatagram)?;
         if version == 1 {
@@ -97,11 +104,14 @@ impl Responder {
             self.responses.remove(&key);
         }
         let key = (source, *ephemeral_key);
-        if let Entry::Occupied(response) = self.responses.entry(key) {
-            let response = Some(response.get()).filter(|response| response.len() <= max_response_length);
-            return response.cloned().map(Verdict::Reply).ok_or(DropReason::MalformedDatagram);
+        match self.responses.get(&key) {
+            Some(Some(response)) if response.len() <= max_response_length => {
+                return Ok(Verdict::Reply(response.clone()));
+            }
+            Some(Some(_)) => return Err(DropReason::MalformedDatagram),
+            Some(None) => return Ok(Verdict::Queued),
+            None => {}
         }
-        let responder_id = local_id.ok_or(DropReason::LinkLimitReached)?;
         if self.rate_limit.get_usage(now) > 0.5 {
             let period = now.as_micros() / 1_000_000 / COOKIE_LIFETIME_S;
             let cookie: Cookie = truncate(&self.cookie_key.compute_tag(&codec::encode(&(source, period))));
@@ -116,14 +126,48 @@ impl Responder {
                 return Err(DropReason::HandshakeRateExceeded);
             }
         }
-        if !self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE) {
+        if self.queue.len() == MAX_QUEUED_COUNT || !self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE) {
             return Err(DropReason::HandshakeRateExceeded);
         }
+        self.responses.insert(key, None);
+        let Initiation { initiator_id, noise_message, .. } = initiation;
+        self.queue.push_back(QueuedInitiation {
+            key,
+            arrival: now,
+            initiator_id,
+            noise_message: noise_message.to_vec(),
+            max_response_length,
+        });
+        Ok(Verdict::Queued)
+    }
 
+    /// Returns whether an initiation waits.
+    pub fn has_initiation(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Runs the handshake of the oldest queued initiation, and returns its source, the response and the link.
+    /// `local_id` is for the new link, and `None` if there is no room for one.
+    pub fn accept_initiation(
+        &mut self,
+        now: Instant,
+        local_id: Option<ConnectionId>,
+        answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
+        entropy: &mut Entropy,
+    ) -> Result<(SocketAddr, Vec<u8>, Box<Link>), DropReason> {
+        let initiation = self.queue.pop_front().ok_or(DropReason::UnexpectedHandshake)?;
+        let QueuedInitiation { key, max_response_length, .. } = initiation;
+        let (source, _) = key;
+        // After a failure, a repeated initiation is queued again.
+        self.responses.remove(&key);
+        if now >= initiation.arrival + QUEUE_TIMEOUT {
+            return Err(DropReason::HandshakeExpired);
+        }
+        let responder_id = local_id.ok_or(DropReason::LinkLimitReached)?;
         let pattern = Pattern::NkResponder { identity: &self.identity, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(initiation.initiator_id), entropy);
         let payload =
-            handshake.read_message(initiation.noise_message).map_err(|_| DropReason::UnauthenticatedDatagram)?;
+            handshake.read_message(&initiation.noise_message).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let (payload, _): (InitiationPayload<'_>, _) =
             codec::decode_prefix(&payload).map_err(|_| DropReason::MalformedDatagram)?;
         let cipher = select_cipher(payload.features, LinkCipher::detect_fastest());
@@ -135,11 +179,11 @@ impl Responder {
         let noise_message =
             handshake.write_message(&codec::encode(&payload)).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let response = [&encode_prefix(PacketType::Response, initiation.initiator_id)[..], &noise_message].concat();
-        self.responses.insert(key, response.clone());
+        self.responses.insert(key, Some(response.clone()));
         self.response_expiries.push_back((now + RESPONSE_LIFETIME, key));
         let secrets = LinkSecrets::new(cipher, handshake.split());
         let link = Link::new(now, &secrets, source, initiation.initiator_id, INITIAL_RTT, false);
-        Ok(Verdict::Accept(response, Box::new(link)))
+        Ok((source, response, Box::new(link)))
     }
 
     /// An IPv6 source is its /64 prefix, since one host commonly has all of it.
@@ -162,14 +206,12 @@ fn a_flood_from_few_addresses_leaves_handshakes_for_other_addresses() {
         let mut send_initiation = |cookie| {
             let initiation =
                 Initiation { version: PROTOCOL_VERSION, initiator_id: id, cookie, noise_message: &[0; 32] };
-            responder.handle_initiation(
-                now,
-                source,
-                &codec::encode(&initiation),
-                Some(id),
-                &mut |_| Vec::new(),
-                &mut entropy,
-            )
+            match responder.handle_initiation(now, source, &codec::encode(&initiation))? {
+                Verdict::Queued => responder
+                    .accept_initiation(now, Some(id), &mut |_| Vec::new(), &mut entropy)
+                    .map(|_| Verdict::Queued),
+                verdict => Ok(verdict),
+            }
         };
         let result = match send_initiation(Cookie::default()) {
             Ok(Verdict::Reply(reply)) => send_initiation(*reply.last_chunk().unwrap()),

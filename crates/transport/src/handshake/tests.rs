@@ -22,16 +22,12 @@ fn start_handshake(request: &[u8]) -> (Initiator, Responder, Vec<u8>) {
 fn respond(responder: &mut Responder, initiation: &[u8], answer: &[u8]) -> Result<Vec<u8>, DropReason> {
     let (body, local_id) = (&initiation[PREFIX_LENGTH..], Some(ConnectionId::default()));
     let mut answer_request = |request: &[u8]| [request, answer].concat();
-    let verdict = responder.handle_initiation(
-        Instant::ZERO,
-        SOURCE,
-        body,
-        local_id,
-        &mut answer_request,
-        &mut Entropy::from_seed(2),
-    )?;
-    let (Verdict::Reply(reply) | Verdict::Accept(reply, _) | Verdict::RefuseVersion(reply)) = verdict;
-    Ok(reply)
+    match responder.handle_initiation(Instant::ZERO, SOURCE, body)? {
+        Verdict::Reply(reply) | Verdict::RefuseVersion(reply) => Ok(reply),
+        Verdict::Queued => {
+            Ok(responder.accept_initiation(Instant::ZERO, local_id, &mut answer_request, &mut Entropy::from_seed(2))?.1)
+        }
+    }
 }
 
 #[test]
@@ -62,4 +58,18 @@ fn later_version_is_refused_with_the_supported_ones_and_version_1_is_counted() {
     assert_eq!(decode_version_refusal(&refusal[PREFIX_LENGTH..]), Ok(PROTOCOL_VERSION..=PROTOCOL_VERSION));
     initiation[PREFIX_LENGTH] = 1;
     assert_eq!(respond(&mut responder, &initiation, &[]), Err(DropReason::Version1Handshake));
+}
+
+#[test]
+fn repeated_initiation_waits_once_and_can_be_queued_again_after_its_timeout() {
+    let (_, mut responder, initiation) = start_handshake(&[]);
+    for _ in 0..3 {
+        let verdict = responder.handle_initiation(Instant::ZERO, SOURCE, &initiation[PREFIX_LENGTH..]);
+        assert!(matches!(verdict, Ok(Verdict::Queued)));
+    }
+    let (late, local_id) = (Instant::from_micros(3_000_000), Some(ConnectionId::default()));
+    let result = responder.accept_initiation(late, local_id, &mut |_| Vec::new(), &mut Entropy::from_seed(2));
+    assert_eq!(result.err(), Some(DropReason::HandshakeExpired));
+    assert!(!responder.has_initiation());
+    assert!(respond(&mut responder, &initiation, &[]).is_ok());
 }
