@@ -10,9 +10,8 @@ const TIME_CONSTANT_S: f64 = 1.0;
 const MAX_UTILIZATION: f64 = 0.92;
 /// A join costs about this many times its handshake. The rest is its hello and the video since the last keyframe.
 const JOIN_COST_FACTOR: f64 = 4.0;
-/// A worker is saturated if it works for this share, not counting handshakes, and has not been idle in the latest few
-/// periods of `SHORT_TIME_CONSTANT_S`.
-const SATURATED_UTILIZATION: f64 = 0.97;
+/// A worker is saturated if it also has had work left over at the end of every turn for this long.
+const SATURATION_DURATION: Duration = Duration::from_secs(1);
 const SHORT_TIME_CONSTANT_S: f64 = 0.25;
 /// The rest of a longer time between two turns went to receiving.
 const MAX_HANDSHAKE_DURATION: Duration = Duration::from_micros(500);
@@ -34,6 +33,8 @@ pub enum Pressure {
 pub struct LoadMeter {
     last_turn: Instant,
     has_handshakes: bool,
+    /// The latest turn after which nothing but handshakes was due.
+    last_free_turn: Instant,
     handshake_share: f64,
     /// The part of `handshake_share` from while the worker admitted viewers.
     admitted_share: f64,
@@ -43,9 +44,12 @@ pub struct LoadMeter {
 }
 
 impl LoadMeter {
-    /// Records the start of the last step of a turn, and whether that step runs handshakes. The next turn then follows at
-    /// once, to send their responses.
-    pub fn record_turn(&mut self, now: Instant, has_handshakes: bool) {
+    /// Records the start of the last step of a turn, whether the worker `is_free` of other due work, and whether that
+    /// step runs handshakes. The next turn then follows at once, to send their responses.
+    pub fn record_turn(&mut self, now: Instant, is_free: bool, has_handshakes: bool) {
+        if is_free {
+            self.last_free_turn = now;
+        }
         let elapsed = now - std::mem::replace(&mut self.last_turn, now);
         let had_handshakes = std::mem::replace(&mut self.has_handshakes, has_handshakes);
         let (elapsed, sample) =
@@ -74,13 +78,13 @@ impl LoadMeter {
     }
 
     pub fn get_pressure(&self) -> Pressure {
-        let utilization = self.utilization - self.handshake_share;
-        if utilization.min(self.recent_utilization) > SATURATED_UTILIZATION {
-            Pressure::Saturated
-        } else if utilization - (JOIN_COST_FACTOR - 1.0) * self.admitted_share > MAX_UTILIZATION {
+        let utilization = self.utilization - self.handshake_share - (JOIN_COST_FACTOR - 1.0) * self.admitted_share;
+        if utilization <= MAX_UTILIZATION {
+            Pressure::None
+        } else if self.last_turn - self.last_free_turn < SATURATION_DURATION {
             Pressure::Overloaded
         } else {
-            Pressure::None
+            Pressure::Saturated
         }
     }
 }
@@ -99,6 +103,7 @@ fn utilization_follows_the_working_time() {
         (3, 100, 10, Pressure::None),
     ] {
         for turn in period * 8000..(period + 1) * 8000 {
+            meter.record_turn(Instant::from_micros(turn * 1000), work_us < 1000, false);
             meter.record_work(Instant::from_micros(turn * 1000), Instant::from_micros(turn * 1000 + work_us));
         }
         assert_eq!((meter.get_utilization_percent(), meter.get_pressure()), (expected_percent, pressure));
@@ -107,11 +112,11 @@ fn utilization_follows_the_working_time() {
 
 #[test]
 fn worker_that_spends_its_spare_time_on_joins_is_not_overloaded() {
-    for (handshake_period, pressure) in [(15, Pressure::None), (200, Pressure::Saturated)] {
+    for (handshake_period, pressure) in [(15, Pressure::None), (200, Pressure::Overloaded)] {
         let mut meter = LoadMeter::default();
         for turn in 0..20_000 {
             let start = Instant::from_micros(turn * 400);
-            meter.record_turn(start, turn % handshake_period == 0);
+            meter.record_turn(start, turn % handshake_period == 0, turn % handshake_period == 0);
             meter.record_work(start, start + Duration::from_micros(400));
         }
         assert_eq!(meter.get_pressure(), pressure, "handshakes in one of {handshake_period} turns");

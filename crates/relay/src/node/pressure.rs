@@ -21,10 +21,10 @@ impl RelayNode {
     /// Runs waiting handshakes if nothing else is due. A crowd then joins as fast as the spare time allows, and does
     /// not delay the media of those who are already there.
     pub(super) fn accept_handshakes(&mut self, now: Now) {
+        let is_free = self.get_work_time().is_none_or(|time| time > now.instant);
         let is_accepting = self.endpoint.has_deferred_handshake()
-            && (now.instant >= self.last_handshake + MAX_HANDSHAKE_PAUSE
-                || self.get_work_time().is_none_or(|time| time > now.instant));
-        self.capacity.load_meter.record_turn(now.instant, is_accepting);
+            && (is_free || now.instant >= self.last_handshake + MAX_HANDSHAKE_PAUSE);
+        self.capacity.load_meter.record_turn(now.instant, is_free, is_accepting);
         if !is_accepting {
             return;
         }

@@ -162,6 +162,12 @@ impl Fanout {
         {
             let due_index = self.find_due_feed(now, start_index);
             self.scan_index = due_index.map(|index| index + 1);
+            if let Some(next_index) = self.scan_index.and_then(|index| self.find_due_feed(now, index))
+                && let Some((next_link, _)) = self.feeds.get_index(next_index)
+            {
+                endpoint.prefetch_link(*next_link);
+                self.scan_index = Some(next_index);
+            }
             served_links.extend(due_index.and_then(|index| self.serve_feed(now, index, endpoint)));
         }
         served_links

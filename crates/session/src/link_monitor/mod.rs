@@ -28,6 +28,7 @@ const DEFECT_DURATION: Duration = VIEWER_STALL_TIMEOUT;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LinkSample {
     pub last_received: Instant,
+    pub ping_allowance: Duration,
     pub rtt: Duration,
     pub base_rtt: Duration,
     pub unanswered_since: Option<Instant>,
@@ -40,6 +41,7 @@ impl From<LinkStatus> for LinkSample {
     fn from(status: LinkStatus) -> Self {
         Self {
             last_received: status.last_received,
+            ping_allowance: status.ping_allowance,
             rtt: status.rtt,
             base_rtt: status.base_rtt,
             unanswered_since: status.unanswered_since,
@@ -157,7 +159,8 @@ impl LinkMonitor {
     }
 
     fn get_silence_time(&self, sample: &LinkSample) -> Instant {
-        let first_ping = (sample.last_received + self.ping_delay).max(self.ping_delay_changed_at);
+        let first_ping =
+            (sample.last_received + self.ping_delay + sample.ping_allowance).max(self.ping_delay_changed_at);
         // Only a ping brings a packet on an idle link, so that needs the whole round trip.
         let is_streaming = self.stall_timeout.is_some()
             && self.is_proven()

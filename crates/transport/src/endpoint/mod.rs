@@ -3,9 +3,9 @@
 mod event;
 mod media;
 mod receive;
+mod timers;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use slab::Slab;
 
 pub use self::event::Event;
 use self::event::Output;
+use self::timers::Timers;
 use crate::congestion::{EgressBudget, SendInterval};
 use crate::flow::{Flow, ReceiveLimits, Urgency};
 use crate::handshake::{Initiator, Responder};
@@ -51,8 +52,6 @@ struct Slot {
     state: State,
     /// Whether the slot is in the `ready` queue.
     is_ready: bool,
-    /// The deadline of the slot's live entry in `timers`.
-    timer: Option<Instant>,
 }
 
 /// The links of one UDP socket. Its owner forwards the [`Node`] calls and drains [`poll_event`](Self::poll_event).
@@ -66,7 +65,7 @@ pub struct Endpoint {
     next_serial: u64,
     /// Links with new input or output.
     ready: VecDeque<LinkId>,
-    timers: BinaryHeap<Reverse<(Instant, LinkId)>>,
+    timers: Timers,
     replies: Vec<(SocketAddr, Vec<u8>)>,
     output: Output,
     counters: Counters,
@@ -91,7 +90,7 @@ impl Endpoint {
             defers_handshakes: false,
             slots: Slab::new(),
             ready: VecDeque::new(),
-            timers: BinaryHeap::new(),
+            timers: Timers::default(),
             replies: Vec::new(),
             output: Output { now: Instant::ZERO, events: VecDeque::new(), tap: None },
             counters: Counters::default(),
@@ -246,6 +245,13 @@ impl Endpoint {
         self.sent_lengths.iter().sum()
     }
 
+    /// Starts to load the state of `link` into the CPU cache. With thousands of links, it is never there already.
+    pub fn prefetch_link(&self, link: LinkId) {
+        if let Some(link) = self.get_link(link) {
+            link.prefetch();
+        }
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.output.events.pop_front()
@@ -308,7 +314,7 @@ impl Endpoint {
     fn insert_link(&mut self, state: State) -> LinkId {
         let id = self.get_vacant_link_id();
         self.next_serial += 1;
-        self.slots.insert(Slot { id, state, is_ready: false, timer: None });
+        self.slots.insert(Slot { id, state, is_ready: false });
         self.mark_ready(id);
         id
     }
@@ -371,27 +377,17 @@ impl Endpoint {
                 self.end_link(id);
             }
             Some(deadline) if deadline <= now => self.mark_ready(id),
-            // A later deadline keeps the earlier entry, which then finds nothing due and is replaced.
-            Some(deadline) if slot.timer.is_none_or(|timer| deadline < timer) => {
-                slot.timer = Some(deadline);
-                self.timers.push(Reverse((deadline, id)));
-            }
-            Some(_) => {}
+            Some(deadline) => self.timers.set_deadline(now, id.index(), deadline),
         }
     }
 
-    /// Moves links whose timer is due to the `ready` queue, and discards leading entries that were superseded.
+    /// Moves links whose timer is due to the `ready` queue.
     fn expire_timers(&mut self, now: Instant) {
-        while let Some(&Reverse((deadline, id))) = self.timers.peek() {
-            let slot = self.slots.get_mut(id.index()).filter(|slot| slot.id == id && slot.timer == Some(deadline));
-            if let Some(slot) = slot {
-                if deadline > now {
-                    break;
-                }
-                slot.timer = None;
+        while let Some(index) = self.timers.pop_due(now) {
+            if let Some(id) = self.slots.get(index).map(|slot| slot.id) {
+                self.prefetch_link(id);
                 self.mark_ready(id);
             }
-            self.timers.pop();
         }
     }
 }
@@ -430,7 +426,7 @@ impl Node for Endpoint {
         } else if !self.ready.is_empty() {
             Some(self.budget.get_release_time())
         } else {
-            self.timers.peek().map(|Reverse((deadline, _))| *deadline)
+            self.timers.poll_timeout()
         }
     }
 }

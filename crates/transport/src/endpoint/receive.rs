@@ -123,6 +123,7 @@ impl Endpoint {
     ) -> Result<(), DropReason> {
         let slot = &mut self.slots[id.index()];
         let (State::Responded(link) | State::Established(link)) = &mut slot.state else { return Ok(()) };
+        link.prefetch();
         let (event_index, is_closing, mut has_peer_closed) = (self.output.events.len(), link.is_closing(), false);
         let result =
             link.handle_datagram(now, source, datagram, &mut self.entropy, &mut self.counters, &mut |delivery| {

@@ -11,8 +11,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::SLOW_PING_DELAY;
+use blindrelay_proto::timeouts::{BUSY_PING_ALLOWANCE, SLOW_PING_DELAY};
 use bytes::Bytes;
+use prefetch_index::prefetch_index;
 
 pub use media::MediaStatus;
 pub(crate) use receive::Delivery;
@@ -31,6 +32,7 @@ const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most bytes that may wait in one flow.
 const MAX_QUEUED_LENGTH: usize = 4 * MAX_MESSAGE_LENGTH;
+const CACHE_LINE_LENGTH: usize = 64;
 const MAX_QUEUED_PACKET_COUNT: usize = 64;
 const MAX_REQUEST_CREDIT: f32 = 24.0;
 /// On an overloaded path, redundancy covers at most this loss, and failure targets are this many times higher.
@@ -48,6 +50,8 @@ enum QueuedPacket {
 /// The fields that every media send touches come first, so that they fill few cache lines.
 #[repr(C)]
 pub(crate) struct Link {
+    /// The address of the first byte, for `prefetch`.
+    start: [u8; 0],
     pub config: &'static LinkConfig,
     address: SocketAddr,
     sent_length: u64,
@@ -82,6 +86,9 @@ pub(crate) struct Link {
 
     opener: PacketOpener,
     arrivals: Arrivals,
+    last_media: Instant,
+    /// Until this time the peer counts as sending at the longest interval.
+    long_interval_end: Instant,
     limits: ReceiveLimits,
     /// Bounds the share of the pacing rate that answers to repair requests take.
     retry_limit: RateLimit,
@@ -106,6 +113,7 @@ impl Link {
         is_initiator: bool,
     ) -> Self {
         Self {
+            start: [],
             config: &LinkConfig::DEFAULT,
             address,
             sent_length: 0,
@@ -132,6 +140,8 @@ impl Link {
             controller: Controller::new(now, rtt, secrets.transcript_hash[0]),
             opener: PacketOpener::new(&secrets.receiving),
             arrivals: Arrivals::default(),
+            last_media: Instant::ZERO,
+            long_interval_end: Instant::ZERO,
             limits: if is_initiator { ReceiveLimits::LARGE } else { ReceiveLimits::SMALL },
             retry_limit: RateLimit::default(),
             request_credit: MAX_REQUEST_CREDIT,
@@ -141,6 +151,19 @@ impl Link {
             channel_binding: secrets.transcript_hash,
             peer_load: 0,
         }
+    }
+
+    /// Requests all of the link's cache lines at once, which takes little longer than a miss on one of them.
+    pub fn prefetch(&self) {
+        for offset in (0..size_of::<Self>()).step_by(CACHE_LINE_LENGTH) {
+            prefetch_index(self.start.as_slice(), offset);
+        }
+    }
+
+    /// Returns how much later than configured the first ping is due. A peer whose batches are nearly the longest
+    /// interval apart is short of CPU. Its batches are often late, and pings would add to its load.
+    fn get_ping_allowance(&self) -> Duration {
+        if self.last_received < self.long_interval_end { BUSY_PING_ALLOWANCE } else { Duration::ZERO }
     }
 
     pub fn sent_length(&self) -> u64 {

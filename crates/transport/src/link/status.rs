@@ -38,6 +38,8 @@ pub struct LinkStatus {
     pub queue_delay: Duration,
     /// When the last authentic packet arrived.
     pub last_received: Instant,
+    /// What is added to the delay of the first ping, because the peer is short of CPU.
+    pub ping_allowance: Duration,
     /// Since when the peer has reported none of the pings and symbols that it was sent. Media alone is reported every
     /// 500 ms, and the rest at once.
     pub unanswered_since: Option<Instant>,
@@ -87,6 +89,7 @@ impl Link {
             base_rtt: controller.base_rtt(),
             queue_delay: self.get_queue_delay(),
             last_received: self.last_received,
+            ping_allowance: self.get_ping_allowance(),
             unanswered_since: Some(self.unanswered_since).filter(|time| *time != Instant::MAX),
             loss: controller.policy().repair_loss,
             rate: controller.policy().pacing_rate,
