@@ -165,3 +165,17 @@ async fn standby_takes_over_from_a_stopped_publisher_and_yields_to_a_new_one() {
         active = start_publisher(&cluster).await;
     }
 }
+
+#[tokio::test]
+async fn publisher_without_a_relay_says_so_and_does_not_end_the_current_one() {
+    let mut cluster = Cluster::start();
+    let current = start_publisher(&cluster).await;
+    cluster.relays.clear();
+    let signer = cluster.issue_signer(Role::Publisher(CHANNEL));
+    let config = PublisherConfig { signer, trust: cluster.trust.clone(), audit: None };
+    let newcomer = Publisher::start(config, &get_loopback_options()).unwrap();
+    wait_for_event!(newcomer, PublisherEvent::State(PublisherState::Unreachable));
+    wait_for_event!(current, PublisherEvent::State(PublisherState::Unreachable));
+    assert_eq!(newcomer.get_status().await.unwrap().roster_view_age, None);
+    assert_eq!(current.get_status().await.unwrap().state, PublisherState::Unreachable);
+}
