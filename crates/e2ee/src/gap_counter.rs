@@ -38,6 +38,14 @@ impl GapCounter {
         (frame_count > 0).then_some(Gap { frame_count, is_video_only: base_count == 0 })
     }
 
+    /// Records that the frame at `frame_index` of `bundle` was left out, so that the next one of its layer follows a gap.
+    pub fn record_skipped_frame(&mut self, bundle: &Bundle<'_>, frame_index: usize) {
+        let layer = bundle.frames[frame_index].header.layer;
+        let remaining_count = bundle.frames[frame_index..].iter().filter(|frame| frame.header.layer == layer).count();
+        let index = bundle.get_frame_counts()[usize::from(layer)].saturating_sub(remaining_count as u64);
+        self.expected_indexes[usize::from(layer)] = Some(index);
+    }
+
     /// Records that the frame at `frame_index` of `bundle` was accepted, and returns the gap before it.
     pub fn record_frame(&mut self, bundle: &Bundle<'_>, frame_index: usize) -> Option<Gap> {
         let header = bundle.frames[frame_index].header;

@@ -25,6 +25,8 @@ pub enum OpenError {
     Malformed,
     /// Its counter does not exceed the last accepted counter.
     Duplicate,
+    /// Another rendition of the same picture was accepted.
+    RepeatedPicture,
     Stale,
     WithoutKey {
         generation: u64,
@@ -38,6 +40,8 @@ pub struct FrameOpener {
     pub gaps: GapCounter,
     incarnation: Incarnation,
     last_counter: Option<u64>,
+    /// The header of the last accepted video frame.
+    last_picture: Option<FrameHeader>,
     /// The earliest held step of each generation, ascending.
     epochs: VecDeque<Epoch>,
     /// The key ID and the key of the last accepted frame.
@@ -49,6 +53,7 @@ impl FrameOpener {
     pub fn new(auditor: Auditor, anchor: Anchor, incarnation: Incarnation, last_counter: Option<u64>) -> Self {
         Self {
             auditor,
+            last_picture: None,
             anchor,
             gaps: GapCounter::default(),
             incarnation,
@@ -94,6 +99,10 @@ impl FrameOpener {
         if Some(counter) <= self.last_counter {
             return Err(OpenError::Duplicate);
         }
+        // The renditions of a picture are sealed at one instant, from the lowest.
+        if self.last_picture.is_some_and(|last| last.timestamp_ms == header.timestamp_ms && last.layer < header.layer) {
+            return Err(OpenError::RepeatedPicture);
+        }
         let metadata = header.encode_metadata(&self.auditor.scope.stream, self.auditor.scope.incarnation);
         let plaintext = match &self.active {
             Some((active_id, key)) if *active_id == key_id => {
@@ -106,6 +115,9 @@ impl FrameOpener {
         }
         let (description, payload) = decode_plaintext(plaintext.into()).ok_or(OpenError::Malformed)?;
         self.last_counter = Some(counter);
+        if header.layer > 0 {
+            self.last_picture = Some(header);
+        }
         Ok(ReceivedFrame {
             frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload },
             description,

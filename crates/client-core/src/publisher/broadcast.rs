@@ -92,6 +92,8 @@ impl Broadcast {
         if frames.is_empty() {
             return Err(SealError::InvalidRendition);
         }
+        // Receivers recognize the renditions of one picture by this order.
+        frames.sort_by_key(OutgoingFrame::get_layer);
         frames.iter().for_each(|frame| self.renditions.record_frame(now.instant, frame));
         self.outgoing.fanout.set_offered_rates(self.renditions.get_step_rates(now.instant));
         for frame in frames.extract_if(.., |frame| !self.renditions.accept_frame(now.instant, frame, self.step)) {

@@ -53,6 +53,10 @@ pub fn release_frames(
             Err(OpenError::WithoutKey { generation }) if generation >= next_generation => {
                 return Progress::Blocked { frame_index };
             }
+            Err(OpenError::RepeatedPicture) => {
+                opener.gaps.record_skipped_frame(bundle, frame_index);
+                output.counters.increment(OpenError::RepeatedPicture);
+            }
             Err(error) => output.counters.increment(error),
         }
     }

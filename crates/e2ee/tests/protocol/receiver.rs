@@ -1,12 +1,12 @@
 //! What a viewer accepts from a faulty or hostile relay.
 
-use blindrelay_e2ee::BundleError;
 use blindrelay_e2ee::audit;
+use blindrelay_e2ee::{BundleError, OutgoingFrame};
 use blindrelay_proto::bundle::{LayerSet, SealedFrame};
 use blindrelay_proto::{Bundle, Route, Track};
 use bytes::Bytes;
 
-use crate::harness::Broadcast;
+use crate::harness::{Broadcast, create_frame};
 use crate::organization::CHANNEL;
 
 #[test]
@@ -152,4 +152,29 @@ fn unanswered_challenges_cause_a_new_handshake_only_while_bundles_arrive() {
         broadcast.run(9000);
         assert_eq!(broadcast.viewers[0].receiver.counters().get("handshake_repeated"), receives_bundles.into());
     }
+}
+
+#[test]
+fn picture_is_accepted_in_one_rendition_and_a_skipped_keyframe_is_a_gap() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.viewers[0].frames.clear();
+    for (is_keyframe, delivered_renditions) in [(true, &[1, 2][..]), (false, &[2])] {
+        broadcast.time_ms += 10;
+        let now = broadcast.now();
+        for rendition in [1, 2] {
+            let mut frame = OutgoingFrame::from(create_frame(Track::Video, is_keyframe, 0));
+            frame.rendition = rendition;
+            broadcast.sender.seal_frame(now, frame).unwrap();
+        }
+        let bytes = broadcast.sender.finish_bundle(now);
+        for &rendition in delivered_renditions {
+            let mut bundle = Bundle::decode(&bytes).unwrap();
+            bundle.retain_layers(&CHANNEL, LayerSet::with_rendition(rendition));
+            broadcast.viewers[0].receiver.handle_bundle(now, bundle.encode().into()).unwrap();
+        }
+    }
+    let viewer = &mut broadcast.viewers[0];
+    viewer.drain_events();
+    assert_eq!(viewer.frames.iter().map(|frame| frame.rendition).collect::<Vec<_>>(), [1, 2]);
+    assert_eq!(viewer.gaps.iter().map(|gap| (gap.frame_count, gap.is_video_only)).collect::<Vec<_>>(), [(1, false)]);
 }
