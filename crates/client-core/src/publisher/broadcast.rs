@@ -81,6 +81,11 @@ impl Broadcast {
         self.step = if status.is_congested { status.max_layer as u8 } else { u8::MAX };
     }
 
+    /// Returns whether the uplink carries some renditions and not all. Another ingest relay would rarely carry more.
+    pub fn is_dropping_renditions(&self) -> bool {
+        (1..u8::MAX).contains(&self.step)
+    }
+
     /// Seals the renditions of one picture that the uplink has room for into one bundle.
     /// Returns the counter of the newest sealed frame.
     pub fn seal_frames(

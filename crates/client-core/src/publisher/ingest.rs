@@ -59,7 +59,7 @@ impl Ingest {
             // A standby's copy shows that the ingest relay does not supply the others, and the uplink must choose.
             let has_second_copy =
                 connection.selector.active_links().any(|other| other != link && fanout.is_subscribed(other));
-            if !fanout.is_complete(link)
+            if (!fanout.is_complete(link) && !broadcast.is_dropping_renditions())
                 || (has_second_copy && is_late(now.instant, link, fanout, &connection.endpoint))
             {
                 connection.selector.report_defect(now.instant, link, FailoverReason::MissingLayer);

@@ -54,8 +54,9 @@ impl SubscriptionRequests {
         if self.0.is_empty() {
             return None;
         }
+        let is_congested = endpoint.get_status(ingest_link).is_some_and(|status| status.is_congested);
         if fanout.is_subscribed(ingest_link)
-            && (is_late(now, ingest_link, fanout, endpoint) || !fanout.is_complete(ingest_link))
+            && (is_congested || is_late(now, ingest_link, fanout, endpoint) || !fanout.is_complete(ingest_link))
         {
             self.0.values_mut().for_each(|request| request.grant_time = now + STANDBY_DELAY);
         }

@@ -169,7 +169,7 @@ impl CallSlot {
                 Err(error) => {
                     context.output.counters.increment(error);
                     match error {
-                        OpenError::Duplicate | OpenError::Malformed => {}
+                        OpenError::Duplicate | OpenError::Malformed | OpenError::RepeatedPicture => {}
                         OpenError::Stale => result = Err(BundleError::Stale),
                         OpenError::Unauthentic | OpenError::WithoutKey { .. } => return Err(BundleError::BadSignature),
                     }
