@@ -1,0 +1,102 @@
+//! The life of an incarnation: its registration with the roster, the roster's reports, and its replacement.
+
+use blindrelay_e2ee::BroadcastSender;
+use blindrelay_proto::{Delegated, Identity, Instant, Now, StreamHeader};
+use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, Takeover, WatcherEvent};
+
+use super::broadcast::Broadcast;
+use super::{PublisherEnd, PublisherNode, STATE_TIMEOUT};
+
+impl PublisherNode {
+    pub(super) fn handle_announcement(&mut self, now: Now, signed: &Delegated<StreamHeader>) {
+        let Some(broadcast) = &self.broadcast else { return };
+        let is_newer = |header: &StreamHeader| {
+            header.channel == self.connection.stream() && header.incarnation > broadcast.incarnation()
+        };
+        if self.connection.trust.verify(signed, now.wall).is_ok_and(is_newer) {
+            self.handle_supersession(now.instant);
+        }
+    }
+
+    fn handle_supersession(&mut self, now: Instant) {
+        if self.takeover == Takeover::AfterSilence && !self.has_ended() {
+            self.return_to_standby(now);
+        } else {
+            self.end(now, PublisherEnd::Superseded);
+        }
+    }
+
+    /// Erases the incarnation with all its keys, and prepares one that the roster does not know yet.
+    fn return_to_standby(&mut self, now: Instant) {
+        if let Some(broadcast) = self.broadcast.take() {
+            self.connection.endpoint.counters_mut().merge(broadcast.sender.counters());
+        }
+        self.watcher.close(&mut self.connection.endpoint);
+        self.identity = Identity::generate(&mut self.entropy);
+        self.watcher = RosterWatcher::new(
+            self.connection.trust.clone(),
+            self.signer.clone(),
+            self.connection.stream(),
+            self.identity.public().signing,
+            self.entropy.fork(),
+        );
+        self.is_registering = false;
+        self.started_at = now;
+    }
+
+    /// Registers only while a relay is ready for the stream, because a registration ends the current publisher.
+    pub(super) fn update_registration(&mut self, now: Now) {
+        let Some(last_served_at) = self.ingest.last_served_at() else { return };
+        if last_served_at == now.instant && !self.is_registering {
+            self.is_registering = true;
+            self.watcher.start_registration(now, self.takeover);
+        }
+        let is_useless = self.is_registering && now.instant >= last_served_at + STATE_TIMEOUT;
+        if is_useless && self.takeover == Takeover::AfterSilence && !self.has_ended() {
+            // The roster stops hearing the incarnation, so a standby that has a relay takes over.
+            self.return_to_standby(now.instant);
+        }
+    }
+
+    pub(super) fn process_watcher_events(&mut self, now: Now) {
+        while let Some(event) = self.watcher.poll_event() {
+            match (event, &mut self.broadcast) {
+                (WatcherEvent::Registered(incarnation), _) => self.start_broadcast(now, incarnation.number),
+                (WatcherEvent::Revocations(revocations), Some(broadcast)) => {
+                    broadcast.sender.handle_revocations(now, &revocations)
+                }
+                (WatcherEvent::ViewTime(view_time), Some(broadcast)) => {
+                    broadcast.sender.handle_view_time(now, view_time)
+                }
+                (WatcherEvent::Revocations(_) | WatcherEvent::ViewTime(_), None) => {}
+                // `process_sender_output` asks again for the handshakes that wait.
+                (WatcherEvent::LookupsCompleted, _) => {}
+                (WatcherEvent::Manifest(manifest), _) => {
+                    match self.connection.trust.update_manifest(*manifest, now.wall) {
+                        Ok(true) => self.handle_manifest_change(now),
+                        Ok(false) => {}
+                        Err(_) => self.connection.endpoint.counters_mut().increment("invalid_manifest"),
+                    }
+                }
+                (WatcherEvent::Superseded, _) => self.handle_supersession(now.instant),
+                (WatcherEvent::Refused(RosterRefusal::Untrusted(error)), _) => {
+                    self.end(now.instant, PublisherEnd::Refused(error))
+                }
+                (WatcherEvent::Refused(refusal), _) => self.end(now.instant, PublisherEnd::NotRegistered(refusal)),
+            }
+        }
+    }
+
+    fn start_broadcast(&mut self, now: Now, incarnation_number: u64) {
+        let channel = self.connection.stream();
+        let mut sender =
+            BroadcastSender::new(now, channel, incarnation_number, self.identity.clone(), self.entropy.fork());
+        if let Some(key_log) = self.audit.clone() {
+            sender.set_key_log(key_log);
+        }
+        let broadcast = self.broadcast.insert(Broadcast::new(sender, &self.signer));
+        for link in self.connection.selector.active_links() {
+            broadcast.send_announcement(&mut self.connection.endpoint, link);
+        }
+    }
+}
