@@ -212,6 +212,8 @@ pub struct Feedback {
     pub next_blocks: [u16; Flow::ALL.len()],
     /// The oldest block of the reporter's own media flow that it can still repair.
     pub oldest_media_block: u16,
+    /// Whether the reporter resends the contents of the earlier blocks, so that even complete ones must be discarded.
+    pub is_media_resent: bool,
     pub requests: SmallVec<[RepairRequest; 4]>,
 }
 

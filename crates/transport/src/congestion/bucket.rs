@@ -39,6 +39,9 @@ const BURST_GROWTH_S: f64 = 8.0;
 /// Before the first decrease, a sample raises the rate by up to this factor, as far as half of its train rate.
 const MAX_STARTUP_GROWTH: f64 = 4.0;
 const MIN_USABLE_TRAIN_LENGTH: f64 = 2800.0;
+/// Bursts are truncated if this many packets were lost and no train had this share of a burst.
+const MIN_TRUNCATED_COUNT: f64 = 16.0;
+const MAX_TRUNCATED_SHARE: f64 = 0.2;
 /// The memory of the longest train.
 const TRAIN_WINDOW_S: f64 = 4.0;
 /// A path is narrow if the demand exceeds its rate by this factor. Jitter slows trains by less.
@@ -98,6 +101,8 @@ pub struct BucketFit {
     passed_length: f64,
     /// The link rate of the latest sample with trains.
     link_rate: f64,
+    /// Whether the latest train of a probe allowed no growth.
+    is_capped: bool,
     start_end: Instant,
 }
 
@@ -111,6 +116,7 @@ impl BucketFit {
             burst_limit: None,
             passed_length: 0.0,
             link_rate: MAX_RATE,
+            is_capped: false,
             start_end: Instant::ZERO,
         }
     }
@@ -127,16 +133,18 @@ impl BucketFit {
         self.rate < self.bottleneck_rate * MAX_MEASURED_RATIO
     }
 
+    /// A burst holds at least two datagrams, which make a train, unless they overflow the path.
     pub fn get_burst_length(&self) -> f64 {
         let limit = self.burst_limit.map_or(MAX_BURST_LENGTH, |(length, _)| length.min(MAX_BURST_LENGTH));
-        limit.min(self.rate * MAX_BURST_DURATION_S).max(self.get_min_burst_length())
-    }
-
-    /// A burst holds at least two datagrams, which make a train, and what accumulates in one timer tick.
-    fn get_min_burst_length(&self) -> f64 {
         let datagram_length =
             if self.rate < MIN_LONG_DATAGRAM_RATE { BASE_DATAGRAM_LENGTH } else { MAX_DATAGRAM_LENGTH };
-        2.0 * datagram_length as f64 + self.rate * TIMER_TICK_S
+        let train_length = 2.0 * datagram_length as f64 + self.rate * TIMER_TICK_S;
+        limit.min((self.rate * MAX_BURST_DURATION_S).max(train_length)).max(self.get_min_burst_length())
+    }
+
+    /// A burst holds at least one datagram, and what accumulates in one timer tick.
+    fn get_min_burst_length(&self) -> f64 {
+        MAX_DATAGRAM_LENGTH as f64 + self.rate * TIMER_TICK_S
     }
 
     pub fn apply_hint(&mut self, rate: f64) {
@@ -168,8 +176,9 @@ impl BucketFit {
         let sample = input.sample;
         let decay = TRAIN_WINDOW_S / (TRAIN_WINDOW_S + sample.duration_s);
         self.passed_length = (self.passed_length * decay).max(sample.max_train_length);
-        let link_rate = sample.get_link_rate();
-        if self.has_usable_train(sample) {
+        // Without a train, the delivery rate may be far below the bottleneck's.
+        let link_rate = sample.get_link_rate().max(if sample.train_rate > 0.0 { 0.0 } else { self.rate / 2.0 });
+        if sample.train_rate > 0.0 && self.has_usable_train(sample) {
             self.link_rate = link_rate;
         }
         let mut change = Change::None;
@@ -204,7 +213,18 @@ impl BucketFit {
 
     /// Returns whether `sample` has a train that jitter does not make much faster than the path.
     pub fn has_usable_train(&self, sample: &Sample) -> bool {
-        sample.max_train_length >= (self.get_burst_length() / 2.0).min(MIN_USABLE_TRAIN_LENGTH)
+        sample.max_train_length >= (self.get_burst_length() / 3.0).min(MIN_USABLE_TRAIN_LENGTH)
+    }
+
+    /// Returns the share of packets that passed if bursts lost all but their heads. The counts of a report understate
+    /// that overflow, because a long run of losses also looks like an outage.
+    pub fn detect_truncation(&self, sample: &Sample) -> Option<f64> {
+        let passed_length = self.passed_length.max(sample.max_train_length);
+        let is_truncated = sample.lost_count >= MIN_TRUNCATED_COUNT
+            && sample.has_heavy_loss()
+            && sample.tail_loss_count > 0.0
+            && passed_length < self.get_burst_length() * MAX_TRUNCATED_SHARE;
+        is_truncated.then(|| 1.0 - sample.lost_count / sample.expected_count)
     }
 
     fn has_no_limit(&self) -> bool {
@@ -212,13 +232,21 @@ impl BucketFit {
     }
 
     /// Returns whether the trains of a probe or of a new feed show that its layer does not fit.
-    fn detect_narrow_path(&self, input: &Input<'_>) -> bool {
+    fn detect_narrow_path(&mut self, input: &Input<'_>) -> bool {
         let sample = input.sample;
         let link_rate = sample.get_link_rate();
         let has_spread_train = sample.max_train_duration_s >= SPREAD_TRAIN_DURATION_S;
         let has_delay = has_spread_train || input.has_queue_sign();
+        // A probe also ends when two trains in a row leave the rate no room to grow.
+        let was_capped = self.is_capped;
+        if sample.train_rate > 0.0 && self.has_usable_train(sample) {
+            self.is_capped = link_rate * MAX_LINK_SHARE < self.rate * PROBE_HEADROOM;
+        }
+        self.is_capped &= input.probe_demand.is_some();
         match input.probe_demand {
-            Some(demand) if has_spread_train => get_probe_target(demand) > link_rate * MAX_LINK_SHARE,
+            Some(demand) if has_spread_train || (was_capped && self.is_capped) => {
+                get_probe_target(demand) > link_rate * MAX_LINK_SHARE
+            }
             Some(demand) => has_delay && demand > link_rate * NARROW_RATIO,
             None => has_delay && sample.start < self.start_end && input.demand > link_rate * NARROW_RATIO,
         }
@@ -228,7 +256,8 @@ impl BucketFit {
     fn handle_overflow(&mut self, input: &Input<'_>, passed_share: f64, change: Change) -> Change {
         let demand = input.probe_demand.unwrap_or(input.demand).max(input.sample.delivery_rate);
         self.rate = self.rate.min(demand * MAX_HEADROOM);
-        let proven_length = self.passed_length + MAX_DATAGRAM_LENGTH as f64;
+        // A burst is a whole number of datagrams, so even one that passes is shorter than the bucket.
+        let proven_length = self.passed_length + self.passed_length.min(MAX_DATAGRAM_LENGTH as f64) * 0.9;
         if self.get_burst_length() > proven_length.max(self.get_min_burst_length()) {
             self.burst_limit = Some((self.passed_length * DECREASE_FACTOR, input.sample.now));
             return if change == Change::None { Change::BurstLimit } else { change };
@@ -253,7 +282,9 @@ impl BucketFit {
             if self.has_no_limit() {
                 rate = rate.max((self.rate * MAX_STARTUP_GROWTH).min(sample.train_rate / 2.0));
             }
-            let max_rate = sample.get_proven_rate() * MAX_LINK_SHARE;
+            // Bursts of one datagram make no trains, so the last ones stand.
+            let max_rate =
+                if sample.train_rate > 0.0 { sample.get_proven_rate() } else { self.link_rate } * MAX_LINK_SHARE;
             let has_full_train = sample.max_train_length > self.get_burst_length() / 2.0;
             self.rate = self.rate.max(rate.min(max_rate));
             if has_full_train && max_rate < rate {

@@ -49,22 +49,38 @@ impl LossEstimator {
         self.link_loss
     }
 
+    /// Forgets the recent samples after a decrease. The overflow before it may have begun in them, below the threshold.
     pub fn clear_recent_counts(&mut self) {
-        self.recent = Counts::default();
+        let recent = std::mem::take(&mut self.recent);
+        let expected = self.baseline.expected - recent.expected;
+        if expected >= PRIOR_COUNT {
+            let lost = (self.baseline.lost - recent.lost).max(0.0);
+            self.baseline = Counts { expected, lost, tail_lost: self.baseline.tail_lost - recent.tail_lost };
+        } else {
+            let lost = PRIOR_COUNT * self.link_loss.min(PRIOR_LOSS);
+            self.baseline = Counts { expected: PRIOR_COUNT, lost, tail_lost: 0.0 };
+        }
+        self.update_link_loss();
     }
 
     /// Returns the share of packets that passed the bottleneck if it overflows, and otherwise updates `link_loss`.
     pub fn detect_overflow(&mut self, sample: &Sample) -> Option<f64> {
-        self.recent.add_sample(sample, OVERFLOW_WINDOW_S);
-        let Counts { expected, lost, tail_lost } = self.recent;
+        let mut recent = self.recent;
+        recent.add_sample(sample, OVERFLOW_WINDOW_S);
+        let Counts { expected, lost, tail_lost } = recent;
         let excess_count = tail_lost.max(lost - MAX_LINK_LOSS * expected);
         if excess_count > OVERFLOW_DEVIATION_COUNT * (self.link_loss * expected + 1.0).sqrt() {
             return Some(((1.0 - lost / expected) / (1.0 - self.link_loss)).clamp(0.0, 1.0));
         }
+        self.recent = recent;
         self.baseline.add_sample(sample, LOSS_WINDOW_S);
+        self.update_link_loss();
+        None
+    }
+
+    fn update_link_loss(&mut self) {
         let own_lost = self.baseline.lost - self.baseline.tail_lost.max(0.0);
         self.link_loss = (own_lost / self.baseline.expected.max(1.0)).clamp(0.0, MAX_LINK_LOSS);
-        None
     }
 }
 

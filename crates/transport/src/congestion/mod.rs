@@ -233,7 +233,7 @@ impl Controller {
     }
 
     fn update_bucket(&mut self, sample: &Sample, is_limited: bool) -> bucket::Change {
-        let passed_share = self.loss.detect_overflow(sample);
+        let passed_share = self.loss.detect_overflow(sample).or_else(|| self.bucket.detect_truncation(sample));
         let input = bucket::Input {
             sample,
             passed_share,

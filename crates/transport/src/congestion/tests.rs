@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::*;
 use crate::packet::{BurstHalf, to_timestamp};
 
-const DATAGRAM_LENGTH: usize = 1000;
+const DATAGRAM_LENGTH: usize = 950;
 const ONE_WAY_DELAY: Duration = Duration::from_millis(20);
 const REPORT_INTERVAL_MS: u64 = 120;
 /// Audio, and renditions of 100, 450 and 1,200 kbit/s.

@@ -249,6 +249,14 @@ impl FlowReceiver {
         count
     }
 
+    /// Drops what has arrived of the blocks before `sequence`, so that a skip delivers none of them.
+    pub fn discard_blocks_before(&mut self, sequence: u16) {
+        let count = self.get_offset(sequence).unwrap_or(0);
+        for block in self.slots.iter_mut().take(count).filter_map(|slot| slot.block.take()) {
+            self.buffered_length -= block.get_length();
+        }
+    }
+
     fn remove_oldest_slot(&mut self) -> Option<PartialBlock> {
         self.next_sequence = self.next_sequence.wrapping_add(1);
         self.slots.pop_front()?.block.inspect(|block| self.buffered_length -= block.get_length())

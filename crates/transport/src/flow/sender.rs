@@ -88,6 +88,8 @@ pub struct FlowSender {
     /// Probes since the last acknowledgement.
     probe_count: u16,
     has_sent: bool,
+    /// Whether the block before `oldest_sequence` was abandoned.
+    is_after_abandonment: bool,
     /// Whether any unacknowledged message is [`Urgency::Immediate`].
     is_urgent: bool,
     message_length: usize,
@@ -224,7 +226,12 @@ impl FlowSender {
         while !self.blocks.is_empty() {
             self.remove_oldest_block();
         }
+        self.is_after_abandonment = true;
         Some(position)
+    }
+
+    pub fn is_after_abandonment(&self) -> bool {
+        self.is_after_abandonment
     }
 
     /// Returns whether the oldest block shows that the path drops long datagrams. Nothing of it has arrived, and either
@@ -243,6 +250,7 @@ impl FlowSender {
             self.block_length -= block.block.get_length();
             self.oldest_sequence = self.oldest_sequence.wrapping_add(1);
             self.first_due_offset = self.first_due_offset.saturating_sub(1);
+            self.is_after_abandonment = false;
         }
     }
 

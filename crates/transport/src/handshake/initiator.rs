@@ -23,7 +23,7 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(70);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(350);
 /// The first attempt has two copies. More would fill a narrow or overloaded path with responses, so only the
 /// attempts of this period have them, in which a run of losses is the likely cause of the silence.
-const DENSE_PERIOD: Range<Duration> = Duration::from_millis(250)..Duration::from_millis(1200);
+const DENSE_PERIOD: Range<Duration> = Duration::from_millis(250)..Duration::from_millis(2000);
 const DENSE_COPY_COUNT: usize = 5;
 /// The first round trip includes any retries, so it is capped until the link has measured one.
 const MAX_INITIAL_RTT: Duration = Duration::from_millis(600);

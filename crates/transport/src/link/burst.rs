@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 
 use super::Link;
 use crate::congestion::TIMER_TICK_S;
@@ -55,7 +56,8 @@ impl Link {
         let is_released = self.get_release_time() <= now;
         if self.sending_flows.contains(Flow::Control) && (is_released || self.get_control_time() <= now) {
             self.plan_probe(now, Flow::Control);
-            let length = self.allot_symbols(Flow::Control, (tokens + CONTROL_OVERDRAFT_LENGTH) as usize, &mut burst);
+            let max_length = (tokens + self.get_control_overdraft()).min(policy.burst_length);
+            let length = self.allot_symbols(Flow::Control, max_length as usize, &mut burst);
             tokens -= length as f64;
             burst.is_limited = self.senders[Flow::Control as usize].get_sendable_length() > length;
         }
@@ -64,8 +66,10 @@ impl Link {
         burst.is_limited |= paced_length > allotted_length;
         if is_released && !burst.is_limited && self.media.is_padding_due {
             let length = self.get_padding_length().min(tokens - allotted_length as f64);
-            burst.padding_count = length as usize / self.get_batch_shape().get_max_datagram_length();
-            self.media.is_padding_due = false;
+            let datagram_length = self.get_batch_shape().get_max_datagram_length();
+            burst.padding_count = length as usize / datagram_length;
+            let remaining_length = self.get_padding_length() - (burst.padding_count * datagram_length) as f64;
+            self.media.is_padding_due = remaining_length >= datagram_length as f64;
         }
         if burst.is_limited {
             self.controller.record_limit();
@@ -143,12 +147,20 @@ impl Link {
             && self.get_queue_delay() < MAX_REPEAT_QUEUE_DELAY
     }
 
+    /// There is no overdraft on a path that takes only one datagram at a time.
+    fn get_control_overdraft(&self) -> f64 {
+        (self.controller.policy().burst_length - MAX_DATAGRAM_LENGTH as f64).min(CONTROL_OVERDRAFT_LENGTH)
+    }
+
     fn get_control_time(&self) -> Instant {
         let sender = &self.senders[Flow::Control as usize];
         let due_time = match sender.get_sendable_length() {
             0 => self.get_probe_time(Flow::Control).unwrap_or(Instant::MAX),
             // A message grows by its headers and redundancy when it is encoded.
-            length => self.get_token_time(((length + BASE_DATAGRAM_LENGTH) as f64 - CONTROL_OVERDRAFT_LENGTH).min(0.0)),
+            length => {
+                let overdraft = self.get_control_overdraft();
+                self.get_token_time((length as f64).min(overdraft) + BASE_DATAGRAM_LENGTH as f64 - overdraft)
+            }
         };
         if sender.is_urgent() { due_time } else { due_time.max(sender.last_sent() + MAX_DEFERRAL) }
     }

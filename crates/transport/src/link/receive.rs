@@ -211,6 +211,10 @@ impl Link {
                 self.media.needs_resend = !self.is_egress_overloaded;
             }
         }
+        if feedback.is_media_resent {
+            // A later block that was delivered now would make the peer's earlier frames too old to accept (I6).
+            self.receivers[Flow::Media as usize].discard_blocks_before(feedback.oldest_media_block);
+        }
         self.skip_media_before(feedback.oldest_media_block, counters, deliver);
     }
 

@@ -258,6 +258,7 @@ impl Link {
             arrivals: self.arrivals.take_report(now),
             next_blocks: self.receivers.each_ref().map(|receiver| receiver.next_sequence()),
             oldest_media_block: self.senders[Flow::Media as usize].oldest_sequence(),
+            is_media_resent: self.senders[Flow::Media as usize].is_after_abandonment(),
             requests: Default::default(),
         };
         let may_repeat = !self.is_overloaded() && self.request_credit > 0.0;

@@ -1,5 +1,6 @@
 //! Links between two endpoints, on virtual time.
 
+mod feeds;
 mod guards;
 mod harness;
 mod media;

@@ -1,0 +1,181 @@
+//! Which frames a feed gives one viewer: at a join, across changes of layer, and on paths with a small MTU.
+
+use blindrelay_net::impairment::LinkProfile;
+use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
+use blindrelay_proto::{Bundle, StreamId, Track};
+use blindrelay_session::message::Start;
+use blindrelay_session::{Fanout, LinkRole, RenditionRequest};
+use blindrelay_transport::Event;
+
+use crate::harness::{Pair, create_profile};
+
+const BUNDLE_INTERVAL_MS: u64 = 40;
+/// The length of a delta frame of renditions of 100, 450 and 1,200 kbit/s. A keyframe is eight times as long.
+const LADDER: [usize; 3] = [450, 2000, 5300];
+static PAYLOAD: [u8; 50_000] = [0; 50_000];
+
+/// A bundle that the viewer has accepted.
+#[derive(Clone, Copy, Debug)]
+struct Accepted {
+    sequence: u64,
+    video: Option<FrameHeader>,
+    delay_ms: u64,
+}
+
+struct Broadcast {
+    pair: Pair,
+    fanout: Fanout,
+    frame_lengths: &'static [usize],
+    keyframe_bundle_count: u64,
+    sequence: u64,
+    last_accepted: u64,
+}
+
+impl Broadcast {
+    /// Returns a broadcast that has run for `age_ms`, and whose viewer has just subscribed.
+    fn join(profile: LinkProfile, seed: u64, frame_lengths: &'static [usize], keyframe_ms: u64, age_ms: u64) -> Self {
+        let mut pair = Pair::connect(profile, seed);
+        pair.server.set_link_config(pair.server_link, LinkRole::Viewer.get_config());
+        let mut broadcast = Self {
+            pair,
+            fanout: Fanout::new(StreamId([0; 16])),
+            frame_lengths,
+            keyframe_bundle_count: keyframe_ms / BUNDLE_INTERVAL_MS,
+            sequence: 0,
+            last_accepted: 0,
+        };
+        broadcast.play(age_ms);
+        let Self { pair, fanout, .. } = &mut broadcast;
+        fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::Keyframe, RenditionRequest::default());
+        broadcast
+    }
+
+    fn append_bundle(&mut self, timestamp_ms: u64) {
+        let is_keyframe = self.sequence.is_multiple_of(self.keyframe_bundle_count);
+        self.sequence += 1;
+        let audio =
+            SealedFrame { header: FrameHeader::new(Track::Audio, false, timestamp_ms), ciphertext: &PAYLOAD[..160] };
+        let create_video = |(layer, length): (u8, &usize)| SealedFrame {
+            header: FrameHeader { layer, ..FrameHeader::new(Track::Video, is_keyframe, timestamp_ms) },
+            ciphertext: &PAYLOAD[..if is_keyframe { length * 8 } else { *length }],
+        };
+        let frames = [audio].into_iter().chain((1..).zip(self.frame_lengths).map(create_video)).collect();
+        let bundle = Bundle { incarnation: 1, sequence: self.sequence, frames, ..Bundle::default() };
+        self.fanout.append(self.pair.now.instant, bundle.encode().into(), &bundle, None);
+    }
+
+    /// Like a real viewer, it accepts only bundles that are newer than all before.
+    fn play(&mut self, duration_ms: u64) -> Vec<Accepted> {
+        let mut accepted = Vec::new();
+        for _ in 0..duration_ms {
+            let time_ms = self.pair.now.instant.as_micros() / 1000;
+            if time_ms.is_multiple_of(BUNDLE_INTERVAL_MS) {
+                self.append_bundle(time_ms);
+            }
+            self.fanout.advance(self.pair.now.instant, &mut self.pair.server);
+            for event in self.pair.run_for(1) {
+                let Event::Message { payload, .. } = event else { panic!("unexpected {event:?}") };
+                let Bundle { sequence, frames, .. } = Bundle::decode(&payload).unwrap();
+                assert!(frames.len() <= 2, "bundle {sequence} has several renditions");
+                if sequence > self.last_accepted {
+                    self.last_accepted = sequence;
+                    let video = frames.get(1).map(|frame| frame.header);
+                    accepted.push(Accepted { sequence, video, delay_ms: time_ms - frames[0].header.timestamp_ms });
+                }
+            }
+        }
+        accepted
+    }
+}
+
+fn get_layer(bundle: &Accepted) -> u8 {
+    bundle.video.map_or(0, |header| header.layer)
+}
+
+/// Asserts that no bundle is missing, and that video starts and switches only at keyframes.
+#[track_caller]
+fn assert_continuous(accepted: &[Accepted], seed: u64) {
+    for pair in accepted.windows(2) {
+        assert_eq!(pair[1].sequence, pair[0].sequence + 1, "seed {seed}");
+        let is_decodable = pair[1].video.is_none_or(|header| header.is_keyframe || header.layer == get_layer(&pair[0]));
+        assert!(is_decodable, "seed {seed}: {pair:?}");
+    }
+}
+
+#[test]
+fn joiner_gets_the_whole_backlog_of_a_keyframe_that_is_8_s_old() {
+    let accepted = Broadcast::join(create_profile(5.0, 40.0), 1, &LADDER[2..], 9000, 8000).play(2000);
+    assert_eq!(accepted[0].sequence, 1);
+    assert_continuous(&accepted, 1);
+    assert!(accepted.iter().all(|bundle| bundle.video.is_some()) && accepted.last().unwrap().delay_ms < 200);
+}
+
+#[test]
+fn joiner_gets_the_keyframe_alone_if_its_backlog_cannot_arrive_in_2_s() {
+    let profile = LinkProfile { bandwidth_kbps: 2000.0, ..create_profile(0.0, 40.0) };
+    let accepted = Broadcast::join(profile, 1, &LADDER[2..], 9000, 6000).play(5000);
+    assert!(accepted[0].video.is_some_and(|header| header.is_keyframe));
+    let live_index = accepted.iter().position(|bundle| bundle.delay_ms < 1000).unwrap();
+    assert!(live_index < 30 && accepted[live_index].video.is_none(), "{:?}", &accepted[..=live_index]);
+    assert!(accepted[live_index].sequence < (6000 + 1000) / BUNDLE_INTERVAL_MS);
+    assert_continuous(&accepted[live_index..], 1);
+    assert_eq!(get_layer(accepted.last().unwrap()), 1);
+}
+
+#[test]
+fn joiner_gets_no_delta_frames_while_no_keyframe_is_cached() {
+    let accepted = Broadcast::join(create_profile(0.0, 40.0), 1, &LADDER[2..], 12_000, 10_000).play(3000);
+    assert!(accepted[0].video.is_none() && accepted[0].delay_ms < 200 && get_layer(accepted.last().unwrap()) == 1);
+    assert_continuous(&accepted, 1);
+}
+
+#[test]
+fn viewer_starts_on_the_lowest_rendition_and_follows_its_maximum() {
+    let mut broadcast = Broadcast::join(create_profile(1.0, 40.0), 1, &LADDER, 1000, 2500);
+    let mut accepted = broadcast.play(4000);
+    assert_eq!((get_layer(&accepted[0]), get_layer(accepted.last().unwrap())), (1, 3));
+    for (max_rendition, expected_layer) in [(2, 2), (0, 0), (u8::MAX, 3)] {
+        broadcast.fanout.set_max_rendition(broadcast.pair.server_link, max_rendition);
+        accepted.extend(broadcast.play(1500));
+        assert_eq!(get_layer(accepted.last().unwrap()), expected_layer);
+    }
+    assert_continuous(&accepted, 1);
+}
+
+#[test]
+fn step_down_loses_no_audio_and_the_top_rendition_returns_within_8_s() {
+    for seed in 0..20 {
+        let profile = create_profile(5.0, 60.0);
+        let mut broadcast = Broadcast::join(profile, seed, &LADDER, 2000, 2500);
+        let mut accepted = broadcast.play(6000 + seed * 97);
+        broadcast.pair.set_profile(LinkProfile { bandwidth_kbps: [300.0, 900.0][seed as usize % 2], ..profile });
+        accepted.extend(broadcast.play(12_000));
+        assert_eq!(get_layer(accepted.last().unwrap()), [1, 2][seed as usize % 2], "seed {seed}");
+        broadcast.pair.set_profile(profile);
+        accepted.extend(broadcast.play(8000));
+        assert_eq!(get_layer(accepted.last().unwrap()), 3, "seed {seed}");
+        assert_continuous(&accepted, seed);
+    }
+}
+
+#[test]
+fn datagrams_follow_the_mtu_without_losing_a_bundle() {
+    for (seed, mtu) in [(0, 1000.0), (1, 1300.0), (2, 1400.0)] {
+        let profile = create_profile(0.0, 40.0);
+        let mut broadcast = Broadcast::join(profile, seed, &LADDER[2..], 2000, 500);
+        let mut accepted = broadcast.play(2000);
+        let mut measure_packet_count = |broadcast: &mut Broadcast| {
+            let get_count = |pair: &Pair| pair.client.node().get_status(pair.client_link).unwrap().received.arrived;
+            let initial_count = get_count(&broadcast.pair);
+            accepted.extend(broadcast.play(4000));
+            get_count(&broadcast.pair) - initial_count
+        };
+        let long_count = measure_packet_count(&mut broadcast);
+        broadcast.pair.set_profile(LinkProfile { mtu, ..profile });
+        measure_packet_count(&mut broadcast);
+        let short_count = measure_packet_count(&mut broadcast);
+        assert!(short_count * 10 > long_count * 13, "mtu {mtu}: {short_count} packets, and {long_count} before");
+        assert_continuous(&accepted, seed);
+        assert!(accepted.iter().all(|bundle| bundle.video.is_some()), "mtu {mtu}");
+    }
+}
