@@ -6,7 +6,7 @@ mod inputs;
 
 use conversations::mutator::{self, Mutator};
 use conversations::{cluster, link, signals};
-use inputs::{binary, mpegts, text};
+use inputs::{binary, manifests, mpegts, text};
 
 /// How a target interprets its input.
 enum Kind {
@@ -32,6 +32,7 @@ const TARGETS: &[(&str, Kind)] = &[
     ("erasure", Kind::Parser(binary::reconstruct_block, binary::create_blocks)),
     ("stored_record", Kind::Parser(text::parse_record, text::create_records)),
     ("cli_input", Kind::Parser(text::parse_cli_input, text::create_cli_inputs)),
+    ("manifest_fetch", Kind::Parser(manifests::handle_fetch_input, manifests::create_fetch_inputs)),
     ("mpegts", Kind::Parser(mpegts::parse_stream, mpegts::create_streams)),
     ("scenario", Kind::Parser(text::parse_scenario, text::read_scenarios)),
 ];

@@ -1,5 +1,6 @@
 //! Targets whose input goes directly to a parser.
 
 pub mod binary;
+pub mod manifests;
 pub mod mpegts;
 pub mod text;
