@@ -13,11 +13,12 @@ use blindrelay_client::store::{
 };
 use blindrelay_net::get_now;
 use blindrelay_proto::credential::Delegable;
-use blindrelay_proto::{Delegated, Role, Trust, TrustError, UnixTime, VerifyingKey};
+use blindrelay_proto::{Bootstrap, Delegated, Reachable, Role, Trust, TrustError, UnixTime, VerifyingKey};
 use clap::Args;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use zeroize::Zeroizing;
 
+use crate::address_family::warn_about_address_family;
 use crate::expiry::{describe_expiry, format_time, is_expired, parse_duration};
 use crate::failure::failure;
 use crate::output::Output;
@@ -83,12 +84,14 @@ impl Context {
         }
     }
 
-    /// Checks the signatures and expiry of the ticket or invite `subject`, and warns if it expires soon.
+    /// Checks the signatures and expiry of the ticket or invite `subject`, and warns if it expires soon or
+    /// this machine cannot reach its relays.
     pub fn check_access<T: Delegable>(
         &self,
         subject: &str,
         organization: VerifyingKey,
         record: &Delegated<T>,
+        bootstrap: &Bootstrap,
     ) -> Result<()> {
         let issuer_expiry = record.credential.get_unverified().expiry;
         let expiry = record.get_unverified().get_expiry().map_or(issuer_expiry, |expiry| expiry.min(issuer_expiry));
@@ -99,6 +102,7 @@ impl Context {
             }
             Err(error) => return Err(error).context(format!("{subject} is not valid")),
         }
+        warn_about_address_family(self.output, &bootstrap.list_contacts());
         Ok(())
     }
 
@@ -143,7 +147,11 @@ impl Context {
             .verify_credential(&file.signer.credential, get_now().wall)
             .with_context(|| format!("the credential {path:?} is not valid under the manifest {manifest_path:?}"))?;
         self.warn_about_expiry("the credential", file.credential().expiry);
-        trust.manifest().inspect(|manifest| self.warn_about_expiry("the manifest", manifest.expiry));
+        if let Some(manifest) = trust.manifest() {
+            self.warn_about_expiry("the manifest", manifest.expiry);
+            let relays: Vec<_> = manifest.relays.iter().flat_map(Reachable::list_contacts).collect();
+            warn_about_address_family(self.output, &relays);
+        }
         Ok(file)
     }
 

@@ -1,5 +1,6 @@
 //! The implementation of the `blindrelay` command. It is a library only so that fuzz targets can reach its parsers.
 
+mod address_family;
 mod commands;
 mod context;
 mod daemon;

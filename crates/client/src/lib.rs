@@ -11,20 +11,20 @@ pub mod store;
 
 pub use admin::Admin;
 pub use blindrelay_client_core as node;
+pub use blindrelay_e2ee::audit::KeyLog;
 pub use blindrelay_e2ee::{
     AnswerMode, CallEnd as SessionEnd, CallId, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame,
     SafetyCode, SealError, SenderStats,
 };
-pub use blindrelay_e2ee::audit::KeyLog;
 pub use blindrelay_net::impairment::{ProfileError, QueueKind};
+pub use blindrelay_net::{Interface, LinkProfile, get_now};
 pub use blindrelay_proto::credential::Delegable;
 pub use blindrelay_proto::signed::{DetachedSignature, Extension, Signable};
-pub use blindrelay_net::{Interface, LinkProfile, get_now};
 pub use blindrelay_proto::{
     Bootstrap, BootstrapRelay, Contact, Counters, Credential, Delegated, Entropy, ExchangeKey, Gateway, HostName,
     Identity, Incarnation, Instant, Invite, InviteId, Manifest, ManifestHash, ManifestId, Node, NodeEndpoint, Now,
-    Outbox, Pass, PublicIdentity, Reachable, RelayEntry, Role, RosterEntry, Serial, Signature, Signed, Signer, StreamId,
-    SubscriberId, Ticket, Track, Transmit, Trust, TrustError, UnixTime, VerifyingKey, ViewerAccess,
+    Outbox, Pass, PublicIdentity, Reachable, RelayEntry, Role, RosterEntry, Serial, Signature, Signed, Signer,
+    StreamId, SubscriberId, Ticket, Track, Transmit, Trust, TrustError, UnixTime, VerifyingKey, ViewerAccess,
 };
 pub use bytes::Bytes;
 pub use node::{

@@ -99,7 +99,7 @@ pub struct Manifest {
     pub revoked: Vec<VerifyingKey>,
     /// Names that resolve to some of the current relays, whatever their keys. Tickets and invites include them.
     pub bootstrap_names: Vec<HostName>,
-    /// The most recent manifests that the signer knew, newest first. They tell a successor from a fork.
+    /// The most recent manifests that this one descends from, newest first. They tell a successor from a fork.
     pub predecessors: Vec<ManifestHash>,
 }
 

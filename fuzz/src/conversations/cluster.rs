@@ -188,6 +188,7 @@ pub fn run_relay_cluster(mutator: &Mutator) -> bool {
     for (identity, contact) in FIXTURE.relays.clone() {
         let local_address = contact.address;
         let config = RelayConfig {
+            max_egress_rate: None,
             identity,
             trust: trust.clone(),
             worker_index: 0,

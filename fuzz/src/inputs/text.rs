@@ -90,9 +90,10 @@ pub fn parse_cli_input(input: &[u8]) -> bool {
     parser.push_bytes(input);
     let filters = ["Name!=Bo".parse().unwrap()];
     let options = spreadsheet::ReadOptions { column: Some("Contact"), filters: &filters, checks_status: true };
+    let is_valid = |spreadsheet: spreadsheet::Spreadsheet| spreadsheet.invalid_rows.is_empty();
     let results = [
-        spreadsheet::parse_spreadsheet(text, &spreadsheet::ReadOptions::default()).is_ok(),
-        spreadsheet::parse_spreadsheet(text, &options).is_ok(),
+        spreadsheet::parse_spreadsheet(text, &spreadsheet::ReadOptions::default()).is_ok_and(is_valid),
+        spreadsheet::parse_spreadsheet(text, &options).is_ok_and(is_valid),
         hosts::parse_hosts(text, &|name| Ok(vec![([192, 0, 2, 1], name.port).into()])).is_ok(),
         names::parse_address(text).is_ok(),
         names::parse_label(text).is_ok(),

@@ -78,14 +78,15 @@ impl Authority {
         self.manifest_file.as_ref().map(|file| file.manifest.get_unverified())
     }
 
-    /// Writes the nodes and expiry of `manifest` as the successor of all known manifests, with every revocation so far.
+    /// Writes the nodes and expiry of `manifest` as the next manifest, with every revocation so far.
     /// It also saves the list of credentials.
     pub fn sign_manifest(&mut self, mut manifest: Manifest) -> Result<Manifest> {
         let known: Vec<_> =
             self.manifest_file.iter().flat_map(|file| [&file.manifest].into_iter().chain(&file.forks)).collect();
         let highest_version = known.iter().map(|signed| signed.get_unverified().version).max();
         manifest.version = highest_version.unwrap_or(0).saturating_add(1);
-        manifest.predecessors = known.iter().map(|signed| ManifestHash::compute(signed)).collect();
+        // A fork supplies only revocations. Naming it would let a push replace its nodes with outdated ones.
+        manifest.predecessors = self.manifest_file.iter().map(|file| ManifestHash::compute(&file.manifest)).collect();
         if let Some(previous) = self.manifest() {
             manifest.predecessors.extend(&previous.predecessors);
             let [previous_keys, keys] =

@@ -136,7 +136,7 @@ impl CallCommand {
             }
             Self::Dial { invite: path, media } => {
                 let invite: Invite = context.open_envelope(&load_access_envelope(&path)?, &path)?;
-                context.check_access("the invite", invite.organization, &invite.pass)?;
+                context.check_access("the invite", invite.organization, &invite.pass, &invite.bootstrap)?;
                 let (source, sink) = media.open_media().await?;
                 let is_input_finite = source.supports_backpressure();
                 let call = Call::dial_with_options(invite, &media.get_client_options(AnswerMode::Automatic))?;

@@ -43,7 +43,7 @@ pub struct WatchOptions {
 
 pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<()> {
     let access = load_access(context, &options.ticket, options.key.as_deref())?;
-    context.check_access("the ticket", access.organization, &access.ticket)?;
+    context.check_access("the ticket", access.organization, &access.ticket, &access.bootstrap)?;
     let sink = Sink::open(&options.sink).await?;
     // Where no file can be written, a restart may repeat the frames of the last seconds.
     let (position_file, last_position) = create_directory()

@@ -38,13 +38,17 @@ fn manifest_from_a_backup_is_refused_and_drops_no_revocation() {
         backup.run_command("credential revoke publisher");
         backup.assert_failure("manifest push", 2, "manifest pull");
     }
+    // This stores the nodes' revocations, but the backup's list of nodes may still be outdated.
+    backup.run_command("subscriber add ada@example.org --channel news");
+    backup.run_command("credential revoke publisher");
+    backup.assert_failure("manifest push", 2, "manifest pull");
     assert_eq!(backup.run_json("manifest pull")["changed"], true);
     backup.run_command("credential revoke publisher");
     backup.run_command("manifest push");
     assert_eq!(backup.run_json("manifest pull")["changed"], false);
     cluster.run_command("manifest pull");
     for workspace in cluster.iter_nodes().map(|node| &node.workspace).chain([&*cluster]) {
-        assert_eq!((get_version(workspace), count_revocations(workspace)), (4, 2));
+        assert_eq!((get_version(workspace), count_revocations(workspace)), (5, 2));
     }
 }
 
