@@ -7,6 +7,7 @@ mod manifest_download;
 mod publisher;
 mod relay_connection;
 mod sending;
+pub mod tunnel;
 mod viewer;
 
 pub use blindrelay_session::FailoverReason;

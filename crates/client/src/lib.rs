@@ -27,6 +27,7 @@ pub use blindrelay_proto::{
     StreamId, SubscriberId, Ticket, Track, Transmit, Trust, TrustError, UnixTime, VerifyingKey, ViewerAccess,
 };
 pub use bytes::Bytes;
+pub use node::tunnel::{Carrier, CarrierEvent, TunnelFault};
 pub use node::{
     CallEnd, CallEvent, CallState, FailoverReason, InputStats, PublisherConfig, PublisherEnd, PublisherEvent,
     PublisherState, PublisherStatus, RelayFault, Rendition, UplinkStatus, ViewerConfig, ViewerEnd, ViewerEvent,

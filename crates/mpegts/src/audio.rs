@@ -3,7 +3,8 @@
 use crate::AudioCodec;
 
 const ADTS_HEADER_LENGTH: usize = 7;
-const ADTS_SAMPLE_RATES: [u64; 13] =
+/// The sample rates of AAC, by the sampling frequency index of an ADTS header.
+pub const ADTS_SAMPLE_RATES: [u64; 13] =
     [96_000, 88_200, 64_000, 48_000, 44_100, 32_000, 24_000, 22_050, 16_000, 12_000, 11_025, 8000, 7350];
 const AAC_BLOCK_SAMPLE_COUNT: u64 = 1024;
 

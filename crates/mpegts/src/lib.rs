@@ -13,6 +13,7 @@ mod multiplexer;
 mod unit;
 mod video;
 
+pub use audio::ADTS_SAMPLE_RATES;
 pub use demultiplexer::{Demultiplexer, DemultiplexerStats};
 pub use detector::{DatagramDetector, is_stream_start};
 pub use multiplexer::Multiplexer;

@@ -21,6 +21,11 @@ impl Interface {
         })
     }
 
+    /// Returns the interface's name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     /// Returns whether the interface still exists and is up.
     pub fn is_up(&self) -> bool {
         let has_up_flag = getifaddrs().is_ok_and(|mut entries| {

@@ -1,13 +1,14 @@
 //! `dev`: a cluster in one process on loopback, with the files of every role in a temporary directory.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::admin::Subscriber;
+use blindrelay_gateway::{Gateway, GatewayConfig, Limits};
 use blindrelay_net::{Socket, get_now};
-use blindrelay_proto::{Contact, Entropy, Identity, RelayEntry, Role, RosterEntry, Trust};
+use blindrelay_proto::{Contact, Entropy, Identity, NodeEndpoint, RelayEntry, Role, RosterEntry, Trust};
 use blindrelay_relay::server::{Server, ServerConfig};
 use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 use clap::Args;
@@ -17,6 +18,7 @@ use super::authority::{Authority, AuthorityOptions, OrganizationOptions};
 use super::channel::create_channel;
 use super::credential::{CredentialRequest, create_credential};
 use super::delivery::SecretDestination;
+use super::dev_player::PlayerFiles;
 use super::invite::{ReporterOptions, create_invite};
 use super::manifest::create_manifest;
 use super::organization::create_organization;
@@ -31,19 +33,27 @@ use crate::daemon::roster::{DATABASE_PATH, RosterService};
 use crate::input::hosts::Hosts;
 
 const CHANNEL_NAME: &str = "demo";
+const TICKET_PATH: &str = "viewer.ticket";
 const SUBSCRIBER_NAME: &str = "viewer@example.org";
 /// The validity of the ticket and the invite. Credentials and the manifest have twice this.
 const VALIDITY: Duration = Duration::from_secs(366 * 24 * 3600);
+/// Writes a test picture and a tone as MPEG-TS, in codecs that browsers decode.
+const ENCODER_COMMAND: &str = "ffmpeg -loglevel error -re -f lavfi -i testsrc2=size=640x360:rate=30 -re -f lavfi -i sine \
+    -c:v libx264 -preset veryfast -tune zerolatency -g 30 -b:v 800k -c:a libopus -pes_payload_size 0 -muxdelay 0 -f mpegts -";
 
 #[derive(Args)]
 pub struct DevOptions {
     /// The number of relays
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
     relays: u8,
+    /// The built web player [default: player beside this program, or dist/player]
+    #[arg(long, value_name = "DIRECTORY")]
+    player: Option<PathBuf>,
 }
 
 pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<()> {
     let mut signals = StopSignals::register()?;
+    let player = PlayerFiles::load(options.player)?;
     let directory = tempfile::TempDir::with_prefix("blindrelay-")?;
     std::env::set_current_dir(&directory)?;
     let organization =
@@ -51,7 +61,9 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
 
     let mut entropy = Entropy::from_system();
     let bind_address = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
-    let (mut hosts, mut relays) = (Hosts::default(), Vec::new());
+    let mut hosts = Hosts::default();
+    let mut relays = Vec::new();
+    let mut gateways = Vec::new();
     for _ in 0..options.relays {
         let identity = Identity::generate(&mut entropy);
         let keys = *identity.public();
@@ -60,12 +72,14 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
             ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count, max_egress_rate: None };
         let relay = Server::start(config)?;
         let contact = Contact { address: relay.local_address(), key: keys.exchange };
-        hosts.relays.push(RelayEntry::new(contact, keys.signing, String::new()));
+        let alternatives = vec![start_gateway(contact.address, &mut gateways)?];
+        hosts.relays.push(RelayEntry { alternatives, ..RelayEntry::new(contact, keys.signing, String::new()) });
         relays.push(relay);
     }
     let (identity, socket) = (Identity::generate(&mut entropy), Socket::bind(bind_address)?);
     let contact = Contact { address: socket.local_address(), key: identity.public().exchange };
-    hosts.roster.push(RosterEntry::new(contact, identity.public().signing));
+    let alternatives = vec![start_gateway(contact.address, &mut gateways)?];
+    hosts.roster.push(RosterEntry { alternatives, ..RosterEntry::new(contact, identity.public().signing) });
 
     let trust = create_credentials(context, hosts)?;
     for relay in &relays {
@@ -73,9 +87,21 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     }
     let roster = RosterService::start(identity, trust, socket, Path::new(DATABASE_PATH))?;
     create_ticket_and_invite(context).await?;
-    print_commands(context, directory.path(), relays.len())?;
+    let ticket = std::fs::read_to_string(TICKET_PATH)?;
+    let link = player.map(PlayerFiles::start_server).transpose()?.map(|url| format!("{url}#{}", ticket.trim()));
+    print_commands(context, directory.path(), relays.len(), link)?;
     signals.wait_for_signal().await;
     roster.stop()
+}
+
+/// Adds a gateway for `node_address` to `gateways`, and returns its endpoint. On loopback it needs no certificate.
+fn start_gateway(node_address: SocketAddr, gateways: &mut Vec<Gateway>) -> Result<NodeEndpoint> {
+    let bind_address = (Ipv4Addr::LOCALHOST, 0).into();
+    let config =
+        GatewayConfig { bind_address, node_address, certificate: None, limits: Limits::DEFAULT, thread_count: 1 };
+    let gateway = gateways.push_mut(Gateway::start(config)?);
+    let url = format!("ws://{}/", gateway.local_address());
+    Ok(NodeEndpoint::Gateway(blindrelay_proto::Gateway { url, certificate_hash: None }))
 }
 
 /// Writes the manifest, the channel and a credential for each role.
@@ -104,7 +130,7 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
         valid_for: VALIDITY,
         link: None,
     };
-    let mut ticket = SecretDestination::new(Some("viewer.ticket".into()))?;
+    let mut ticket = SecretDestination::new(Some(TICKET_PATH.into()))?;
     let subscriber = Subscriber { name: SUBSCRIBER_NAME.to_owned(), public_key: None };
     Issuer::open(context, &options)?.deliver_ticket(context, &subscriber, false, |text| ticket.stage(text)).await?;
     ticket.commit_file()?;
@@ -116,7 +142,7 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
     invite.commit_file().map(drop)
 }
 
-fn print_commands(context: &Context, directory: &Path, relay_count: usize) -> Result<()> {
+fn print_commands(context: &Context, directory: &Path, relay_count: usize, link: Option<String>) -> Result<()> {
     // A relative path to the binary would not work from another directory.
     let program =
         std::env::args_os().next().and_then(|name| name.into_string().ok()).filter(|name| !name.contains('/'));
@@ -138,6 +164,19 @@ fn print_commands(context: &Context, directory: &Path, relay_count: usize) -> Re
         text += &format!("\n{title}:\n  {first}\n  {second}\n");
         commands.extend([first, second]);
     }
+    let encoder_command = format!("{ENCODER_COMMAND} | {prefix} publish --input -");
+    text += &match &link {
+        Some(link) => {
+            format!("\nTo watch real video in a browser, publish with:\n\n{encoder_command}\n\nand open:\n\n{link}\n")
+        }
+        None => "\nTo watch in a browser, build the player with scripts/build-player.sh and start again.\n".to_owned(),
+    };
     text += "\nCtrl-C stops the cluster and deletes its directory.";
-    Ok(context.output.print_result(json!({ "directory": directory.to_string_lossy(), "commands": commands }), text)?)
+    let value = json!({
+        "directory": directory.to_string_lossy(),
+        "commands": commands,
+        "encoder_command": encoder_command,
+        "link": link,
+    });
+    Ok(context.output.print_result(value, text)?)
 }

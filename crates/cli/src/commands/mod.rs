@@ -6,6 +6,7 @@ mod companion;
 pub mod credential;
 mod delivery;
 pub mod dev;
+mod dev_player;
 pub mod invite;
 pub mod invite_store;
 pub mod key;

@@ -6,6 +6,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
+use http_body_util::Full;
 use hyper::Response;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -22,24 +24,27 @@ const MAX_REQUEST_LENGTH: usize = 16 << 10;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Listens on `address` until the process exits, and answers each request with `handle_request` of its path.
+/// Returns the bound address.
 pub fn start_http_server(
     address: SocketAddr,
-    handle_request: impl Fn(&str) -> Response<String> + Clone + Send + Sync + 'static,
-) -> io::Result<()> {
+    handle_request: impl Fn(&str) -> Response<Full<Bytes>> + Clone + Send + Sync + 'static,
+) -> io::Result<SocketAddr> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = std::net::TcpListener::bind(address)?;
+    let local_address = listener.local_addr()?;
     listener.set_nonblocking(true)?;
     let listener = {
         let _guard = runtime.enter();
         TcpListener::from_std(listener)?
     };
     let run_server = move || runtime.block_on(accept_connections(listener, handle_request));
-    std::thread::Builder::new().name("blindrelay-http".into()).spawn(run_server).map(drop)
+    std::thread::Builder::new().name("blindrelay-http".into()).spawn(run_server)?;
+    Ok(local_address)
 }
 
 async fn accept_connections(
     listener: TcpListener,
-    handle_request: impl Fn(&str) -> Response<String> + Clone + Send + Sync + 'static,
+    handle_request: impl Fn(&str) -> Response<Full<Bytes>> + Clone + Send + Sync + 'static,
 ) {
     let mut connections = VecDeque::<JoinHandle<()>>::new();
     loop {
@@ -60,7 +65,7 @@ async fn accept_connections(
     }
 }
 
-async fn serve_connection(stream: TcpStream, handle_request: impl Fn(&str) -> Response<String>) {
+async fn serve_connection(stream: TcpStream, handle_request: impl Fn(&str) -> Response<Full<Bytes>>) {
     let service = service_fn(|request| std::future::ready(Ok::<_, Infallible>(handle_request(request.uri().path()))));
     let mut builder = http1::Builder::new();
     builder.keep_alive(false).half_close(true).max_buf_size(MAX_REQUEST_LENGTH);

@@ -70,7 +70,7 @@ impl MetricsServer {
         let handle_request = move |path: &str| {
             let (time, sample) = shared.lock().unwrap_or_else(PoisonError::into_inner).clone();
             let health = if time.elapsed() < MAX_SAMPLE_AGE { sample.health } else { Health::Unresponsive };
-            create_response(path, Sample { health, ..sample })
+            create_response(path, Sample { health, ..sample }).map(Into::into)
         };
         start_http_server(address, handle_request)
             .map_err(|cause| anyhow!("cannot serve metrics on TCP {address}: {cause}; choose another --metrics"))?;

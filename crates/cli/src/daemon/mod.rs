@@ -1,7 +1,7 @@
 //! `relay`, `roster` and `gateway`: the process around a node, with its signals, logs, metrics and stored manifest.
 
 pub mod gateway;
-mod http;
+pub mod http;
 mod manifest;
 pub mod metrics;
 pub mod relay;

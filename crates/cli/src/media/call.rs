@@ -284,6 +284,7 @@ impl Client for Party {
                 CallEvent::KeyframeRequested => return Some(Update::KeyframeRequested),
                 CallEvent::Bitrate { bits_per_second } => return Some(Update::Bitrate { bits_per_second }),
                 CallEvent::RelayChanged { address } => return Some(Update::RelayChanged { address }),
+                CallEvent::Carrier(event) => return Some(Update::Carrier(event)),
                 CallEvent::Incoming { call, .. } => self.incoming_call.set(Some(call)),
                 CallEvent::BusyCaller { invite } => self.report_busy_caller(invite),
                 CallEvent::Unconfirmed { frame_count } => self.report_unconfirmed_frames(frame_count),

@@ -2,6 +2,7 @@
 
 mod answer;
 pub(crate) mod call;
+mod carrier;
 mod endpoint;
 pub mod framing;
 mod position;

@@ -65,6 +65,7 @@ impl Client for PublishClient {
             PublisherEvent::State(state) => Update::State(describe_state(state)),
             PublisherEvent::KeyframeRequested => Update::KeyframeRequested,
             PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
+            PublisherEvent::Carrier(event) => Update::Carrier(event),
             _ => Update::Unknown,
         })
     }

@@ -9,12 +9,13 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use blindrelay_client::{Error, NetworkOptions, OutgoingFrame, ReceivedFrame, SealError};
+use blindrelay_client::{CarrierEvent, Error, NetworkOptions, OutgoingFrame, ReceivedFrame, SealError};
 use blindrelay_net::LinkProfile;
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 
+use super::carrier::print_carrier_event;
 use super::sink::Sink;
 use super::source::Source;
 use super::totals::Totals;
@@ -89,6 +90,7 @@ pub enum Update {
         frame_count: u64,
     },
     KeyframeRequested,
+    Carrier(CarrierEvent),
     Failover {
         reason: &'static str,
     },
@@ -330,6 +332,7 @@ impl<C: Client> Session<'_, C> {
                 Update::Bitrate { bits_per_second } => {
                     self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
                 }
+                Update::Carrier(event) => print_carrier_event(self.output, event),
                 Update::Unknown => {}
                 Update::Failover { reason } => self.print_json_event("failover", json!({ "reason": reason })),
                 Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),

@@ -118,6 +118,7 @@ impl Client for WatchClient {
             ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => Update::Gap { frame_count },
             ViewerEvent::Failover { reason } => Update::Failover { reason: reason.name() },
             ViewerEvent::RelayChanged { address } => Update::RelayChanged { address },
+            ViewerEvent::Carrier(event) => Update::Carrier(event),
             _ => Update::Unknown,
         })
     }

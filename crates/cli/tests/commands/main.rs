@@ -3,6 +3,7 @@
 mod broadcast;
 mod calls;
 mod environment;
+mod firewall;
 mod input;
 mod lists;
 mod manifests;

@@ -63,6 +63,8 @@ pub enum CallState {
 pub enum CallEvent {
     /// The state has changed.
     State(CallState),
+    /// The SDK has changed between UDP and TCP, or failed to. The state machine itself never reports this.
+    Carrier(crate::tunnel::CarrierEvent),
     /// A reporter has a new call. All events up to the next `Ended` state belong to it.
     Incoming {
         /// Names the call.

@@ -49,6 +49,8 @@ pub enum PublisherState {
 pub enum PublisherEvent {
     /// The state has changed.
     State(PublisherState),
+    /// The SDK has changed between UDP and TCP, or failed to. The state machine itself never reports this.
+    Carrier(crate::tunnel::CarrierEvent),
     /// A joiner needs a keyframe.
     KeyframeRequested,
     /// The link to the relay carries at least this much media.

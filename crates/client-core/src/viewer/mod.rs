@@ -104,6 +104,8 @@ pub enum ViewerEvent {
     Frame(ReceivedFrame),
     /// The state has changed.
     State(ViewerState),
+    /// The SDK has changed between UDP and TCP, or failed to. The state machine itself never reports this.
+    Carrier(crate::tunnel::CarrierEvent),
     /// Frames before the next one are missing.
     Gap {
         /// How many, over all tracks of the rendition that is playing. After a change of publisher it is a lower
@@ -133,6 +135,7 @@ pub struct ViewerNode {
     receiver: BroadcastReceiver,
     entropy: Entropy,
     zone: Option<String>,
+    needs_gateway: bool,
     relay_monitor: RelayMonitor,
     /// The link that delivers the stream, and its relay.
     media_link: Option<LinkId>,
@@ -166,6 +169,7 @@ impl ViewerNode {
             receiver: BroadcastReceiver::new(now, ticket, identity, trust, config.last_position, entropy.fork()),
             entropy,
             zone: config.zone,
+            needs_gateway: false,
             relay_monitor: RelayMonitor::new(),
             media_link: None,
             relay: None,
@@ -221,6 +225,11 @@ impl ViewerNode {
         }
     }
 
+    /// Takes only relays with a gateway from later manifests, for a driver that has no UDP.
+    pub fn require_gateways(&mut self) {
+        self.needs_gateway = true;
+    }
+
     /// Returns the end-to-end receiver, to install a signature cache or an audit hook.
     pub fn receiver_mut(&mut self) -> &mut BroadcastReceiver {
         &mut self.receiver
@@ -260,7 +269,7 @@ impl ViewerNode {
     }
 
     fn select_relays(&mut self, bootstrap: &Bootstrap) {
-        select_candidates(&mut self.connection, bootstrap, self.zone.as_deref(), &mut self.entropy);
+        select_candidates(&mut self.connection, bootstrap, self.zone.as_deref(), self.needs_gateway, &mut self.entropy);
     }
 
     fn process_events(&mut self, now: Now) {

@@ -13,10 +13,15 @@ pub fn select_candidates(
     connection: &mut RelayConnection,
     bootstrap: &Bootstrap,
     zone: Option<&str>,
+    needs_gateway: bool,
     entropy: &mut Entropy,
 ) {
     let mut relays: Vec<(&str, Vec<Contact>)> = match connection.trust.manifest() {
-        Some(manifest) => manifest.relays.iter().map(|relay| (&*relay.zone, relay.list_contacts().collect())).collect(),
+        Some(manifest) => {
+            (manifest.relays.iter().filter(|relay| !needs_gateway || relay.list_gateways().next().is_some()))
+                .map(|relay| (&*relay.zone, relay.list_contacts().collect()))
+                .collect()
+        }
         None => bootstrap.relays.iter().map(|relay| (&*relay.zone, relay.list_contacts().collect())).collect(),
     };
     entropy.shuffle(&mut relays);

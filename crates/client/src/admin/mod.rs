@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::get_now;
-use blindrelay_proto::{Role, Signer, StreamId, Trust, TrustError, UnixTime};
+use blindrelay_proto::{Bootstrap, Role, Signer, StreamId, Trust, TrustError, UnixTime};
 use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 pub use blindrelay_roster::{
     NodeReport as RosterReport, NodeState as RosterState, NodeStatus as RosterStatus, PublisherStatus,
@@ -162,6 +162,9 @@ impl Admin {
         channel: Option<StreamId>,
         is_pushing: bool,
     ) -> Result<Vec<RelayReport>, Error> {
+        // This names the relays' gateways to the driver.
+        let relays = trust.manifest().into_iter().flat_map(|manifest| &manifest.relays).map(Into::into).collect();
+        let bootstrap = Bootstrap { relays, names: Vec::new() };
         let config = ProbeConfig {
             trust,
             signer: self.signer.clone(),
@@ -169,7 +172,9 @@ impl Admin {
             is_pushing,
             timeout: self.timeout.min(MAX_PROBE_TIMEOUT),
         };
-        let probe = Driver::spawn(&NetworkOptions::default(), |now, entropy| RelayProbe::new(config, now, entropy))?;
+        let probe = Driver::spawn_client(&NetworkOptions::default(), None, bootstrap, |now, entropy| {
+            RelayProbe::new(config, now, entropy)
+        })?;
         probe.next_event().await;
         let reports = probe.call(|probe, _| probe.list_reports()).await?;
         probe.close().await;

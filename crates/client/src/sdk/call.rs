@@ -12,6 +12,7 @@ use blindrelay_proto::{self as proto, Bootstrap, Counters, Entropy, Invite, Node
 use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
+use crate::node::tunnel::CarrierEvent;
 use crate::node::{CallEnd, CallEvent, CallNode, PolledCalls, TrustHolder};
 use crate::store::InviteEntry;
 
@@ -307,6 +308,7 @@ impl Node for Party {
 
 impl Driven for Party {
     type Event = CallEvent;
+    const CARRIER_EVENT: Option<fn(CarrierEvent) -> CallEvent> = Some(CallEvent::Carrier);
 
     fn take_event(&mut self) -> Option<CallEvent> {
         self.node.poll_event()

@@ -16,8 +16,10 @@ pub use super::event_queue::{MAX_EVENT_COUNT, MAX_QUEUED_LENGTH, QueuedEvent};
 use super::linked_node::LinkedNode;
 use super::port_rotation::PortRotation;
 use super::shared_node::{DirectAccess, SharedNode};
+use super::tunnels::{Confinement, Tunnels};
 use super::{Error, NetworkOptions};
 use crate::discovery::fallback::DiscoveryFallback;
+use crate::node::tunnel::CarrierEvent;
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
 const MAX_COMMAND_COUNT: usize = 64;
@@ -42,6 +44,8 @@ pub type Job<N> = Box<dyn FnOnce() -> Command<N> + Send>;
 pub trait Driven: Node + Send + 'static {
     /// What the node reports to the application.
     type Event: QueuedEvent;
+    /// Converts a report about the TCP fallback, if the application is to get those.
+    const CARRIER_EVENT: Option<fn(CarrierEvent) -> Self::Event> = None;
 
     /// Returns the next event.
     fn take_event(&mut self) -> Option<Self::Event>;
@@ -124,9 +128,13 @@ impl<N: Driven> Driver<N> {
         let mut entropy = Entropy::from_system();
         let node = create_node(get_now(), entropy.fork());
         let trust = node.get_trust().cloned();
+        let local_address =
+            options.bind_address.map(|address| address.ip()).filter(|address| !address.is_unspecified());
+        let confinement = Confinement { interface: interface.cloned(), local_address };
         // A search uses the system's resolver and a socket of its own, which no binding confines.
-        let is_confined =
-            interface.is_some() || options.bind_address.is_some_and(|address| !address.ip().is_unspecified());
+        let is_confined = confinement.is_confined();
+        let mut tunnels = Tunnels::new(&bootstrap, confinement, event_loop.create_waker(), entropy.fork());
+        trust.iter().for_each(|trust| tunnels.update_directory(trust));
         let discovery = (!is_confined).then(|| DiscoveryFallback::new(bootstrap));
         let node = LinkedNode::new(node, options.link, entropy.generate_u64());
         let (node, direct_access) = SharedNode::new(node, event_loop.create_alarm());
@@ -152,6 +160,7 @@ impl<N: Driven> Driver<N> {
             send_requests,
             jobs,
             discovery,
+            tunnels,
             shared: shared.clone(),
         };
         std::thread::Builder::new().name("blindrelay-client".into()).spawn(move || runner.run())?;
@@ -288,6 +297,7 @@ struct Runner<N: Driven> {
     send_requests: mpsc::Receiver<Request<N>>,
     jobs: JobPool<Command<N>>,
     discovery: Option<DiscoveryFallback>,
+    tunnels: Tunnels,
     shared: Arc<Shared<N::Event>>,
 }
 
@@ -308,6 +318,7 @@ impl<N: Driven> Runner<N> {
         let mut published = self.shared.trust.lock().unwrap_or_else(PoisonError::into_inner);
         if published.as_ref().map(Trust::manifest_id) != trust.map(Trust::manifest_id) {
             *published = trust.cloned();
+            trust.iter().for_each(|trust| self.tunnels.update_directory(trust));
         }
     }
 
@@ -316,8 +327,10 @@ impl<N: Driven> Runner<N> {
         let (mut stop_time, mut is_shutting_down) = (None, false);
         let mut wake_time = None;
         loop {
-            self.event_loop
-                .wait_and_receive(&mut DiscoveryFallback::observe(&mut self.discovery, &mut self.node), wake_time);
+            self.event_loop.wait_and_receive(
+                &mut self.tunnels.wrap_node(DiscoveryFallback::observe(&mut self.discovery, &mut self.node)),
+                wake_time,
+            );
             self.adopt_discovered_trust();
             if let Some(port_rotation) = &mut self.port_rotation {
                 port_rotation.advance(get_now().instant, &mut self.event_loop);
@@ -325,6 +338,7 @@ impl<N: Driven> Runner<N> {
             let get_socket_counters = || {
                 let mut counters = self.event_loop.socket().get_counters();
                 self.port_rotation.iter().for_each(|port_rotation| counters.merge(port_rotation.counters()));
+                counters.merge(&self.tunnels.get_counters());
                 counters
             };
             let mut state = self.node.lock_state();
@@ -354,17 +368,24 @@ impl<N: Driven> Runner<N> {
                 }
             }
             drop(state);
-            let now = self.event_loop.flush(&mut DiscoveryFallback::observe(&mut self.discovery, &mut self.node));
+            let now = self
+                .event_loop
+                .flush(&mut self.tunnels.wrap_node(DiscoveryFallback::observe(&mut self.discovery, &mut self.node)));
             self.publish_trust();
 
             let mut state = self.node.lock_state();
             let node = state.node.node_mut();
             self.jobs.submit_jobs(|| node.take_job());
+            while let Some(event) = self.tunnels.poll_event() {
+                if let Some(convert_event) = N::CARRIER_EVENT {
+                    self.shared.events.push(convert_event(event));
+                }
+            }
             self.shared.publish_events(node);
             let can_send = !self.send_requests.is_empty() && node.get_send_backlog(now) <= MAX_BACKLOG;
             let has_ended = node.has_ended() && !state.node.is_sending();
             if has_ended || (is_shutting_down && stop_time.is_some_and(|time| now.instant >= time + STOP_TIMEOUT)) {
-                return;
+                return self.tunnels.close();
             }
             let stop_timeout = if is_shutting_down { STOP_TIMEOUT } else { BACKLOG_FLUSH_TIMEOUT };
             wake_time = if can_send { Some(Instant::ZERO) } else { stop_time.map(|time| time + stop_timeout) };

@@ -7,6 +7,7 @@ use blindrelay_proto::{Counters, Now, Trust};
 
 use super::driver::{Driven, Driver, Job, QueuedEvent};
 use super::{Error, NetworkOptions};
+use crate::node::tunnel::CarrierEvent;
 use crate::node::{PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus, TrustHolder};
 
 /// Publishes one channel. Dropping it ends the broadcast in the background; [`close`](Self::close) also waits.
@@ -99,6 +100,7 @@ impl QueuedEvent for PublisherEvent {}
 
 impl Driven for PublisherNode {
     type Event = PublisherEvent;
+    const CARRIER_EVENT: Option<fn(CarrierEvent) -> PublisherEvent> = Some(PublisherEvent::Carrier);
 
     fn take_event(&mut self) -> Option<PublisherEvent> {
         self.poll_event()

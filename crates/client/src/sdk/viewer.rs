@@ -5,6 +5,7 @@ use blindrelay_proto::{Counters, Now, Trust};
 use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
+use crate::node::tunnel::CarrierEvent;
 use crate::node::{Rendition, TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
 
 /// Watches one channel. Dropping it leaves the broadcast in the background; [`close`](Self::close) also waits.
@@ -60,6 +61,7 @@ implement_media_event!(ViewerEvent, VideoGap);
 
 impl Driven for ViewerNode {
     type Event = ViewerEvent;
+    const CARRIER_EVENT: Option<fn(CarrierEvent) -> ViewerEvent> = Some(ViewerEvent::Carrier);
 
     fn take_event(&mut self) -> Option<ViewerEvent> {
         self.poll_event()

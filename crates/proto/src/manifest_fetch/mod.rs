@@ -20,7 +20,7 @@ pub use self::fetcher::ManifestFetcher;
 use crate::id::{hash_parts, truncate};
 use crate::identity::derive_secret;
 use crate::node::MAX_DATAGRAM_LENGTH;
-use crate::{Counters, ManifestId, Outbox, Trust, VerifyingKey, codec};
+use crate::{Counters, Entropy, ManifestId, Outbox, Trust, VerifyingKey, codec};
 
 /// The first byte of a request. No packet of a link starts with it.
 const REQUEST_TYPE: u8 = 0x20;
@@ -76,6 +76,17 @@ impl Cipher {
         let plaintext = self.0.open_in_place(*header.last_chunk()?, &[datagram_type], body).ok()?;
         codec::decode_prefix(plaintext).ok().map(|(message, _padding)| message)
     }
+}
+
+/// Returns the shortest request that a relay of `organization` answers. The answer shows that UDP works.
+pub fn create_probe(organization: &VerifyingKey, entropy: &mut Entropy) -> Vec<u8> {
+    let request = Request { token: entropy.generate_array(), chunk_index: None };
+    Cipher::new(organization).seal(REQUEST_TYPE, &request, PROBE_LENGTH)
+}
+
+/// Returns whether `datagram` has the type of a response, and so is not for a link.
+pub fn is_response(datagram: &[u8]) -> bool {
+    datagram.first() == Some(&RESPONSE_TYPE)
 }
 
 /// Answers the requests of [`ManifestFetcher`]s on a relay's socket.

@@ -1,0 +1,208 @@
+//! Clients on a network that drops UDP, which reach the nodes through their gateways.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use crate::support::{BINARY, Cluster, Port, Process, wait_until};
+
+const GATEWAY_NAME: &str = "gateway.invalid";
+
+/// Owns a node's advertised UDP address, and forwards to its real one while it is open.
+struct Firewall {
+    is_open: Arc<AtomicBool>,
+}
+
+impl Firewall {
+    fn start(advertised: SocketAddr, node: SocketAddr) -> Self {
+        let is_open = Arc::new(AtomicBool::new(false));
+        let outside = Arc::new(UdpSocket::bind(advertised).unwrap());
+        let flag = Arc::downgrade(&is_open);
+        let mut insides = std::collections::HashMap::new();
+        let replies = outside.clone();
+        spawn_receiver(outside, flag.clone(), move |client, datagram| {
+            let inside = insides.entry(client).or_insert_with(|| {
+                let inside = Arc::new(UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+                let replies = replies.clone();
+                spawn_receiver(inside.clone(), flag.clone(), move |_, reply| drop(replies.send_to(reply, client)));
+                inside
+            });
+            let _ = inside.send_to(datagram, node);
+        });
+        Self { is_open }
+    }
+}
+
+/// Passes the datagrams of `socket` on while `is_open` is true, until it is dropped.
+fn spawn_receiver(
+    socket: Arc<UdpSocket>,
+    is_open: Weak<AtomicBool>,
+    mut handle_datagram: impl FnMut(SocketAddr, &[u8]) + Send + 'static,
+) {
+    socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    std::thread::spawn(move || {
+        let mut buffer = [0; 2000];
+        while let Some(is_open) = is_open.upgrade().map(|flag| flag.load(Ordering::Relaxed)) {
+            if let Ok((length, source)) = socket.recv_from(&mut buffer)
+                && is_open
+            {
+                handle_datagram(source, &buffer[..length]);
+            }
+        }
+    });
+}
+
+/// One relay and one roster node, each behind a closed firewall and with a gateway.
+struct BlockedCluster {
+    cluster: Cluster,
+    firewalls: Vec<Firewall>,
+    gateways: Vec<(Process, Port, Port)>,
+}
+
+impl BlockedCluster {
+    /// The gateways' URLs have `host`, and with `is_pinned` the hash of their certificate.
+    fn start(host: &str, is_pinned: bool) -> Self {
+        let mut cluster = Cluster::create(1, 1);
+        let certificate = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+        cluster.write_file("fullchain.pem", certificate.cert.pem());
+        cluster.write_file("privkey.pem", certificate.signing_key.serialize_pem());
+        let mut hasher = blindrelay_crypto::Sha256::default();
+        hasher.update(certificate.cert.der());
+        let pin = format!("#sha256={}", data_encoding::HEXLOWER.encode(&hasher.finish()));
+
+        let mut hosts = cluster.read_file("hosts.txt");
+        let mut firewalls = Vec::new();
+        let mut gateways = Vec::new();
+        for node in cluster.iter_nodes() {
+            let [node_port, port] = [(); 2].map(|()| Port::reserve());
+            let url = format!("wss://{host}:{}/{}", port.number, if is_pinned { &pin } else { "" });
+            hosts = hosts.replace(&format!("{} ", node.address), &format!("{} {url} ", node.address));
+            firewalls.push(Firewall::start(node.address, (Ipv4Addr::LOCALHOST, node_port.number).into()));
+            let addresses = format!("--node 127.0.0.1:{} --listen 127.0.0.1:{}", node_port.number, port.number);
+            let gateway = cluster.spawn_process(&format!("gateway {addresses} --metrics 127.0.0.1:0"));
+            gateway.wait_for_state("serving");
+            gateways.push((gateway, node_port, port));
+        }
+        cluster.write_file("hosts.txt", hosts);
+        cluster.run_command("manifest sign hosts.txt");
+        cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+        for (node, (_, node_port, _)) in cluster.relays.iter_mut().chain(&mut cluster.roster).zip(&gateways) {
+            node.start_process(&format!("--listen 127.0.0.1:{}", node_port.number));
+        }
+        Self { cluster, firewalls, gateways }
+    }
+
+    fn set_udp_open(&self, is_open: bool) {
+        self.firewalls.iter().for_each(|firewall| firewall.is_open.store(is_open, Ordering::Relaxed));
+    }
+
+    fn spawn_with_variables(&self, arguments: &str, variables: &[(&str, &str)]) -> Process {
+        // The environment may name a real proxy.
+        Process::spawn(
+            self.cluster.create_command(BINARY, arguments).arg("--json").env_clear().envs(variables.iter().copied()),
+        )
+    }
+}
+
+#[track_caller]
+fn wait_for_carrier(process: &Process, expected: &str) {
+    let is_expected = || process.get_events("carrier").last().is_some_and(|event| event["carrier"] == expected);
+    wait_until(is_expected, || format!("the carrier is not {expected}:\n{}", process.get_stderr()));
+}
+
+/// Starts an HTTP proxy that connects only to ports of 127.0.0.1. Returns its address and the requests' lines.
+fn start_proxy() -> (SocketAddr, Arc<Mutex<Vec<String>>>) {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    let request_lines = Arc::new(Mutex::new(Vec::new()));
+    let recorded_lines = request_lines.clone();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let lines = BufReader::new(&client).lines().map_while(Result::ok);
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            let port = head.first().and_then(|line| line.split([':', ' ']).nth(2)?.parse::<u16>().ok());
+            recorded_lines.lock().unwrap().extend(head);
+            let Some(gateway) = port.and_then(|port| TcpStream::connect((Ipv4Addr::LOCALHOST, port)).ok()) else {
+                continue;
+            };
+            let _ = client.write_all(b"HTTP/1.1 200 OK\r\n\r\n");
+            let copies = [(client.try_clone().unwrap(), gateway.try_clone().unwrap()), (gateway, client)];
+            for (mut source, mut destination) in copies {
+                std::thread::spawn(move || std::io::copy(&mut source, &mut destination));
+            }
+        }
+    });
+    (address, request_lines)
+}
+
+#[test]
+fn every_client_falls_back_to_tcp_and_returns_to_udp() {
+    let blocked = BlockedCluster::start("127.0.0.1", true);
+    let cluster = &blocked.cluster;
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    let publisher = cluster.start_publisher("");
+    let mut viewer = cluster.start_viewer("ada", "");
+    let (listener, mut caller) = cluster.start_call("", "");
+    for (is_udp_open, carrier) in [(false, "websocket"), (true, "udp"), (false, "websocket")] {
+        blocked.set_udp_open(is_udp_open);
+        [&publisher, &viewer, &listener, &caller].into_iter().for_each(|process| wait_for_carrier(process, carrier));
+        [&viewer, &listener, &caller].into_iter().for_each(Process::wait_for_frames);
+    }
+    caller.terminate();
+    listener.wait_for_state("ended");
+    cluster.run_command("subscriber remove ada@example.org --channel news --timeout 60s");
+    viewer.assert_exit(4);
+}
+
+#[test]
+fn proxy_gets_the_name_and_the_credentials_and_the_certificate_is_checked() {
+    // No client of this test looks the name up: it goes to the proxy, or the client is bound to an interface.
+    let blocked = BlockedCluster::start(GATEWAY_NAME, false);
+    blocked.cluster.run_command("invite create source --output source.invite");
+    let (proxy_address, request_lines) = start_proxy();
+    let proxy = format!("http://ada:secret@{proxy_address}");
+    let roots = ("SSL_CERT_FILE", "fullchain.pem");
+    let listener = blocked.spawn_with_variables("call listen", &[("HTTPS_PROXY", &proxy), roots]);
+    wait_for_carrier(&listener, "websocket");
+    let expected_request = format!("CONNECT {GATEWAY_NAME}:{} HTTP/1.1", blocked.gateways[0].2.number);
+    for expected in [&expected_request, "Proxy-Authorization: Basic YWRhOnNlY3JldA=="] {
+        assert!(request_lines.lock().unwrap().iter().any(|line| line == expected), "{request_lines:?}");
+    }
+
+    let distrusting_caller = blocked.spawn_with_variables("call dial source.invite", &[("HTTPS_PROXY", &proxy)]);
+    distrusting_caller.wait_for_stderr("certificate is not trusted");
+    let closed_port = Port::reserve();
+    let dead_proxy = format!("127.0.0.1:{}", closed_port.number);
+    blocked
+        .spawn_with_variables("call dial source.invite", &[("HTTPS_PROXY", &dead_proxy)])
+        .wait_for_stderr("HTTPS_PROXY");
+
+    if cfg!(target_os = "linux") {
+        let caller = blocked.spawn_with_variables("call dial source.invite --interface lo", &[roots]);
+        caller.wait_for_state("connected");
+        wait_for_carrier(&caller, "websocket");
+    }
+}
+
+#[test]
+fn pinned_client_refuses_a_replaced_certificate() {
+    let blocked = BlockedCluster::start("127.0.0.1", true);
+    let certificate = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    blocked.cluster.write_file("fullchain.pem", certificate.cert.pem());
+    blocked.gateways[0].0.wait_for_stderr("the previous certificate stays in use");
+    blocked.cluster.write_file("privkey.pem", certificate.signing_key.serialize_pem());
+    blocked.gateways[0].0.wait_for_stderr("the certificate was reloaded");
+    blocked.cluster.spawn_process("call listen").wait_for_stderr("certificate is not trusted");
+}
+
+#[test]
+fn gateway_refuses_unusable_flags_and_files() {
+    let workspace = crate::support::Workspace::new();
+    workspace.assert_failure("gateway --listen 127.0.0.1:0", 2, "cannot read \"fullchain.pem\"");
+    workspace.write_file("fullchain.pem", "text");
+    workspace.assert_failure("gateway --listen 127.0.0.1:0", 2, "no valid certificate");
+    workspace.assert_failure("gateway --no-tls --listen 0.0.0.0:0", 2, "needs a loopback address");
+    workspace.assert_failure("gateway --no-tls --listen 127.0.0.1:0 --node 127.0.0.1:0", 2, "with a port");
+}

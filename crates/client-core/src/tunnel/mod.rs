@@ -1,0 +1,365 @@
+//! Carries a client's datagrams through gateways when it has no UDP.
+//!
+//! A native client prefers UDP and a browser prefers WebTransport. Both fall back to WebSocket, and return when the
+//! preferred carrier works again. The node's state machine sees only the nodes' UDP addresses, and its links survive a
+//! change of carrier as they survive a change of the client's address.
+
+mod carrier;
+mod fallback;
+mod slot;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::gateway_message::{append_datagram, split_message};
+use blindrelay_proto::manifest_fetch::{create_probe, is_response};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{
+    Bootstrap, Counters, Entropy, Gateway, Instant, ManifestId, Outbox, Reachable, Transmit, Trust, VerifyingKey,
+};
+
+pub use self::carrier::{Carrier, CarrierEvent, TunnelFault};
+use self::fallback::Fallback;
+use self::slot::{IDLE_TIMEOUT, Slot};
+
+/// The most nodes with tunnels or recent datagrams. Further ones get only UDP.
+const MAX_ROUTE_COUNT: usize = 128;
+/// The longest wait before another attempt to open a tunnel.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Replaces `MAX_RETRY_INTERVAL` for WebTransport while a WebSocket to the same node is open.
+const MAX_PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(16);
+
+/// Identifies one connection to a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TunnelId(pub u32);
+
+/// What the driver of a [`TunnelRouter`] must do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TunnelAction {
+    /// Connect, and report the result with `handle_opened` or `handle_closed`.
+    Open {
+        /// The new tunnel.
+        tunnel: TunnelId,
+        /// Its gateway.
+        gateway: Gateway,
+        /// The UDP address of the node beside that gateway.
+        node_address: SocketAddr,
+    },
+    /// Send one WebTransport datagram or binary WebSocket message, or drop it if the tunnel is congested.
+    Send {
+        /// An open tunnel.
+        tunnel: TunnelId,
+        /// The bytes.
+        message: Vec<u8>,
+    },
+    /// Close the tunnel, or abandon its connection attempt.
+    Close {
+        /// The tunnel.
+        tunnel: TunnelId,
+    },
+}
+
+#[derive(Default)]
+struct DirectoryEntry {
+    gateways: Vec<Gateway>,
+    is_relay: bool,
+}
+
+/// The tunnels to one node.
+struct Route {
+    web_transport: Slot,
+    web_socket: Slot,
+    /// The newest datagram that no WebSocket has carried. A tunnel starts with it, which saves a retry interval.
+    pending_datagram: Vec<u8>,
+    last_used: Instant,
+}
+
+impl Route {
+    fn get_slot(&mut self, carrier: Carrier) -> &mut Slot {
+        if carrier == Carrier::WebSocket { &mut self.web_socket } else { &mut self.web_transport }
+    }
+}
+
+/// Sits between a client's state machine and its driver, and chooses the carrier of each datagram.
+///
+/// After each `advance` of the state machine, call [`update_directory`](Self::update_directory) and
+/// [`route_outbox`](Self::route_outbox), and perform the [actions](Self::poll_action).
+pub struct TunnelRouter {
+    preferred_carrier: Carrier,
+    /// The carrier that delivered last.
+    carrier: Carrier,
+    directory: BTreeMap<SocketAddr, DirectoryEntry>,
+    manifest_id: ManifestId,
+    organization: Option<VerifyingKey>,
+    routes: BTreeMap<SocketAddr, Route>,
+    fallback: Fallback,
+    next_id: u32,
+    actions: VecDeque<TunnelAction>,
+    entropy: Entropy,
+    counters: Counters,
+}
+
+impl TunnelRouter {
+    /// Returns a router that knows the gateways of `bootstrap`. `preferred_carrier` is the best that the driver has.
+    pub fn new(preferred_carrier: Carrier, bootstrap: &Bootstrap, entropy: Entropy) -> Self {
+        let mut router = Self {
+            preferred_carrier,
+            carrier: preferred_carrier,
+            directory: BTreeMap::new(),
+            manifest_id: ManifestId::default(),
+            organization: None,
+            routes: BTreeMap::new(),
+            fallback: Fallback::default(),
+            next_id: 0,
+            actions: VecDeque::new(),
+            entropy,
+            counters: Counters::default(),
+        };
+        router.add_nodes(&bootstrap.relays, true);
+        router
+    }
+
+    /// Takes the gateways from the manifest of `trust`, if that is new.
+    pub fn update_directory(&mut self, trust: &Trust) {
+        self.organization = Some(*trust.organization());
+        let Some(manifest) = trust.manifest().filter(|_| trust.manifest_id() != self.manifest_id) else { return };
+        self.manifest_id = trust.manifest_id();
+        self.directory.clear();
+        self.add_nodes(&manifest.relays, true);
+        self.add_nodes(&manifest.roster, false);
+    }
+
+    /// Returns the carrier in use.
+    pub fn carrier(&self) -> Carrier {
+        self.carrier
+    }
+
+    /// Returns the counts of failed tunnels and dropped datagrams.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// Takes the datagrams for tunnels out of `outbox`, and runs the timers. What remains in `outbox` is for UDP.
+    pub fn route_outbox(&mut self, now: Instant, outbox: &mut Outbox) {
+        for route in self.routes.values_mut() {
+            for tunnel in [route.web_transport.advance(now), route.web_socket.advance(now)].into_iter().flatten() {
+                self.actions.push_back(TunnelAction::Close { tunnel });
+            }
+        }
+        self.routes.retain(|_, route| {
+            now < route.last_used + IDLE_TIMEOUT || route.web_transport.id().or(route.web_socket.id()).is_some()
+        });
+        outbox.retain(|transmit| self.route_transmit(now, transmit));
+        if self.preferred_carrier == Carrier::Udp && self.fallback.take_probe(now) {
+            self.send_probes(outbox);
+        }
+    }
+
+    /// Records a datagram that arrived over UDP, and returns whether it is for the state machine.
+    pub fn handle_udp_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]) -> bool {
+        // During a fallback, a stranger's datagram must not move the client off the carrier that works.
+        if !self.fallback.is_active() || self.directory.contains_key(&source) {
+            self.fallback.record_answer(now);
+            self.carrier = Carrier::Udp;
+        }
+        !is_response(datagram)
+    }
+
+    /// Records that `tunnel` has connected.
+    pub fn handle_opened(&mut self, now: Instant, tunnel: TunnelId) {
+        let Some((_, route, carrier)) = self.find_tunnel(tunnel) else { return };
+        route.get_slot(carrier).handle_opened(now);
+        let datagram = std::mem::take(&mut route.pending_datagram);
+        if carrier == Carrier::WebTransport {
+            self.fallback.record_answer(now);
+        }
+        // A WebSocket that opens after the fallback has ended would draw the node's link away from a better carrier.
+        if !datagram.is_empty() && self.find_tunnel_address(tunnel).is_some_and(|to| self.get_carrier(to) == carrier) {
+            self.send_datagrams(tunnel, carrier, [&datagram[..]]);
+        }
+    }
+
+    /// Records that `tunnel` has failed to connect, or has been closed by the gateway or the network.
+    pub fn handle_closed(&mut self, now: Instant, tunnel: TunnelId) {
+        if let Some((_, route, carrier)) = self.find_tunnel(tunnel) {
+            route.get_slot(carrier).handle_failure(now);
+            self.counters.increment("tunnel_failed");
+        }
+    }
+
+    /// Passes each datagram in a `message` of `tunnel` to `handle_datagram`, with the address of its node.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        tunnel: TunnelId,
+        message: &[u8],
+        mut handle_datagram: impl FnMut(SocketAddr, &mut [u8]),
+    ) {
+        let Some((address, route, carrier)) = self.find_tunnel(tunnel) else { return };
+        route.get_slot(carrier).record_message();
+        let mut deliver = |datagram: &[u8]| handle_datagram(address, &mut datagram.to_vec());
+        if carrier == Carrier::WebTransport {
+            self.fallback.record_answer(now);
+            deliver(message);
+        } else if split_message(message, deliver).is_err() {
+            self.counters.increment("malformed_tunnel_message");
+        }
+        if self.get_carrier(address) == carrier {
+            self.carrier = carrier;
+        }
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<TunnelAction> {
+        self.actions.pop_front()
+    }
+
+    /// Returns when `route_outbox` must run next. Everything but closing a tunnel is driven by the client's own sends.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let slots = self.routes.values().flat_map(|route| [&route.web_transport, &route.web_socket]);
+        find_earliest(slots.map(Slot::poll_timeout))
+    }
+
+    fn add_nodes(&mut self, nodes: &[impl Reachable], is_relay: bool) {
+        for node in nodes {
+            for contact in node.list_contacts() {
+                let entry = self.directory.entry(contact.address).or_default();
+                entry.is_relay = is_relay;
+                for gateway in node.list_gateways() {
+                    if !entry.gateways.contains(gateway) {
+                        entry.gateways.push(gateway.clone());
+                    }
+                }
+            }
+        }
+    }
+
+    fn list_gateways(&self, address: SocketAddr, carrier: Carrier) -> impl Iterator<Item = &Gateway> + Clone {
+        let gateways = self.directory.get(&address).map_or(&[][..], |entry| &entry.gateways);
+        gateways.iter().filter(move |gateway| Carrier::of_gateway(gateway) == Some(carrier))
+    }
+
+    fn find_tunnel(&mut self, tunnel: TunnelId) -> Option<(SocketAddr, &mut Route, Carrier)> {
+        let address = self.find_tunnel_address(tunnel)?;
+        let route = self.routes.get_mut(&address)?;
+        let carrier = if route.web_socket.id() == Some(tunnel) { Carrier::WebSocket } else { Carrier::WebTransport };
+        Some((address, route, carrier))
+    }
+
+    fn find_tunnel_address(&self, tunnel: TunnelId) -> Option<SocketAddr> {
+        let has_tunnel = |route: &Route| [route.web_transport.id(), route.web_socket.id()].contains(&Some(tunnel));
+        self.routes.iter().find(|(_, route)| has_tunnel(route)).map(|(address, _)| *address)
+    }
+
+    /// Returns whether the preferred carrier is better than WebSocket, and the node at `address` offers it.
+    fn has_preferred_carrier(&self, address: SocketAddr) -> bool {
+        match self.preferred_carrier {
+            Carrier::Udp => true,
+            Carrier::WebTransport => self.list_gateways(address, Carrier::WebTransport).next().is_some(),
+            Carrier::WebSocket => false,
+        }
+    }
+
+    /// Returns the carrier that takes the next datagram to `address`. Its tunnel may not be open yet.
+    fn get_carrier(&self, address: SocketAddr) -> Carrier {
+        let Some(route) = self.routes.get(&address) else { return self.preferred_carrier };
+        let is_preferred_usable =
+            !self.fallback.is_active() && (self.preferred_carrier == Carrier::Udp || route.web_transport.is_open());
+        if !self.has_preferred_carrier(address) || (route.web_socket.is_open() && !is_preferred_usable) {
+            Carrier::WebSocket
+        } else {
+            self.preferred_carrier
+        }
+    }
+
+    /// Returns whether `transmit` stays in the outbox.
+    fn route_transmit(&mut self, now: Instant, transmit: Transmit<'_>) -> bool {
+        let address = transmit.destination;
+        let has_gateway = self.directory.get(&address).is_some_and(|entry| !entry.gateways.is_empty());
+        if has_gateway && self.routes.len() < MAX_ROUTE_COUNT {
+            self.routes.entry(address).or_insert_with(|| Route {
+                web_transport: Slot::new(),
+                web_socket: Slot::new(),
+                pending_datagram: Vec::new(),
+                last_used: now,
+            });
+        }
+        let carrier = self.get_carrier(address);
+        if carrier != Carrier::WebSocket {
+            self.fallback.record_send(now);
+        }
+        self.open_tunnels(now, address);
+        let tunnel = self.routes.get_mut(&address).and_then(|route| {
+            route.last_used = now;
+            route.pending_datagram.clear();
+            let tunnel = if carrier == Carrier::Udp { None } else { route.get_slot(carrier).record_send(now) };
+            if tunnel.is_none() || carrier != Carrier::WebSocket {
+                route.pending_datagram.extend(transmit.datagrams().last().unwrap_or_default());
+            }
+            tunnel
+        });
+        match tunnel {
+            Some(tunnel) => self.send_datagrams(tunnel, carrier, transmit.datagrams()),
+            None if carrier == Carrier::Udp => return true,
+            None => self.counters.add("tunnel_not_open", transmit.datagrams().len() as u64),
+        }
+        false
+    }
+
+    fn open_tunnels(&mut self, now: Instant, address: SocketAddr) {
+        if self.preferred_carrier == Carrier::WebTransport {
+            let has_web_socket = self.routes.get(&address).is_some_and(|route| route.web_socket.is_open());
+            let max_retry_interval = if has_web_socket { MAX_PROBE_RETRY_INTERVAL } else { MAX_RETRY_INTERVAL };
+            self.open_tunnel(now, address, Carrier::WebTransport, max_retry_interval);
+        }
+        if self.fallback.is_active() || !self.has_preferred_carrier(address) {
+            self.open_tunnel(now, address, Carrier::WebSocket, MAX_RETRY_INTERVAL);
+        }
+    }
+
+    fn open_tunnel(&mut self, now: Instant, address: SocketAddr, carrier: Carrier, max_retry_interval: Duration) {
+        let Some(slot) = self.routes.get_mut(&address).map(|route| route.get_slot(carrier)) else { return };
+        if !slot.can_connect(now, max_retry_interval) {
+            return;
+        }
+        let gateway_index = slot.gateway_index();
+        let gateways: Vec<_> = self.list_gateways(address, carrier).collect();
+        let Some(gateway) = gateway_index.checked_rem(gateways.len()).map(|index| gateways[index].clone()) else {
+            return;
+        };
+        let tunnel = TunnelId(self.next_id);
+        self.next_id = self.next_id.wrapping_add(1);
+        self.routes.entry(address).and_modify(|route| route.get_slot(carrier).start_connecting(now, tunnel));
+        self.actions.push_back(TunnelAction::Open { tunnel, gateway, node_address: address });
+    }
+
+    fn send_datagrams<'a>(
+        &mut self,
+        tunnel: TunnelId,
+        carrier: Carrier,
+        datagrams: impl IntoIterator<Item = &'a [u8]>,
+    ) {
+        let mut messages = Vec::new();
+        for datagram in datagrams {
+            if carrier == Carrier::WebSocket {
+                append_datagram(&mut messages, datagram);
+            } else {
+                messages.push(datagram.to_vec());
+            }
+        }
+        self.actions.extend(messages.into_iter().map(|message| TunnelAction::Send { tunnel, message }));
+    }
+
+    /// Probes only relays that the client already uses. A datagram of a link would move that link to UDP.
+    fn send_probes(&mut self, outbox: &mut Outbox) {
+        let Some(organization) = &self.organization else { return };
+        for (address, route) in &self.routes {
+            if route.web_socket.is_open() && self.directory.get(address).is_some_and(|entry| entry.is_relay) {
+                outbox.push(*address, &create_probe(organization, &mut self.entropy));
+            }
+        }
+    }
+}

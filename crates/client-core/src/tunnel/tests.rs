@@ -1,0 +1,186 @@
+use std::collections::BTreeSet;
+
+use blindrelay_proto::manifest_fetch::ManifestResponder;
+use blindrelay_proto::{BootstrapRelay, Contact, ExchangeKey, NodeEndpoint};
+
+use super::*;
+
+const STEP_MS: u64 = 50;
+
+fn get_address(host: u8) -> SocketAddr {
+    ([192, 0, 2, host], 7400).into()
+}
+
+/// A client that sends to some relays at each step, on a network that answers at once over the carriers that work.
+struct Network {
+    router: TunnelRouter,
+    trust: Trust,
+    now: Instant,
+    working_carriers: Vec<Carrier>,
+    /// Whether UDP passes probes, also when it passes nothing else.
+    passes_probes: bool,
+    dead_hosts: Vec<u8>,
+    /// The tunnels that the router has not closed, with whether their gateway still knows them.
+    tunnels: BTreeMap<TunnelId, (Carrier, bool)>,
+    opened_urls: Vec<String>,
+}
+
+impl Network {
+    fn new(preferred_carrier: Carrier, schemes: &[&str], working_carriers: &[Carrier]) -> Self {
+        let create_relay = |host| {
+            let create_gateway = |scheme| Gateway { url: format!("{scheme}://relay{host}/"), certificate_hash: None };
+            BootstrapRelay {
+                contact: Contact { address: get_address(host), key: ExchangeKey([host; 32]) },
+                alternatives: schemes.iter().map(create_gateway).map(NodeEndpoint::Gateway).collect(),
+                zone: String::new(),
+            }
+        };
+        let bootstrap = Bootstrap { relays: [1, 2].map(create_relay).into(), names: Vec::new() };
+        Self {
+            router: TunnelRouter::new(preferred_carrier, &bootstrap, Entropy::from_seed(1)),
+            trust: Trust::new(VerifyingKey([7; 32])),
+            now: Instant::ZERO,
+            working_carriers: working_carriers.to_vec(),
+            passes_probes: false,
+            dead_hosts: Vec::new(),
+            tunnels: BTreeMap::new(),
+            opened_urls: Vec::new(),
+        }
+    }
+
+    /// Returns for how many milliseconds of `duration_ms` the client got no answer.
+    fn run(&mut self, duration_ms: u64, hosts: &[u8]) -> u64 {
+        (0..duration_ms / STEP_MS).filter(|_| self.run_step(hosts).is_empty()).count() as u64 * STEP_MS
+    }
+
+    /// Returns the relays that answered.
+    fn run_step(&mut self, hosts: &[u8]) -> BTreeSet<SocketAddr> {
+        self.now += Duration::from_millis(STEP_MS);
+        let mut outbox = Outbox::default();
+        hosts.iter().for_each(|host| outbox.push(get_address(*host), b"ping"));
+        self.router.update_directory(&self.trust);
+        self.router.route_outbox(self.now, &mut outbox);
+        assert!(self.router.poll_timeout().is_none_or(|timeout| timeout > self.now));
+
+        let mut sources = BTreeSet::new();
+        for transmit in outbox.iter() {
+            assert_eq!(self.router.preferred_carrier, Carrier::Udp);
+            let is_probe = ManifestResponder::is_request(transmit.contents);
+            let is_passed = self.working_carriers.contains(&Carrier::Udp) || (is_probe && self.passes_probes);
+            let is_dead = self.dead_hosts.iter().any(|host| get_address(*host) == transmit.destination);
+            let answer = if is_probe { self.answer_probe(transmit.contents) } else { b"pong".to_vec() };
+            if is_passed && !is_dead && self.router.handle_udp_datagram(self.now, transmit.destination, &answer) {
+                assert!(!is_probe);
+                sources.insert(transmit.destination);
+            }
+        }
+        while let Some(action) = self.router.poll_action() {
+            self.perform_action(action, &mut sources);
+        }
+        sources
+    }
+
+    fn answer_probe(&self, probe: &[u8]) -> Vec<u8> {
+        let mut responder = ManifestResponder::new(self.trust.organization());
+        responder.handle_request(&self.trust, get_address(0), &mut probe.to_vec(), &mut Counters::default());
+        let mut outbox = Outbox::default();
+        responder.flush_responses(&mut outbox);
+        outbox.iter().next().expect("a relay answers the probe").contents.to_vec()
+    }
+
+    fn perform_action(&mut self, action: TunnelAction, sources: &mut BTreeSet<SocketAddr>) {
+        match action {
+            TunnelAction::Open { tunnel, gateway, .. } => {
+                let carrier = Carrier::of_gateway(&gateway).unwrap();
+                self.tunnels.insert(tunnel, (carrier, true));
+                if gateway.url.starts_with("ws:") {
+                    self.tunnels.remove(&tunnel);
+                    self.router.handle_closed(self.now, tunnel);
+                } else if self.working_carriers.contains(&carrier) {
+                    self.router.handle_opened(self.now, tunnel);
+                }
+                self.opened_urls.push(gateway.url);
+            }
+            TunnelAction::Send { tunnel, message } => {
+                let (carrier, is_known) = self.tunnels[&tunnel];
+                if is_known && self.working_carriers.contains(&carrier) {
+                    self.router.handle_message(self.now, tunnel, &message, |source, datagram| {
+                        assert_eq!(datagram, b"ping");
+                        sources.insert(source);
+                    });
+                }
+            }
+            TunnelAction::Close { tunnel } => assert!(self.tunnels.remove(&tunnel).is_some()),
+        }
+    }
+}
+
+#[test]
+fn client_falls_back_and_returns_without_a_second_outage() {
+    for carrier in [Carrier::Udp, Carrier::WebTransport] {
+        let mut network = Network::new(carrier, &["https", "wss"], &[Carrier::WebSocket]);
+        assert_eq!(network.run(60_000, &[1, 2]), 1000, "{carrier:?}");
+        assert_eq!(network.router.carrier(), Carrier::WebSocket);
+
+        network.working_carriers.push(carrier);
+        assert_eq!(network.run(40_000, &[1, 2]), 0, "{carrier:?}");
+        assert_eq!(network.router.carrier(), carrier);
+        assert!(network.tunnels.values().all(|(tunnel_carrier, _)| *tunnel_carrier == carrier));
+
+        network.working_carriers.pop();
+        assert_eq!(network.run(10_000, &[1, 2]), 1000, "{carrier:?}");
+        network.run(20_000, &[]);
+        assert!(network.tunnels.is_empty() && network.router.routes.is_empty());
+    }
+}
+
+#[test]
+fn one_dead_relay_or_an_idle_period_opens_no_tunnel() {
+    let mut network = Network::new(Carrier::Udp, &["wss"], &[Carrier::Udp, Carrier::WebSocket]);
+    network.dead_hosts.push(2);
+    assert_eq!(network.run(10_000, &[1, 2]), 0);
+    network.run_step(&[2]);
+    network.run(10_000, &[]);
+    assert_eq!(network.run(10_000, &[1, 2]), 0);
+    assert_eq!(network.opened_urls, [""; 0]);
+}
+
+#[test]
+fn network_that_passes_only_probes_causes_few_stalls() {
+    let mut network = Network::new(Carrier::Udp, &["wss"], &[Carrier::WebSocket]);
+    network.passes_probes = true;
+    network.run(60_000, &[1]);
+    assert!(network.run(170_000, &[1]) <= 11_000);
+}
+
+#[test]
+fn datagram_of_a_stranger_does_not_end_the_fallback() {
+    let mut network = Network::new(Carrier::Udp, &["wss"], &[Carrier::WebSocket]);
+    network.run(2000, &[1]);
+    network.router.handle_udp_datagram(network.now, get_address(99), b"noise");
+    assert_eq!(network.run(2000, &[1]), 0);
+}
+
+#[test]
+fn browser_without_web_transport_uses_web_socket_at_once() {
+    for (carrier, schemes) in [(Carrier::WebSocket, &["https", "wss"][..]), (Carrier::WebTransport, &["wss"])] {
+        let mut network = Network::new(carrier, schemes, &[Carrier::WebSocket]);
+        assert_eq!(network.run(1000, &[1]), 0);
+        assert_eq!((network.router.carrier(), &*network.opened_urls.concat()), (Carrier::WebSocket, "wss://relay1/"));
+    }
+}
+
+#[test]
+fn refused_gateway_gives_way_to_the_next() {
+    let mut network = Network::new(Carrier::WebSocket, &["ws", "wss"], &[Carrier::WebSocket]);
+    assert_eq!(network.run(10_000, &[1]), 250);
+    assert_eq!(network.opened_urls, ["ws://relay1/", "wss://relay1/"]);
+}
+
+#[test]
+fn tunnel_to_a_restarted_gateway_is_replaced() {
+    let mut network = Network::new(Carrier::WebTransport, &["https"], &[Carrier::WebTransport]);
+    network.run(1000, &[1]);
+    network.tunnels.values_mut().for_each(|(_, is_known)| *is_known = false);
+    assert_eq!(network.run(10_000, &[1]), 5250);
+}

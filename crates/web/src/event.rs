@@ -1,0 +1,101 @@
+//! What the viewer tells the player's scripts. `player/src/messages.d.ts` declares the same types.
+
+use blindrelay_client_core::tunnel::TunnelAction;
+use blindrelay_client_core::{RelayFault, ViewerEnd, ViewerState};
+use bytes::Bytes;
+use serde::Serialize;
+
+/// The fields of a WebCodecs `AudioDecoderConfig`.
+#[derive(Debug, PartialEq, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct AudioConfig {
+    pub codec: String,
+    pub sample_rate: u32,
+    pub number_of_channels: u8,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum Event {
+    Open {
+        tunnel: u32,
+        url: String,
+        certificate_hash: Option<Bytes>,
+    },
+    Send {
+        tunnel: u32,
+        message: Bytes,
+    },
+    Close {
+        tunnel: u32,
+    },
+    State {
+        name: &'static str,
+        is_final: bool,
+    },
+    Carrier {
+        name: &'static str,
+    },
+    Relay {
+        address: String,
+    },
+    Renditions {
+        numbers: Vec<u8>,
+    },
+    Gap {
+        frame_count: f64,
+    },
+    Audio {
+        timestamp: f64,
+        config: AudioConfig,
+        data: Bytes,
+    },
+    Video {
+        timestamp: f64,
+        rendition: u8,
+        /// The WebCodecs codec string. Exactly the keyframes have one.
+        codec: Option<String>,
+        data: Bytes,
+    },
+    /// A frame that no browser can decode.
+    Unsupported {
+        track: &'static str,
+        format: String,
+    },
+}
+
+impl From<TunnelAction> for Event {
+    fn from(action: TunnelAction) -> Self {
+        match action {
+            TunnelAction::Open { tunnel, gateway, .. } => {
+                let certificate_hash = gateway.certificate_hash.map(|hash| Bytes::copy_from_slice(&hash));
+                Self::Open { tunnel: tunnel.0, url: gateway.url, certificate_hash }
+            }
+            TunnelAction::Send { tunnel, message } => Self::Send { tunnel: tunnel.0, message: message.into() },
+            TunnelAction::Close { tunnel } => Self::Close { tunnel: tunnel.0 },
+        }
+    }
+}
+
+impl From<ViewerState> for Event {
+    fn from(state: ViewerState) -> Self {
+        let name = match state {
+            ViewerState::Playing => "playing",
+            ViewerState::AudioOnly => "audio-only",
+            ViewerState::Paused => "paused",
+            ViewerState::BroadcastEnded => "broadcast-ended",
+            ViewerState::Reconnecting => "reconnecting",
+            ViewerState::NoRelay(RelayFault::Full) => "relays-full",
+            ViewerState::NoRelay(RelayFault::Refused(_)) => "relays-refuse",
+            ViewerState::NoRelay(RelayFault::Incompatible) => "incompatible",
+            ViewerState::NoRelay(_) => "unreachable",
+            ViewerState::Ended(ViewerEnd::Left) => "left",
+            ViewerState::Ended(ViewerEnd::Removed) => "removed",
+            ViewerState::Ended(ViewerEnd::Expired) => "expired",
+            ViewerState::Ended(ViewerEnd::Replaced) => "replaced",
+            ViewerState::Ended(_) => "refused",
+            _ => "connecting",
+        };
+        Self::State { name, is_final: matches!(state, ViewerState::Ended(_)) }
+    }
+}

@@ -1,0 +1,151 @@
+//! The viewer for browsers. The scripts in `player/` supply its connections, and decode and present its frames.
+//!
+//! The protocol is that of every other viewer: [`ViewerNode`](blindrelay_client_core::ViewerNode) behind a
+//! [`TunnelRouter`](blindrelay_client_core::tunnel::TunnelRouter).
+
+mod access;
+mod clock;
+mod event;
+mod media;
+
+use blindrelay_client_core::tunnel::{Carrier, TunnelId, TunnelRouter};
+use blindrelay_client_core::{TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Entropy, Node, Now, Outbox};
+use wasm_bindgen::prelude::*;
+
+use self::access::read_access;
+use self::clock::Clock;
+use self::event::Event;
+use self::media::MediaConverter;
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(js_namespace = performance, js_name = now)]
+    fn read_performance_ms() -> f64;
+}
+
+/// One viewer. After any other call, call [`advance`](Self::advance) and then drain [`poll_event`](Self::poll_event).
+#[wasm_bindgen]
+pub struct Viewer {
+    node: ViewerNode,
+    router: TunnelRouter,
+    clock: Clock,
+    outbox: Outbox,
+    converter: MediaConverter,
+    reported_carrier: Option<Carrier>,
+    reported_renditions: Vec<u8>,
+}
+
+#[wasm_bindgen]
+impl Viewer {
+    /// Starts a viewer from the text of a ticket and that of the site's manifest. Throws the name of a state if they
+    /// are unusable.
+    #[wasm_bindgen(constructor)]
+    pub fn new(ticket_text: &str, manifest_text: &str, has_web_transport: bool) -> Result<Self, String> {
+        let access = read_access(ticket_text, manifest_text)?;
+        let mut clock = Clock::default();
+        let now = read_clock(&mut clock);
+        let mut entropy = Entropy::from_system();
+        let carrier = if has_web_transport { Carrier::WebTransport } else { Carrier::WebSocket };
+        let router = TunnelRouter::new(carrier, &access.bootstrap, entropy.fork());
+        let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
+        let mut node = ViewerNode::new(config, now, entropy);
+        node.require_gateways();
+        Ok(Self {
+            node,
+            router,
+            clock,
+            outbox: Outbox::default(),
+            converter: MediaConverter::default(),
+            reported_carrier: None,
+            reported_renditions: Vec::new(),
+        })
+    }
+
+    /// Reports that `tunnel` has connected.
+    #[wasm_bindgen(js_name = handleOpened)]
+    pub fn handle_opened(&mut self, tunnel: u32) {
+        self.router.handle_opened(read_clock(&mut self.clock).instant, TunnelId(tunnel));
+    }
+
+    /// Reports that `tunnel` has failed or closed.
+    #[wasm_bindgen(js_name = handleClosed)]
+    pub fn handle_closed(&mut self, tunnel: u32) {
+        self.router.handle_closed(read_clock(&mut self.clock).instant, TunnelId(tunnel));
+    }
+
+    /// Processes a WebTransport datagram or a WebSocket message of `tunnel`.
+    #[wasm_bindgen(js_name = handleMessage)]
+    pub fn handle_message(&mut self, tunnel: u32, message: &[u8]) {
+        let now = read_clock(&mut self.clock);
+        self.router.handle_message(now.instant, TunnelId(tunnel), message, |source, datagram| {
+            self.node.handle_datagram(now, source, datagram);
+        });
+    }
+
+    /// Limits the video to `rendition`, or removes the limit. 0 stops the video.
+    #[wasm_bindgen(js_name = setMaxRendition)]
+    pub fn set_max_rendition(&mut self, rendition: Option<u8>) {
+        self.node.set_max_rendition(rendition);
+    }
+
+    /// Ends the session, which frees one of the ticket's devices.
+    pub fn leave(&mut self) {
+        self.node.leave(read_clock(&mut self.clock));
+    }
+
+    /// Runs the timers, and returns the milliseconds until they are next due.
+    pub fn advance(&mut self) -> Option<f64> {
+        let now = read_clock(&mut self.clock);
+        self.node.advance(now, &mut self.outbox);
+        self.router.update_directory(self.node.trust());
+        self.router.route_outbox(now.instant, &mut self.outbox);
+        self.outbox.clear();
+        let timeout = find_earliest([self.node.poll_timeout(), self.router.poll_timeout()])?;
+        Some((timeout - now.instant).as_secs_f64() * 1000.0)
+    }
+
+    /// Returns the next event, or `undefined`. `player/src/messages.d.ts` declares the events.
+    #[wasm_bindgen(js_name = pollEvent)]
+    pub fn poll_event(&mut self) -> Result<JsValue, JsValue> {
+        Ok(serde_wasm_bindgen::to_value(&self.take_event())?)
+    }
+}
+
+impl Viewer {
+    fn take_event(&mut self) -> Option<Event> {
+        if let Some(action) = self.router.poll_action() {
+            return Some(action.into());
+        }
+        while let Some(event) = self.node.poll_event() {
+            let event = match event {
+                ViewerEvent::Frame(frame) => self.converter.convert_frame(frame),
+                ViewerEvent::State(state) => Some(state.into()),
+                ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => {
+                    Some(Event::Gap { frame_count: frame_count as f64 })
+                }
+                ViewerEvent::RelayChanged { address } => Some(Event::Relay { address: address.to_string() }),
+                _ => None,
+            };
+            if event.is_some() {
+                return event;
+            }
+        }
+        let carrier = self.router.carrier();
+        if self.reported_carrier.replace(carrier) != Some(carrier) {
+            return Some(Event::Carrier { name: carrier.into() });
+        }
+        // The bitrates change with every bundle, so only a change of the list is reported.
+        let numbers = self.node.renditions().iter().map(|rendition| rendition.number);
+        if numbers.clone().eq(self.reported_renditions.iter().copied()) {
+            return None;
+        }
+        self.reported_renditions = numbers.collect();
+        Some(Event::Renditions { numbers: self.reported_renditions.clone() })
+    }
+}
+
+fn read_clock(clock: &mut Clock) -> Now {
+    clock.convert_readings(read_performance_ms(), js_sys::Date::now())
+}

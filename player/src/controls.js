@@ -1,0 +1,132 @@
+// The page's elements, and the controls for sound, quality and full screen.
+
+/** @import { AudioTrack } from "./audio-track.js" */
+
+const VOLUME_STEP = 10;
+
+/**
+ * @template {HTMLElement} T
+ * @param {string} id
+ * @param {new () => T} type
+ */
+export function getElement(id, type) {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) {
+    throw new Error(`the element #${id} is missing`);
+  }
+  return element;
+}
+
+/**
+ * Changes the text only if it differs, so that a screen reader announces it once.
+ * @param {string} id
+ * @param {string} text
+ */
+export function setText(id, text) {
+  const element = getElement(id, HTMLElement);
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
+}
+
+export class Controls {
+  #isMuted = false;
+  #volume = getElement("volume", HTMLInputElement);
+  #quality = getElement("quality", HTMLSelectElement);
+  #audio;
+
+  /**
+   * @param {AudioTrack} audio
+   * @param {(rendition: number | undefined) => void} setMaxRendition
+   */
+  constructor(audio, setMaxRendition) {
+    this.#audio = audio;
+    const fullScreenButton = getElement("full-screen", HTMLButtonElement);
+    fullScreenButton.onclick = toggleFullScreen;
+    document.onfullscreenchange = updateFullScreenButton;
+    getElement("picture", HTMLCanvasElement).ondblclick = toggleFullScreen;
+    getElement("mute", HTMLButtonElement).onclick = () => this.#toggleMute();
+    getElement("unblock", HTMLButtonElement).onclick = () => this.#setMuted(false);
+    this.#volume.oninput = () => this.#setMuted(false);
+    this.#quality.onchange = () => setMaxRendition(this.maxRendition);
+    document.onkeydown = (event) => this.#handleKey(event);
+  }
+
+  get maxRendition() {
+    return this.#quality.value === "" ? undefined : Number(this.#quality.value);
+  }
+
+  /** @param {number[]} numbers The renditions that the publisher sends, lowest first. */
+  setRenditions(numbers) {
+    const selectedValue = this.#quality.value;
+    // The user's choice stays in the menu while the publisher does not send it.
+    const listed = [...new Set([...numbers, this.maxRendition ?? 0])].filter(Boolean).sort((a, b) => a - b);
+    const getLabel = (/** @type {number} */ index) =>
+      index === listed.length - 1 ? "High" : index === 0 ? "Low" : `Medium${listed.length > 3 ? ` ${index}` : ""}`;
+    const options = listed.map((number, index) => new Option(getLabel(index), String(number))).reverse();
+    const hasChoice = options.length > 1 || Boolean(this.maxRendition);
+    this.#quality.replaceChildren(
+      new Option("Automatic", ""),
+      ...(hasChoice ? options : []),
+      new Option("Audio only", "0"),
+    );
+    this.#quality.value = selectedValue;
+  }
+
+  /** @param {boolean} isPlaying */
+  updateSoundButtons(isPlaying) {
+    getElement("unblock", HTMLButtonElement).hidden = !isPlaying || !this.#audio.isBlocked;
+    setText("mute", this.#isMuted || this.#audio.isBlocked ? "Unmute" : "Mute");
+  }
+
+  #toggleMute() {
+    this.#setMuted(!this.#isMuted && !this.#audio.isBlocked);
+  }
+
+  /** @param {boolean} isMuted */
+  #setMuted(isMuted) {
+    this.#isMuted = isMuted;
+    this.#audio.unblockOutput();
+    // Loudness is perceived roughly as the square root of the gain.
+    this.#audio.setGain(isMuted ? 0 : (this.#volume.valueAsNumber / 100) ** 2);
+  }
+
+  /** @param {KeyboardEvent} event */
+  #handleKey(event) {
+    if (event.ctrlKey || event.altKey || event.metaKey || event.target instanceof HTMLTextAreaElement) {
+      return;
+    }
+    const key = event.key.toLowerCase();
+    const isMenuFocused = event.target === this.#quality;
+    if (key === "m" && !isMenuFocused) {
+      this.#toggleMute();
+    } else if (key === "f") {
+      toggleFullScreen();
+    } else if ((key === "arrowup" || key === "arrowdown") && !isMenuFocused) {
+      this.#volume.valueAsNumber += key === "arrowup" ? VOLUME_STEP : -VOLUME_STEP;
+      this.#setMuted(false);
+    } else if (key === "escape" && document.body.classList.contains("full-window")) {
+      toggleFullScreen();
+    } else {
+      return;
+    }
+    event.preventDefault();
+  }
+}
+
+/** An iPhone has no full screen for a canvas, so there the player fills the window. */
+function toggleFullScreen() {
+  if (!document.fullscreenEnabled) {
+    document.body.classList.toggle("full-window");
+    updateFullScreenButton();
+  } else if (document.fullscreenElement) {
+    document.exitFullscreen();
+  } else {
+    getElement("player", HTMLElement).requestFullscreen();
+  }
+}
+
+function updateFullScreenButton() {
+  const isFull = Boolean(document.fullscreenElement) || document.body.classList.contains("full-window");
+  setText("full-screen", isFull ? "Exit full screen" : "Full screen");
+}

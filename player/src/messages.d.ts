@@ -1,0 +1,40 @@
+// The messages between the WebAssembly module, the worker and the page. crates/web/src/event.rs defines the same events.
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+/** `timestamp` is the presentation time in microseconds. */
+export type AudioEvent = { type: "audio"; timestamp: number; config: AudioDecoderConfig; data: Bytes };
+/** Exactly the keyframes have a `codec`. */
+export type VideoEvent = { type: "video"; timestamp: number; rendition: number; codec?: string; data: Bytes };
+
+export type TunnelEvent =
+  | { type: "open"; tunnel: number; url: string; certificateHash?: Bytes }
+  | { type: "send"; tunnel: number; message: Bytes }
+  | { type: "close"; tunnel: number };
+
+export type PageEvent =
+  | AudioEvent
+  | VideoEvent
+  | { type: "state"; name: string; isFinal: boolean }
+  | { type: "carrier"; name: string }
+  | { type: "relay"; address: string }
+  | { type: "renditions"; numbers: number[] }
+  | { type: "gap"; frameCount: number }
+  | { type: "unsupported"; track: "audio" | "video" | "stream"; format: string };
+
+export type Command =
+  { type: "start"; ticket: string } | { type: "setMaxRendition"; rendition: number | undefined } | { type: "leave" };
+
+/** Totals since the page was loaded. */
+export type Statistics = {
+  relay: string;
+  carrier: string;
+  missingFrameCount: number;
+  receivedPictureCount: number;
+  decodedPictureCount: number;
+  shownPictureCount: number;
+  receivedAudioCount: number;
+  decodedAudioCount: number;
+  playedAudioCount: number;
+  decoderErrorCount: number;
+};

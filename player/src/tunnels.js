@@ -1,0 +1,86 @@
+// The connections to gateways. The WebAssembly module decides when to open them and what to send.
+
+/** @import { Bytes } from "./messages.js" */
+
+/** A congested tunnel drops further messages, which the link repairs or gives up. */
+const MAX_BUFFERED_LENGTH = 64 * 1024;
+/** Holds the burst of a keyframe while the worker is busy. A browser's default may be as low as one datagram. */
+const MAX_INCOMING_DATAGRAM_COUNT = 1024;
+const MAX_OUTGOING_DATAGRAM_COUNT = 64;
+
+/**
+ * @typedef {{ send(message: Bytes): void, close(): void }} Tunnel
+ * @typedef {{ handleOpened(): void, handleMessage(message: Uint8Array): void, handleClosed(): void }} TunnelListener
+ */
+
+/**
+ * Starts to connect. The listener is never called before this function returns.
+ * @param {string} url
+ * @param {Bytes | undefined} certificateHash
+ * @param {TunnelListener} listener
+ * @returns {Tunnel}
+ */
+export function openTunnel(url, certificateHash, listener) {
+  try {
+    return url.startsWith("https:") ? openWebTransport(url, certificateHash, listener) : openWebSocket(url, listener);
+  } catch {
+    // The constructors throw for a URL that the page may not use, such as ws: from https:.
+    queueMicrotask(listener.handleClosed);
+    return { send() {}, close() {} };
+  }
+}
+
+/** @type {typeof openTunnel} */
+function openWebTransport(url, certificateHash, listener) {
+  const options = certificateHash && { serverCertificateHashes: [{ algorithm: "sha-256", value: certificateHash }] };
+  const transport = new WebTransport(url, options);
+  /** @type {WritableStreamDefaultWriter | undefined} */
+  let writer;
+  const receiveDatagrams = async () => {
+    await transport.ready;
+    /** @type {WebTransportDatagramDuplexStream & { createWritable?(): WritableStream }} */
+    const datagrams = transport.datagrams;
+    datagrams.incomingHighWaterMark = MAX_INCOMING_DATAGRAM_COUNT;
+    datagrams.outgoingHighWaterMark = MAX_OUTGOING_DATAGRAM_COUNT;
+    writer = (datagrams.createWritable?.() ?? datagrams.writable).getWriter();
+    listener.handleOpened();
+    const reader = datagrams.readable.getReader();
+    for (let result = await reader.read(); !result.done; result = await reader.read()) {
+      listener.handleMessage(result.value);
+    }
+  };
+  Promise.race([receiveDatagrams(), transport.closed]).then(listener.handleClosed, listener.handleClosed);
+  return {
+    send(message) {
+      if (writer && (writer.desiredSize ?? 0) > 0) {
+        writer.write(message).catch(listener.handleClosed);
+      }
+    },
+    close: () => transport.close(),
+  };
+}
+
+/**
+ * @param {string} url
+ * @param {TunnelListener} listener
+ * @returns {Tunnel}
+ */
+function openWebSocket(url, listener) {
+  const socket = new WebSocket(url);
+  socket.binaryType = "arraybuffer";
+  socket.onopen = listener.handleOpened;
+  socket.onclose = listener.handleClosed;
+  socket.onmessage = ({ data }) => {
+    if (data instanceof ArrayBuffer) {
+      listener.handleMessage(new Uint8Array(data));
+    }
+  };
+  return {
+    send(message) {
+      if (socket.readyState === WebSocket.OPEN && socket.bufferedAmount < MAX_BUFFERED_LENGTH) {
+        socket.send(message);
+      }
+    },
+    close: () => socket.close(),
+  };
+}

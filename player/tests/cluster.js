@@ -1,0 +1,244 @@
+// A real cluster on loopback with a gateway beside each relay, a publisher that ffmpeg feeds, and the player's site.
+
+import { execFile, spawn } from "node:child_process";
+import { X509Certificate } from "node:crypto";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { copyFile, mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { extname, join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+/** @import { ChildProcess } from "node:child_process" */
+/** @import { AddressInfo } from "node:net" */
+
+const ROOT_DIRECTORY = resolve(import.meta.dirname, "../..");
+export const BINARY = resolve(ROOT_DIRECTORY, process.env.CARGO_TARGET_DIR ?? "target", "debug/blindrelay");
+export const PLAYER_DIRECTORY = join(ROOT_DIRECTORY, "dist/player");
+/** Bounds every wait. It is far above the expected times, so that a loaded machine does not fail a test. */
+export const TIMEOUT_MS = 90_000;
+/** @type {Record<string, string>} */
+const CONTENT_TYPES = {
+  ".css": "text/css",
+  ".html": "text/html",
+  ".js": "text/javascript",
+  ".wasm": "application/wasm",
+};
+
+/**
+ * Polls `getValue` until `isExpected` holds for its result, and returns that.
+ * @template T
+ * @param {() => T | Promise<T>} getValue
+ * @param {(value: T) => unknown} isExpected
+ */
+export async function waitUntil(getValue, isExpected) {
+  const deadline = performance.now() + TIMEOUT_MS;
+  for (;;) {
+    const value = await getValue();
+    if (isExpected(value)) {
+      return value;
+    }
+    if (performance.now() > deadline) {
+      throw new Error(`timed out waiting for ${isExpected}; the last value is ${JSON.stringify(value)}`);
+    }
+    await sleep(50);
+  }
+}
+
+/** A child process whose output is captured. */
+export class Process {
+  output = "";
+
+  /**
+   * @param {string} program
+   * @param {string[]} args
+   * @param {string} directory
+   */
+  constructor(program, args, directory) {
+    /** @type {ChildProcess} */
+    this.child = spawn(program, args, { cwd: directory, stdio: ["ignore", "pipe", "pipe"] });
+    this.child.stdout?.on("data", (data) => (this.output += data));
+    this.child.stderr?.on("data", (data) => (this.output += data));
+    this.exit = once(this.child, "exit");
+  }
+
+  /** @param {string} expected */
+  async waitForOutput(expected) {
+    await waitUntil(
+      () => this.output,
+      (output) => output.includes(expected),
+    );
+  }
+
+  /** @param {NodeJS.Signals} signal */
+  async stopProcess(signal = "SIGKILL") {
+    this.child.kill(signal);
+    await this.exit;
+  }
+}
+
+/** @typedef {{ directory: string, port: number, gatewayPort: number, process?: Process, gateway?: Process }} Relay */
+
+export class Cluster {
+  directory = "";
+  siteUrl = "";
+  /** @type {Relay[]} */
+  relays = [];
+  /**
+   * The request line and the headers of every request to the site.
+   * @type {string[]}
+   */
+  siteRequests = [];
+  /** @type {Process[]} */
+  #processes = [];
+  /** @type {{ close(): unknown }[]} */
+  #sockets = [];
+  #inputPort = 0;
+
+  /**
+   * @param {number} relayCount
+   * @param {(port: number, scheme: string) => number | Promise<number>} [mapPort] Returns the port to advertise for a gateway's.
+   */
+  async start(relayCount, mapPort = (port) => port) {
+    this.directory = await mkdtemp(join(tmpdir(), "blindrelay-player-"));
+    // A browser accepts a certificate by its hash only if it has an ECDSA key and is valid for less than 14 days.
+    const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 10 -subj /CN=127.0.0.1";
+    await this.#runProgram(
+      "openssl",
+      `${request} -addext subjectAltName=IP:127.0.0.1 -keyout privkey.pem -out fullchain.pem`,
+    );
+    const hash = new X509Certificate(await readFile(join(this.directory, "fullchain.pem"))).fingerprint256;
+    let hosts = `roster 127.0.0.1:${await this.reservePort()} ${await this.#createNodeKey("roster")}`;
+    for (let index = 0; index < relayCount; index++) {
+      const relay = {
+        directory: `relay${index}`,
+        port: await this.reservePort(),
+        gatewayPort: await this.reservePort(),
+      };
+      const webTransportUrl = `https://127.0.0.1:${await mapPort(relay.gatewayPort, "https")}/#sha256=${hash}`;
+      const endpoints = `127.0.0.1:${relay.port} ${webTransportUrl} wss://127.0.0.1:${await mapPort(relay.gatewayPort, "wss")}/`;
+      hosts += `relay ${endpoints} ${await this.#createNodeKey(relay.directory)}`;
+      this.relays.push(relay);
+    }
+    await writeFile(join(this.directory, "hosts.txt"), hosts);
+    await this.runCommand("organization create");
+    await this.runCommand("manifest sign hosts.txt");
+    await this.runCommand("channel create news");
+    await this.runCommand("credential create administrator");
+    await this.runCommand("credential create publisher --channel news");
+    for (const directory of ["roster", ...this.relays.map((relay) => relay.directory)]) {
+      await copyFile(join(this.directory, "manifest"), join(this.directory, directory, "manifest"));
+    }
+    await Promise.all([this.#startDaemon("-C roster roster"), ...this.relays.map((relay) => this.startRelay(relay))]);
+    this.#inputPort = await this.reservePort();
+    await this.#startSite();
+  }
+
+  async stop() {
+    await Promise.all(this.#processes.map((process) => process.stopProcess()));
+    this.#sockets.forEach((socket) => socket.close());
+    await rm(this.directory, { recursive: true, force: true });
+  }
+
+  /**
+   * Starts whichever of the relay and its gateway is not running.
+   * @param {Relay} relay
+   */
+  async startRelay(relay) {
+    const addresses = `--node 127.0.0.1:${relay.port} --listen 127.0.0.1:${relay.gatewayPort} --metrics 127.0.0.1:0`;
+    relay.process ??= await this.#startDaemon(`-C ${relay.directory} relay`);
+    relay.gateway ??= await this.#startDaemon(`gateway ${addresses}`);
+  }
+
+  /** @param {string} [input] */
+  async startPublisher(input = `udp://127.0.0.1:${this.#inputPort}`) {
+    const publisher = this.#startProcess(BINARY, `publish --json --input ${input}`);
+    await publisher.waitForOutput('"state":"live"');
+    return publisher;
+  }
+
+  /** @param {string} args The inputs and codecs. */
+  startEncoder(args) {
+    const output = `-pes_payload_size 0 -muxdelay 0 -f mpegts udp://127.0.0.1:${this.#inputPort}`;
+    return this.#startProcess("ffmpeg", `-nostdin -loglevel error ${args} ${output}`);
+  }
+
+  /**
+   * Adds a subscriber and returns their link.
+   * @param {string} name
+   */
+  async createLink(name, flags = "") {
+    const command = `subscriber add ${name}@example.org --channel news --link ${this.siteUrl} --timeout 60s ${flags}`;
+    return (await this.runCommand(command)).trim();
+  }
+
+  /** @param {string} args */
+  runCommand(args) {
+    return this.#runProgram(BINARY, args);
+  }
+
+  /** Returns a port below the ephemeral range. As in the Rust tests, a TCP listener 10,000 lower locks it. */
+  async reservePort() {
+    for (;;) {
+      const port = 20_000 + Math.floor(Math.random() * 10_000);
+      const lock = createServer().listen(port - 10_000, "127.0.0.1");
+      const tcp = createServer().listen(port, "127.0.0.1");
+      const udp = createSocket("udp4").bind(port, "127.0.0.1");
+      const results = await Promise.allSettled([lock, tcp, udp].map((socket) => once(socket, "listening")));
+      await Promise.all([tcp, udp].map((socket) => new Promise((resolve) => socket.close(() => resolve(null)))));
+      this.#sockets.push(lock);
+      if (results.every(({ status }) => status === "fulfilled")) {
+        return port;
+      }
+    }
+  }
+
+  /** @param {string} directory */
+  async #createNodeKey(directory) {
+    await mkdir(join(this.directory, directory));
+    return this.runCommand(`-C ${directory} key create`);
+  }
+
+  async #startSite() {
+    const server = createServer(async (request, response) => {
+      this.siteRequests.push(`${request.url} ${request.rawHeaders}`);
+      const name = request.url?.slice(1) || "index.html";
+      try {
+        const body = await readFile(join(name === "manifest" ? this.directory : PLAYER_DIRECTORY, name));
+        response.writeHead(200, { "Content-Type": CONTENT_TYPES[extname(name)] ?? "text/plain" }).end(body);
+      } catch {
+        response.writeHead(404).end();
+      }
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    this.#sockets.push(server);
+    this.siteUrl = `http://127.0.0.1:${/** @type {AddressInfo} */ (server.address()).port}/`;
+  }
+
+  /** @param {string} args */
+  async #startDaemon(args) {
+    const process = this.#startProcess(BINARY, args);
+    await process.waitForOutput("the state changed");
+    return process;
+  }
+
+  /**
+   * @param {string} program
+   * @param {string} args
+   */
+  #startProcess(program, args) {
+    const process = new Process(program, args.trim().split(/\s+/), this.directory);
+    this.#processes.push(process);
+    return process;
+  }
+
+  /**
+   * @param {string} program
+   * @param {string} args
+   */
+  async #runProgram(program, args) {
+    return (await promisify(execFile)(program, args.trim().split(/\s+/), { cwd: this.directory })).stdout;
+  }
+}

@@ -1,0 +1,199 @@
+// The built player in Chromium, against real processes. No test asserts a duration.
+
+import assert from "node:assert/strict";
+import { readFile, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+
+import { PlayerPage, launchBrowser } from "./browser.js";
+import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
+
+/** @import { TestContext } from "node:test" */
+
+const H264 = "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 15 -sc_threshold 0";
+/** Red beside blue in two renditions, with 440 Hz in Opus. */
+const FIRST_PROGRAM = `-re -f lavfi -i color=red:160x180:r=15,pad=320:180:color=blue -re -f lavfi -i sine=440
+  -map 0 -map 0 -map 1 -s:v:0 160x90 ${H264} -tune zerolatency -c:a libopus`;
+/** Green beside red with B-frames, and 1,000 Hz in AAC at 44.1 kHz. */
+const SECOND_PROGRAM = `-re -f lavfi -i color=lime:120x120:r=15,pad=240:120:color=red -re -f lavfi -i sine=1000
+  ${H264} -bf 2 -c:a aac`;
+const PHONE = { viewport: { width: 360, height: 640 } };
+
+const browser = await launchBrowser();
+after(() => browser.close());
+
+/**
+ * @param {TestContext} context
+ * @param {Parameters<Cluster["start"]>} args
+ */
+async function startCluster(context, ...args) {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start(...args);
+  return cluster;
+}
+
+/**
+ * @param {TestContext} context
+ * @param {string} url
+ * @param {Parameters<typeof PlayerPage.open>[2]} [options]
+ */
+async function openPlayer(context, url, options) {
+  const player = await PlayerPage.open(browser, url, options);
+  context.after(() => player.page.close());
+  return player;
+}
+
+test("a link plays through the loss of a relay and a gateway, until a removal", async (context) => {
+  const cluster = await startCluster(context, 2);
+  const link = await cluster.createLink("ada");
+  const player = await openPlayer(context, link);
+  await player.waitForState("paused", "Paused");
+  await cluster.startPublisher();
+  cluster.startEncoder(FIRST_PROGRAM);
+  await player.waitForPicture(180, "rb");
+  await player.page.keyboard.press("ArrowDown");
+  await player.waitForTone(440);
+  await player.waitForState("playing", "Live");
+  await waitUntil(
+    () => player.getStatistics(),
+    ({ carrier }) => carrier === "webtransport",
+  );
+
+  for (const kind of /** @type {const} */ (["process", "gateway"])) {
+    const { relay: address } = await player.getStatistics();
+    const relay = cluster.relays.find(({ port }) => address === `127.0.0.1:${port}`);
+    assert.ok(relay, address);
+    await relay[kind]?.stopProcess();
+    relay[kind] = undefined;
+    await waitUntil(
+      () => player.getStatistics(),
+      ({ relay }) => relay !== address,
+    );
+    await player.waitForProgress();
+    await player.waitForTone(440);
+    await cluster.startRelay(relay);
+  }
+
+  for (const relay of cluster.relays) {
+    await relay.gateway?.stopProcess();
+    relay.gateway = undefined;
+  }
+  await player.waitForState("reconnecting", "Reconnecting");
+  await Promise.all(cluster.relays.map((relay) => cluster.startRelay(relay)));
+  assert.equal((await player.waitForProgress()).decoderErrorCount, 0);
+
+  await cluster.runCommand("subscriber remove ada@example.org --channel news --timeout 60s");
+  await player.waitForState("removed", "You were removed");
+  assert.equal((await player.getPicture()).colors, "--");
+  await player.waitForTone(0);
+
+  assert.deepEqual(player.errors, []);
+  assert.deepEqual(
+    player.requestedUrls.filter((url) => !url.startsWith(cluster.siteUrl)),
+    [],
+  );
+  assert.ok(link.includes("#blindrelay-ticket") && cluster.siteRequests.length > 0);
+  assert.deepEqual(
+    cluster.siteRequests.filter((request) => request.includes("blindrelay-ticket")),
+    [],
+  );
+});
+
+test("a phone whose network drops UDP plays over WebSocket, by keyboard, across encoders", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  // Nothing listens on the advertised WebTransport port.
+  await cluster.start(1, (port, scheme) => (scheme === "https" ? cluster.reservePort() : port));
+  const publisher = await cluster.startPublisher();
+  let encoder = cluster.startEncoder(FIRST_PROGRAM);
+  const player = await openPlayer(context, await cluster.createLink("ada"), PHONE);
+  const { page } = player;
+  await player.waitForPicture(180, "rb");
+  await player.waitForState("playing", "Live");
+  assert.equal((await player.getStatistics()).carrier, "websocket");
+
+  await page.keyboard.press("ArrowUp");
+  await player.waitForTone(440);
+  await page.keyboard.press("m");
+  await player.waitForTone(0);
+  await page.getByRole("button", { name: "Unmute" }).press("Enter");
+  await player.waitForTone(440);
+  await page.keyboard.press("f");
+  await page.getByRole("button", { name: "Exit full screen" }).press("Enter");
+
+  const quality = page.getByRole("combobox", { name: "Quality" });
+  await quality.selectOption("Low");
+  await player.waitForPicture(90, "rb");
+  await quality.selectOption("Audio only");
+  await player.waitForState("video-off", "Audio only");
+  await quality.selectOption("Automatic");
+  await player.waitForPicture(180, "rb");
+
+  await encoder.stopProcess();
+  await player.waitForState("paused", "Paused");
+  encoder = cluster.startEncoder(SECOND_PROGRAM);
+  await player.waitForPicture(120, "gr");
+  await player.waitForTone(1000);
+
+  // These are ffmpeg's default codecs for MPEG-TS.
+  await encoder.stopProcess();
+  cluster.startEncoder("-re -f lavfi -i color=red:r=15 -re -f lavfi -i sine=440");
+  await page.getByText("This browser cannot play the sound. Its format is MP2 or MP3.").waitFor();
+  await player.waitForState("unsupported-video", "This browser cannot show the video");
+  await publisher.stopProcess("SIGTERM");
+  await player.waitForState("broadcast-ended", "The broadcast has ended");
+  await cluster.startPublisher("synthetic");
+  await player.waitForState("unsupported-stream", "This broadcast cannot be played here");
+  assert.deepEqual(player.errors, []);
+});
+
+test("an unusable link, site or browser is explained", async (context) => {
+  const [cluster, otherCluster] = await Promise.all([startCluster(context, 1), startCluster(context, 1)]);
+  const link = await cluster.createLink("ada");
+  const player = await openPlayer(context, cluster.siteUrl, PHONE);
+  await player.waitForState("no-ticket", "Open your personal link");
+  await player.page.getByRole("textbox").fill(`> ${link.replace(/.{70}/g, "$&\r\n> ")}`);
+  await player.page.getByRole("button", { name: "Watch" }).click();
+  await player.waitForState("paused", "Paused");
+
+  const foreignTicket = new URL(await otherCluster.createLink("eve")).hash;
+  for (const [url, state, heading] of /** @type {const} */ ([
+    [link.slice(0, -30), "damaged-ticket", "This link is incomplete or damaged"],
+    [cluster.siteUrl + foreignTicket, "foreign-ticket", "This link is from another organization"],
+  ])) {
+    await player.page.goto(url);
+    await player.waitForState(state, heading);
+  }
+
+  const expiredPlayer = await openPlayer(context, await cluster.createLink("bob", "--valid-for 1s"), PHONE);
+  await expiredPlayer.waitForState("expired", "This link has expired");
+
+  const initScript = () => Reflect.deleteProperty(window, "VideoDecoder");
+  const oldBrowser = await openPlayer(context, link, { initScript });
+  await oldBrowser.waitForState("unsupported-browser", "This browser cannot play the broadcast");
+
+  const manifestPath = join(cluster.directory, "manifest");
+  const manifest = await readFile(manifestPath);
+  await rm(manifestPath);
+  await player.page.goto(link);
+  await player.waitForState("no-manifest", "This player is not set up");
+  await writeFile(manifestPath, manifest);
+  await cluster.relays[0]?.gateway?.stopProcess();
+  await player.page.reload();
+  await player.waitForState("unreachable", "No server answers");
+  assert.deepEqual(player.errors, []);
+});
+
+test("the link and the ffmpeg command that dev prints work together", async (context) => {
+  const dev = new Process(BINARY, ["dev", "--relays", "1", "--player", PLAYER_DIRECTORY, "--json"], ".");
+  context.after(() => dev.stopProcess("SIGTERM"));
+  await dev.waitForOutput("}\n");
+  const result = JSON.parse(dev.output.trim().split("\n").at(-1) ?? "");
+  // The shell's children would outlive it, so they get a process group that the test can signal.
+  const encoder = new Process("setsid", ["bash", "-c", result.encoder_command], ".");
+  context.after(() => process.kill(-Number(encoder.child.pid), "SIGKILL"));
+  const player = await openPlayer(context, result.link);
+  await player.waitForProgress();
+  await player.waitForState("playing", "Live");
+});
