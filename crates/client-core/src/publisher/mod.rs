@@ -115,6 +115,7 @@ impl PublisherNode {
             close_time: None,
             events: VecDeque::from([PublisherEvent::State(PublisherState::Starting)]),
         };
+        publisher.connection.selector.set_sending_only();
         match channel {
             Ok(_) => publisher.connection.select_ranked_relays(&[]),
             Err(error) => publisher.end(now.instant, PublisherEnd::Refused(error)),

@@ -15,7 +15,7 @@ const MAX_LOAD_RATIO: f64 = 1.25;
 /// A smaller excess of viewers, or one within this many standard deviations, is chance.
 const MIN_EXCESS_COUNT: f64 = 10.0;
 const MIN_DEVIATION_COUNT: f64 = 2.0;
-/// The share of a worker's viewers that is asked to move in one update.
+/// The share of a worker's viewers that is asked to move in one update. An overloaded worker asks twice as many.
 const MAX_MOVED_SHARE: f64 = 0.06;
 /// The share of `moved_load` that is forgotten in one update, which gives a time constant of half an hour.
 const MOVED_LOAD_DECAY: f64 = 1.0 / 3600.0;
@@ -48,13 +48,15 @@ impl Balancer {
         viewer_count: usize,
         load: u32,
         configured_load: u32,
+        is_overloaded: bool,
         samples: &BTreeMap<ExchangeKey, Sample>,
     ) -> Option<Plan> {
         self.moved_loads.retain(|_, moved_load| {
             *moved_load *= 1.0 - MOVED_LOAD_DECAY;
             *moved_load >= 1.0
         });
-        plan_relief(viewer_count, load, samples).or_else(|| self.plan_balance(viewer_count, configured_load, samples))
+        plan_relief(viewer_count, load, is_overloaded, samples)
+            .or_else(|| self.plan_balance(viewer_count, configured_load, samples))
     }
 
     fn plan_balance(
@@ -89,7 +91,12 @@ impl Balancer {
 }
 
 /// Moves the viewers above `CRITICAL_LOAD`, to the own zone if that has room.
-fn plan_relief(viewer_count: usize, load: u32, samples: &BTreeMap<ExchangeKey, Sample>) -> Option<Plan> {
+fn plan_relief(
+    viewer_count: usize,
+    load: u32,
+    is_overloaded: bool,
+    samples: &BTreeMap<ExchangeKey, Sample>,
+) -> Option<Plan> {
     if load <= CRITICAL_LOAD {
         return None;
     }
@@ -97,7 +104,8 @@ fn plan_relief(viewer_count: usize, load: u32, samples: &BTreeMap<ExchangeKey, S
     let spare_relays = || samples.iter().filter(|(_, sample)| sample.load.is_some_and(|load| load < SPARE_LOAD));
     let is_local = spare_relays().map(|(_, sample)| sample.is_local).max()?;
     let targets = spare_relays().filter(|(_, sample)| sample.is_local == is_local).map(|(key, _)| *key).collect();
-    let moved_count = (viewer_count as f64 * excess_share.min(MAX_MOVED_SHARE)).ceil() as usize;
+    let max_share = if is_overloaded { MAX_MOVED_SHARE * 2.0 } else { MAX_MOVED_SHARE };
+    let moved_count = (viewer_count as f64 * excess_share.min(max_share)).ceil() as usize;
     Some(Plan { viewer_count: moved_count, targets, max_load: SPARE_LOAD })
 }
 
@@ -133,7 +141,7 @@ mod tests {
                 )
             };
             let samples = (0..N).filter(|other| *other != index).map(create_sample).collect();
-            let Some(plan) = balancers[index].plan_moves(counts[index], load, load, &samples) else { continue };
+            let Some(plan) = balancers[index].plan_moves(counts[index], load, load, false, &samples) else { continue };
             for target in plan.targets.iter().cycle().take(plan.viewer_count).map(|key| usize::from(key.0[0])) {
                 if state_load(target, get_load(counts[target])) < plan.max_load {
                     counts[index] -= 1;

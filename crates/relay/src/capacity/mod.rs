@@ -30,7 +30,7 @@ const OVERLOADED_EGRESS_SHARE: f64 = 0.7;
 const SATURATED_EGRESS_SHARE: f64 = 0.85;
 /// The share of its viewers that a saturated worker sheds in one update.
 const SHED_SHARE: f64 = 0.1;
-/// A limit that overload has shown grows by this factor in each update without overload.
+/// A limit that overload has shown grows by this factor, and by one viewer, in each update without overload.
 const LIMIT_GROWTH: f64 = 1.01;
 /// A worker with fewer viewers probes other relays only in every `IDLE_PROBE_PERIOD`th update.
 const MIN_BALANCED_VIEWER_COUNT: usize = 16;
@@ -118,12 +118,13 @@ impl Capacity {
         self.last_update + UPDATE_INTERVAL
     }
 
-    /// Updates the measurements if that is due.
+    /// Updates the measurements if that is due. `is_congested` says that the network deprives many viewers of video.
     pub fn advance(
         &mut self,
         now: Instant,
         config: &RelayConfig,
         viewer_count: usize,
+        is_congested: bool,
         endpoint: &mut Endpoint,
     ) -> Actions {
         if now < self.poll_timeout() {
@@ -134,11 +135,11 @@ impl Capacity {
         self.update_count += 1;
 
         // A single update with overload may be the peak of a keyframe or of a failover.
-        let is_overloaded = self.get_pressure() > Pressure::None || endpoint.is_egress_congested();
+        let is_overloaded = self.get_pressure() > Pressure::None || is_congested;
         self.learned_limit = if is_overloaded && self.was_overloaded && viewer_count > 0 {
             self.learned_limit.min(viewer_count as f64)
         } else {
-            self.learned_limit * LIMIT_GROWTH
+            self.learned_limit * LIMIT_GROWTH + 1.0
         };
         self.was_overloaded = is_overloaded;
 
@@ -148,7 +149,7 @@ impl Capacity {
         self.start_probes(now, config, viewer_count, load, endpoint);
         let shed_share = if self.get_pressure() == Pressure::Saturated { SHED_SHARE } else { 0.0 };
         Actions {
-            moves: self.balancer.plan_moves(viewer_count, load, configured_load, self.survey.samples()),
+            moves: self.balancer.plan_moves(viewer_count, load, configured_load, is_overloaded, self.survey.samples()),
             shed_count: (viewer_count as f64 * shed_share) as usize,
         }
     }

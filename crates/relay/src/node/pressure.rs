@@ -17,6 +17,12 @@ const TURN_HANDSHAKE_COUNT: usize = 4;
 /// A worker that is never free runs one turn of handshakes in this period, so that servers and calls can still connect.
 const MAX_HANDSHAKE_PAUSE: Duration = Duration::from_millis(20);
 
+/// Congestion is judged by this many of the newest viewers. Less than a quarter of them, or a single one, point to their own
+/// networks instead.
+const CONGESTION_SAMPLE_SIZE: usize = 64;
+const MIN_CONGESTED_DIVISOR: usize = 4;
+const MIN_CONGESTED_COUNT: usize = 2;
+
 impl RelayNode {
     /// Runs waiting handshakes if nothing else is due. A crowd then joins as fast as the spare time allows, and does
     /// not delay the media of those who are already there.
@@ -62,7 +68,9 @@ impl RelayNode {
 
     /// Sheds and moves peers if that is due, and updates the load that handshakes state.
     pub(super) fn advance_capacity(&mut self, now: Now) {
-        let actions = self.capacity.advance(now.instant, &self.config, self.viewer_count, &mut self.endpoint);
+        let is_congested = now.instant >= self.capacity.poll_timeout() && self.is_congested();
+        let actions =
+            self.capacity.advance(now.instant, &self.config, self.viewer_count, is_congested, &mut self.endpoint);
         if self.drain_deadline.is_some() {
             return self.endpoint.set_load(u32::MAX);
         }
@@ -71,6 +79,16 @@ impl RelayNode {
             self.redirect_viewers(&plan);
         }
         self.endpoint.set_load(self.capacity.get_load(&self.config, self.viewer_count));
+    }
+
+    /// Returns whether the egress budget withholds video, or many viewers lack it on a path that other traffic overloads.
+    fn is_congested(&self) -> bool {
+        let viewers = self.peers.iter().rev().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
+        let statuses = viewers.take(CONGESTION_SAMPLE_SIZE).filter_map(|(link, _)| self.endpoint.get_status(*link));
+        let congested_count = statuses.filter(|status| status.is_congested && status.is_path_overloaded).count();
+        let min_count =
+            (self.viewer_count.min(CONGESTION_SAMPLE_SIZE) / MIN_CONGESTED_DIVISOR).max(MIN_CONGESTED_COUNT);
+        self.endpoint.is_egress_congested() || congested_count >= min_count
     }
 
     /// Closes the newest `count` viewers, and newer publishers whose stream nobody takes from this worker.
@@ -89,11 +107,16 @@ impl RelayNode {
         }
     }
 
-    /// Asks viewers in turn, newest first, because those are the ones that a congested egress deprives of video.
+    /// Asks viewers in turn. While the egress is congested, it asks only those that lack video.
     fn redirect_viewers(&mut self, plan: &Plan) {
+        let is_congested = self.is_congested();
+        let is_affected =
+            |link| !is_congested || self.endpoint.get_status(link).is_some_and(|status| status.is_congested);
         let older_peers = self.peers.range(..self.last_redirected).rev();
         let newer_peers = self.peers.range((Bound::Included(self.last_redirected), Bound::Unbounded)).rev();
-        let viewers = older_peers.chain(newer_peers).filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
+        let viewers = older_peers
+            .chain(newer_peers)
+            .filter(|(link, peer)| peer.grant.role == PeerRole::Viewer && is_affected(**link));
         let links: Vec<LinkId> = viewers.take(plan.viewer_count).map(|(link, _)| *link).collect();
         for (link, target) in links.into_iter().zip(plan.targets.iter().cycle()) {
             self.endpoint.send(link, &Message::Redirect { target: *target, max_load: plan.max_load });

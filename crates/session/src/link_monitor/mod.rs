@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::{
-    MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_TIMEOUT, REPORT_TIMEOUT, SLOW_PING_DELAY,
-    TRIAL_DURATION, VIEWER_STALL_TIMEOUT,
+    MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_INTERVAL, PING_TIMEOUT, REPORT_TIMEOUT,
+    SLOW_PING_DELAY, TRIAL_DURATION, VIEWER_STALL_TIMEOUT,
 };
 use blindrelay_transport::{LinkStatus, PacketCounts};
 
@@ -24,6 +24,13 @@ const REPAIR_STALL_TIMEOUT: Duration = Duration::from_millis(1600);
 /// A reported defect lasts this long, which covers the time to the next bundle.
 const DEFECT_DURATION: Duration = VIEWER_STALL_TIMEOUT;
 
+/// An idle link sends pings until the chance that all of them were lost is below this, within the limit.
+const FALSE_SILENCE_PROBABILITY: f64 = 1e-4;
+const MAX_PING_COUNT: u32 = 9;
+/// The loss that is assumed until it is measured.
+const INITIAL_LOSS: f64 = 0.1;
+const OVERLOAD_ALLOWANCE: Duration = MAX_SEND_INTERVAL;
+
 /// What a monitor reads from its link.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LinkSample {
@@ -33,6 +40,7 @@ pub(crate) struct LinkSample {
     pub base_rtt: Duration,
     pub unanswered_since: Option<Instant>,
     pub has_incomplete_media: bool,
+    pub is_path_overloaded: bool,
     /// The packets from the relay, and those to it.
     pub packet_counts: [PacketCounts; 2],
 }
@@ -46,9 +54,16 @@ impl From<LinkStatus> for LinkSample {
             base_rtt: status.base_rtt,
             unanswered_since: status.unanswered_since,
             has_incomplete_media: status.has_incomplete_media,
+            is_path_overloaded: status.is_path_overloaded,
             packet_counts: [status.received, status.delivered],
         }
     }
+}
+
+/// Returns the extra time that a link on an overloaded path gets. Its packets are few and late, and a search would only
+/// add to the overload.
+fn get_overload_allowance(sample: &LinkSample) -> Duration {
+    if sample.is_path_overloaded { OVERLOAD_ALLOWANCE } else { Duration::ZERO }
 }
 
 /// Follows one activated link, and finds the reason to suspect it.
@@ -57,6 +72,8 @@ pub(crate) struct LinkMonitor {
     ping_delay: Duration,
     /// The last change of `ping_delay`. Earlier silence was measured against another timeout.
     ping_delay_changed_at: Instant,
+    /// Whether the relay sends almost nothing but answers to pings, so that every ping is a chance of a false silence.
+    pub is_idle: bool,
     /// The time without progress that is a stall. With `None`, only the first progress is expected.
     stall_timeout: Option<Duration>,
     sample: LinkSample,
@@ -80,6 +97,7 @@ impl LinkMonitor {
             ping_delay: SLOW_PING_DELAY,
             ping_delay_changed_at: Instant::ZERO,
             stall_timeout,
+            is_idle: false,
             sample,
             losses: Default::default(),
             activated_at: now,
@@ -105,6 +123,10 @@ impl LinkMonitor {
         if !self.is_silent() {
             self.ping_delay_changed_at = now;
         }
+    }
+
+    pub fn is_path_overloaded(&self) -> bool {
+        self.sample.is_path_overloaded
     }
 
     pub fn base_rtt(&self) -> Duration {
@@ -158,6 +180,17 @@ impl LinkMonitor {
         self.defect = Some((reason, Some(now + DEFECT_DURATION)));
     }
 
+    /// Returns the time for the further pings that make a false silence of an idle link rare at its loss.
+    fn get_loss_allowance(&self) -> Duration {
+        if !self.is_idle {
+            return Duration::ZERO;
+        }
+        let loss = self.estimate_loss().unwrap_or(INITIAL_LOSS);
+        let ping_loss = 1.0 - (1.0 - loss).powi(2);
+        let ping_count = (1..MAX_PING_COUNT).find(|count| ping_loss.powi(*count as i32) < FALSE_SILENCE_PROBABILITY);
+        PING_INTERVAL * ping_count.unwrap_or(MAX_PING_COUNT).saturating_sub(2)
+    }
+
     fn get_silence_time(&self, sample: &LinkSample) -> Instant {
         let first_ping =
             (sample.last_received + self.ping_delay + sample.ping_allowance).max(self.ping_delay_changed_at);
@@ -166,7 +199,11 @@ impl LinkMonitor {
             && self.is_proven()
             && (sample.has_incomplete_media || sample.last_received < self.last_progress + MAX_SEND_INTERVAL);
         let max_allowance = if is_streaming { MAX_SILENCE_ALLOWANCE } else { Duration::MAX };
-        let silence_time = first_ping + PING_TIMEOUT + (sample.rtt * 3 / 2).min(max_allowance);
+        let silence_time = first_ping
+            + get_overload_allowance(sample)
+            + self.get_loss_allowance()
+            + PING_TIMEOUT
+            + (sample.rtt * 3 / 2).min(max_allowance);
         // A relay that does not hear this side goes on sending for a while.
         let report_time =
             sample.unanswered_since.map(|since| since + REPORT_TIMEOUT + SLOW_PING_DELAY + sample.rtt * 2);
@@ -175,7 +212,7 @@ impl LinkMonitor {
 
     fn get_stall_time(&self, sample: &LinkSample) -> Option<Instant> {
         let timeout = self.stall_timeout.or((!self.is_proven()).then_some(TRIAL_DURATION))?;
-        let timeout = timeout + sample.rtt.min(MAX_ROUND_TRIP) * 2;
+        let timeout = timeout + get_overload_allowance(sample) + sample.rtt.min(MAX_ROUND_TRIP) * 2;
         Some(self.last_progress + if sample.has_incomplete_media { timeout.max(REPAIR_STALL_TIMEOUT) } else { timeout })
     }
 

@@ -89,6 +89,7 @@ pub struct RelaySelector {
     /// The broadcast that handshakes ask about.
     stream: Option<StreamId>,
     trial_rate: Option<f64>,
+    is_sending_only: bool,
     candidates: CandidateList,
     /// In the order of their activation.
     links: Vec<ActiveLink>,
@@ -108,6 +109,7 @@ impl RelaySelector {
             policy,
             stream: None,
             trial_rate: None,
+            is_sending_only: false,
             candidates: CandidateList::new(policy.prefers_earlier),
             links: Vec::new(),
             search: Search::default(),
@@ -131,6 +133,11 @@ impl RelaySelector {
     /// precedes each such trial, because a second subscription would congest a link that is narrow itself.
     pub fn set_trial_rate(&mut self, rate: f64) {
         self.trial_rate = Some(rate);
+    }
+
+    /// Declares that the relays send no media to the owner, as for a publisher. A silence is then judged by more pings.
+    pub fn set_sending_only(&mut self) {
+        self.is_sending_only = true;
     }
 
     /// Returns the unverified header that the relay of the activated `link` has sent in its greeting, once.
@@ -217,7 +224,8 @@ impl RelaySelector {
     /// Returns whether the selector is comparing a degraded link with others. The own link then has room for more than
     /// the degraded link delivers.
     pub fn is_comparing(&self) -> bool {
-        self.search.is_comparing()
+        self.search.is_optional()
+            && self.selected_links().any(|link| link.monitor.suspicion().is_some() && !link.monitor.has_failed())
     }
 
     /// Returns the reason of the latest failover, once.
@@ -298,7 +306,13 @@ impl RelaySelector {
     /// Moves from the selected `link` to the relay with the key `target`, if that is a candidate, states a load below
     /// `max_load` and delivers as well.
     pub fn handle_redirect(&mut self, now: Instant, link: LinkId, target: ExchangeKey, max_load: u32) {
-        if self.find_link(link).is_some_and(|link| link.is_selected() && link.monitor.is_flawless(now)) {
+        // A move on a link that loses frames by itself would lose more. A congested relay omits layers, though.
+        let lacks_layer =
+            |link: &ActiveLink| matches!(link.monitor.suspicion(), Some((FailoverReason::MissingLayer, _)));
+        if self
+            .find_link(link)
+            .is_some_and(|link| link.is_selected() && (link.monitor.is_flawless(now) || lacks_layer(link)))
+        {
             self.search.start_redirect(now, link, target, max_load);
             self.next_check = now;
         }
@@ -409,6 +423,7 @@ impl RelaySelector {
                 link.monitor.set_ping_delay(now, ping_delay);
                 endpoint.set_ping_delay(link.id, ping_delay);
             }
+            link.monitor.is_idle = self.is_sending_only;
             if let Some(status) = endpoint.get_status(link.id) {
                 link.monitor.update(now, status.into());
             }

@@ -17,7 +17,8 @@ use crate::train::TrainMeter;
 /// tried learns the client's address.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// While a relay answers but does not deliver, the rounds are this share of the fault's duration apart.
-const STALLED_ROUND_DIVISOR: u32 = 4;
+const STALLED_ROUND_DIVISOR: u32 = 8;
+/// The limit for viewers. Others are few, and wait at most `TRIAL_DURATION`.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
 /// The retry budget, in handshakes per second. Twice as many may start at once.
 const MAX_ATTEMPT_RATE: f64 = 8.0;
@@ -45,6 +46,9 @@ const MAX_TRIAL_COUNT: usize = 3;
 /// A viewer compares a degraded link with another once the suspicion is this old, which a single defect never is.
 /// Publishers and relays take half as long, so that a fault is repaired next to its cause.
 const COMPARISON_DELAY: Duration = VIEWER_STALL_TIMEOUT.saturating_add(BUNDLE_INTERVAL);
+/// On a path that other traffic overloads, a viewer's trial may add to the cause. An honest relay whose own uplink is the
+/// cause redirects its viewers well before this time.
+const OVERLOADED_COMPARISON_DELAY: Duration = Duration::from_secs(20);
 /// A relay that reports a fault of its source gets this time to find another.
 const SOURCE_REPAIR_DURATION: Duration = TRIAL_DURATION.saturating_mul(2);
 /// The pause after a comparison. It grows by `PAUSE_FACTOR` while the suspicion returns within `QUIET_DURATION`.
@@ -178,6 +182,10 @@ impl Search {
             .is_some_and(|search| search.link == link && matches!(search.goal.purpose, Purpose::Redirect { .. }))
     }
 
+    pub fn is_optional(&self) -> bool {
+        self.optional.is_some()
+    }
+
     pub fn is_comparing(&self) -> bool {
         self.optional.as_ref().is_some_and(|search| matches!(search.goal.purpose, Purpose::Comparison(_)))
     }
@@ -239,7 +247,17 @@ impl RelaySelector {
             self.search.next_comparison = self.search.next_comparison.min(now + SOURCE_REPAIR_DURATION);
         }
         self.search.last_degradation = now;
-        let delay = if self.policy.prefers_earlier { COMPARISON_DELAY / 2 } else { COMPARISON_DELAY };
+        // A handshake alone shows whether another relay is faster.
+        let is_overloaded = |link: &ActiveLink| {
+            link.monitor.is_path_overloaded() && !matches!(link.monitor.suspicion(), Some((FailoverReason::Delay, _)))
+        };
+        let delay = if self.policy.prefers_earlier {
+            COMPARISON_DELAY / 2
+        } else if self.selected_links().all(is_overloaded) {
+            OVERLOADED_COMPARISON_DELAY
+        } else {
+            COMPARISON_DELAY
+        };
         if self.search.optional.is_none() && now >= self.search.next_comparison.max(since + delay) {
             let goal = Goal { purpose: Purpose::Comparison(link), link_count: 1, rank_limit: usize::MAX };
             self.search.optional =
@@ -278,7 +296,7 @@ impl RelaySelector {
                 return Some(window_end);
             }
             let min_rate = match goal.purpose {
-                Purpose::Comparison(_) => self.trial_rate,
+                Purpose::Comparison(_) | Purpose::Redirect { .. } if self.is_comparing() => self.trial_rate,
                 Purpose::Preference => {
                     self.candidates.has_served_badly(&self.search.attempts[index].contact).then_some(MIN_RETURN_RATE)
                 }
@@ -441,9 +459,9 @@ impl RelaySelector {
         let is_stalled = |link: &ActiveLink| link.monitor.has_failed() && !link.monitor.is_silent();
         match self.search.replacement_start {
             // The stream's source is the likely cause, and then the whole audience searches.
-            Some(start) if self.selected_links().any(is_stalled) => {
-                interval.max((now - start) / STALLED_ROUND_DIVISOR).min(MAX_ROUND_INTERVAL)
-            }
+            Some(start) if self.selected_links().any(is_stalled) => interval
+                .max((now - start) / STALLED_ROUND_DIVISOR)
+                .min(if self.policy.prefers_earlier { TRIAL_DURATION } else { MAX_ROUND_INTERVAL }),
             _ => interval,
         }
     }

@@ -269,3 +269,22 @@ fn ranked_selector_does_not_return_to_a_relay_that_is_still_narrow() {
         );
     }
 }
+
+#[test]
+fn idle_link_with_tolerated_loss_is_rarely_silent() {
+    let count_silent_steps = |seed| {
+        let mut network = Network::start(RANKED_POLICY, 2, seed);
+        network.selector.set_sending_only();
+        network.relays.iter_mut().for_each(|relay| relay.supply = Supply::Stalled);
+        network.set_own_link(create_profile(10.0, 40.0));
+        network.run_for_ms(10_000);
+        network.selector.pin(network.get_healthy_links().first().copied());
+        let is_silent = |_: &u32| {
+            network.run_for_ms(20);
+            network.get_healthy_links().len() < 2
+        };
+        (0..1000).filter(is_silent).count()
+    };
+    let silent_run_count = SEEDS.map(count_silent_steps).filter(|count| *count > 0).count();
+    assert!(silent_run_count <= 2, "{silent_run_count}");
+}
