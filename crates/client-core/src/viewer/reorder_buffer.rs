@@ -1,4 +1,5 @@
-//! Unverified bundles that arrived behind an invalid one, and wait for another relay to fill the gap before them.
+//! Unverified bundles that wait for another relay: to fill the gap that an invalid bundle has left before them, or to
+//! deliver a copy with more layers.
 
 use std::time::Duration;
 
@@ -12,9 +13,9 @@ const HOLD_DURATION: Duration = Duration::from_millis(1500);
 pub const MAX_HELD_BUNDLE_COUNT: usize = 256;
 const MAX_HELD_LENGTH: usize = 16 << 20;
 
-/// Returns the unverified incarnation number and sequence number of a bundle, unless it is malformed.
+/// Returns the unverified incarnation number of a bundle and the sequence number of its oldest part, unless it is malformed.
 fn decode_position(bytes: &[u8]) -> Option<(u64, u64)> {
-    Bundle::decode(bytes).ok().map(|bundle| (bundle.incarnation, bundle.sequence))
+    Bundle::decode(bytes).ok().map(|bundle| (bundle.incarnation, bundle.get_first_sequence()))
 }
 
 struct HeldBundle {

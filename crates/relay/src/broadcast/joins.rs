@@ -1,5 +1,6 @@
 //! The hellos of one broadcast that wait for credit, or for a link towards the publisher.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use blindrelay_proto::Instant;
@@ -31,6 +32,9 @@ pub struct JoinQueue {
     /// The keys of `viewer_joins`, oldest first, and links that have closed since.
     viewer_order: VecDeque<LinkId>,
     neighbors: BTreeMap<LinkId, Neighbor>,
+    /// The audience's hellos that were forwarded to `last_hop` and have no reply yet.
+    unanswered: BTreeMap<LinkId, Join>,
+    last_hop: Option<LinkId>,
     /// The sources that may have a hello, in the order of their turns. `None` stands for the audience.
     turns: VecDeque<Option<LinkId>>,
 }
@@ -73,13 +77,36 @@ impl JoinQueue {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.neighbors.remove(&link);
+        self.unanswered.remove(&link);
         if self.viewer_joins.remove(&link).is_some() && self.viewer_order.len() > 2 * self.viewer_joins.len() {
             self.viewer_order.retain(|link| self.viewer_joins.contains_key(link));
         }
     }
 
+    /// Records that a reply has been passed to the viewer at `link`.
+    pub fn handle_reply(&mut self, link: LinkId) {
+        self.unanswered.remove(&link);
+    }
+
+    /// Returns whether any hello waits to be forwarded or answered.
+    pub fn has_joins(&self) -> bool {
+        !self.turns.is_empty() || !self.unanswered.is_empty()
+    }
+
+    /// Queues the unanswered hellos again, because the hop that has them may have failed.
+    fn repeat_unanswered(&mut self, now: Instant) {
+        for (link, join) in std::mem::take(&mut self.unanswered) {
+            if let Entry::Vacant(entry) = self.viewer_joins.entry(link) {
+                entry.insert(QueuedJoin { join, arrived_at: now });
+                self.viewer_order.push_front(link);
+                self.add_turn(None);
+            }
+        }
+    }
+
     /// Discards all hellos, because the incarnation that they address has been replaced.
     pub fn clear(&mut self, endpoint: &mut Endpoint) {
+        self.unanswered.clear();
         while self.pop_join(endpoint).is_some() {
             endpoint.counters_mut().increment("join_obsolete");
         }
@@ -92,6 +119,10 @@ impl JoinQueue {
 
     /// Sends hellos to `next_hop` as far as its credit and its link allow. Returns whether it sent any.
     pub fn forward(&mut self, now: Instant, endpoint: &mut Endpoint, next_hop: LinkId) -> bool {
+        if self.last_hop != Some(next_hop) {
+            self.last_hop = Some(next_hop);
+            self.repeat_unanswered(now);
+        }
         let mut has_sent = false;
         self.neighbors.entry(next_hop).or_default().sender.expire_prefixes(now);
         while !self.turns.is_empty()
@@ -104,6 +135,9 @@ impl JoinQueue {
                 continue;
             }
             join.wait += now - arrived_at;
+            if let [link] = join.route.0[..] {
+                self.unanswered.insert(LinkId(link), join.clone());
+            }
             send_admission_message(
                 endpoint,
                 next_hop,

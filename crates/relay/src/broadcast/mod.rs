@@ -188,6 +188,9 @@ impl Broadcast {
                 if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.has_received_request) =>
             {
                 self.neighbors.entry(link).and_modify(|neighbor| neighbor.unanswered_since = None);
+                if let [viewer_link] = route.0[..] {
+                    self.joins.handle_reply(LinkId(viewer_link));
+                }
                 signal::forward_reply(context, route, payload, |link| {
                     self.audience.contains(link) || self.neighbors.contains_key(&link)
                 });
@@ -223,8 +226,8 @@ impl Broadcast {
     /// Forwards the queued hellos, and returns when to try again if some remain.
     fn forward_joins(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         let now = context.now.instant;
-        self.joins.poll_timeout(now)?;
-        if let Some(next_hop) = self.find_next_hop(now, context)
+        if self.joins.has_joins()
+            && let Some(next_hop) = self.find_next_hop(now, context)
             && self.joins.forward(now, context.endpoint, next_hop)
         {
             self.neighbors.entry(next_hop).and_modify(|neighbor| neighbor.record_join(now));
