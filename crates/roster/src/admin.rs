@@ -318,7 +318,9 @@ impl AdminNode {
                     refusal: self.links.get_refusal(slot),
                 })
                 .collect();
-            let is_final = |status: NodeStatus| survey.next_poll.is_none() || status.stored_manifest == manifest;
+            let is_final = |status: NodeStatus| {
+                survey.next_poll.is_none() || [status.manifest, status.stored_manifest] == [manifest; 2]
+            };
             let has_answered = |node: &NodeReport| node.refusal.is_some() || node.status.is_some_and(is_final);
             if survey.deadline <= now || nodes.iter().all(has_answered) {
                 self.reports.push(AdminEvent::Status { request: *request, nodes });

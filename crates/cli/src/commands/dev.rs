@@ -28,10 +28,12 @@ use crate::context::{
     AdminOptions, Context, EncryptionOptions, MANIFEST_PATH, ORGANIZATION_KEY_PATH, StopSignals, get_role_name,
     read_trust,
 };
+use crate::daemon::Service;
 use crate::daemon::relay::DEFAULT_VIEWERS_PER_THREAD;
 use crate::daemon::roster::{DATABASE_PATH, RosterService};
 use crate::input::hosts::Hosts;
 
+const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CHANNEL_NAME: &str = "demo";
 const TICKET_PATH: &str = "viewer.ticket";
 const SUBSCRIBER_NAME: &str = "viewer@example.org";
@@ -90,7 +92,10 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     let ticket = std::fs::read_to_string(TICKET_PATH)?;
     let link = player.map(PlayerFiles::start_server).transpose()?.map(|url| format!("{url}#{}", ticket.trim()));
     print_commands(context, directory.path(), relays.len(), link)?;
-    signals.wait_for_signal().await;
+    tokio::select! {
+        () = signals.wait_for_signal() => {}
+        () = report_stored_manifest(&relays, &roster) => {}
+    }
     roster.stop()
 }
 
@@ -102,6 +107,17 @@ fn start_gateway(node_address: SocketAddr, gateways: &mut Vec<Gateway>) -> Resul
     let gateway = gateways.push_mut(Gateway::start(config)?);
     let url = format!("ws://{}/", gateway.local_address());
     Ok(NodeEndpoint::Gateway(blindrelay_proto::Gateway { url, certificate_hash: None }))
+}
+
+/// The nodes share the operator's manifest file, so a push is confirmed with whatever that file holds.
+async fn report_stored_manifest(relays: &[Server], roster: &RosterService) {
+    loop {
+        if let Ok(trust) = read_trust(Path::new(MANIFEST_PATH)) {
+            relays.iter().for_each(|relay| relay.set_stored_manifest(trust.manifest_id()));
+            roster.set_stored_manifest(trust.manifest_id());
+        }
+        tokio::time::sleep(MANIFEST_POLL_INTERVAL).await;
+    }
 }
 
 /// Writes the manifest, the channel and a credential for each role.

@@ -56,7 +56,8 @@ pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<
             other.version
         ));
     }
-    let unconfirmed: Vec<&NodeReport> = reports.iter().filter(|report| report.stored_manifest != Some(id)).collect();
+    let is_confirmed = |report: &NodeReport| report.manifest == Some(id) && report.stored_manifest == Some(id);
+    let unconfirmed: Vec<_> = reports.iter().filter(|report| !is_confirmed(report)).collect();
     if unconfirmed.is_empty() {
         return Ok(());
     }

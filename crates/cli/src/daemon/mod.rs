@@ -52,7 +52,7 @@ pub struct NodeOptions {
 }
 
 /// A running node.
-trait Service {
+pub trait Service {
     /// Returns the node's state, or an error if it has failed.
     fn get_sample(&self) -> Result<Sample>;
 

@@ -23,6 +23,9 @@ fn dev_prints_commands_that_work_and_cleans_up() {
 
     let directory = text.split(" -C ").nth(1).unwrap().split(' ').next().unwrap();
     assert!(std::path::Path::new(directory).exists());
+    for arguments in ["credential revoke publisher", "manifest push"] {
+        workspace.run_command(&format!("-C {directory} {arguments}"));
+    }
     dev.terminate();
     assert!(!std::path::Path::new(directory).exists());
 }

@@ -148,7 +148,7 @@ impl Admin {
     }
 
     /// Gives the manifest of [`trust`](Self::trust) to every node that it lists. Returns their states afterwards.
-    /// A node has confirmed it if its `stored_manifest` equals [`Trust::manifest_id`].
+    /// A node has confirmed it if its `manifest` and `stored_manifest` equal [`Trust::manifest_id`].
     pub async fn push_manifest(&self) -> Result<ClusterStatus, AdminError> {
         self.get_name_key()?;
         let (relays, roster) =

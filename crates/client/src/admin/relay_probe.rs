@@ -217,7 +217,8 @@ impl RelayProbe {
     fn handle_push_status(&mut self, now: Instant, link: LinkId, target: Target, status: RelayStatus) {
         self.reports.entry(target.relay).and_modify(|report| report.status = Some(status));
         let own_id = self.trust().manifest_id();
-        if status.stored_manifest == own_id || status.manifest.version > own_id.version {
+        let is_confirmed = status.manifest == own_id && status.stored_manifest == own_id;
+        if is_confirmed || status.manifest.version > own_id.version {
             return self.finish_query(now, target);
         }
         if status.manifest == own_id {
