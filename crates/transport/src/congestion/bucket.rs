@@ -42,6 +42,8 @@ const MIN_USABLE_TRAIN_LENGTH: f64 = 2800.0;
 /// Bursts are truncated if this many packets were lost and no train had this share of a burst.
 const MIN_TRUNCATED_COUNT: f64 = 16.0;
 const MAX_TRUNCATED_SHARE: f64 = 0.2;
+const LINK_RATE_DECAY: f64 = 0.97;
+const MAX_JITTER_RATIO: f64 = 1.2;
 /// The memory of the longest train.
 const TRAIN_WINDOW_S: f64 = 4.0;
 /// A path is narrow if the demand exceeds its rate by this factor. Jitter slows trains by less.
@@ -81,6 +83,15 @@ pub struct Input<'a> {
 }
 
 impl Input<'_> {
+    /// Returns whether most packets were lost, and the others arrived at a small share of the demand.
+    fn has_starved_start(&self) -> bool {
+        let sample = self.sample;
+        sample.lost_count >= MIN_TRUNCATED_COUNT
+            && sample.has_heavy_loss()
+            && sample.train_rate > 0.0
+            && sample.get_link_rate() < self.demand * MAX_TRUNCATED_SHARE
+    }
+
     /// Returns whether a delay or an overflow shows that the sample's trains have met a bottleneck, and not jitter.
     fn has_queue_sign(&self) -> bool {
         self.sample.train_rate > 0.0 && (self.sample.max_delay_s > TARGET_DELAY_S || self.passed_share.is_some())
@@ -99,8 +110,10 @@ pub struct BucketFit {
     burst_limit: Option<(f64, Instant)>,
     /// A decaying maximum of the bytes that one burst has passed.
     passed_length: f64,
-    /// The link rate of the latest sample with trains.
+    /// The link rate of the latest samples with trains.
     link_rate: f64,
+    /// The latest train rate, however short the trains were.
+    last_train_rate: f64,
     /// Whether the latest train of a probe allowed no growth.
     is_capped: bool,
     start_end: Instant,
@@ -116,6 +129,7 @@ impl BucketFit {
             burst_limit: None,
             passed_length: 0.0,
             link_rate: MAX_RATE,
+            last_train_rate: MAX_RATE,
             is_capped: false,
             start_end: Instant::ZERO,
         }
@@ -123,6 +137,10 @@ impl BucketFit {
 
     pub fn rate(&self) -> f64 {
         self.rate
+    }
+
+    pub fn last_train_rate(&self) -> f64 {
+        self.last_train_rate
     }
 
     pub fn decrease_time(&self) -> Instant {
@@ -176,11 +194,19 @@ impl BucketFit {
         let sample = input.sample;
         let decay = TRAIN_WINDOW_S / (TRAIN_WINDOW_S + sample.duration_s);
         self.passed_length = (self.passed_length * decay).max(sample.max_train_length);
-        // Without a train, the delivery rate may be far below the bottleneck's.
-        let link_rate = sample.get_link_rate().max(if sample.train_rate > 0.0 { 0.0 } else { self.rate / 2.0 });
-        if sample.train_rate > 0.0 && self.has_usable_train(sample) {
-            self.link_rate = link_rate;
+        if sample.train_rate > 0.0 {
+            self.last_train_rate = sample.train_rate;
         }
+        // Without a train, the delivery rate may be far below the bottleneck's.
+        let link_rate = match sample.train_rate > 0.0 {
+            true => sample.get_link_rate(),
+            false => sample.delivery_rate.max(self.last_train_rate.min(self.rate / 2.0)),
+        };
+        if sample.train_rate > 0.0 && self.has_usable_train(sample) {
+            // Jitter slows some trains, so the previous ones count if they were a little faster.
+            self.link_rate = (self.link_rate * LINK_RATE_DECAY).clamp(link_rate, link_rate * MAX_JITTER_RATIO);
+        }
+        let previous_rate = self.rate;
         let mut change = Change::None;
         if self.detect_narrow_path(input) {
             change = Change::NarrowRate;
@@ -199,7 +225,7 @@ impl BucketFit {
             self.rate = self.rate.min(link_rate * DECREASE_FACTOR);
         }
         match input.passed_share {
-            Some(passed_share) => change = self.handle_overflow(input, passed_share, change),
+            Some(passed_share) => change = self.handle_overflow(input, passed_share, previous_rate, change),
             None if change == Change::None => self.grow_limits(input),
             None => {}
         }
@@ -238,43 +264,47 @@ impl BucketFit {
         let has_spread_train = sample.max_train_duration_s >= SPREAD_TRAIN_DURATION_S;
         let has_delay = has_spread_train || input.has_queue_sign();
         // A probe also ends when two trains in a row leave the rate no room to grow.
-        let was_capped = self.is_capped;
-        if sample.train_rate > 0.0 && self.has_usable_train(sample) {
-            self.is_capped = link_rate * MAX_LINK_SHARE < self.rate * PROBE_HEADROOM;
+        let has_train = sample.train_rate > 0.0 && self.has_usable_train(sample);
+        let is_capped = has_train && link_rate * MAX_LINK_SHARE < self.rate * PROBE_HEADROOM;
+        let is_capped_again = self.is_capped && is_capped;
+        if has_train || input.probe_demand.is_none() {
+            self.is_capped = is_capped && !is_capped_again && input.probe_demand.is_some();
         }
-        self.is_capped &= input.probe_demand.is_some();
         match input.probe_demand {
-            Some(demand) if has_spread_train || (was_capped && self.is_capped) => {
-                get_probe_target(demand) > link_rate * MAX_LINK_SHARE
+            Some(demand) if has_spread_train || is_capped_again => {
+                get_probe_target(demand) > self.link_rate * MAX_LINK_SHARE
             }
             Some(demand) => has_delay && demand > link_rate * NARROW_RATIO,
+            None if sample.start < self.start_end && input.has_starved_start() => true,
             None => has_delay && sample.start < self.start_end && input.demand > link_rate * NARROW_RATIO,
         }
     }
 
     /// Blames the burst length if no recent burst of that length has passed, and otherwise the rate.
-    fn handle_overflow(&mut self, input: &Input<'_>, passed_share: f64, change: Change) -> Change {
+    fn handle_overflow(&mut self, input: &Input<'_>, passed_share: f64, previous_rate: f64, change: Change) -> Change {
         let demand = input.probe_demand.unwrap_or(input.demand).max(input.sample.delivery_rate);
         self.rate = self.rate.min(demand * MAX_HEADROOM);
+        let previous_rate = previous_rate.min(demand * MAX_HEADROOM);
         // A burst is a whole number of datagrams, so even one that passes is shorter than the bucket.
         let proven_length = self.passed_length + self.passed_length.min(MAX_DATAGRAM_LENGTH as f64) * 0.9;
         if self.get_burst_length() > proven_length.max(self.get_min_burst_length()) {
             self.burst_limit = Some((self.passed_length * DECREASE_FACTOR, input.sample.now));
             return if change == Change::None { Change::BurstLimit } else { change };
         }
-        if change != Change::None {
+        let passed_rate = previous_rate * passed_share * DECREASE_FACTOR;
+        if change != Change::None && passed_rate > self.rate / 2.0 {
             return change;
         }
-        self.rate *= passed_share * DECREASE_FACTOR;
+        self.rate = self.rate.min(passed_rate);
         self.rate_decrease_time = Some(input.sample.now);
-        Change::OverflowRate
+        if change == Change::None { Change::OverflowRate } else { change }
     }
 
     fn grow_limits(&mut self, input: &Input<'_>) {
         let sample = input.sample;
         let probe_target = input.probe_demand.map(get_probe_target);
         let needs_more = input.is_limited || probe_target.is_some_and(|target| self.rate < target);
-        if needs_more && self.has_usable_train(sample) {
+        if needs_more && self.has_usable_train(sample) && !sample.has_heavy_loss() {
             if probe_target.is_some() {
                 self.rate_decrease_time = None;
             }
@@ -284,7 +314,7 @@ impl BucketFit {
             }
             // Bursts of one datagram make no trains, so the last ones stand.
             let max_rate =
-                if sample.train_rate > 0.0 { sample.get_proven_rate() } else { self.link_rate } * MAX_LINK_SHARE;
+                if sample.train_rate > 0.0 { sample.get_proven_rate() } else { self.last_train_rate } * MAX_LINK_SHARE;
             let has_full_train = sample.max_train_length > self.get_burst_length() / 2.0;
             self.rate = self.rate.max(rate.min(max_rate));
             if has_full_train && max_rate < rate {

@@ -6,20 +6,25 @@ use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 
 use super::bucket::{Change, get_probe_target};
+use super::get_media_share;
 use super::sample::Sample;
-use super::{TARGET_DELAY_S, get_media_share};
 use crate::LinkConfig;
 
 /// A probe succeeds once the layer's rate has arrived for this long, which outlasts a policer's bucket.
 const PROBE_HOLD_S: f64 = 0.5;
 const SHARED_QUEUE_WEIGHT: f64 = 0.5;
+/// For this long a feed keeps its first layer, unless that needs this multiple of the rate, which is still growing.
 const START_DURATION: Duration = Duration::from_secs(2);
+const MAX_START_DEFICIT: f64 = 1.3;
 /// The wait before a probe is this share of the time since the layer was first lowered, within limits.
 const PROBE_WAIT_SHARE: f64 = 0.25;
 const MIN_PROBE_WAIT_S: f64 = 0.4;
 const MAX_PROBE_WAIT_S: f64 = 4.0;
-/// The limit after a probe that its trains ended, before it caused a queue or loss.
+/// The limit after a probe that its trains ended, which costs the link little.
 const MAX_HARMLESS_PROBE_WAIT_S: f64 = 1.0;
+/// Trains within this share of a rate come from the same bottleneck, and postpone a probe past the next report.
+const NARROW_RATE_TOLERANCE: f64 = 0.3;
+const PROBE_POSTPONEMENT: Duration = Duration::from_millis(1100);
 /// That time starts anew if the link has kept a raised layer for this long.
 const STABLE_DURATION: Duration = Duration::from_secs(15);
 
@@ -59,7 +64,10 @@ pub struct LayerSelector {
     has_lowered: bool,
     /// A low-discrepancy sequence, which scales the waits before probes.
     wait_phase: u8,
+    /// The link rate that ended the last probe harmlessly, or 0.
+    narrow_rate: f32,
     probe_time: Instant,
+    last_probe_end: Instant,
     hold: Option<Hold>,
     /// When the feed started or its layer was first lowered, and when it was last raised.
     lower_time: Instant,
@@ -74,7 +82,9 @@ impl LayerSelector {
             budget_layer: u8::MAX,
             has_lowered: false,
             wait_phase: seed,
+            narrow_rate: 0.0,
             probe_time: Instant::ZERO,
+            last_probe_end: Instant::ZERO,
             hold: None,
             lower_time: Instant::ZERO,
             raise_time: Instant::ZERO,
@@ -162,7 +172,9 @@ impl LayerSelector {
         let mut lag_s = queue_lag_s;
         // A rate that has met no bottleneck is still growing, so its backlog proves nothing.
         // Nor does a new feed's, which was cached before it started.
-        let is_starting = !self.has_lowered && sample.now < self.lower_time + START_DURATION && input.rate >= demand;
+        let is_starting = !self.has_lowered
+            && sample.now < self.lower_time + START_DURATION
+            && input.rate * MAX_START_DEFICIT >= demand;
         if input.is_rate_measured && !is_starting {
             let catch_up_length = (input.rate - demand).max(0.0) * config.catch_up_duration.as_secs_f64();
             lag_s += (input.backlog_length - catch_up_length).max(0.0) / input.rate;
@@ -172,14 +184,29 @@ impl LayerSelector {
             self.lower_layer(sample.now, self.find_layer(layer - 1, input.rate * media_share));
         } else if is_probing {
             let is_rate_lowered = !matches!(input.change, Change::None | Change::BurstLimit);
-            if is_rate_lowered || queue_lag_s > max_lag_s {
-                let is_harmless = input.change == Change::NarrowRate && sample.min_delay_s <= TARGET_DELAY_S;
+            let has_overflowed = input.change == Change::BurstLimit && sample.has_heavy_loss();
+            if is_rate_lowered || has_overflowed || queue_lag_s > max_lag_s {
+                let is_harmless = input.change == Change::NarrowRate;
+                self.narrow_rate = if is_harmless { sample.get_link_rate() as f32 } else { 0.0 };
+                self.last_probe_end = sample.now;
                 self.schedule_probe(sample.now, if is_harmless { MAX_HARMLESS_PROBE_WAIT_S } else { MAX_PROBE_WAIT_S });
             } else {
                 self.continue_probe(input, media_share);
             }
         } else {
             self.hold = None;
+            self.postpone_probe(sample);
+        }
+    }
+
+    /// The feed's own trains make a probe needless while they show the bottleneck that ended the last one.
+    fn postpone_probe(&mut self, sample: &Sample) {
+        let narrow_rate = f64::from(self.narrow_rate);
+        if (sample.train_rate - narrow_rate).abs() < narrow_rate * NARROW_RATE_TOLERANCE {
+            self.probe_time =
+                self.probe_time.max((sample.now + PROBE_POSTPONEMENT).min(self.last_probe_end + STABLE_DURATION));
+        } else if narrow_rate > 0.0 && sample.train_rate > narrow_rate * (1.0 + 2.0 * NARROW_RATE_TOLERANCE) {
+            self.probe_time = self.probe_time.min(self.last_probe_end + PROBE_POSTPONEMENT);
         }
     }
 

@@ -7,7 +7,10 @@ const MAX_LINK_LOSS: f64 = 0.25;
 /// Assumed with the weight of `PRIOR_COUNT` packets, so that a new link protects its first messages.
 const PRIOR_LOSS: f64 = 0.1;
 const PRIOR_COUNT: f64 = 10.0;
+/// The memory of the link's own loss. It is longer while it holds fewer packets than the count.
 const LOSS_WINDOW_S: f64 = 4.0;
+const SPARSE_LOSS_WINDOW_S: f64 = 12.0;
+const MIN_BASELINE_COUNT: f64 = 300.0;
 const OVERFLOW_WINDOW_S: f64 = 1.0;
 /// An overflow exceeds the noise of independent losses by this factor. Runs of three losses double that noise.
 const OVERFLOW_DEVIATION_COUNT: f64 = 6.0;
@@ -49,8 +52,13 @@ impl LossEstimator {
         self.link_loss
     }
 
-    /// Forgets the recent samples after a decrease. The overflow before it may have begun in them, below the threshold.
-    pub fn clear_recent_counts(&mut self) {
+    /// Starts the test for an overflow anew, after a decrease.
+    pub fn restart_test(&mut self) {
+        self.recent = Counts::default();
+    }
+
+    /// Also removes the recent samples from `link_loss`, because an overflow may have begun in them.
+    pub fn discard_recent_samples(&mut self) {
         let recent = std::mem::take(&mut self.recent);
         let expected = self.baseline.expected - recent.expected;
         if expected >= PRIOR_COUNT {
@@ -73,13 +81,15 @@ impl LossEstimator {
             return Some(((1.0 - lost / expected) / (1.0 - self.link_loss)).clamp(0.0, 1.0));
         }
         self.recent = recent;
-        self.baseline.add_sample(sample, LOSS_WINDOW_S);
+        let has_enough = self.baseline.expected >= MIN_BASELINE_COUNT;
+        self.baseline.add_sample(sample, if has_enough { LOSS_WINDOW_S } else { SPARSE_LOSS_WINDOW_S });
         self.update_link_loss();
         None
     }
 
     fn update_link_loss(&mut self) {
-        let own_lost = self.baseline.lost - self.baseline.tail_lost.max(0.0);
+        // Random loss has a tail too, of about its square root.
+        let own_lost = self.baseline.lost - (self.baseline.tail_lost - self.baseline.lost.max(0.0).sqrt()).max(0.0);
         self.link_loss = (own_lost / self.baseline.expected.max(1.0)).clamp(0.0, MAX_LINK_LOSS);
     }
 }
@@ -106,6 +116,8 @@ mod tests {
         let mut estimator = LossEstimator::default();
         let sample_count = (1..10).find(|_| estimator.detect_overflow(&create_sample(8.0, 8.0)).is_some());
         assert!(sample_count.is_some_and(|count| count <= 3), "sample_count is {sample_count:?}");
+        estimator.discard_recent_samples();
+        (0..2).for_each(|_| _ = estimator.detect_overflow(&create_sample(0.0, 0.0)));
         assert!(estimator.link_loss() < 0.03, "link_loss is {}", estimator.link_loss());
     }
 

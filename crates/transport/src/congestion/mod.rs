@@ -205,7 +205,8 @@ impl Controller {
             return None;
         }
         self.round_trip.record_report(now, &report.totals, report_timestamp);
-        let sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
+        let mut sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
+        sample.previous_link_rate = self.bucket.last_train_rate();
         self.has_queue = sample.min_delay_s > TARGET_DELAY_S;
         let vote = self.voter.cast_vote(&sample, self.bucket.decrease_time());
         let is_limited = self.is_limited;
@@ -213,7 +214,9 @@ impl Controller {
         // Bursts that were sent before the last decrease say nothing about the present bucket.
         let is_current = sample.start >= self.bucket.decrease_time();
         let change = if is_current { self.update_bucket(&sample, is_limited) } else { bucket::Change::None };
-        if sample.has_shared_queue() || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
+        // A link without media has too few trains to tell a shared queue from a narrow path.
+        let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
+        if has_shared_queue || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
             self.overload_end = now + OVERLOAD_DURATION;
         }
         self.is_path_overloaded = now < self.overload_end;
@@ -242,8 +245,10 @@ impl Controller {
             probe_demand: self.layers.get_probed_rate(sample.now).map(|rate| rate / self.media_share),
         };
         let change = self.bucket.handle_sample(&input);
-        if change != bucket::Change::None {
-            self.loss.clear_recent_counts();
+        if passed_share.is_some() {
+            self.loss.discard_recent_samples();
+        } else if change != bucket::Change::None {
+            self.loss.restart_test();
         }
         change
     }

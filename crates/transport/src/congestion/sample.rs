@@ -12,7 +12,11 @@ use crate::packet::{ArrivalReport, ArrivalTotals, Train, subtract_timestamps, to
 /// Shorter samples give noisy train rates.
 const MIN_DURATION_S: f64 = 0.1;
 const MAX_SHARED_QUEUE_SHARE: f64 = 0.33;
+/// Trains of fewer bytes in all, such as a message and a report, say nothing about a rate.
+const MIN_TRAIN_LENGTH: f64 = 600.0;
 const MIN_DECISIVE_TRAIN_MS: u16 = 50;
+/// A path of a few times this rate is filled by one audio stream, however little the sample delivered.
+const MIN_OWN_RATE: f64 = 12_000.0;
 const HEAVY_LOSS: f64 = 0.4;
 
 /// What the peer received between two reports.
@@ -32,6 +36,8 @@ pub struct Sample {
     pub delivery_rate: f64,
     /// The rate at which trains arrived. It is 0 if there were none.
     pub train_rate: f64,
+    /// The link rate that earlier samples showed.
+    pub previous_link_rate: f64,
     /// The longest train.
     pub max_train_length: f64,
     pub max_train_duration_s: f64,
@@ -48,8 +54,8 @@ impl Sample {
 
     /// Returns whether a queue stands at a bottleneck of which this link's packets take only a small share.
     pub fn has_shared_queue(&self) -> bool {
-        self.min_delay_s > TARGET_DELAY_S
-            && (self.train_rate == 0.0 || self.delivery_rate < self.train_rate * MAX_SHARED_QUEUE_SHARE)
+        let link_rate = if self.train_rate > 0.0 { self.train_rate } else { self.previous_link_rate };
+        self.min_delay_s > TARGET_DELAY_S && self.delivery_rate.max(MIN_OWN_RATE) < link_rate * MAX_SHARED_QUEUE_SHARE
     }
 
     /// Returns whether the sample lost far more than a link's own loss explains.
@@ -132,6 +138,7 @@ impl Sampler {
         let longest_train = std::mem::take(&mut self.longest_train);
         // Jitter and stalls distort a long train least.
         let train_rate = match longest_train.duration_ms >= MIN_DECISIVE_TRAIN_MS {
+            false if train_length < MIN_TRAIN_LENGTH => 0.0,
             true => longest_train.get_rate_bound(),
             false => longest_train.get_rate_bound().max(mean_train_rate),
         };
@@ -145,6 +152,7 @@ impl Sampler {
             received_length,
             delivery_rate: received_length / duration_s.max(send_duration_s) / (1.0 - link_loss),
             train_rate,
+            previous_link_rate: 0.0,
             max_train_length: longest_train.length.into(),
             max_train_duration_s: f64::from(longest_train.duration_ms) / 1000.0,
             min_delay_s: self.min_delay_s,
