@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Most messages fit.
+const DEFAULT_CAPACITY: usize = 128;
+
 /// The input is not a valid encoding of the expected type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the data is malformed or truncated")]
@@ -9,7 +12,14 @@ pub struct DecodeError;
 
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_vec(value).expect("protocol types have known lengths and infallible serializers")
+    encode_with_capacity(value, DEFAULT_CAPACITY)
+}
+
+/// Encodes `value`, with one allocation if the result has at most `capacity` bytes.
+pub fn encode_with_capacity<T: Serialize + ?Sized>(value: &T, capacity: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(capacity);
+    postcard::to_extend(value, &mut bytes).expect("protocol types have known lengths and infallible serializers");
+    bytes
 }
 
 /// Encodes `value` into the start of `buffer`, and returns that part, or `None` if `buffer` is too short.

@@ -23,8 +23,10 @@ pub const PING_INTERVAL: Duration = Duration::from_millis(PING_INTERVAL_MS);
 pub const FAST_PING_DELAY: Duration = Duration::from_millis(BUNDLE_INTERVAL_MS * 7 / 4);
 /// The silence before the first ping on a viewer's link or a standby link.
 pub const SLOW_PING_DELAY: Duration = Duration::from_millis(MAX_SEND_INTERVAL_MS + BUNDLE_INTERVAL_MS / 2);
-/// A viewer adds this to `SLOW_PING_DELAY` while its relay sends at the longest interval.
-pub const BUSY_PING_ALLOWANCE: Duration = Duration::from_millis(2 * BUNDLE_INTERVAL_MS);
+/// A worker that is still too busy at `MAX_SEND_INTERVAL` lengthens the interval by up to this much.
+pub const MAX_INTERVAL_STRETCH: Duration = Duration::from_millis(MAX_SEND_INTERVAL_MS / 2);
+/// A viewer adds up to this much to `SLOW_PING_DELAY` while its relay's batches are that far apart.
+pub const MAX_PING_ALLOWANCE: Duration = MAX_INTERVAL_STRETCH.saturating_mul(2);
 /// A link is silent once its first ping is this old, which allows for a second one.
 pub const PING_TIMEOUT: Duration = Duration::from_millis(PING_INTERVAL_MS * 5 / 4);
 /// The round trip lengthens the timeout for silence by at most this. On a longer link, a relay that was alive

@@ -23,6 +23,9 @@ pub const MAX_BUNDLE_LENGTH: usize = 2 * MAX_FRAME_LENGTH;
 /// The most frames in one bundle.
 pub const MAX_BUNDLE_FRAME_COUNT: usize = 256;
 
+/// Enough for the encoding of a usual frame header, and of everything before the frames.
+const FRAME_OVERHEAD: usize = 10;
+const HEADER_CAPACITY: usize = 512;
 const SIGNATURE_CONTEXT: &str = "blindrelay bundle";
 
 /// The publisher's state, in a broadcast bundle that it closed without frames or while hellos were queued.
@@ -77,7 +80,8 @@ impl<'a> Bundle<'a> {
 
     /// Encodes the bundle.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(self)
+        let frames_length: usize = self.frames.iter().map(|frame| frame.ciphertext.len() + FRAME_OVERHEAD).sum();
+        codec::encode_with_capacity(self, frames_length + HEADER_CAPACITY)
     }
 
     /// Iterates over the headers and ciphertexts of the frames.

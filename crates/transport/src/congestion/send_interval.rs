@@ -1,7 +1,7 @@
 //! The time between two batches on a batched link. A worker's cost is mostly per send, so spare CPU buys low delay.
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
+use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
 
 use super::Controller;
 
@@ -10,6 +10,9 @@ const MAX_INTERVAL_S: f64 = MAX_SEND_INTERVAL.as_secs_f64();
 const MAX_BATCH_RATE: f64 = 100_000.0;
 /// The interval grows while the worker is busier than this, and shrinks otherwise.
 const TARGET_UTILIZATION: f64 = 0.75;
+/// It grows beyond `MAX_INTERVAL_S` only while the worker is busier than this. Late batches would cost more.
+const STRETCH_UTILIZATION: f64 = 0.82;
+const MAX_STRETCHED_INTERVAL_S: f64 = MAX_INTERVAL_S + MAX_INTERVAL_STRETCH.as_secs_f64();
 /// The relative change of the interval per second and unit of utilization. With a utilization that is averaged over
 /// 250 ms, the loop's damping ratio stays above 0.6.
 const GAIN_PER_S: f64 = 4.0;
@@ -29,6 +32,8 @@ const MAX_OVERHEAD_SHARE: f64 = 0.05;
 /// What a link may spend on batching and two repairs together, unless that leaves less than the minimum.
 const DELAY_BUDGET_S: f64 = 0.36;
 const MIN_BUDGET_INTERVAL_S: f64 = 0.12;
+/// The same for a stretched interval.
+const STRETCHED_DELAY_BUDGET_S: f64 = 0.41;
 
 /// The send interval of one worker.
 #[derive(Default)]
@@ -43,8 +48,10 @@ impl SendInterval {
     pub fn record_utilization(&mut self, now: Instant, utilization: f64, link_count: usize) {
         let elapsed_s = (now - self.last_update).as_secs_f64().min(MAX_INTERVAL_S);
         self.last_update = now;
-        let change_s = GAIN_PER_S * (utilization - TARGET_UTILIZATION) * elapsed_s * self.interval_s.max(MIN_SCALE_S);
-        self.interval_s = (self.interval_s + change_s).max(link_count as f64 / MAX_BATCH_RATE).min(MAX_INTERVAL_S);
+        let target = if self.interval_s > MAX_INTERVAL_S { STRETCH_UTILIZATION } else { TARGET_UTILIZATION };
+        let change_s = GAIN_PER_S * (utilization - target) * elapsed_s * self.interval_s.max(MIN_SCALE_S);
+        self.interval_s =
+            (self.interval_s + change_s).max(link_count as f64 / MAX_BATCH_RATE).min(MAX_STRETCHED_INTERVAL_S);
     }
 
     /// Returns the interval in seconds that the load requires of every link.
@@ -56,7 +63,7 @@ impl SendInterval {
     /// limited in datagrams rather than bytes.
     pub fn get_interval_s(&self, link: &Controller, is_overloaded: bool) -> f64 {
         if is_overloaded {
-            return MAX_INTERVAL_S;
+            return MAX_INTERVAL_S.max(self.interval_s);
         }
         let rate_interval_s = BATCH_OVERHEAD_LENGTH / MAX_OVERHEAD_SHARE / link.policy.pacing_rate;
         let mut interval_s = self.interval_s;
@@ -71,7 +78,8 @@ impl SendInterval {
         if link.is_rate_measured || link.is_congested() {
             interval_s = interval_s.max(rate_interval_s);
         }
-        interval_s.min(MAX_INTERVAL_S)
+        let stretched_interval_s = self.interval_s.min(STRETCHED_DELAY_BUDGET_S - repair_duration_s);
+        if stretched_interval_s > MAX_INTERVAL_S { stretched_interval_s } else { interval_s.min(MAX_INTERVAL_S) }
     }
 }
 
@@ -98,7 +106,8 @@ mod tests {
     #[test]
     fn idle_worker_sends_at_once_and_full_worker_at_the_longest_interval() {
         assert!(simulate_worker(100, 10e-6, 0.01)[59] <= 0.001);
-        assert_eq!(simulate_worker(7000, 10e-6, 0.6)[59], MAX_INTERVAL_S);
+        assert!((simulate_worker(7000, 10e-6, 0.43)[59] - MAX_INTERVAL_S).abs() < 0.002);
+        assert_eq!(simulate_worker(7000, 10e-6, 0.6)[59], MAX_STRETCHED_INTERVAL_S);
     }
 
     #[test]

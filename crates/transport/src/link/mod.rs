@@ -3,6 +3,7 @@
 mod burst;
 mod datagram_size;
 mod media;
+mod ping_allowance;
 mod receive;
 mod status;
 mod transmit;
@@ -11,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{BUSY_PING_ALLOWANCE, SLOW_PING_DELAY};
+use blindrelay_proto::timeouts::SLOW_PING_DELAY;
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
 
@@ -20,6 +21,7 @@ pub(crate) use receive::Delivery;
 pub use status::{LinkStatus, PacketCounts};
 
 use self::media::MediaState;
+use self::ping_allowance::PingAllowance;
 use crate::cipher::{LinkSecrets, PacketOpener, PacketSealer};
 use crate::congestion::{Arrivals, Controller, Pacer};
 use crate::flow::{Flow, FlowReceiver, FlowSender, FlowSet, ReceiveLimits, Urgency};
@@ -86,9 +88,7 @@ pub(crate) struct Link {
 
     opener: PacketOpener,
     arrivals: Arrivals,
-    last_media: Instant,
-    /// Until this time the peer counts as sending at the longest interval.
-    long_interval_end: Instant,
+    ping_allowance: PingAllowance,
     limits: ReceiveLimits,
     /// Bounds the share of the pacing rate that answers to repair requests take.
     retry_limit: RateLimit,
@@ -140,8 +140,7 @@ impl Link {
             controller: Controller::new(now, rtt, secrets.transcript_hash[0]),
             opener: PacketOpener::new(&secrets.receiving),
             arrivals: Arrivals::default(),
-            last_media: Instant::ZERO,
-            long_interval_end: Instant::ZERO,
+            ping_allowance: PingAllowance::default(),
             limits: if is_initiator { ReceiveLimits::LARGE } else { ReceiveLimits::SMALL },
             retry_limit: RateLimit::default(),
             request_credit: MAX_REQUEST_CREDIT,
@@ -158,12 +157,6 @@ impl Link {
         for offset in (0..size_of::<Self>()).step_by(CACHE_LINE_LENGTH) {
             prefetch_index(self.start.as_slice(), offset);
         }
-    }
-
-    /// Returns how much later than configured the first ping is due. A peer whose batches are nearly the longest
-    /// interval apart is short of CPU. Its batches are often late, and pings would add to its load.
-    fn get_ping_allowance(&self) -> Duration {
-        if self.last_received < self.long_interval_end { BUSY_PING_ALLOWANCE } else { Duration::ZERO }
     }
 
     pub fn sent_length(&self) -> u64 {

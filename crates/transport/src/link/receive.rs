@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, REPORT_INTERVAL};
+use blindrelay_proto::timeouts::REPORT_INTERVAL;
 use blindrelay_proto::{Counters, Entropy, Instant, codec};
 use bytes::Bytes;
 
@@ -123,9 +123,8 @@ impl Link {
     ) -> Result<(), DropReason> {
         let (header, symbol) = SymbolHeader::decode(body).ok_or(DropReason::MalformedDatagram)?;
         if flow == Flow::Media {
-            let gap = now - std::mem::replace(&mut self.last_media, now);
-            if self.config.is_batched && (MAX_SEND_INTERVAL * 9 / 10..MAX_SEND_INTERVAL * 2).contains(&gap) {
-                self.long_interval_end = now + MAX_SEND_INTERVAL * 3;
+            if self.config.is_batched {
+                self.ping_allowance.record_media(now);
             }
             self.schedule_report(now, REPORT_INTERVAL);
             self.skip_media_before(header.block.wrapping_sub(WINDOW_BLOCK_COUNT as u16 - 1), counters, deliver);

@@ -234,7 +234,7 @@ impl Link {
             return if is_sending { time } else { Instant::MAX };
         }
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
-        let delay = Duration::from_millis(self.ping_delay_ms.into()) + self.get_ping_allowance();
+        let delay = Duration::from_millis(self.ping_delay_ms.into()) + self.ping_allowance.get_duration();
         let interval = (min_interval + self.get_queue_delay() / 2)
             .max((self.last_ping - self.last_received).saturating_sub(delay) / 3);
         let report_time = self.unanswered_since + REPORT_TIMEOUT + self.controller.rtt();
