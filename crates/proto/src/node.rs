@@ -11,7 +11,7 @@ pub const MAX_SEGMENT_COUNT: usize = 64;
 /// The most bytes in one [`Transmit`], which is the limit of a UDP payload.
 const MAX_TRANSMIT_LENGTH: usize = 65_507;
 /// An outbox reports that it is full at this size, so that its buffer stays in the CPU cache.
-const FULL_LENGTH: usize = 128 * 1024;
+const FULL_LENGTH: usize = 192 * 1024;
 
 /// A state machine behind one UDP socket. It reads no clock and does no I/O.
 ///

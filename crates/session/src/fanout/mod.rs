@@ -20,8 +20,9 @@ use crate::stream_cache::{Cache, LayerRates, MAX_CACHED_LENGTH};
 /// A new bundle triggers the feeds that are due within this time, so that they need not wait for the next.
 const EARLY_MARGIN: Duration = Duration::from_millis(5);
 /// One call serves this many links even if the endpoint is busy, and more until this many wait there.
-const MIN_TURN_COUNT: usize = 2;
-const MAX_READY_COUNT: usize = 6;
+/// The first must be well below the batches that fill an outbox, or repairs would queue behind ever more batches.
+const MIN_TURN_COUNT: usize = 1;
+const MAX_READY_COUNT: usize = 4;
 /// [`Fanout::discard_sent`] keeps the bundles of this period, which a feed may have to resend.
 const RESEND_DURATION: Duration = Duration::from_secs(1);
 /// The backlog of a link that has not subscribed yet consists of the bundles of this period.
