@@ -17,6 +17,8 @@ const MIN_POLL_INTERVAL_S: f64 = 0.002;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// A feed keeps one burst in its link's queue, plus this much of the pacing rate, which outlasts a late poll.
 const QUEUE_MARGIN_S: f64 = 0.02;
+/// A longer delay of a turn is a pause of the process, which says nothing about the next turn.
+const MAX_LATENESS: Duration = Duration::from_millis(400);
 /// A batch occupies the pacer for at most this long, because none of it is delivered before all has arrived.
 const MAX_BATCH_DURATION_S: f64 = 0.2;
 const MAX_BATCH_LENGTH: f64 = 120_000.0;
@@ -167,7 +169,9 @@ impl Feed {
             status.queued_length = 0;
         }
         let target_layer = self.get_target_layer(&demand.layer_rates);
-        let max_queued_length = status.policy.burst_length + status.policy.pacing_rate * QUEUE_MARGIN_S;
+        // On a worker that is behind, the next turn will be about as late as this one.
+        let margin_s = QUEUE_MARGIN_S + self.get_lateness(now, due_time, cache).as_secs_f64();
+        let max_queued_length = status.policy.burst_length + status.policy.pacing_rate * margin_s;
         let mut queued_length = status.queued_length as f64;
         let mut has_sent = false;
         while queued_length < max_queued_length && self.skip_bundles(now, link, &status, cache, endpoint) {
@@ -193,6 +197,13 @@ impl Feed {
         let Some(elapsed_count) = ((now - due_time).as_micros() as u64).checked_div(interval_us) else { return now };
         let delay_us = interval_us * (elapsed_count + 1) - growth_us * share / 256;
         due_time.min(now + interval) + Duration::from_micros(delay_us)
+    }
+
+    /// Returns how long the feed has had bundles to send since `due_time`.
+    fn get_lateness(&self, now: Instant, due_time: Instant, cache: &Cache) -> Duration {
+        let is_cached = (cache.first_index()..cache.get_end_index()).contains(&self.next_index);
+        let arrival = if is_cached { cache.get(self.next_index).arrival } else { due_time };
+        (now - due_time.max(arrival)).min(MAX_LATENESS)
     }
 
     fn get_layers(&self) -> LayerSet {
