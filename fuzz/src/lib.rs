@@ -6,7 +6,7 @@ mod inputs;
 
 use conversations::mutator::{self, Mutator};
 use conversations::{cluster, link, signals};
-use inputs::{binary, manifests, mpegts, text};
+use inputs::{binary, gateway, manifests, mpegts, text};
 
 /// How a target interprets its input.
 enum Kind {
@@ -33,6 +33,7 @@ const TARGETS: &[(&str, Kind)] = &[
     ("stored_record", Kind::Parser(text::parse_record, text::create_records)),
     ("cli_input", Kind::Parser(text::parse_cli_input, text::create_cli_inputs)),
     ("manifest_fetch", Kind::Parser(manifests::handle_fetch_input, manifests::create_fetch_inputs)),
+    ("gateway_message", Kind::Parser(gateway::parse_message, gateway::create_messages)),
     ("mpegts", Kind::Parser(mpegts::parse_stream, mpegts::create_streams)),
     ("scenario", Kind::Parser(text::parse_scenario, text::read_scenarios)),
 ];

@@ -36,12 +36,19 @@ function openWebTransport(url, certificateHash, listener) {
   const transport = new WebTransport(url, options);
   /** @type {WritableStreamDefaultWriter | undefined} */
   let writer;
+  // The writer's `desiredSize` is no measure of congestion: in Chromium it is 0 after every write.
+  let pendingCount = 0;
   const receiveDatagrams = async () => {
     await transport.ready;
     /** @type {WebTransportDatagramDuplexStream & { createWritable?(): WritableStream }} */
     const datagrams = transport.datagrams;
-    datagrams.incomingHighWaterMark = MAX_INCOMING_DATAGRAM_COUNT;
-    datagrams.outgoingHighWaterMark = MAX_OUTGOING_DATAGRAM_COUNT;
+    // The specification has renamed both limits.
+    Object.assign(datagrams, {
+      incomingHighWaterMark: MAX_INCOMING_DATAGRAM_COUNT,
+      incomingMaxBufferedDatagrams: MAX_INCOMING_DATAGRAM_COUNT,
+      outgoingHighWaterMark: MAX_OUTGOING_DATAGRAM_COUNT,
+      outgoingMaxBufferedDatagrams: MAX_OUTGOING_DATAGRAM_COUNT,
+    });
     writer = (datagrams.createWritable?.() ?? datagrams.writable).getWriter();
     listener.handleOpened();
     const reader = datagrams.readable.getReader();
@@ -52,8 +59,9 @@ function openWebTransport(url, certificateHash, listener) {
   Promise.race([receiveDatagrams(), transport.closed]).then(listener.handleClosed, listener.handleClosed);
   return {
     send(message) {
-      if (writer && (writer.desiredSize ?? 0) > 0) {
-        writer.write(message).catch(listener.handleClosed);
+      if (writer && pendingCount < MAX_OUTGOING_DATAGRAM_COUNT) {
+        pendingCount += 1;
+        writer.write(message).then(() => (pendingCount -= 1), listener.handleClosed);
       }
     },
     close: () => transport.close(),

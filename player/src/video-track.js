@@ -92,7 +92,7 @@ export class VideoTrack {
       this.unsupportedCodec = "";
       this.#decoder ??= this.#createDecoder();
       if (codec !== this.#codec || rendition !== this.rendition) {
-        this.#decoder.configure({ codec });
+        this.#decoder.configure({ codec, optimizeForLatency: true });
         this.#codec = codec;
         this.rendition = rendition;
       }
@@ -110,6 +110,8 @@ export class VideoTrack {
       output: (frame) => {
         this.#statistics.decodedPictureCount += 1;
         this.#decoded.push(frame);
+        // Some decoders return B-frames in decoding order.
+        this.#decoded.sort((first, second) => first.timestamp - second.timestamp);
         if (!this.hasPicture || frame.timestamp / 1000 <= this.#position) {
           this.advance(this.#position);
         }

@@ -1,0 +1,150 @@
+//! The CPU time of one gateway thread for each viewer-second. It needs Linux.
+//!
+//! `cargo bench -p blindrelay-gateway -- [VIEWER_COUNT] [KBPS]`
+//!
+//! A UDP socket stands for the relay: it sends each session a batch at a relay's shortest or longest interval. The
+//! clients use real TLS and QUIC, and send a report twice a second. Only the gateway's thread is measured.
+
+use std::collections::HashSet;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use blindrelay_gateway::{Carrier, Certificate, Gateway, GatewayConfig, Limits};
+use blindrelay_net::{ReceiveBuffer, Socket};
+use blindrelay_proto::Outbox;
+use blindrelay_proto::gateway_message::{append_datagram, split_message};
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, MAX_SEND_INTERVAL, REPORT_INTERVAL};
+use futures_util::{SinkExt, StreamExt};
+use rustls::{ClientConfig, RootCertStore};
+use tokio_tungstenite::tungstenite::Message;
+
+const DURATION: Duration = Duration::from_secs(6);
+const REPORT: [u8; 64] = [0; 64];
+/// The longest datagram that a link sends over WebTransport.
+const BASE_DATAGRAM_LENGTH: usize = 952;
+
+fn main() {
+    let mut numbers = std::env::args().filter_map(|argument| argument.parse().ok());
+    let viewer_count = numbers.next().unwrap_or(300);
+    let kbps = numbers.next().unwrap_or(1232);
+    blindrelay_net::process::raise_descriptor_limit().unwrap();
+    for carrier in [Carrier::WebTransport, Carrier::WebSocket] {
+        for send_interval in [BUNDLE_INTERVAL, MAX_SEND_INTERVAL] {
+            measure_carrier(carrier, send_interval, viewer_count, kbps);
+        }
+    }
+}
+
+/// Starts a gateway to `node_address`, and returns it with the TLS configuration of its clients.
+fn start_gateway(node_address: SocketAddr, viewer_count: usize) -> (Gateway, ClientConfig) {
+    let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, generated.cert.pem() + &generated.signing_key.serialize_pem()).unwrap();
+    let config = GatewayConfig {
+        bind_address: (Ipv4Addr::LOCALHOST, 0).into(),
+        node_address,
+        certificate: Some(Arc::new(Certificate::load(file.path(), file.path()).unwrap())),
+        limits: Limits { max_session_count: 2 * viewer_count, max_address_session_count: 2 * viewer_count },
+        thread_count: 1,
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add(generated.cert.der().clone()).unwrap();
+    let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+    let tls =
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth();
+    (Gateway::start(config).unwrap(), tls)
+}
+
+fn measure_carrier(carrier: Carrier, send_interval: Duration, viewer_count: usize, kbps: usize) {
+    let mut node = Socket::bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let (gateway, tls) = start_gateway(node.local_address(), viewer_count);
+    let clients = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
+    let received_length = Arc::new(AtomicU64::new(0));
+    for _ in 0..viewer_count {
+        let (address, tls, received_length) = (gateway.local_address(), tls.clone(), received_length.clone());
+        match carrier {
+            Carrier::WebTransport => clients.spawn(run_web_transport_client(address, tls, received_length)),
+            Carrier::WebSocket => clients.spawn(run_web_socket_client(address, tls, received_length)),
+        };
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let mut buffer = ReceiveBuffer::default();
+    let mut sessions = HashSet::new();
+    let deadline = Instant::now() + DURATION;
+    while sessions.len() < viewer_count {
+        assert!(Instant::now() < deadline, "only {} of {viewer_count} clients connected", sessions.len());
+        node.receive(&mut buffer, |source, _| _ = sessions.insert(source));
+    }
+
+    let batch = vec![0; (kbps as f64 * 125.0 * send_interval.as_secs_f64()) as usize];
+    let datagram_length = if carrier == Carrier::WebTransport { BASE_DATAGRAM_LENGTH } else { MAX_DATAGRAM_LENGTH };
+    let batch_count = viewer_count * DURATION.div_duration_f64(send_interval) as usize;
+    let mut outbox = Outbox::default();
+    let start_cpu_time = read_gateway_cpu_time();
+    let start = Instant::now();
+    for (index, session) in sessions.iter().cycle().take(batch_count).enumerate() {
+        let due_time = start + send_interval.mul_f64(index as f64 / viewer_count as f64);
+        std::thread::sleep(due_time.saturating_duration_since(Instant::now()));
+        batch.chunks(datagram_length).for_each(|datagram| outbox.push(*session, datagram));
+        node.send(&mut outbox);
+    }
+    let elapsed = start.elapsed();
+    std::thread::sleep(MAX_SEND_INTERVAL);
+    let cpu_time = read_gateway_cpu_time() - start_cpu_time;
+    let cost_us = cpu_time.as_secs_f64() * 1e6 / DURATION.as_secs_f64() / viewer_count as f64;
+    let delivered_percent = 100.0 * received_length.load(Ordering::Relaxed) as f64 / (batch.len() * batch_count) as f64;
+    println!(
+        "{carrier:?}, {viewer_count} viewers, {kbps} kbit/s, a batch every {send_interval:?}: {cost_us:.0} us per \
+         viewer-second, {:.0}% of a core, {delivered_percent:.2}% delivered in {elapsed:.1?}",
+        100.0 * cpu_time.div_duration_f64(elapsed)
+    );
+}
+
+fn read_gateway_cpu_time() -> Duration {
+    let read_thread_time = |thread: std::fs::DirEntry| {
+        let read_file = |name| std::fs::read_to_string(thread.path().join(name)).ok();
+        // The kernel truncates a thread's name.
+        read_file("comm").filter(|name| name.starts_with("blindrelay-gate"))?;
+        read_file("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    };
+    std::fs::read_dir("/proc/self/task").unwrap().flatten().filter_map(read_thread_time).sum()
+}
+
+async fn run_web_transport_client(address: SocketAddr, mut tls: ClientConfig, received_length: Arc<AtomicU64>) {
+    tls.alpn_protocols = vec![wtransport::tls::WEBTRANSPORT_ALPN.to_vec()];
+    let builder = wtransport::ClientConfig::builder().with_bind_address((Ipv4Addr::LOCALHOST, 0).into());
+    let endpoint = wtransport::Endpoint::client(builder.with_custom_tls(tls).build()).unwrap();
+    let connection = endpoint.connect(format!("https://{address}/")).await.unwrap();
+    let mut reports = tokio::time::interval(REPORT_INTERVAL);
+    loop {
+        tokio::select! {
+            _ = reports.tick() => drop(connection.send_datagram(REPORT)),
+            result = connection.receive_datagram() => {
+                let Ok(datagram) = result else { return };
+                received_length.fetch_add(datagram.len() as u64, Ordering::Relaxed);
+            }
+        }
+    }
+}
+
+async fn run_web_socket_client(address: SocketAddr, tls: ClientConfig, received_length: Arc<AtomicU64>) {
+    let stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    let stream = tokio_rustls::TlsConnector::from(Arc::new(tls)).connect(address.ip().into(), stream).await.unwrap();
+    let (mut web_socket, _) = tokio_tungstenite::client_async("wss://127.0.0.1/", stream).await.unwrap();
+    let mut report = Vec::new();
+    append_datagram(&mut report, &REPORT);
+    let mut reports = tokio::time::interval(REPORT_INTERVAL);
+    loop {
+        tokio::select! {
+            _ = reports.tick() => drop(web_socket.send(Message::binary(report.concat())).await),
+            message = web_socket.next() => {
+                let Some(Ok(message)) = message else { return };
+                let count_datagram = |datagram: &[u8]| _ = received_length.fetch_add(datagram.len() as u64, Ordering::Relaxed);
+                split_message(&message.into_data(), count_datagram).unwrap();
+            }
+        }
+    }
+}
