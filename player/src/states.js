@@ -23,7 +23,7 @@ export const STATE_TEXTS = {
   refused: ["This link is no longer valid", ASK_FOR_LINK],
   left: ["You left the broadcast", "Reload the page to watch again."],
   "no-ticket": ["Open your personal link", "Or paste the link or ticket that you were sent."],
-  "damaged-ticket": ["This link is incomplete or damaged", "Paste the whole link. It ends with “-end”."],
+  "damaged-ticket": ["This link is incomplete or damaged", "Paste the whole link. Its last letters are “end”."],
   "foreign-ticket": ["This link is from another organization", "This site plays only its own broadcasts."],
   "needs-key": ["This ticket needs your own key", "Open it with the program “blindrelay watch”."],
   "no-manifest": ["This player is not set up", `The file “manifest” is missing or invalid. ${TELL_OPERATOR}`],

@@ -6,11 +6,13 @@ const MARGIN_MS = 160;
 const MIN_SLACK_MS = 60;
 /** The offset falls only by at least this, because that skips media. */
 const MIN_SKIP_MS = 300;
-/** The offset follows the latest arrival of this period. */
-const WINDOW_MS = 20_000;
-/** A join starts with the media since the last keyframe, which is old and not late. It gets this window. */
-const JOIN_WINDOW_MS = 250;
-const JOIN_DURATION_MS = 2000;
+/**
+ * The offset follows the latest arrival in a window, which is a share of the time since the join, within these limits.
+ * A join starts with the media since the last keyframe, which is old and not late.
+ */
+const WINDOW_SHARE = 0.25;
+const MIN_WINDOW_MS = 250;
+const MAX_WINDOW_MS = 20_000;
 
 export class Timeline {
   /** @type {number | undefined} */
@@ -31,7 +33,7 @@ export class Timeline {
     if (this.#offset === undefined) {
       this.#start = arrival;
     }
-    const windowMs = arrival - this.#start < JOIN_DURATION_MS ? JOIN_WINDOW_MS : WINDOW_MS;
+    const windowMs = Math.min(Math.max((arrival - this.#start) * WINDOW_SHARE, MIN_WINDOW_MS), MAX_WINDOW_MS);
     this.#samples = this.#samples.filter((sample) => sample.transit > transit && sample.arrival > arrival - windowMs);
     this.#samples.push({ arrival, transit });
     const target = (this.#samples[0]?.transit ?? transit) + MARGIN_MS;

@@ -22,8 +22,10 @@ function listDelays(durationMs, getArrival) {
 }
 
 test("a joiner skips the media since the last keyframe", () => {
-  const delays = listDelays(4000, (time) => Math.max(time, 1800));
-  assert.ok(Number(delays[0]) > 1800 && Number(delays.at(-1)) < 500, `${delays}`);
+  for (const backlogSpeed of [Infinity, 1.35]) {
+    const delays = listDelays(10_000, (time) => Math.max(time, 1800 + time / backlogSpeed));
+    assert.ok(Number(delays[0]) > 1800 && Number(delays.at(-1)) < 500, `${delays}`);
+  }
 });
 
 test("batches stall playback only at first, and an outage adds delay only for a while", () => {
