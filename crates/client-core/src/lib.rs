@@ -1,6 +1,7 @@
 //! The clients as sans-IO state machines. The SDK, the load generator and the simulator all drive these.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+#![warn(clippy::exhaustive_enums)]
 
 mod call;
 mod manifest_download;

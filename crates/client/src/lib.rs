@@ -3,6 +3,8 @@
 //! [`Publisher`], [`Viewer`] and [`Call`] are async handles, and each has an example. [`store`] reads credentials,
 //! tickets and invites. [`node`] holds the same clients as state machines without I/O.
 
+#![warn(clippy::exhaustive_enums)]
+
 pub mod admin;
 pub mod discovery;
 pub mod names;
@@ -35,3 +37,14 @@ pub use node::{
 };
 pub use sdk::{Call, CallHandle, CallOptions, Error, NetworkOptions, Publisher, Viewer};
 pub use zeroize::Zeroizing;
+
+/// The crates whose other types appear in the signatures of [`node`], [`KeyLog`] and [`store::Record`].
+///
+/// Only a custom driver, checker or stored format needs them. They may change in any release.
+pub mod low_level {
+    pub use blindrelay_e2ee as e2ee;
+    pub use blindrelay_net as net;
+    pub use blindrelay_proto as proto;
+    pub use blindrelay_transport as transport;
+    pub use serde;
+}

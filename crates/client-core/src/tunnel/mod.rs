@@ -38,6 +38,7 @@ pub struct TunnelId(pub u32);
 
 /// What the driver of a [`TunnelRouter`] must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::exhaustive_enums, reason = "a driver must carry out every action")]
 pub enum TunnelAction {
     /// Connect, and report the result with `handle_opened` or `handle_closed`.
     Open {

@@ -80,20 +80,7 @@ pub struct ClusterStatus {
 /// tells whether the roster has a record of one.
 ///
 /// ```no_run
-/// use blindrelay_client::admin::{Admin, Subscriber};
-/// use blindrelay_client::store::{CredentialFile, ManifestFile, Record};
-/// use std::time::Duration;
-///
-/// # async fn run() -> Result<(), Box<dyn std::error::Error>> {
-/// let now = blindrelay_client::get_now().wall;
-/// let admin = Admin::start(CredentialFile::load("administrator.key")?, ManifestFile::load("manifest")?.to_trust(now)?)?;
-/// let channel = admin.get_channel("briefing");
-/// let subscriber = Subscriber { name: "ada@example.org".into(), public_key: None };
-/// let tickets = admin.issue_tickets(channel, &[subscriber], now + Duration::from_secs(86_400)).await?;
-/// println!("{}", *tickets[0].to_text());
-/// admin.remove_subscribers(channel, &["ada@example.org"]).await?;
-/// # Ok(())
-/// # }
+#[doc = include_str!("../../examples/admin.rs")]
 /// ```
 pub struct Admin {
     signer: Signer,

@@ -13,6 +13,7 @@ pub(super) const MAX_FILE_LENGTH: u64 = 256 * 1024 * 1024;
 
 /// Why a file could not be read or written.
 #[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum FileError {
     /// Reading failed.
     #[error("cannot read {path:?}: {cause}")]

@@ -76,6 +76,7 @@ impl Default for LinkProfile {
 
 /// Why a [`LinkProfile`] is invalid.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[non_exhaustive]
 pub enum ProfileError {
     /// A value is negative, too large or not a number.
     #[error("{key} is {value}, but must be between 0 and {maximum}")]

@@ -22,6 +22,7 @@ pub struct RequestId(pub u64);
 
 /// Why a request is not confirmed. A removal that is not confirmed may still take effect, and may be repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum RequestError {
     /// No majority answered in time.
     #[error("not confirmed: no majority of the {node_count} roster nodes answered within {timeout:.1?}")]
