@@ -1,7 +1,9 @@
 //! Viewers' hellos on their way to a publisher, under credit from each next hop.
 //!
-//! The receiver of a link grants credit as hellos leave its own queue. So the backlog of a crowd waits at the edge of
-//! the relay tree, where a repeated hello replaces the earlier one, and no link's queue grows with the audience.
+//! The receiver of a link allows as many hellos in flight and in its queue as it has recently passed on: those of a period
+//! of somewhat more than a round trip. That window grows exponentially up to the rate of the narrowest hop, and keeps
+//! queues short afterwards. So the backlog of a crowd waits at the edge of the relay tree, where a repeated hello
+//! replaces the earlier one. It also shares a publisher's downlink between relays, which do not know each other's rate.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +20,8 @@ pub const INITIAL_JOIN_CREDIT: u64 = 64;
 /// The most hellos of one link that are in flight or held by its receiver.
 /// It sustains 40,000 admissions a second over a round trip of 100 ms.
 pub const MAX_JOIN_WINDOW: u64 = 4096;
+/// The window's period exceeds the link's base round trip by another round trip, and at least by this.
+const MIN_QUEUE_ALLOWANCE: Duration = Duration::from_millis(60);
 /// Exceeds the length of a hello with any ticket.
 pub const MAX_HELLO_LENGTH: usize = 1024;
 /// How many of the prefixes that were last sent in full both ends of a link remember.
@@ -140,6 +144,8 @@ pub struct JoinReceiver {
     prefixes: VecDeque<Bytes>,
     received_count: u64,
     limit: u64,
+    /// When the newest hellos were passed on, oldest first.
+    departure_times: VecDeque<Instant>,
 }
 
 impl Default for JoinReceiver {
@@ -151,7 +157,7 @@ impl Default for JoinReceiver {
 impl JoinReceiver {
     /// Returns a receiver that accepts `limit` hellos before it grants any credit.
     pub fn with_limit(limit: u64) -> Self {
-        Self { prefixes: VecDeque::new(), received_count: 0, limit }
+        Self { prefixes: VecDeque::new(), received_count: 0, limit, departure_times: VecDeque::new() }
     }
 
     /// Returns the hello in `message` with `link` added to its route, unless it is malformed or exceeds the credit.
@@ -176,10 +182,21 @@ impl JoinReceiver {
         Some(Join { route, wait: Duration::from_millis(wait_ms.into()), prefix, suffix })
     }
 
-    /// Lets `link` have `window` hellos in flight, as far as they and the `queued_count` hellos that are held for it
-    /// stay within [`MAX_JOIN_WINDOW`].
-    pub fn grant_credit(&mut self, endpoint: &mut Endpoint, link: LinkId, window: u64, queued_count: usize) {
-        let limit = self.received_count + window.min(MAX_JOIN_WINDOW.saturating_sub(queued_count as u64));
+    /// Records that a hello of this link has been passed on.
+    pub fn record_departure(&mut self, now: Instant) {
+        if self.departure_times.len() as u64 == MAX_JOIN_WINDOW {
+            self.departure_times.pop_front();
+        }
+        self.departure_times.push_back(now);
+    }
+
+    /// Renews the credit of `link`, while `queued_count` of its hellos wait to be passed on.
+    pub fn grant_credit(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, queued_count: usize) {
+        let Some(status) = endpoint.get_status(link) else { return };
+        let period = status.base_rtt + status.base_rtt.max(MIN_QUEUE_ALLOWANCE);
+        while self.departure_times.pop_front_if(|time| *time + period < now).is_some() {}
+        let window = INITIAL_JOIN_CREDIT.max(self.departure_times.len() as u64);
+        let limit = self.received_count + window.saturating_sub(queued_count as u64);
         if limit > self.limit + window / 8 {
             self.limit = limit;
             endpoint.send(link, &Message::JoinCredit { limit });

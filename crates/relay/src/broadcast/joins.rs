@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use blindrelay_proto::Instant;
 use blindrelay_session::join::{
-    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, MAX_JOIN_WINDOW, has_room_for_admissions,
-    send_admission_message,
+    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, has_room_for_admissions, send_admission_message,
 };
 use blindrelay_transport::{Endpoint, LinkId};
 use rustc_hash::FxHashMap;
@@ -58,7 +57,7 @@ impl JoinQueue {
     pub fn push_from_relay(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, message: JoinMessage) {
         let neighbor = self.neighbors.entry(link).or_default();
         let Some(join) = neighbor.receiver.decode(link, message) else {
-            neighbor.receiver.grant_credit(endpoint, link, MAX_JOIN_WINDOW, neighbor.queue.len());
+            neighbor.receiver.grant_credit(now, endpoint, link, neighbor.queue.len());
             return endpoint.counters_mut().increment("invalid_join");
         };
         neighbor.queue.push_back(QueuedJoin { join, arrived_at: now });
@@ -105,9 +104,9 @@ impl JoinQueue {
     }
 
     /// Discards all hellos, because the incarnation that they address has been replaced.
-    pub fn clear(&mut self, endpoint: &mut Endpoint) {
+    pub fn clear(&mut self, now: Instant, endpoint: &mut Endpoint) {
         self.unanswered.clear();
-        while self.pop_join(endpoint).is_some() {
+        while self.pop_join(now, endpoint).is_some() {
             endpoint.counters_mut().increment("join_obsolete");
         }
     }
@@ -128,7 +127,7 @@ impl JoinQueue {
         while !self.turns.is_empty()
             && self.neighbors.entry(next_hop).or_default().sender.has_credit()
             && has_room_for_admissions(endpoint, next_hop)
-            && let Some(QueuedJoin { mut join, arrived_at }) = self.pop_join(endpoint)
+            && let Some(QueuedJoin { mut join, arrived_at }) = self.pop_join(now, endpoint)
         {
             if join.route.0.last() == Some(&next_hop.0) {
                 endpoint.counters_mut().increment("signal_without_route");
@@ -148,11 +147,11 @@ impl JoinQueue {
         has_sent
     }
 
-    fn pop_join(&mut self, endpoint: &mut Endpoint) -> Option<QueuedJoin> {
+    fn pop_join(&mut self, now: Instant, endpoint: &mut Endpoint) -> Option<QueuedJoin> {
         loop {
             let source = self.turns.pop_front()?;
             let join = match source {
-                Some(link) => self.pop_relay_join(endpoint, link),
+                Some(link) => self.pop_relay_join(now, endpoint, link),
                 None => self.pop_viewer_join(),
             };
             if join.is_some() {
@@ -166,10 +165,11 @@ impl JoinQueue {
         std::iter::from_fn(|| self.viewer_order.pop_front()).find_map(|link| self.viewer_joins.remove(&link))
     }
 
-    fn pop_relay_join(&mut self, endpoint: &mut Endpoint, link: LinkId) -> Option<QueuedJoin> {
+    fn pop_relay_join(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId) -> Option<QueuedJoin> {
         let neighbor = self.neighbors.get_mut(&link)?;
         let join = neighbor.queue.pop_front()?;
-        neighbor.receiver.grant_credit(endpoint, link, MAX_JOIN_WINDOW, neighbor.queue.len());
+        neighbor.receiver.record_departure(now);
+        neighbor.receiver.grant_credit(now, endpoint, link, neighbor.queue.len());
         Some(join)
     }
 }

@@ -252,7 +252,7 @@ impl Broadcast {
             let content = self.content.insert(Content::new(signed));
             self.audience.send_to_all(context.endpoint, &content.create_announcement());
             self.reset_neighbors();
-            self.joins.clear(context.endpoint);
+            self.joins.clear(context.now.instant, context.endpoint);
             self.source = Some(link);
             self.last_progress = context.now.instant;
             self.last_delivery = context.now.instant;
