@@ -45,6 +45,16 @@ impl Output {
         (line + "\n").into_bytes()
     }
 
+    /// Makes all later writes to standard error return at once.
+    pub fn start_log_thread(self) -> io::Result<()> {
+        standard_error::start_thread(move |line_count| {
+            self.format_notice(
+                json!({ "event": "log_dropped", "line_count": line_count }),
+                format_args!("warning: dropped {line_count} lines, because standard error was not read"),
+            )
+        })
+    }
+
     /// Prints a warning on standard error.
     pub fn print_warning(self, message: impl Display) {
         self.print_notice(json!({ "warning": message.to_string() }), format_args!("warning: {message}"));

@@ -8,9 +8,6 @@ use std::time::Duration;
 
 use blindrelay_net::Blocking;
 use indicatif::ProgressBar;
-use serde_json::json;
-
-use crate::output::Output;
 
 /// Beyond this many unwritten lines, the oldest are dropped and counted.
 const MAX_LINE_COUNT: usize = 1024;
@@ -40,11 +37,11 @@ fn lock_queue() -> MutexGuard<'static, Queue> {
     QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Makes all later writes return at once.
-pub fn start_thread(output: Output) -> io::Result<()> {
+/// Makes all later writes return at once. `format_drop_notice` returns the line that reports a number of dropped lines.
+pub fn start_thread(format_drop_notice: impl Fn(u64) -> Vec<u8> + Send + 'static) -> io::Result<()> {
     let mut queue = lock_queue();
     if !queue.has_thread {
-        std::thread::Builder::new().name("blindrelay-log".into()).spawn(move || run_writer(output))?;
+        std::thread::Builder::new().name("blindrelay-log".into()).spawn(move || run_writer(format_drop_notice))?;
         queue.has_thread = true;
     }
     Ok(())
@@ -83,7 +80,7 @@ fn write_blocking(line: &[u8]) {
     let _ = Blocking(io::stderr()).write_all(line);
 }
 
-fn run_writer(output: Output) {
+fn run_writer(format_drop_notice: impl Fn(u64) -> Vec<u8>) {
     let mut spinner = ProgressBar::hidden();
     loop {
         let mut queue =
@@ -91,10 +88,7 @@ fn run_writer(output: Output) {
         let status = queue.status.take();
         let line = match std::mem::take(&mut queue.dropped_count) {
             0 => queue.lines.pop_front(),
-            line_count => Some(output.format_notice(
-                json!({ "event": "log_dropped", "line_count": line_count }),
-                format_args!("warning: dropped {line_count} lines, because standard error was not read"),
-            )),
+            line_count => Some(format_drop_notice(line_count)),
         };
         queue.is_writing = true;
         drop(queue);

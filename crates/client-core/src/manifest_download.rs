@@ -45,7 +45,7 @@ impl ManifestDownload {
         self.slow_until = now + SLOW_PERIOD;
     }
 
-    /// Forgets the offer on `link`. What it has delivered is kept for a relay with the same manifests.
+    /// Discards the offer on `link`. What it has delivered is kept for a relay with the same manifests.
     pub fn remove_link(&mut self, link: LinkId) {
         if self.is_current(link) {
             self.is_awaiting_chunk = false;

@@ -38,7 +38,7 @@ pub enum RelayFault {
     /// The relays refuse an admission that is valid by the client's own clock and manifest.
     #[error("the relays refuse access ({0}); their clock or manifest may differ from this device's")]
     Refused(TrustError),
-    /// A relay speaks only other versions of the protocol.
+    /// A relay supports only other versions of the protocol.
     #[error("the relays need another version of this program")]
     Incompatible,
 }

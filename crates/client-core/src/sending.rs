@@ -56,7 +56,7 @@ impl Outgoing {
         self.open_length.map(|_| self.last_bundle + self.bundle_interval)
     }
 
-    /// Forgets the open bundle, whose session has ended.
+    /// Discards the open bundle, whose session has ended.
     pub fn discard_open_bundle(&mut self) {
         self.open_length = None;
     }

@@ -1,48 +1,11 @@
-//! Identifiers, and the domain-separated hash that derives them.
+//! Identifiers, and their derivation from names and keys.
 
-use std::fmt;
-
-use blindrelay_crypto::{HmacKey, Sha256};
+use blindrelay_crypto::HmacKey;
 use serde::{Deserialize, Serialize};
 
+use crate::byte_array::define_byte_array;
+pub use crate::hash::{hash_parts, truncate};
 use crate::identity::VerifyingKey;
-
-/// Returns the SHA-256 hash of `context` and `parts`, each preceded by its length as 4 big-endian bytes.
-pub fn hash_parts(context: &str, parts: &[&[u8]]) -> [u8; 32] {
-    let mut hasher = Sha256::default();
-    for part in [context.as_bytes()].iter().chain(parts) {
-        hasher.update(&(part.len() as u32).to_be_bytes());
-        hasher.update(part);
-    }
-    hasher.finish()
-}
-
-/// Returns the first `N` bytes of a hash or tag that has at least `N` bytes.
-pub fn truncate<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    *bytes.first_chunk().expect("the digest is at least as long as the requested prefix")
-}
-
-/// Defines a public byte-array newtype that prints as hexadecimal.
-macro_rules! define_byte_array {
-    ($(#[$attribute:meta])* $name:ident, $length:literal) => {
-        $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub struct $name(pub [u8; $length]);
-
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.write_str(&data_encoding::HEXLOWER.encode(&self.0))
-            }
-        }
-
-        impl fmt::Debug for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(formatter, "{}({self})", stringify!($name))
-            }
-        }
-    };
-}
-pub(crate) use define_byte_array;
 
 define_byte_array!(
     /// Names a broadcast channel, a reporter's line, or one direction of a call.

@@ -7,17 +7,15 @@ use blindrelay_crypto::{HashAlgorithm, SigningKey, derive_hkdf, verify_signature
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
+use crate::byte_array::define_byte_array;
 use crate::entropy::Entropy;
-use crate::id::{define_byte_array, hash_parts, truncate};
-use crate::noise::ExchangeSecret;
+pub use crate::exchange::ExchangeKey;
+use crate::exchange::ExchangeSecret;
+use crate::hash::{hash_parts, truncate};
 
 define_byte_array!(
     /// An Ed25519 public key.
     VerifyingKey, 32
-);
-define_byte_array!(
-    /// An X25519 public key.
-    ExchangeKey, 32
 );
 
 /// An Ed25519 signature, as its halves R and S.

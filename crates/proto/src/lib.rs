@@ -7,12 +7,15 @@
 pub mod access;
 mod bitrate;
 pub mod bundle;
+mod byte_array;
 pub mod codec;
 pub mod counters;
 pub mod credential;
 pub mod endpoint;
 pub mod entropy;
+mod exchange;
 pub mod gateway_message;
+mod hash;
 pub mod id;
 pub mod identity;
 pub mod key_update;

@@ -1,11 +1,10 @@
 //! The signed list of an organization's nodes and revoked credentials.
 
-use std::fmt;
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::byte_array::define_byte_array;
 use crate::endpoint::{Contact, HostName, NodeEndpoint, implement_reachable};
-use crate::id::{StreamId, define_byte_array, hash_parts, truncate};
+use crate::id::{StreamId, hash_parts, truncate};
 use crate::identity::VerifyingKey;
 use crate::signed::{Signable, Signed};
 use crate::time::UnixTime;

@@ -2,52 +2,19 @@
 
 use std::sync::Mutex;
 
-use blindrelay_crypto::{AesGcmKey, AgreementKey, NONCE_LENGTH, Nonce, TAG_LENGTH};
+use blindrelay_crypto::{AesGcmKey, NONCE_LENGTH, Nonce, TAG_LENGTH};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::CryptoResolver;
 use snow::types::{Cipher, Dh, Hash, Random};
 use zeroize::Zeroizing;
 
 use crate::entropy::Entropy;
-use crate::id::truncate;
+pub use crate::exchange::{ExchangeSecret, HandshakeError};
+use crate::hash::truncate;
 use crate::identity::{ExchangeKey, Identity};
 
 /// The longest fixed part of a handshake message: an ephemeral key, an encrypted static key and the payload's tag.
 const MAX_MESSAGE_OVERHEAD: usize = 32 + 32 + 2 * TAG_LENGTH;
-
-/// A handshake message is malformed, unauthentic or out of turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the handshake message is malformed or unauthentic")]
-pub struct HandshakeError;
-
-/// An X25519 private key.
-pub struct ExchangeSecret {
-    key: AgreementKey,
-    public: ExchangeKey,
-}
-
-impl ExchangeSecret {
-    /// Returns a new random key.
-    pub fn generate(entropy: &mut Entropy) -> Self {
-        Self::from_bytes(&Zeroizing::new(entropy.generate_array()))
-    }
-
-    pub(crate) fn from_bytes(bytes: &[u8; 32]) -> Self {
-        let key = AgreementKey::from_bytes(bytes);
-        let public = ExchangeKey(key.compute_public_key());
-        Self { key, public }
-    }
-
-    /// Returns the public key.
-    pub fn public_key(&self) -> ExchangeKey {
-        self.public
-    }
-
-    /// Returns the shared secret with `peer`. Fails if `peer` has low order.
-    pub fn agree(&self, peer: &ExchangeKey) -> Result<Zeroizing<[u8; 32]>, HandshakeError> {
-        self.key.agree(&peer.0).map_err(|_| HandshakeError)
-    }
-}
 
 /// The handshake pattern, with the keys that one side knows in advance.
 pub enum Pattern<'a> {
@@ -205,7 +172,7 @@ impl Dh for X25519 {
     fn generate(&mut self, random: &mut dyn Random) -> Result<(), snow::Error> {
         let mut bytes = Zeroizing::new([0; 32]);
         random.try_fill_bytes(&mut *bytes)?;
-        self.public = self.ephemeral.insert(ExchangeSecret::from_bytes(&bytes)).public;
+        self.public = self.ephemeral.insert(ExchangeSecret::from_bytes(&bytes)).public_key();
         Ok(())
     }
 

@@ -157,7 +157,7 @@ impl RelayNode {
         }
     }
 
-    /// Refuses newcomers and asks all peers to move. They are served until they have.
+    /// Refuses new clients and asks all peers to move. They are served until they have.
     pub fn start_drain(&mut self, now: Now) {
         if self.drain_deadline.is_none() {
             self.drain_deadline = Some(now.instant + DRAIN_TIMEOUT);

@@ -12,7 +12,7 @@ const VACANCY_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Presence {
-    /// When the node began to serve. It could hear no publisher before that.
+    /// When the node began to serve. It could receive from no publisher before that.
     serving_time: Instant,
     heartbeats: BTreeMap<StreamId, (Instant, Heartbeat)>,
 }

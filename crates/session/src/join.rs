@@ -11,9 +11,9 @@ use std::time::Duration;
 use blindrelay_proto::{Instant, Route};
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use crate::message::{Message, MessageEndpoint};
+pub use crate::message::JoinMessage;
+use crate::message::{Message, MessageEndpoint, Prefix};
 
 /// The credit that a link starts with. It takes a publisher's downlink of 2 Mbit/s for about 70 ms.
 pub const INITIAL_JOIN_CREDIT: u64 = 64;
@@ -42,22 +42,6 @@ pub struct Join {
     pub prefix: Bytes,
     /// The remainder of the hello.
     pub suffix: Bytes,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Prefix {
-    /// Both ends put it at the front of their table.
-    Literal(Bytes),
-    Index(u8),
-}
-
-/// A [`Join`] as one link carries it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct JoinMessage {
-    route: Route,
-    wait_ms: u32,
-    prefix: Prefix,
-    suffix: Bytes,
 }
 
 impl JoinMessage {

@@ -12,7 +12,6 @@ use strum::EnumCount;
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 
 use crate::RenditionRequest;
-use crate::join::JoinMessage;
 
 /// The signature context of [`Hello::proof`].
 pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
@@ -94,6 +93,23 @@ pub enum Message {
     ManifestChunkRequest { offset: u32, length: u16 },
     /// The answer to such a request.
     ManifestChunk { id: ManifestId, total_length: u32, offset: u32, bytes: Bytes },
+}
+
+/// The start of a hello, or its index in the table that both ends of a link keep.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Prefix {
+    /// Both ends put it at the front of their table.
+    Literal(Bytes),
+    Index(u8),
+}
+
+/// A [`Join`](crate::join::Join) as one link carries it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinMessage {
+    pub(crate) route: Route,
+    pub(crate) wait_ms: u32,
+    pub(crate) prefix: Prefix,
+    pub(crate) suffix: Bytes,
 }
 
 /// A worker's answer to a link handshake that names a broadcast. The initiator is still anonymous.

@@ -14,9 +14,9 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use smallvec::SmallVec;
 
-use crate::check::leak::{PATTERN_LENGTH, Pattern};
 use crate::plan::create_generator;
 use crate::record::{CaptureGrid, Payload, RunTime, Stamp, compute_marker};
+use crate::record::{PATTERN_LENGTH, Pattern};
 use crate::scenario::{MediaProfile, Rendition};
 
 const AUDIO_FRAMES_PER_S: f64 = 50.0;

@@ -19,11 +19,9 @@ use rand::{RngExt, SeedableRng};
 
 use crate::check::keyring::EpochKeyring;
 use crate::record::lock;
-use crate::scenario::{Tamper, TamperMode};
+use crate::scenario::{ControlFault, Tamper, TamperMode};
+use crate::tamper_mark::{TAG_LENGTH, TAMPER_MARK};
 
-/// Ends the encrypted part of every altered or forged frame, so that recorders do not count it as genuine.
-const TAMPER_MARK: &[u8; 8] = b"TAMPERED";
-const TAG_LENGTH: usize = 16;
 /// How late the `delay` mode sends its copy.
 const DELAY: Duration = Duration::from_secs(15);
 /// The `replay` mode picks among this many earlier bundles of a link.
@@ -31,22 +29,6 @@ const MAX_HISTORY_LENGTH: usize = 64;
 
 /// The bytes per second that a real relay worker samples of each flow. Copying them costs under 0.1% of a core.
 pub const SAMPLED_BYTES_PER_SECOND: u64 = 128 * 1024;
-
-/// Returns whether a [`TapHandle`]'s tap altered or forged the SFrame `ciphertext`.
-pub fn is_tampered(ciphertext: &[u8]) -> bool {
-    ciphertext[..ciphertext.len().saturating_sub(TAG_LENGTH)].ends_with(TAMPER_MARK)
-}
-
-/// What a hostile relay does to the control messages and key updates that it sends.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct ControlFault {
-    /// The share of messages that it withholds.
-    pub drop_percent: f64,
-    /// The share of messages in which it flips a bit.
-    pub alter_percent: f64,
-    /// The share of messages that it follows with an earlier message of the same link.
-    pub replay_percent: f64,
-}
 
 #[derive(Default)]
 struct LinkState {

@@ -9,9 +9,7 @@ use clap::Subcommand;
 use serde_json::json;
 
 use crate::context::Context;
-
-/// The default path of a node's key.
-pub const NODE_KEY_PATH: &str = "node.key";
+use crate::daemon::NODE_KEY_PATH;
 
 #[derive(Subcommand)]
 pub enum KeyCommand {

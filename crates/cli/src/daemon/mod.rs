@@ -23,12 +23,13 @@ use tracing::{info, warn};
 
 use self::manifest::{ManifestKeeper, load_node_trust};
 use self::metrics::{Health, MetricsServer, Sample};
-use crate::commands::key::NODE_KEY_PATH;
 use crate::context::{Context, MANIFEST_PATH};
 use crate::expiry::{format_time, is_expiring};
 use crate::failure::failure;
-use crate::standard_error::{self, LogWriter};
+use crate::standard_error::LogWriter;
 
+/// The default path of a node's key.
+pub const NODE_KEY_PATH: &str = "node.key";
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const VERSION_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
@@ -115,7 +116,7 @@ fn get_unspecified_address(port: u16) -> SocketAddr {
 }
 
 fn start_logger(context: &Context) -> Result<()> {
-    standard_error::start_thread(context.output)?;
+    context.output.start_log_thread()?;
     let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).with_target(false).log_internal_errors(false);
     if context.output.is_json {
         logger.json().flatten_event(true).init()

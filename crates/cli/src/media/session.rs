@@ -163,7 +163,7 @@ pub async fn run_session(
     sink: Sink,
 ) -> Result<()> {
     let mut signals = StopSignals::register()?;
-    standard_error::start_thread(output)?;
+    output.start_log_thread()?;
     let session = Session {
         client,
         output,

@@ -47,7 +47,7 @@ impl Listener {
         self.call == self.polled_calls.connected
     }
 
-    /// Forgets the paths to the previous source.
+    /// Discards the paths to the previous source.
     pub fn start_call(&mut self, call: CallId, paths: &mut PathSet) {
         self.call = Some(call);
         for path in paths.iter_mut() {

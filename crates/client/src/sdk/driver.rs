@@ -25,7 +25,7 @@ use crate::node::tunnel::CarrierEvent;
 const MAX_COMMAND_COUNT: usize = 64;
 /// One in this many sends goes through the thread, so that a task that sends in a loop yields to its executor.
 const YIELD_INTERVAL: u64 = 128;
-/// How long a stopping node may take to deliver its goodbye.
+/// How long a stopping node may take to deliver its leave signal.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Calls that send media wait while the node's backlog exceeds this.
 const MAX_BACKLOG: Duration = Duration::from_millis(500);

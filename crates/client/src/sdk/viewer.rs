@@ -51,7 +51,7 @@ impl Viewer {
         self.0.get_counters(ViewerNode::counters).await
     }
 
-    /// Says goodbye to the publisher, which frees one of the ticket's sessions. Takes at most 3 s.
+    /// Sends the leave signal to the publisher, which frees one of the ticket's sessions. Takes at most 3 s.
     pub async fn close(&self) {
         self.0.close().await;
     }

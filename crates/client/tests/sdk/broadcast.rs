@@ -40,7 +40,7 @@ pub async fn wait_for_session_count(publisher: &Publisher, expected_count: usize
 }
 
 #[tokio::test]
-async fn viewers_play_and_say_goodbye_on_close_and_on_drop() {
+async fn viewers_play_and_send_the_leave_signal_on_close_and_on_drop() {
     let cluster = Cluster::start();
     let publisher = start_publisher(&cluster).await;
     let start_viewer = |options| Viewer::start(cluster.issue_ticket(), &options).unwrap();
@@ -173,9 +173,9 @@ async fn publisher_without_a_relay_says_so_and_does_not_end_the_current_one() {
     cluster.relays.clear();
     let signer = cluster.issue_signer(Role::Publisher(CHANNEL));
     let config = PublisherConfig { signer, trust: cluster.trust.clone(), audit: None };
-    let newcomer = Publisher::start(config, &get_loopback_options()).unwrap();
-    wait_for_event!(newcomer, PublisherEvent::State(PublisherState::Unreachable));
+    let second_publisher = Publisher::start(config, &get_loopback_options()).unwrap();
+    wait_for_event!(second_publisher, PublisherEvent::State(PublisherState::Unreachable));
     wait_for_event!(current, PublisherEvent::State(PublisherState::Unreachable));
-    assert_eq!(newcomer.get_status().await.unwrap().roster_view_age, None);
+    assert_eq!(second_publisher.get_status().await.unwrap().roster_view_age, None);
     assert_eq!(current.get_status().await.unwrap().state, PublisherState::Unreachable);
 }

@@ -37,8 +37,8 @@ fn install_rewriter(relay: &Server, rewrite: impl Fn(Flow, Bytes) -> Vec<Bytes> 
 fn withhold_bundles(cluster: &Cluster, address: SocketAddr) {
     let relay = cluster.relays.iter().find(|relay| relay.local_address() == address).unwrap();
     install_rewriter(relay, |flow, payload| {
-        let is_kept = flow != Flow::Media || Bundle::decode(&payload).unwrap().sequence.is_multiple_of(10);
-        Vec::from_iter(is_kept.then_some(payload))
+        let is_forwarded = flow != Flow::Media || Bundle::decode(&payload).unwrap().sequence.is_multiple_of(10);
+        Vec::from_iter(is_forwarded.then_some(payload))
     });
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-/// Every hop repairs signals, so a retry matters only when the path has vanished.
+/// Every hop repairs signals, so a retry matters only when the path has failed.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(700);
 const RETRY_INTERVAL_INCREMENT: Duration = Duration::from_millis(200);
 /// The interval stays constant for this many retries, so that a joiner whose first three requests were lost in a

@@ -267,7 +267,7 @@ impl BroadcastReceiver {
         Err(error)
     }
 
-    /// Queues a goodbye, which evicts this viewer's leaf, and erases the keys.
+    /// Queues the leave signal, which evicts this viewer's leaf, and erases the keys.
     pub fn leave(&mut self, now: Now) {
         if let Some(subscription) = &mut self.adopted {
             subscription.send_message(now.instant, &ViewerMessage::Leave, &mut self.context);

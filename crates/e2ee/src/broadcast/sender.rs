@@ -52,7 +52,7 @@ pub enum SenderEvent {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct SenderStats {
-    /// Confirmed sessions, including those of viewers that vanished.
+    /// Confirmed sessions, including those of viewers that ended without a leave signal.
     pub session_count: usize,
     /// Sessions that wait for their third handshake message.
     pub unconfirmed_count: usize,

@@ -123,7 +123,7 @@ fn fourth_device_replaces_the_oldest_which_stays_out_even_if_it_misses_the_notic
 }
 
 #[test]
-fn goodbye_and_expiry_evict_the_leaf() {
+fn leave_signal_and_expiry_evict_the_leaf() {
     let mut broadcast = Broadcast::with_viewers(2);
     let ticket = broadcast.issue_ticket(2, |ticket| ticket.expiry = UnixTime(103));
     let expiring = broadcast.add_device(&ticket);

@@ -1,4 +1,4 @@
-//! A broadcast's viewers at one worker, and the slices of key updates that each is owed.
+//! A broadcast's viewers at one worker, and the slices of key updates that each still lacks.
 
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_session::message::Message;

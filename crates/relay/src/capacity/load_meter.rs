@@ -1,4 +1,4 @@
-//! Detects that a worker cannot keep up, so that it refuses newcomers instead of delaying everyone.
+//! Detects that a worker cannot keep up, so that it refuses new clients instead of delaying everyone.
 
 use std::time::Duration;
 

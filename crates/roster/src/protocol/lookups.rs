@@ -13,7 +13,7 @@ struct Lookup {
     serial: Serial,
 }
 
-/// Numbers lookups consecutively, and forgets a subscriber once all of its tickets are revoked.
+/// Numbers lookups consecutively, and discards a subscriber once all of its tickets are revoked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LookupLog {
     subscribers: BTreeMap<SubscriberId, Lookup>,
@@ -41,7 +41,7 @@ impl LookupLog {
         lookup.number
     }
 
-    /// Forgets the subscribers whose tickets `revocations` void, unless their lookup has a number from `ready_count` on.
+    /// Discards the subscribers whose tickets `revocations` void, unless their lookup has a number from `ready_count` on.
     pub fn remove_revoked(&mut self, revocations: &[Revocation], ready_count: u64) {
         for (subscriber, revoked_serial) in revocations {
             if let Some(&Lookup { number, serial }) = self.subscribers.get(subscriber)

@@ -16,7 +16,7 @@ fn five_nodes_keep_a_removal_when_two_disks_are_wiped_and_a_third_while_they_rec
     let set_blocked = |cluster: &mut Cluster, slot, peers: &[usize], is_blocked| {
         peers.iter().for_each(|peer| cluster.set_blocked(slot, *peer, is_blocked));
     };
-    // Nodes 3 and 4 never hear of the removal.
+    // Nodes 3 and 4 never receive the removal.
     for slot in [3, 4] {
         cluster.admin.set_peer(get_address(slot), Direction::Outbound, Impairment::Blocked);
         set_blocked(&mut cluster, slot, &[0, 1, 2], true);

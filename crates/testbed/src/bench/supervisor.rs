@@ -145,7 +145,7 @@ impl Supervisor<'_> {
         let scenario = &self.options.scenario;
         let (duration, ramp_end) = (scenario.get_duration(), scenario.get_ramp_end());
         let (mut next_sample, mut dumps) = (Duration::ZERO, None);
-        let mut surges: Vec<_> =
+        let mut join_events: Vec<_> =
             scenario.events.iter().filter(|event| !matches!(event.action, Action::Fault { .. })).collect();
         loop {
             let next_time = self.fault_scheduler.poll_timeout().map_or(next_sample, |time| time.min(next_sample));
@@ -159,7 +159,7 @@ impl Supervisor<'_> {
             {
                 self.apply_step(step)?;
             }
-            for event in surges.extract_if(.., |event| event.start <= time) {
+            for event in join_events.extract_if(.., |event| event.start <= time) {
                 self.display.print_event(time, &event.to_string());
             }
             // The audience is still at full size, and frames are no longer counted.

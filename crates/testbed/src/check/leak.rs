@@ -9,12 +9,7 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 
-use crate::record::{Check, Record};
-
-/// The search matches this many bytes of a secret or of the marker.
-pub const PATTERN_LENGTH: usize = 16;
-/// The first bytes of a secret, or the marker.
-pub type Pattern = [u8; PATTERN_LENGTH];
+use crate::record::{Check, PATTERN_LENGTH, Pattern, Record};
 
 const CHUNK_LENGTH: usize = 1 << 20;
 const PAGE_LENGTH: usize = 4096;

@@ -9,7 +9,6 @@ mod fault_scheduler;
 #[cfg(test)]
 mod tests;
 
-use std::fmt;
 use std::time::Duration;
 
 pub use audience::{Departure, ViewerPlan};
@@ -20,8 +19,8 @@ pub use fault_scheduler::{Fault, FaultScheduler, Step};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 
+pub use crate::member::Member;
 use crate::record::TAIL_DURATION;
 use crate::scenario::{LinkProfile, MediaProfile, Scenario};
 
@@ -29,55 +28,6 @@ use crate::scenario::{LinkProfile, MediaProfile, Scenario};
 pub const WARM_UP: Duration = Duration::from_secs(3);
 /// A draining relay exits after this time even if it still has clients.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A node of a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Member {
-    /// A relay, by index in the manifest.
-    Relay(u32),
-    /// A roster node, by slot.
-    Roster(u32),
-    /// The publisher of this index in [`Plan::streams`].
-    Publisher(u32),
-    /// The administrator of the generator with this index.
-    Administrator(u32),
-    /// An index in [`Plan::viewers`].
-    Viewer(u32),
-    /// The party that places the call with this index in [`Plan::calls`].
-    Caller(u32),
-    /// The party that receives that call.
-    Listener(u32),
-    /// The second publisher of this index in [`Plan::streams`].
-    Standby(u32),
-}
-
-impl Member {
-    /// Returns whether the manifest lists this member.
-    pub fn is_server(self) -> bool {
-        matches!(self, Self::Relay(_) | Self::Roster(_))
-    }
-
-    /// Returns whether a driver kills or pauses this member as a whole process, and not a generator as one client.
-    pub fn is_process(self) -> bool {
-        self.is_server() || matches!(self, Self::Publisher(_) | Self::Standby(_))
-    }
-}
-
-impl fmt::Display for Member {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (kind, index) = match self {
-            Self::Relay(index) => ("relay", index),
-            Self::Roster(index) => ("roster", index),
-            Self::Publisher(index) => ("publisher", index),
-            Self::Standby(index) => ("standby", index),
-            Self::Administrator(index) => ("administrator", index),
-            Self::Viewer(index) => ("viewer", index),
-            Self::Caller(index) => ("caller", index),
-            Self::Listener(index) => ("listener", index),
-        };
-        write!(formatter, "{kind}-{index}")
-    }
-}
 
 /// One stream of a broadcast.
 #[derive(Clone, Debug, PartialEq)]

@@ -7,7 +7,7 @@ use blindrelay_proto::{Bundle, Instant, Track};
 use blindrelay_transport::{Flow, Tap};
 
 use super::lock;
-use crate::tamper::is_tampered;
+use crate::tamper_mark::is_tampered;
 
 /// Identifies a frame to both its cleartext header and the receiver that accepts it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

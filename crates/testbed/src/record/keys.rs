@@ -13,12 +13,16 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Recorder, RunTime};
-use crate::check::leak::Pattern;
 
 /// A viewer's record keeps this many of its newest epoch keys. Older ones open only older frames.
 const KEPT_EPOCH_COUNT: usize = 4;
 /// One viewer in this many reports all its secrets for P1, so that a machine without the publisher has keys to search for.
 const SECRET_SAMPLING_INTERVAL: u64 = 61;
+
+/// The leak search matches this many bytes of a secret or of the marker.
+pub const PATTERN_LENGTH: usize = 16;
+/// The first bytes of a secret, or the marker.
+pub type Pattern = [u8; PATTERN_LENGTH];
 
 /// Locks `mutex`, whose holders never panic.
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

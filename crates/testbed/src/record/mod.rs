@@ -35,7 +35,7 @@ pub use self::receiver::{Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, 
 pub use self::schedule::*;
 pub use self::violations::{Check, Outcome, Outcomes};
 pub use self::waits::{PendingRestart, Wait, WaitKind};
-use crate::plan::Member;
+use crate::member::Member;
 
 /// The true time since the cluster became ready, which all processes share. Nodes' own clocks may differ from it.
 pub type RunTime = blindrelay_proto::Instant;

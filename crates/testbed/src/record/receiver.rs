@@ -1,5 +1,7 @@
 //! Records what one viewer or call party accepts: order, payload and age (P4), and joins and resumptions (P5).
 
+mod resumptions;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,16 +12,17 @@ use blindrelay_proto::Track;
 use blindrelay_session::FailoverReason;
 use blindrelay_transport::Tap;
 
+use self::resumptions::Attempt;
 use super::arrival::{ArrivalQueue, ArrivalTap, FrameId};
 use super::ledger::{AcceptedFrame, Ledger};
 use super::moves::ViewerMoves;
-use super::schedule::{FAULT_TOLERANCE, get_second, get_second_start};
+use super::schedule::{get_second, get_second_start};
 use super::waits::MIN_RECORDED_DURATION;
 use super::{
-    CaptureGrid, Check, ClientExemptions, GroupId, Interruption, Recorder, Resumption, RunTime, Series, WaitKind, lock,
+    CaptureGrid, Check, ClientExemptions, GroupId, Interruption, Recorder, RunTime, Series, WaitKind, lock,
     round_up_to_ms,
 };
-use crate::plan::Member;
+use crate::member::Member;
 
 /// A frame may exceed the freshness window by this share, since the product measures age on a clock that drifts.
 const DRIFT_TOLERANCE: f64 = 0.01;
@@ -126,25 +129,6 @@ impl IndexWindow {
         let was_accepted = self.accepted_bits & bit != 0;
         self.accepted_bits |= bit;
         was_accepted
-    }
-}
-
-/// A resumption that is being timed.
-struct Attempt {
-    interruption: Interruption,
-    start: RunTime,
-    /// Only a frame that was sent at or after this time ends the attempt.
-    min_send_time: RunTime,
-    relay: Option<u16>,
-    resume_time: Option<RunTime>,
-}
-
-impl Attempt {
-    fn get_wait_kind(&self) -> WaitKind {
-        match self.interruption {
-            Interruption::PublisherRestart { .. } => WaitKind::Readmission,
-            Interruption::RelayFault { .. } | Interruption::Rebind => WaitKind::Resumption,
-        }
     }
 }
 
@@ -467,59 +451,6 @@ impl ReceiverRecorder {
         self.record_wait(recorder, WaitKind::Join, self.start..end);
         if self.start < recorder.schedule.get_counted_end() {
             recorder.record.groups.entry(self.info.get_main_group()).or_default().join_ms.record(end - self.start);
-        }
-    }
-
-    /// Starts timing the scheduled interruptions up to `now`. Call it before the receiver's state changes.
-    #[inline]
-    fn start_attempts(&mut self, recorder: &Recorder, now: RunTime) {
-        let interruptions = &recorder.schedule.interruptions;
-        while let Some(&(time, interruption)) = interruptions.get(self.next_interruption_index).filter(|it| it.0 <= now)
-        {
-            self.next_interruption_index += 1;
-            match interruption {
-                Interruption::PublisherRestart { stream } if self.info.role != (ReceiverRole::Viewer { stream }) => {}
-                Interruption::RelayFault { .. } => self.start_attempt(interruption, time, time + FAULT_TOLERANCE),
-                _ => self.start_attempt(interruption, time, time),
-            }
-        }
-    }
-
-    fn start_attempt(&mut self, interruption: Interruption, start: RunTime, min_send_time: RunTime) {
-        if self.is_joined && self.close_time.is_none() {
-            self.attempts.push(Attempt { interruption, start, min_send_time, relay: self.relay, resume_time: None });
-        }
-    }
-
-    fn advance_attempts(&mut self, recorder: &mut Recorder, now: RunTime, send_time: RunTime, is_fluent_video: bool) {
-        let mut attempts = std::mem::take(&mut self.attempts);
-        attempts.retain_mut(|attempt| {
-            if send_time < attempt.min_send_time {
-                return true;
-            }
-            if attempt.resume_time.is_none() {
-                attempt.resume_time = Some(now);
-                self.record_wait(recorder, attempt.get_wait_kind(), attempt.start..now);
-            }
-            let is_complete = is_fluent_video || !self.info.grid.has_video;
-            if is_complete {
-                self.record_resumption(recorder, attempt, now, true);
-            }
-            !is_complete
-        });
-        self.attempts = attempts;
-    }
-
-    fn record_resumption(&self, recorder: &mut Recorder, attempt: &Attempt, end: RunTime, is_video_known: bool) {
-        let get_duration_ms = |time: RunTime| round_up_to_ms(time - attempt.start) as u32;
-        if attempt.start < recorder.schedule.get_counted_end() {
-            recorder.record.resumptions.push(Resumption {
-                group: self.info.get_main_group(),
-                interruption: attempt.interruption,
-                relay: attempt.relay,
-                resume_ms: get_duration_ms(attempt.resume_time.unwrap_or(end)),
-                video_resume_ms: (self.info.grid.has_video && is_video_known).then(|| get_duration_ms(end)),
-            });
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{ClientExemptions, GroupId, ReceiverInfo, ReceiverRole, Recorder, RunTime, round_up_to_ms};
-use crate::plan::Member;
+use crate::member::Member;
 
 /// Shorter resumptions and gaps are not recorded. They cannot violate P5, and there are many.
 pub(super) const MIN_RECORDED_DURATION: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::number::deserialize_optional_integer;
 use super::validate::{MAX_DURATION_S, check_range};
 
-/// A fault or a surge.
+/// A fault or a burst of joins.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "EventTable")]
 pub struct Event {

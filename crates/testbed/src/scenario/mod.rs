@@ -16,7 +16,7 @@ pub use blindrelay_net::LinkProfile;
 pub use event::{Action, Disk, Effect, Event, Selector, Tamper, TamperMode, Target};
 use number::deserialize_integer;
 use serde::Deserialize;
-pub use simulator::{ControlFaultPeriod, Simulator};
+pub use simulator::{ControlFault, ControlFaultPeriod, Simulator};
 
 /// The most renditions of one video.
 pub const MAX_RENDITION_COUNT: usize = 7;
@@ -67,7 +67,7 @@ pub struct Scenario {
     pub broadcasts: Vec<Broadcast>,
     /// The one-to-one calls.
     pub calls: Option<Calls>,
-    /// Faults and surges, in the order of the file.
+    /// Faults and bursts of joins, in the order of the file.
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
     /// The faults that only `sim` can inject.

@@ -7,7 +7,6 @@ use serde::Deserialize;
 
 use super::number::deserialize_integer;
 use super::validate::{MAX_DURATION_S, check_range};
-use crate::tamper::ControlFault;
 
 /// The `[simulator]` table. The default has no faults.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -43,6 +42,17 @@ pub struct ControlFaultPeriod {
     /// The share that it alters.
     pub alter_percent: f64,
     /// The share that it replays.
+    pub replay_percent: f64,
+}
+
+/// What a hostile relay does to the control messages and key updates that it sends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ControlFault {
+    /// The share of messages that it withholds.
+    pub drop_percent: f64,
+    /// The share of messages in which it flips a bit.
+    pub alter_percent: f64,
+    /// The share of messages that it follows with an earlier message of the same link.
     pub replay_percent: f64,
 }
 

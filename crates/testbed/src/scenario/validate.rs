@@ -83,9 +83,9 @@ fn estimate_client_count(scenario: &Scenario) -> f64 {
         let turnover = if calls.mean_duration_s > 0.0 { scenario.duration_s / calls.mean_duration_s } else { 0.0 };
         f64::from(calls.count) * (1.0 + turnover)
     };
-    let surges = scenario.events.iter().filter(|event| matches!(event.action, Action::Join(_)));
+    let join_events = scenario.events.iter().filter(|event| matches!(event.action, Action::Join(_)));
     let counts = scenario.broadcasts.iter().map(count_viewers).chain(scenario.calls.iter().map(count_calls));
-    counts.chain(surges.map(|event| f64::from(event.count))).sum::<f64>().round()
+    counts.chain(join_events.map(|event| f64::from(event.count))).sum::<f64>().round()
 }
 
 fn validate_media(profile: &MediaProfile) -> Result<(), String> {

@@ -45,7 +45,7 @@ impl Endpoint {
         link.push_media(now, rewritten.as_ref().unwrap_or(batch), position);
     }
 
-    /// Gives up the unacknowledged media of `link`, and returns the position of its oldest batch.
+    /// Discards the unacknowledged media of `link`, and returns the position of its oldest batch.
     pub fn abandon_media(&mut self, link: LinkId) -> Option<u64> {
         self.get_link_mut(link)?.abandon_media()
     }

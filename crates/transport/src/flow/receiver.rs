@@ -240,7 +240,7 @@ impl FlowReceiver {
         Ok(())
     }
 
-    /// Gives up the next block, or `max_count` blocks at once if the window is empty. Returns how many it gave up.
+    /// Skips the next block, or `max_count` blocks at once if the window is empty. Returns how many it skipped.
     pub fn skip_blocks(&mut self, max_count: usize) -> usize {
         let count = if self.slots.is_empty() { max_count } else { 1 };
         self.remove_oldest_slot();

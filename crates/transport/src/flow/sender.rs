@@ -207,7 +207,7 @@ impl FlowSender {
         }
     }
 
-    /// Forgets the blocks whose first burst ended before `min_repair_start`. One whose repair the pacer still holds
+    /// Discards the blocks whose first burst ended before `min_repair_start`. One whose repair the pacer still holds
     /// back, or has sent since then, gets up to `burst_allowance` more.
     pub fn expire_blocks(&mut self, min_repair_start: Instant, burst_allowance: Duration) {
         let is_expired = |block: &SentBlock| {
@@ -220,7 +220,7 @@ impl FlowSender {
         }
     }
 
-    /// Forgets all blocks, and returns the position of the oldest.
+    /// Discards all blocks, and returns the position of the oldest.
     pub fn abandon_blocks(&mut self) -> Option<u64> {
         let position = self.blocks.front()?.position;
         while !self.blocks.is_empty() {

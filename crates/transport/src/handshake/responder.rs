@@ -219,15 +219,15 @@ fn a_flood_from_few_addresses_leaves_handshakes_for_other_addresses() {
         };
         matches!(result, Err(DropReason::UnauthenticatedDatagram))
     };
-    let (mut flood_count, mut newcomer_count) = (0, 0);
+    let (mut flood_count, mut new_client_count) = (0, 0);
     for millisecond in 0..5000 {
         let now = Instant::from_micros(millisecond * 1000);
         flood_count += (0..16).filter(|host| is_processed(now, *host)).count();
         if millisecond >= 3000 && millisecond % 20 == 0 {
-            newcomer_count += usize::from(is_processed(now, (millisecond / 20) as u8));
+            new_client_count += usize::from(is_processed(now, (millisecond / 20) as u8));
         }
     }
     assert!(flood_count <= 7 * MAX_HANDSHAKE_RATE as usize + 1, "{flood_count} handshakes in 5 s");
-    // About one newcomer in 16 shares a bucket with a flooding address.
-    assert!(newcomer_count >= 85, "{newcomer_count} of 100 newcomers");
+    // About one new client in 16 shares a bucket with a flooding address.
+    assert!(new_client_count >= 85, "{new_client_count} of 100 new clients");
 }

@@ -111,7 +111,7 @@ impl Tunnels {
         self.events.pop_front()
     }
 
-    /// Sends the queued messages, which include the client's goodbye, and stops the thread.
+    /// Sends the queued messages, which include the client's leave signal, and stops the thread.
     pub fn close(&mut self) {
         let Some((runtime, _)) = self.runtime.take() else { return };
         self.reports.close();

@@ -88,7 +88,7 @@ impl BroadcastSender {
     }
 
     /// Starts a probe round if the new session `leaf` takes `ticket` above its limit. A crashed device sends no
-    /// goodbye, so without the round its session would displace a live one.
+    /// leave signal, so without the round its session would displace a live one.
     fn probe_other_devices(&mut self, now: Instant, leaf: u32, ticket: VerifiedTicket) {
         let is_probing = self.sessions.iter_confirmed(&ticket).any(|session| session.is_probed);
         if is_probing || self.sessions.find_excess(&ticket).is_none() {

@@ -6,7 +6,7 @@ use blindrelay_proto::Instant;
 
 /// How often a node asks each peer for new entries.
 const SYNC_INTERVAL: Duration = Duration::from_millis(250);
-/// A serving node first syncs with its other peers, whose checkpoints make a backlog vanish if it was copied from them.
+/// A serving node first syncs with its other peers, whose checkpoints cover a backlog that was copied from them.
 const CATCH_UP_DELAY: Duration = SYNC_INTERVAL.saturating_mul(2);
 /// How long a page of a backlog may take before another peer is asked as well.
 const EXCLUSIVE_FETCH_DURATION: Duration = Duration::from_secs(1);
