@@ -22,6 +22,8 @@ const MAX_LATENESS: Duration = Duration::from_millis(400);
 /// A batch occupies the pacer for at most this long, because none of it is delivered before all has arrived.
 const MAX_BATCH_DURATION_S: f64 = 0.2;
 const MAX_BATCH_LENGTH: f64 = 120_000.0;
+/// From this send interval on, batches end at the cache's boundaries, so that more feeds share them.
+const MIN_ALIGNED_INTERVAL: Duration = Duration::from_millis(150);
 /// The cached bundles from a joiner's keyframe on must arrive within this time, or the feed skips them.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// It then goes on with the bundles of this period, without video.
@@ -174,11 +176,15 @@ impl Feed {
         let max_queued_length = status.policy.burst_length + status.policy.pacing_rate * margin_s;
         let mut queued_length = status.queued_length as f64;
         let mut has_sent = false;
-        while queued_length < max_queued_length && self.skip_bundles(now, link, &status, cache, endpoint) {
+        let end_index = self.get_turn_end(&status, cache);
+        while queued_length < max_queued_length
+            && self.skip_bundles(now, link, &status, cache, endpoint)
+            && self.next_index < end_index
+        {
             queued_length += self.send_batch(now, link, target_layer, &status, cache, endpoint) as f64;
             has_sent = true;
         }
-        self.is_behind = self.next_index < cache.get_end_index();
+        self.is_behind = self.next_index < end_index;
         let next_time = if self.is_behind {
             let drain_s = (queued_length - max_queued_length) / status.policy.pacing_rate;
             now + Duration::from_secs_f64(drain_s.max(MIN_POLL_INTERVAL_S)).min(MAX_POLL_INTERVAL)
@@ -204,6 +210,13 @@ impl Feed {
         let is_cached = (cache.first_index()..cache.get_end_index()).contains(&self.next_index);
         let arrival = if is_cached { cache.get(self.next_index).arrival } else { due_time };
         (now - due_time.max(arrival)).min(MAX_LATENESS)
+    }
+
+    /// Returns the cache index before which the current turn stops.
+    fn get_turn_end(&self, status: &MediaStatus, cache: &Cache) -> u64 {
+        let is_aligned = self.join.is_none() && status.send_interval >= MIN_ALIGNED_INTERVAL;
+        let boundary = cache.batches.get_last_boundary().filter(|boundary| is_aligned && *boundary > self.next_index);
+        boundary.unwrap_or(cache.get_end_index())
     }
 
     fn get_layers(&self) -> LayerSet {
@@ -343,7 +356,7 @@ impl Feed {
         self.layer = self.get_layer_at(start_index, target_layer, cache);
         let layers = self.get_layers();
         let max_length = (status.policy.pacing_rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;
-        let mut end_index = cache.get_end_index();
+        let mut end_index = self.get_turn_end(status, cache);
         if self.join.as_ref().is_some_and(|join| join.keyframe_index == start_index) {
             end_index = start_index + 1;
         }
@@ -354,7 +367,12 @@ impl Feed {
                     || cache.get(*index).origin == Some(link)
                     || self.get_layer_at(*index, target_layer, cache) != self.layer
             };
+            let is_too_long = length > max_length;
             end_index = (start_index + 1..end_index).find(ends_batch).unwrap_or(end_index);
+            if is_too_long && self.layer == target_layer && status.send_interval >= MIN_ALIGNED_INTERVAL {
+                let second_half = (start_index + end_index) / 2 + 1..end_index + 1;
+                end_index = cache.batches.find_common_boundary(second_half).unwrap_or(end_index);
+            }
             length = cache.get_length(start_index..end_index, layers);
         }
         let key = BatchKey { indexes: start_index..end_index, layers, shape: status.shape.simplify(length / 2) };

@@ -1,6 +1,7 @@
 //! The recent bundles of a stream, and the batches that were made of them.
 
 mod rates;
+mod shared_batches;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 
 pub use self::rates::LayerRates;
 use self::rates::RateTable;
+use self::shared_batches::SharedBatches;
 use crate::message::Start;
 
 /// Bundles are kept for this long, and a subscription that resumes starts at most this far back.
@@ -26,7 +28,6 @@ const MAX_CACHED_COUNT: usize = 4096;
 const BACKFILL_DURATION: Duration = Duration::from_millis(1200);
 /// Bundles that arrived further apart are not merged, because the next relay cannot split them again.
 const MAX_MERGED_DURATION: Duration = Duration::from_millis(400);
-const MAX_SHARED_BATCH_COUNT: usize = 16 * MAX_LAYER_COUNT;
 
 pub struct CachedBundle {
     pub sequence: u64,
@@ -65,8 +66,7 @@ pub struct Cache {
     /// For each layer, the index of its newest keyframe.
     keyframe_indexes: [Option<u64>; MAX_LAYER_COUNT],
     rates: RateTable,
-    /// The batches made since the last bundle arrived.
-    batches: Vec<(BatchKey, Batch)>,
+    pub batches: SharedBatches,
 }
 
 impl Cache {
@@ -80,7 +80,7 @@ impl Cache {
             end_offsets: [0; MAX_LAYER_COUNT],
             keyframe_indexes: [None; MAX_LAYER_COUNT],
             rates: RateTable::default(),
-            batches: Vec::new(),
+            batches: SharedBatches::default(),
         }
     }
 
@@ -114,7 +114,7 @@ impl Cache {
         {
             self.discard_before(self.first_index + 1);
         }
-        self.batches.clear();
+        self.batches.record_bundle(now, self.get_end_index());
     }
 
     /// Drops the bundles before `index`.
@@ -233,15 +233,13 @@ impl Cache {
 
     /// Returns the position of the batch of `key` for [`get_batch`](Self::get_batch), and creates it on first use.
     pub fn prepare_batch(&mut self, key: &BatchKey) -> usize {
-        self.batches.iter().position(|(existing_key, _)| existing_key == key).unwrap_or_else(|| {
+        self.batches.find_batch(key).unwrap_or_else(|| {
             let batch = Batch::new(self.encode_bundles(key.indexes.clone(), key.layers).iter(), key.shape);
-            self.batches.truncate(MAX_SHARED_BATCH_COUNT - 1);
-            self.batches.push((key.clone(), batch));
-            self.batches.len() - 1
+            self.batches.insert_batch(key.clone(), batch)
         })
     }
 
     pub fn get_batch(&self, position: usize) -> &Batch {
-        &self.batches[position].1
+        self.batches.get_batch(position)
     }
 }
