@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { PlayerPage, launchBrowser } from "./browser.js";
 import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
@@ -166,7 +167,9 @@ test("an unusable link, site or browser is explained", async (context) => {
     await player.waitForState(state, heading);
   }
 
-  const expiredPlayer = await openPlayer(context, await cluster.createLink("bob", "--valid-for 1s"), PHONE);
+  const expiredLink = await cluster.createLink("bob", "--valid-for 1s");
+  await sleep(1000);
+  const expiredPlayer = await openPlayer(context, expiredLink, PHONE);
   await expiredPlayer.waitForState("expired", "This link has expired");
 
   const initScript = () => Reflect.deleteProperty(window, "VideoDecoder");
