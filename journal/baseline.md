@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `0e5f8d523c081d7c9220edaed4f01fddd8bc1cf8`, the first that runs `evening.toml` and
+The baseline is commit `0e5f8d523c081d7c9220edaed4f01fddd8bc1cf8`, the first that runs `evening.toml` and
 `capacity.toml` end to end. Later commits are compared with it.
 
 ## Method

@@ -1,0 +1,80 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code
+of its time, and its figures are not updated. The [docs](../README.md#documentation) describe today's product.
+
+## Keys and admission
+
+| Entry | Subject |
+| --- | --- |
+| [key-distribution](key-distribution.md) | A key tree, and one signature for a bundle |
+| [admission-credit](admission-credit.md) | How a crowd joins through a narrow publisher uplink |
+| [lapsed-keys](lapsed-keys.md) | When a key may be used, also after a restored snapshot |
+| [publisher-uplink](publisher-uplink.md) | The bundle interval and the renditions on the publisher's link |
+
+## Roster and administration
+
+| Entry | Subject |
+| --- | --- |
+| [roster](roster.md) | Max-registers without a leader, as of format version 1 |
+| [roster-history](roster-history.md) | Why a publisher's start does not depend on earlier removals |
+| [roster-data-loss](roster-data-loss.md) | Detecting lost databases |
+| [power-loss](power-loss.md) | The roster under power loss on separate machines |
+| [manifests](manifests.md) | Forks, distribution and bootstrap names |
+| [subscriber-lists](subscriber-lists.md) | Why the roster decides, and how local lists are written |
+| [cli](cli.md) | The commands and their files |
+
+## Links and congestion
+
+| Entry | Subject |
+| --- | --- |
+| [transport](transport.md) | Why links are not QUIC |
+| [repair-schemes](repair-schemes.md) | Retransmission, block coding or a sliding window |
+| [erasure-library](erasure-library.md) | The choice of erasure code |
+| [forwarding](forwarding.md) | Forwarding before or after decoding |
+| [send-interval](send-interval.md) | Send interval and block length |
+| [congestion](congestion.md) | The first design for shared queues; replaced |
+| [backoff](backoff.md) | The second design for shared queues; replaced |
+| [stalls](stalls.md) | Stalled processes on a saturated link |
+
+## Speed and scale
+
+| Entry | Subject |
+| --- | --- |
+| [baseline](baseline.md) | The first end-to-end figures |
+| [relay-cost](relay-cost.md) | A relay's CPU time for each viewer |
+| [send-path](send-path.md) | `sendmmsg` with GSO against io_uring |
+| [udp-io](udp-io.md) | The socket layer and the event loop |
+| [client-cpu](client-cpu.md) | The CPU time of `publish`, `watch` and `call` |
+| [scale](scale.md) | The runs across machines, and each bottleneck |
+| [floods](floods.md) | Which floods viewers survive |
+
+## Media and hosts
+
+| Entry | Subject |
+| --- | --- |
+| [mpeg-ts](mpeg-ts.md) | MPEG-TS as audio and video frames |
+| [udp-input](udp-input.md) | Bursts of UDP input |
+| [reply-addresses](reply-addresses.md) | Replies on hosts with several addresses |
+
+## Testing
+
+| Entry | Subject |
+| --- | --- |
+| [checker](checker.md) | The promise checker and the simulator |
+| [honest-verdict](honest-verdict.md) | Judging P5 for each client |
+| [load-generator](load-generator.md) | Emulating 46,000 clients |
+| [random-schedules](random-schedules.md) | P5 misses in random fault schedules |
+| [fuzzing](fuzzing.md) | The fuzz targets and their results |
+
+## Reviews
+
+Language models wrote these reviews. None is an outside audit.
+
+| Entry | Subject |
+| --- | --- |
+| [review-promises](review-promises.md) | The promises against recorded runs |
+| [review-cryptography](review-cryptography.md) | The cryptography |
+| [review-assumptions](review-assumptions.md) | The code against the documentation of its dependencies |
+| [review-structure](review-structure.md) | Structure, and the number of tuning parameters |
+| [review-new-user](review-new-user.md) | The README and the quick start, as a new user |
