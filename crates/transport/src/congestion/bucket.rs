@@ -186,8 +186,27 @@ impl BucketFit {
         self.link_rate * DECREASE_FACTOR
     }
 
+    /// Returns the rate to which the pacer can grow at once, as far as trains show.
+    pub fn get_reachable_rate(&self) -> f64 {
+        let grows_freely = self.rate_decrease_time.is_none() && self.burst_limit.is_none();
+        if grows_freely { self.rate.max(self.link_rate.min(self.last_train_rate) * DECREASE_FACTOR) } else { self.rate }
+    }
+
     pub fn apply_floor(&mut self, floor: f64) {
         self.rate = self.rate.max(floor).clamp(MIN_RATE, MAX_RATE);
+    }
+
+    /// Takes a sample that began before the last decrease. Its trains can still show that a new feed does not fit.
+    pub fn handle_old_sample(&mut self, input: &Input<'_>) -> Change {
+        let sample = input.sample;
+        if input.probe_demand.is_some() || sample.train_rate == 0.0 || !self.detect_narrow_path(input) {
+            return Change::None;
+        }
+        self.last_train_rate = sample.train_rate;
+        self.rate = self.rate.min(sample.get_link_rate() * DECREASE_FACTOR).max(MIN_RATE);
+        self.decrease_time = sample.now;
+        self.bottleneck_rate = self.rate;
+        Change::NarrowRate
     }
 
     pub fn handle_sample(&mut self, input: &Input<'_>) -> Change {

@@ -21,6 +21,8 @@ const MIN_DEVIATION_COUNT: f64 = 4.0;
 /// A link votes only if it has recently been free of decreases for this long, or since its start for that.
 const VOTE_WINDOW: Duration = Duration::from_secs(5);
 const MIN_VOTER_AGE: Duration = Duration::from_millis(1500);
+/// A queue of this length counts even while it shrinks, as it does between two keyframes.
+const LONG_QUEUE_DELAY_S: f64 = 0.2;
 /// One decrease for each round of reports.
 const DECREASE_INTERVAL: Duration = Duration::from_secs(1);
 /// The endpoint counts as overloaded for this long after the last votes for that.
@@ -68,7 +70,7 @@ impl Voter {
         let last_delay_s = std::mem::replace(&mut self.last_delay_s, sample.min_delay_s);
         let has_queue = last_delay_s.min(sample.min_delay_s) > TARGET_DELAY_S;
         let evidence = match sample.tail_loss_count {
-            _ if sample.has_heavy_loss() => 1.0,
+            _ if sample.has_heavy_loss() || last_delay_s.min(sample.min_delay_s) > LONG_QUEUE_DELAY_S => 1.0,
             0.0 if has_queue => sample.min_delay_s - last_delay_s,
             _ if has_queue && sample.min_delay_s > last_delay_s + TARGET_DELAY_S / 4.0 => 1.0,
             tail_loss_count => tail_loss_count,

@@ -42,7 +42,8 @@ pub struct LayerInput<'a> {
     pub sample: &'a Sample,
     pub change: Change,
     pub rate: f64,
-    pub is_rate_measured: bool,
+    /// The rate at which a backlog drains, or `None` while the rate has met no bottleneck.
+    pub drain_rate: Option<f64>,
     pub link_loss: f64,
     pub backlog_length: f64,
 }
@@ -175,9 +176,9 @@ impl LayerSelector {
         let is_starting = !self.has_lowered
             && sample.now < self.lower_time + START_DURATION
             && input.rate * MAX_START_DEFICIT >= demand;
-        if input.is_rate_measured && !is_starting {
-            let catch_up_length = (input.rate - demand).max(0.0) * config.catch_up_duration.as_secs_f64();
-            lag_s += (input.backlog_length - catch_up_length).max(0.0) / input.rate;
+        if let Some(drain_rate) = input.drain_rate.filter(|_| !is_starting) {
+            let catch_up_length = (drain_rate - demand).max(0.0) * config.catch_up_duration.as_secs_f64();
+            lag_s += (input.backlog_length - catch_up_length).max(0.0) / drain_rate;
         }
         let is_too_narrow = input.change == Change::NarrowRate && !is_probing;
         if layer > 0 && (lag_s > max_lag_s || is_too_narrow) {

@@ -211,9 +211,7 @@ impl Controller {
         let vote = self.voter.cast_vote(&sample, self.bucket.decrease_time());
         let is_limited = self.is_limited;
         self.is_limited &= !self.bucket.has_usable_train(&sample);
-        // Bursts that were sent before the last decrease say nothing about the present bucket.
-        let is_current = sample.start >= self.bucket.decrease_time();
-        let change = if is_current { self.update_bucket(&sample, is_limited) } else { bucket::Change::None };
+        let change = self.update_bucket(&sample, is_limited);
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
         if has_shared_queue || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
@@ -226,7 +224,7 @@ impl Controller {
             sample: &sample,
             change,
             rate: self.bucket.rate(),
-            is_rate_measured: self.bucket.is_rate_measured(),
+            drain_rate: self.bucket.is_rate_measured().then(|| self.bucket.get_reachable_rate()),
             link_loss: self.loss.link_loss(),
             backlog_length,
         };
@@ -236,7 +234,12 @@ impl Controller {
     }
 
     fn update_bucket(&mut self, sample: &Sample, is_limited: bool) -> bucket::Change {
-        let passed_share = self.loss.detect_overflow(sample).or_else(|| self.bucket.detect_truncation(sample));
+        // Bursts that were sent before the last decrease say nothing about the present bucket.
+        let is_current = sample.start >= self.bucket.decrease_time();
+        let passed_share = match is_current {
+            true => self.loss.detect_overflow(sample).or_else(|| self.bucket.detect_truncation(sample)),
+            false => None,
+        };
         let input = bucket::Input {
             sample,
             passed_share,
@@ -244,8 +247,13 @@ impl Controller {
             demand: self.get_source_rate() / self.media_share,
             probe_demand: self.layers.get_probed_rate(sample.now).map(|rate| rate / self.media_share),
         };
-        let change = self.bucket.handle_sample(&input);
-        if passed_share.is_some() {
+        let change = if is_current { self.bucket.handle_sample(&input) } else { self.bucket.handle_old_sample(&input) };
+        let is_narrow_start = change == bucket::Change::NarrowRate && input.probe_demand.is_none();
+        if is_narrow_start {
+            // The link's own first bursts explain the queue and the loss so far.
+            self.overload_end = Instant::ZERO;
+            self.loss = LossEstimator::default();
+        } else if passed_share.is_some() {
             self.loss.discard_recent_samples();
         } else if change != bucket::Change::None {
             self.loss.restart_test();

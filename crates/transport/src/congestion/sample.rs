@@ -11,6 +11,8 @@ use crate::packet::{ArrivalReport, ArrivalTotals, Train, subtract_timestamps, to
 
 /// Shorter samples give noisy train rates.
 const MIN_DURATION_S: f64 = 0.1;
+/// A shared queue is longer than most changes of route, and the link takes at most this share of its rate.
+const MIN_SHARED_QUEUE_DELAY_S: f64 = 0.14;
 const MAX_SHARED_QUEUE_SHARE: f64 = 0.33;
 /// Trains of fewer bytes in all, such as a message and a report, say nothing about a rate.
 const MIN_TRAIN_LENGTH: f64 = 600.0;
@@ -55,7 +57,8 @@ impl Sample {
     /// Returns whether a queue stands at a bottleneck of which this link's packets take only a small share.
     pub fn has_shared_queue(&self) -> bool {
         let link_rate = if self.train_rate > 0.0 { self.train_rate } else { self.previous_link_rate };
-        self.min_delay_s > TARGET_DELAY_S && self.delivery_rate.max(MIN_OWN_RATE) < link_rate * MAX_SHARED_QUEUE_SHARE
+        self.min_delay_s > MIN_SHARED_QUEUE_DELAY_S
+            && self.delivery_rate.max(MIN_OWN_RATE) < link_rate * MAX_SHARED_QUEUE_SHARE
     }
 
     /// Returns whether the sample lost far more than a link's own loss explains.
@@ -138,10 +141,11 @@ impl Sampler {
         let longest_train = std::mem::take(&mut self.longest_train);
         // Jitter and stalls distort a long train least.
         let train_rate = match longest_train.duration_ms >= MIN_DECISIVE_TRAIN_MS {
-            false if train_length < MIN_TRAIN_LENGTH => 0.0,
+            _ if train_length < MIN_TRAIN_LENGTH => 0.0,
             true => longest_train.get_rate_bound(),
             false => longest_train.get_rate_bound().max(mean_train_rate),
         };
+        let is_long_enough = train_rate > 0.0 && f64::from(longest_train.length) >= 2.0 * MIN_TRAIN_LENGTH;
         let sample = Sample {
             now,
             start: self.send_time,
@@ -154,7 +158,7 @@ impl Sampler {
             train_rate,
             previous_link_rate: 0.0,
             max_train_length: longest_train.length.into(),
-            max_train_duration_s: f64::from(longest_train.duration_ms) / 1000.0,
+            max_train_duration_s: if is_long_enough { f64::from(longest_train.duration_ms) / 1000.0 } else { 0.0 },
             min_delay_s: self.min_delay_s,
             max_delay_s: std::mem::take(&mut self.max_delay_s),
         };

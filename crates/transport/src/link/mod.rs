@@ -247,7 +247,7 @@ impl Link {
     /// Returns the loss that redundancy is computed for. An overload's own loss gets none, or repair would feed it.
     fn get_repair_loss(&self) -> f64 {
         let loss = self.controller.policy().repair_loss;
-        if self.is_overloaded() { loss.min(MAX_OVERLOAD_LOSS) } else { loss }
+        if self.is_egress_overloaded { loss.min(MAX_OVERLOAD_LOSS) } else { loss }
     }
 
     fn relax_failure_target(&self, failure_target: f64) -> f64 {
