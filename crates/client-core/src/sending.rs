@@ -64,7 +64,8 @@ impl Outgoing {
     pub fn append_bundle(&mut self, now: Instant, bytes: Bytes) {
         let bundle = Bundle::decode(&bytes).expect("the sender encodes valid bundles");
         self.fanout.append(now, bytes.clone(), &bundle, None);
-        (self.last_bundle, self.open_length) = (now, None);
+        self.last_bundle = now;
+        self.open_length = None;
     }
 
     /// Returns how long `link` needs for the unsent bundles. It is zero once the relay has been silent for 2 s, and
@@ -79,7 +80,8 @@ impl Outgoing {
         let has_changed =
             rate > self.reported_rate * BITRATE_REPORT_RATIO || rate * BITRATE_REPORT_RATIO < self.reported_rate;
         (has_changed && now >= self.next_rate_report).then(|| {
-            (self.reported_rate, self.next_rate_report) = (rate, now + BITRATE_REPORT_INTERVAL);
+            self.reported_rate = rate;
+            self.next_rate_report = now + BITRATE_REPORT_INTERVAL;
             (rate * 8.0) as u64
         })
     }

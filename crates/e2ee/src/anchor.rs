@@ -42,7 +42,8 @@ impl Anchor {
     /// Adopts the answer to a challenge that was sent at `sent_at`, if it gives a tighter bound or refutes this one.
     pub fn tighten(&mut self, now: Instant, sent_at: Instant, timestamp_ms: u64) {
         if !(0..=(now - sent_at).as_micros() as i128).contains(&self.bound_age(now, timestamp_ms)) {
-            (self.sent_at, self.timestamp_ms) = (sent_at, timestamp_ms);
+            self.sent_at = sent_at;
+            self.timestamp_ms = timestamp_ms;
         }
     }
 
@@ -55,7 +56,8 @@ impl Anchor {
     pub fn poll_challenge(&mut self, now: Instant) -> bool {
         let is_due = self.get_challenge_deadline().is_some_and(|deadline| deadline <= now);
         if is_due {
-            (self.is_loose, self.next_challenge) = (false, now + self.window / 4);
+            self.is_loose = false;
+            self.next_challenge = now + self.window / 4;
         }
         is_due
     }

@@ -1,7 +1,7 @@
 //! The viewer for browsers. The scripts in `player/` supply its connections, and decode and present its frames.
 //!
-//! The protocol is that of every other viewer: [`ViewerNode`](blindrelay_client_core::ViewerNode) behind a
-//! [`TunnelRouter`](blindrelay_client_core::tunnel::TunnelRouter).
+//! The protocol is that of every other viewer: [`ViewerNode`] behind a
+//! [`TunnelRouter`].
 
 mod access;
 mod clock;

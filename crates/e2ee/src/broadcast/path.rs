@@ -120,7 +120,8 @@ impl KeyPath {
             let node = NodeName::on_path(self.cursor.leaf, height);
             auditor.log_secret(SecretName::Tree { node, generation }, &*keys[usize::from(height)]);
         }
-        (self.keys, self.height) = (keys, slice.height);
+        self.keys = keys;
+        self.height = slice.height;
         self.cursor.next_generation += 1;
         Ok(Epoch::from_generation(generation, &*secret))
     }

@@ -140,7 +140,8 @@ impl KeyTree {
             self.insertion_node_count += self.changed_node_count - previous_count;
         }
         let node = self.get_node(NodeName::on_path(index, 0));
-        (*node.key, node.is_occupied) = (**key, true);
+        *node.key = **key;
+        node.is_occupied = true;
         u32::from(node.reuse_count) << LEAF_INDEX_BITS | index
     }
 
@@ -177,7 +178,8 @@ impl KeyTree {
             level.changed_indices.sort_unstable();
             changed_nodes.extend(level.changed_indices.drain(..).map(|index| NodeName { height: height as u8, index }));
         }
-        (self.changed_node_count, self.insertion_node_count) = (0, 0);
+        self.changed_node_count = 0;
+        self.insertion_node_count = 0;
 
         // Children come before their parents, whose occupancy depends on theirs.
         for &name in changed_nodes.iter().rev() {

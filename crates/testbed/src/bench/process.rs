@@ -104,7 +104,9 @@ impl Process {
         let mut child =
             kill_on_parent_death(&mut command).spawn().with_context(|| format!("cannot start {}", self.name))?;
         let output = child.stdout.take().expect("the output is piped");
-        (self.child, self.condition, self.status) = (Some(child), Condition::Running, Arc::default());
+        self.child = Some(child);
+        self.condition = Condition::Running;
+        self.status = Arc::default();
         let status = self.status.clone();
         thread::spawn(move || {
             read_messages(output).for_each(|message| *status.lock().expect("no holder panics") = Some(message));
