@@ -389,7 +389,7 @@ impl RelayNode {
         }
         let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);
 
-        if (grant.role == PeerRole::Viewer && self.viewer_count >= self.config.max_viewer_count)
+        if (grant.role == PeerRole::Viewer && self.viewer_count >= self.capacity.get_viewer_limit(&self.config))
             || (is_client && self.link_counts.get(&grant.key).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
             || (!self.streams.contains_key(&id)
                 && (self.streams.len() >= MAX_STREAM_COUNT || !self.has_capacity_for_stream(id)))

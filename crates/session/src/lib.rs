@@ -18,7 +18,7 @@ mod stream_monitor;
 mod train;
 
 pub use fanout::{Fanout, RenditionRequest};
-pub use link_monitor::FailoverReason;
+pub use link_monitor::{FailoverReason, HEAVY_LOSS};
 pub use link_role::LinkRole;
 pub use message::MessageEndpoint;
 pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy};

@@ -127,7 +127,7 @@ pub enum Supply {
     /// Whole and with its keys, as far as the worker knows. One without the stream fetches it for its first viewer.
     #[default]
     Complete,
-    /// With missing frames, layers or keys.
+    /// With missing frames, layers or keys, or over a link with heavy loss.
     Incomplete,
     /// Not at all.
     Stalled,

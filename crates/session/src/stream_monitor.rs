@@ -101,39 +101,36 @@ impl StreamMonitor {
             self.update_lag(now, bundle);
         }
         let first_arrival = self.record_sequence(now, bundle.sequence);
-        let omission = self.update_position(link, bundle, first_arrival);
+        let (omission, is_complete) = self.update_position(link, bundle, first_arrival);
         let first_arrival = first_arrival?;
         selector.report_progress(first_arrival, link);
         if let Some(reason) = omission.or((self.lag > MAX_LAG).then_some(FailoverReason::Lag)) {
             selector.report_defect(now, link, reason);
         }
-        Some(Delivery {
-            first_arrival,
-            is_complete: omission.is_none(),
-            has_gap: omission == Some(FailoverReason::WithheldFrames),
-        })
+        Some(Delivery { first_arrival, is_complete, has_gap: omission == Some(FailoverReason::WithheldFrames) })
     }
 
-    /// Returns whether `link` leaves out frames that another link is currently delivering. Its bundles must not be used
-    /// first, because each would exclude the complete copy.
-    pub fn is_outdone(&self, now: Instant, link: LinkId) -> bool {
-        let deliveries = || self.links.iter().filter_map(|position| Some((position.link, position.delivery?)));
+    /// Returns whether `link` leaves out frames that `other_link` is delivering, or may deliver because it is new.
+    /// Its bundles must then not be used first, because each would exclude the complete copy.
+    pub fn is_outdone(&self, now: Instant, link: LinkId, other_link: LinkId) -> bool {
+        let find_delivery = |link| self.links.iter().find(|position| position.link == link)?.delivery;
         let is_current = |delivery: Delivery| delivery.is_complete && now < delivery.first_arrival + SOURCE_TIMEOUT;
-        deliveries().any(|(other_link, delivery)| other_link == link && !delivery.is_complete)
-            && deliveries().any(|(_, delivery)| is_current(delivery))
+        find_delivery(link).is_some_and(|delivery| !delivery.is_complete)
+            && find_delivery(other_link).is_none_or(is_current)
     }
 
-    /// Returns what `link` has left out since its previous bundle, according to the signed frame counts.
+    /// Returns what `link` has left out since its previous bundle, according to the signed frame counts, and whether
+    /// it now delivers all that the receiver needs.
     fn update_position(
         &mut self,
         link: LinkId,
         bundle: &Bundle<'_>,
         first_arrival: Option<Instant>,
-    ) -> Option<FailoverReason> {
+    ) -> (Option<FailoverReason>, bool) {
         let counts = bundle.get_frame_counts();
         let Some(position) = self.links.iter_mut().find(|position| position.link == link) else {
             self.links.push(LinkPosition { link, frame_counts: counts, delivery: None });
-            return None;
+            return (None, true);
         };
         let preceding_counts = bundle.get_preceding_counts();
         let lacks_frames = |layer: usize| preceding_counts[layer] > position.frame_counts[layer];
@@ -146,13 +143,13 @@ impl StreamMonitor {
             lacks_video.then_some(FailoverReason::MissingLayer)
         };
         // A bundle between two pictures shows nothing about the video.
-        let was_complete = position.delivery.is_some_and(|delivery| delivery.is_complete);
-        let is_complete =
-            omission.is_none() && (has_video || was_complete || counts[1..].iter().all(|count| *count == 0));
+        let was_complete = position.delivery.is_none_or(|delivery| delivery.is_complete || delivery.has_gap);
+        let offers_video = bundle.layers.iter().skip(1).any(|layer| layer.kbps > 0);
+        let is_complete = omission.is_none() && (has_video || was_complete || !offers_video);
         position.frame_counts = counts;
         position.delivery =
             first_arrival.map(|first_arrival| Delivery { first_arrival, is_complete, has_gap: lacks_base });
-        omission
+        (omission, is_complete)
     }
 
     fn update_lag(&mut self, now: Instant, bundle: &Bundle<'_>) {

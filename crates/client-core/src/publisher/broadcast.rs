@@ -180,9 +180,11 @@ impl Broadcast {
     }
 
     /// Starts the subscriptions that are due while `ingest_link` leads to the ingest relay.
-    pub fn grant_requests(&mut self, now: Now, endpoint: &mut Endpoint, ingest_link: LinkId) {
+    pub fn grant_requests(&mut self, now: Now, endpoint: &mut Endpoint, ingest_link: LinkId, is_uplink_thin: bool) {
         let fanout = &mut self.outgoing.fanout;
-        while let Some((link, request)) = self.requests.poll_grant(now.instant, ingest_link, fanout, endpoint) {
+        while let Some((link, request)) =
+            self.requests.poll_grant(now.instant, ingest_link, is_uplink_thin, fanout, endpoint)
+        {
             fanout.subscribe(now.instant, link, request.start);
             for update in self.updates.iterate_updates(request.next_generation) {
                 endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));

@@ -12,12 +12,17 @@ use super::broadcast::{Broadcast, Obligation};
 use super::subscription_requests::is_late;
 use crate::relay_connection::RelayConnection;
 
+/// If relays cannot reach each other, every standby needs a copy, and replacing the ingest relay again helps nobody.
+const MIN_CHOICE_INTERVAL: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
 pub struct Ingest {
     link: Option<LinkId>,
     /// What the ingest relay owes, and since when.
     obligation: Option<(Obligation, Instant)>,
     last_served_at: Option<Instant>,
+    /// When the ingest relay may next be replaced because the uplink cannot carry two copies.
+    next_choice: Instant,
 }
 
 impl Ingest {
@@ -51,18 +56,27 @@ impl Ingest {
             self.obligation = None;
             return;
         };
-        broadcast.grant_requests(now, &mut connection.endpoint, link);
+        broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice);
         let obligation = broadcast.get_obligation(&connection.endpoint, link);
         if obligation != Some(Obligation::Subscription) {
             self.last_served_at = Some(now.instant);
             let fanout = &broadcast.outgoing.fanout;
+            let is_complete = fanout.is_complete(link) || broadcast.is_dropping_renditions();
+            if !is_complete {
+                connection.selector.report_defect(now.instant, link, FailoverReason::MissingLayer);
+            }
             // A standby's copy shows that the ingest relay does not supply the others, and the uplink must choose.
             let has_second_copy =
                 connection.selector.active_links().any(|other| other != link && fanout.is_subscribed(other));
-            if (!fanout.is_complete(link) && !broadcast.is_dropping_renditions())
-                || (has_second_copy && is_late(now.instant, link, fanout, &connection.endpoint))
+            if has_second_copy
+                && now.instant >= self.next_choice
+                && (!is_complete
+                    || fanout.lacks_room_for_copy(link, &connection.endpoint)
+                    || is_late(now.instant, link, fanout, &connection.endpoint))
             {
-                connection.selector.report_defect(now.instant, link, FailoverReason::MissingLayer);
+                self.next_choice = now.instant + MIN_CHOICE_INTERVAL;
+                broadcast.unsubscribe(link);
+                return connection.reject(now.instant, link, FailoverReason::WithheldFrames);
             }
         }
         self.check_obligation(now.instant, connection, link, obligation);

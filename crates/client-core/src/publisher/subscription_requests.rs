@@ -16,6 +16,8 @@ use blindrelay_transport::{Endpoint, LinkId};
 const MAX_BACKLOG: Duration = HEARTBEAT_INTERVAL;
 /// A standby withdraws its request within this time if the stream resumes through the ingest relay.
 const STANDBY_DELAY: Duration = SOURCE_TIMEOUT;
+/// A standby waits this much longer on an uplink that has recently failed to carry two copies.
+const THIN_UPLINK_DELAY: Duration = TRIAL_DURATION;
 
 /// Returns whether the media for `link` waits too long, in `fanout` or in a queue on the path.
 pub fn is_late(now: Instant, link: LinkId, fanout: &Fanout, endpoint: &Endpoint) -> bool {
@@ -48,6 +50,7 @@ impl SubscriptionRequests {
         &mut self,
         now: Instant,
         ingest_link: LinkId,
+        is_uplink_thin: bool,
         fanout: &Fanout,
         endpoint: &Endpoint,
     ) -> Option<(LinkId, Request)> {
@@ -60,8 +63,11 @@ impl SubscriptionRequests {
         {
             self.0.values_mut().for_each(|request| request.grant_time = now + STANDBY_DELAY);
         }
-        let (link, mut request) =
-            self.0.extract_if(.., |link, request| *link == ingest_link || now >= request.grant_time).next()?;
+        let extra_delay = if is_uplink_thin { THIN_UPLINK_DELAY } else { Duration::ZERO };
+        let (link, mut request) = self
+            .0
+            .extract_if(.., |link, request| *link == ingest_link || now >= request.grant_time + extra_delay)
+            .next()?;
         // The relay has probably received much of the stream since it stated its position.
         if now >= request.requested_at + TRIAL_DURATION {
             request.start = Start::Recent(TRIAL_DURATION.as_millis() as u16);

@@ -391,7 +391,7 @@ impl ViewerNode {
     }
 
     fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
-        if self.relay_monitor.defer_bundle(now.instant, link, &mut self.connection)
+        if self.relay_monitor.defer_bundle(now.instant, link, &bytes, &mut self.connection)
             && self.reorder_buffer.insert(now.instant, &bytes)
         {
             return;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_e2ee::BroadcastReceiver;
-use blindrelay_proto::timeouts::{VIEWER_KEY_TIMEOUT, VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT};
+use blindrelay_proto::timeouts::{
+    MAX_SEND_INTERVAL, VIEWER_KEY_TIMEOUT, VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT,
+};
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_session::{FailoverReason, SelectorPolicy, StreamMonitor};
 use blindrelay_transport::LinkId;
@@ -40,6 +42,8 @@ pub struct RelayMonitor {
     source_lost_since: Option<Instant>,
     /// The link that last brought a new bundle or a key.
     last_supplier: Option<LinkId>,
+    /// The oldest deferred bundle that the trial has not overtaken in time, and when it arrived.
+    oldest_deferred: Option<(u64, Instant)>,
     signal_link: Option<LinkId>,
 }
 
@@ -52,6 +56,7 @@ impl RelayMonitor {
             is_in_crowd: false,
             source_lost_since: None,
             last_supplier: None,
+            oldest_deferred: None,
             signal_link: None,
         }
     }
@@ -96,17 +101,30 @@ impl RelayMonitor {
         }
     }
 
-    /// Returns whether the bundle that `link` has delivered must wait, because a trial delivers more. It then counts as
-    /// deficient progress.
-    pub fn defer_bundle(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) -> bool {
-        let is_deferred = connection.selector.is_comparing()
-            && connection.selector.is_selected(link)
-            && self.stream.is_outdone(now, link);
-        if is_deferred {
-            connection.report_progress(now, link);
-            connection.selector.report_defect(now, link, FailoverReason::MissingLayer);
+    /// Returns whether the unverified bundle `bytes` from `link` must wait, because a trial delivers more layers. It then
+    /// counts as deficient progress. A trial that does not overtake such a bundle in time lags, and delays no more until it has caught up.
+    pub fn defer_bundle(&mut self, now: Instant, link: LinkId, bytes: &[u8], connection: &mut RelayConnection) -> bool {
+        let selector = &mut connection.selector;
+        if !selector.is_comparing() {
+            self.oldest_deferred = None;
+            return false;
         }
-        is_deferred
+        if !selector.is_selected(link)
+            || !selector.active_links().any(|other_link| self.stream.is_outdone(now, link, other_link))
+        {
+            return false;
+        }
+        let Ok(bundle) = Bundle::decode(bytes) else { return false };
+        let last_sequence = self.stream.last_sequence();
+        let is_overdue = |time: Instant| now >= time + MAX_SEND_INTERVAL;
+        self.oldest_deferred.take_if(|(sequence, time)| Some(*sequence) <= last_sequence && !is_overdue(*time));
+        let (_, deferred_at) = *self.oldest_deferred.get_or_insert((bundle.sequence, now));
+        if is_overdue(deferred_at) {
+            return false;
+        }
+        selector.report_progress(now, link);
+        selector.report_defect(now, link, FailoverReason::MissingLayer);
+        true
     }
 
     /// Records an authentic bundle from the reorder buffer. A joiner still needs its keyframe, so it ignores them.
@@ -132,7 +150,12 @@ impl RelayMonitor {
             self.last_supplier = Some(link);
             connection.selector.set_trial_rate(get_trial_rate(bundle));
         }
-        self.stream.record_bundle(now, link, bundle, &mut connection.selector);
+        let delivery = self.stream.record_bundle(now, link, bundle, &mut connection.selector);
+        if delivery.is_some_and(|delivery| delivery.is_complete && now < delivery.first_arrival + MAX_SEND_INTERVAL / 2)
+        {
+            // A trial that lagged has caught up.
+            self.oldest_deferred.take_if(|(_, time)| now >= *time + MAX_SEND_INTERVAL * 2);
+        }
         match self.find_shortage(now, bundle, receiver) {
             Some(reason) => self.check_shortage(now, link, reason, connection),
             None => self.shortages.clear(),

@@ -4,3 +4,4 @@ mod held_bundles;
 mod incarnations;
 mod network;
 mod progress;
+mod refusals;

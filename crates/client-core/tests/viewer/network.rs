@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_client_core::ViewerNode;
-use blindrelay_client_core::{ViewerConfig, ViewerEvent};
+use blindrelay_client_core::{ViewerConfig, ViewerEvent, ViewerState};
 use blindrelay_e2ee::BroadcastSender;
 use blindrelay_e2ee::Frame;
 use blindrelay_proto::Track;
@@ -14,7 +14,7 @@ use blindrelay_proto::{
     StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, VerifyingKey, ViewerAccess,
 };
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::message::{Message, Start};
+use blindrelay_session::message::{Message, Refusal, Start};
 use blindrelay_session::{Fanout, LinkRole};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 use bytes::Bytes;
@@ -38,6 +38,8 @@ pub struct Relay {
     pub forwards_signals: bool,
     /// Whether the relay sends `SourceLost` between its heartbeats.
     pub reports_source_loss: bool,
+    /// The relay's answer to a hello, if it admits nobody.
+    pub refusal: Option<Refusal>,
     pub viewer_link: Option<LinkId>,
 }
 
@@ -52,6 +54,7 @@ pub struct Network {
     pub viewer: ViewerNode,
     /// The index of the relay of each `RelayChanged` event.
     pub used_relays: Vec<usize>,
+    pub state: ViewerState,
     pub accepted_link_count: usize,
     /// The counter of each accepted frame.
     pub frame_counters: Vec<u64>,
@@ -82,6 +85,7 @@ impl Network {
                 response_interval_ms: STEP_MS,
                 forwards_signals: false,
                 reports_source_loss: false,
+                refusal: None,
                 viewer_link: None,
             };
             (contact, relay)
@@ -103,6 +107,7 @@ impl Network {
             relays,
             viewer: ViewerNode::new(config, now, entropy),
             used_relays: Vec::new(),
+            state: ViewerState::Connecting,
             accepted_link_count: 0,
             frame_counters: Vec::new(),
             gap_sizes: Vec::new(),
@@ -218,6 +223,7 @@ impl Network {
         }
         while let Some(event) = self.viewer.poll_event() {
             match event {
+                ViewerEvent::State(state) => self.state = state,
                 ViewerEvent::RelayChanged { address } => self.used_relays.push(find_relay(address)),
                 ViewerEvent::Gap { frame_count } => self.gap_sizes.push(frame_count),
                 ViewerEvent::Frame(frame) => self.frame_counters.push(frame.position.counter),
@@ -238,12 +244,17 @@ impl Network {
             let Event::Message { link, payload, .. } = event else { continue };
             match relay.endpoint.decode_message(&payload).unwrap() {
                 Message::Hello(_) => {
+                    if let Some(refusal) = relay.refusal {
+                        relay.endpoint.send(link, &Message::Refusal(refusal));
+                        continue;
+                    }
                     relay.viewer_link = Some(link);
                     relay.endpoint.set_authorized(link);
                     // This profile sends bundles without batching.
                     relay.endpoint.set_link_config(link, LinkRole::Backbone.get_config());
                     relay.endpoint.send(link, &Message::Announce(self.header.clone()));
                 }
+                _ if relay.refusal.is_some() => {}
                 Message::Subscribe { start, .. } if !relay.fanout.is_subscribed(link) => {
                     self.last_start = Some(start);
                     relay.fanout.subscribe(now.instant, link, Start::Recent(0));

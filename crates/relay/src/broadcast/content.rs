@@ -19,6 +19,8 @@ pub struct Content {
     pub header: Box<Delegated<StreamHeader>>,
     pub fanout: Fanout,
     pub monitor: StreamMonitor,
+    /// Whether frames are missing since the newest keyframe, so that a joiner could not play on from it.
+    pub is_keyframe_stale: bool,
     updates: UpdateCache,
     pub last_bundle: Option<Instant>,
     pub last_frame: Option<Instant>,
@@ -31,6 +33,7 @@ impl Content {
             fanout: Fanout::new(header.get_unverified().channel),
             header,
             monitor: StreamMonitor::new(true),
+            is_keyframe_stale: false,
             updates: UpdateCache::default(),
             last_bundle: None,
             last_frame: None,

@@ -31,6 +31,8 @@ const PARENT_POLICY: SelectorPolicy =
     SelectorPolicy { link_count: 1, race_count: 2, prefers_earlier: true, stall_timeout: Some(RELAY_STALL_TIMEOUT) };
 /// A stream that nobody needs is kept this long, for the next viewer.
 const LINGER_DURATION: Duration = Duration::from_secs(2);
+/// One that arrives incomplete is kept longer, so that the greeting goes on warning joiners.
+const INCOMPLETE_LINGER_DURATION: Duration = Duration::from_secs(30);
 
 pub struct Broadcast {
     stream: StreamId,
@@ -49,6 +51,8 @@ pub struct Broadcast {
     is_fault_reported: bool,
     /// Whether the fault is that nothing arrives at all.
     is_stalled: bool,
+    /// Whether a source has ever withheld a key update.
+    were_keys_withheld: bool,
     unused_since: Option<Instant>,
 }
 
@@ -68,13 +72,18 @@ impl Broadcast {
             last_delivery: now,
             is_fault_reported: false,
             is_stalled: false,
+            were_keys_withheld: false,
             unused_since: None,
         }
     }
 
+    fn get_linger_duration(&self) -> Duration {
+        if self.is_fault_reported && !self.is_stalled { INCOMPLETE_LINGER_DURATION } else { LINGER_DURATION }
+    }
+
     /// A draining relay admits no next viewer, so its streams do not linger.
     pub fn is_unused(&self, now: Instant, is_draining: bool) -> bool {
-        self.unused_since.is_some_and(|since| is_draining || now >= since + LINGER_DURATION)
+        self.unused_since.is_some_and(|since| is_draining || now >= since + self.get_linger_duration())
     }
 
     /// Returns whether a viewer or another relay takes the stream from this worker.
@@ -158,6 +167,8 @@ impl Broadcast {
             }
             (Viewer, Message::Subscribe { incarnation, start, renditions, .. }) => {
                 if let Some(content) = self.find_unsubscribed_content(link, incarnation) {
+                    let start =
+                        if start == Start::Keyframe && content.is_keyframe_stale { Start::Recent(0) } else { start };
                     content.fanout.subscribe_viewer(context.now.instant, link, start, renditions);
                     content.fanout.serve_link(context.now.instant, link, context.endpoint);
                 }
@@ -305,6 +316,7 @@ impl Broadcast {
             if is_forwarded {
                 context.endpoint.send(*link, &message);
             }
+            neighbor.has_sent_update |= *link == origin;
             if is_forwarded || *link == origin {
                 neighbor.next_generation = neighbor.next_generation.max(update.generation().saturating_add(1));
             }
@@ -327,7 +339,7 @@ impl Broadcast {
             content.fanout.poll_timeout()
         });
         let standby_time = self.get_subscription_time().filter(|time| *time > now);
-        let unused_time = self.unused_since.map(|since| since + LINGER_DURATION);
+        let unused_time = self.unused_since.map(|since| since + self.get_linger_duration());
         find_earliest([
             fanout_time,
             self.forward_joins(context),

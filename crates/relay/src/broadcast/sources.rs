@@ -10,7 +10,7 @@ use blindrelay_proto::timeouts::{
 };
 use blindrelay_proto::{Bundle, Incarnation, Instant};
 use blindrelay_session::message::{Greeting, Message, Supply};
-use blindrelay_session::{FailoverReason, MessageEndpoint};
+use blindrelay_session::{FailoverReason, HEAVY_LOSS, MessageEndpoint};
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
@@ -40,8 +40,12 @@ pub struct Neighbor {
     pub has_sent_bundle: bool,
     /// The neighbor owes no key update before this generation.
     pub next_generation: u64,
+    /// Whether it has sent a key update, and has withheld none since.
+    pub has_sent_update: bool,
     /// Since when its bundles belong to a generation whose update it has not sent.
     lacks_keys_since: Option<Instant>,
+    /// Whether its link loses heavily. This relay's own network may be the cause, so joiners had better use another.
+    is_lossy: bool,
     /// When it last skipped bundles.
     last_gap: Option<Instant>,
     /// It does not count as a working source before this time, because it has skipped bundles repeatedly.
@@ -65,7 +69,9 @@ impl Neighbor {
             has_received_request: false,
             has_sent_bundle: false,
             next_generation: 0,
+            has_sent_update: false,
             lacks_keys_since: None,
+            is_lossy: false,
             last_gap: None,
             gap_penalty_end: Instant::ZERO,
             unanswered_since: None,
@@ -154,7 +160,10 @@ impl Broadcast {
                 return context.count_drop("invalid_bundle");
             }
         };
-        let rtt = context.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
+        let status = context.endpoint.get_status(link);
+        let rtt = status.map_or(Duration::ZERO, |status| status.rtt);
+        let is_lossy = status.is_some_and(|status| status.receive_loss > HEAVY_LOSS);
+        self.neighbors.entry(link).and_modify(|neighbor| neighbor.is_lossy = is_lossy);
         let is_complete = self.record_delivery(now, link, &bundle, rtt);
         let has_other_source =
             self.neighbors.iter().any(|(other, neighbor)| *other != link && neighbor.is_delivering(now));
@@ -165,6 +174,7 @@ impl Broadcast {
         if !content.insert_bundle(now, link, bytes, &bundle) {
             return;
         }
+        content.is_keyframe_stale = !bundle.has_keyframe() && (content.is_keyframe_stale || !is_complete);
         // Other relays go first, so that a backlog of viewers here does not delay theirs.
         self.neighbors.keys().for_each(|neighbor| content.fanout.serve_link(now, *neighbor, context.endpoint));
         if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.role != PeerRole::Parent) {
@@ -190,6 +200,10 @@ impl Broadcast {
                 Some(reason) => self.parents.suspect(link, reason),
                 None => self.parents.clear_suspicion(link),
             }
+        }
+        if withholding == Some(FailoverReason::WithheldKeys) {
+            neighbor.has_sent_update = false;
+            self.were_keys_withheld = true;
         }
         if delivery.has_gap {
             neighbor.record_gap(now);
@@ -220,7 +234,10 @@ impl Broadcast {
         let supply = if now >= self.last_progress + SOURCE_TIMEOUT {
             Supply::Stalled
         } else if is_starting
-            || self.neighbors.values().any(|neighbor| neighbor.is_delivering(now) && neighbor.withholding.is_none())
+            || self
+                .neighbors
+                .values()
+                .any(|neighbor| neighbor.is_delivering(now) && neighbor.withholding.is_none() && !neighbor.is_lossy)
         {
             Supply::Complete
         } else {
@@ -260,8 +277,13 @@ impl Broadcast {
 
     /// Returns whether the relay should take the stream from the `neighbor` at `link`, which offers it.
     fn is_source_needed(&self, now: Instant, link: LinkId, neighbor: &Neighbor) -> bool {
-        let mut working_sources =
-            self.neighbors.iter().filter(|(other, source)| **other != link && source.is_delivering(now));
+        // A source that withholds keys seems to work between two key updates.
+        let is_trusted =
+            |source: &Neighbor| source.has_sent_update || !(self.were_keys_withheld && neighbor.has_sent_bundle);
+        let mut working_sources = self
+            .neighbors
+            .iter()
+            .filter(|(other, source)| **other != link && source.is_delivering(now) && is_trusted(source));
         if !neighbor.is_standby {
             true
         } else if neighbor.is_delivering(now) {

@@ -26,8 +26,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The endpoint's budget starts to withhold video at this share of the configured egress.
 const USABLE_EGRESS_SHARE: f64 = 0.8;
 /// A worker is overloaded, or saturated, when its links need this share of it without any video.
-const OVERLOADED_EGRESS_SHARE: f64 = 0.7;
-const SATURATED_EGRESS_SHARE: f64 = 0.85;
+const OVERLOADED_EGRESS_SHARE: f64 = 0.6;
+const SATURATED_EGRESS_SHARE: f64 = 0.95;
 /// The share of its viewers that a saturated worker sheds in one update.
 const SHED_SHARE: f64 = 0.1;
 /// A limit that overload has shown grows by this factor, and by one viewer, in each update without overload.
@@ -56,6 +56,8 @@ pub struct Capacity {
     /// In bytes per second, smoothed over about three updates.
     egress_rate: f64,
     egress_pressure: Pressure,
+    /// The viewers whose audio fits the configured egress.
+    egress_viewer_limit: f64,
     was_overloaded: bool,
     /// The viewer count at which the thread or the network was last overloaded, with its growth since.
     learned_limit: f64,
@@ -72,6 +74,7 @@ impl Capacity {
             last_sent_length: 0,
             egress_rate: 0.0,
             egress_pressure: Pressure::None,
+            egress_viewer_limit: f64::INFINITY,
             was_overloaded: false,
             learned_limit: f64::INFINITY,
         }
@@ -79,6 +82,11 @@ impl Capacity {
 
     pub fn get_pressure(&self) -> Pressure {
         self.load_meter.get_pressure().max(self.egress_pressure)
+    }
+
+    /// Returns the number of viewers at which the worker refuses more.
+    pub fn get_viewer_limit(&self, config: &RelayConfig) -> usize {
+        config.max_viewer_count.min(self.egress_viewer_limit.ceil() as usize)
     }
 
     /// Returns the share of the nearest configured limit that is in use, in millionths.
@@ -89,7 +97,7 @@ impl Capacity {
 
     /// Returns the load that handshakes state. It is `FULL_LOAD` only while the worker refuses new viewers.
     pub fn get_load(&self, config: &RelayConfig, viewer_count: usize) -> u32 {
-        if viewer_count >= config.max_viewer_count || self.get_pressure() > Pressure::None {
+        if viewer_count >= self.get_viewer_limit(config) || self.get_pressure() > Pressure::None {
             return FULL_LOAD;
         }
         self.get_configured_load(config, viewer_count).max(convert_to_load(viewer_count as f64 / self.learned_limit))
@@ -130,7 +138,7 @@ impl Capacity {
         if now < self.poll_timeout() {
             return Actions::default();
         }
-        self.update_egress(now, config, endpoint);
+        self.update_egress(now, config, viewer_count, endpoint);
         self.last_update = now;
         self.update_count += 1;
 
@@ -148,21 +156,30 @@ impl Capacity {
         self.survey.expire(now, configured_load, endpoint);
         self.start_probes(now, config, viewer_count, load, endpoint);
         let shed_share = if self.get_pressure() == Pressure::Saturated { SHED_SHARE } else { 0.0 };
+        let egress_excess_count = if self.egress_pressure == Pressure::Saturated {
+            viewer_count.saturating_sub(self.get_viewer_limit(config))
+        } else {
+            0
+        };
         Actions {
             moves: self.balancer.plan_moves(viewer_count, load, configured_load, is_overloaded, self.survey.samples()),
-            shed_count: (viewer_count as f64 * shed_share) as usize,
+            shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count),
         }
     }
 
-    fn update_egress(&mut self, now: Instant, config: &RelayConfig, endpoint: &Endpoint) {
-        if config.max_egress_rate.is_none() {
-            return;
-        }
+    fn update_egress(&mut self, now: Instant, config: &RelayConfig, viewer_count: usize, endpoint: &Endpoint) {
+        let Some(max_rate) = config.max_egress_rate else { return };
         let sent_length = endpoint.get_total_sent_length();
         let rate = sent_length.saturating_sub(self.last_sent_length) as f64 / (now - self.last_update).as_secs_f64();
         self.last_sent_length = sent_length;
         self.egress_rate += (rate - self.egress_rate) / 3.0;
-        self.egress_pressure = match endpoint.get_base_egress_share() {
+        let base_share = endpoint.get_base_egress_share() * rate.max(self.egress_rate) / max_rate;
+        self.egress_viewer_limit = if base_share > 0.0 && viewer_count > 0 {
+            viewer_count as f64 * OVERLOADED_EGRESS_SHARE / base_share
+        } else {
+            f64::INFINITY
+        };
+        self.egress_pressure = match base_share {
             SATURATED_EGRESS_SHARE.. => Pressure::Saturated,
             OVERLOADED_EGRESS_SHARE.. => Pressure::Overloaded,
             _ => Pressure::None,

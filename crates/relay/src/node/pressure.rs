@@ -17,10 +17,10 @@ const TURN_HANDSHAKE_COUNT: usize = 4;
 /// A worker that is never free runs one turn of handshakes in this period, so that servers and calls can still connect.
 const MAX_HANDSHAKE_PAUSE: Duration = Duration::from_millis(20);
 
-/// Congestion is judged by this many of the newest viewers. Less than a quarter of them, or a single one, point to their own
+/// Congestion is judged by this many of the newest viewers. Less than half of them, or a single one, point to their own
 /// networks instead.
 const CONGESTION_SAMPLE_SIZE: usize = 64;
-const MIN_CONGESTED_DIVISOR: usize = 4;
+const MIN_CONGESTED_DIVISOR: usize = 2;
 const MIN_CONGESTED_COUNT: usize = 2;
 
 impl RelayNode {

@@ -27,6 +27,8 @@ const MAX_READY_COUNT: usize = 4;
 const RESEND_DURATION: Duration = Duration::from_secs(1);
 /// The backlog of a link that has not subscribed yet consists of the bundles of this period.
 const UNSUBSCRIBED_BACKLOG_MS: u16 = 500;
+/// Two copies of a stream need this multiple of its mean rate.
+const COPY_HEADROOM: f64 = 2.5;
 
 /// Caches one incarnation of a stream and sends it to subscribed links, each at its own position and rate.
 ///
@@ -123,6 +125,14 @@ impl Fanout {
         let rates = self.cache.cumulative_rates();
         let mean_rate = f64::from(rates[0] + rates.iter().copied().fold(0.0, f32::max)) / 2.0;
         Some(if status.is_congested { status.get_media_rate().min(mean_rate) } else { status.get_media_rate() })
+    }
+
+    /// Returns whether the measured bottleneck of `link` is too narrow for two copies of the stream with its keyframes.
+    pub fn lacks_room_for_copy(&self, link: LinkId, endpoint: &Endpoint) -> bool {
+        let stream_rate = f64::from(self.cache.cumulative_rates().iter().copied().fold(0.0, f32::max));
+        endpoint
+            .get_status(link)
+            .is_some_and(|status| status.is_rate_measured && status.get_media_rate() < stream_rate * COPY_HEADROOM)
     }
 
     /// Returns how long `link` needs for the media that it has not sent and for `extra_length` more bytes, or `None`

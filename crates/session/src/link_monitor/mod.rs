@@ -12,7 +12,8 @@ use blindrelay_proto::timeouts::{
 };
 use blindrelay_transport::{LinkStatus, PacketCounts};
 
-use self::loss::{HEAVY_LOSS, LossDetector};
+pub use self::loss::HEAVY_LOSS;
+use self::loss::LossDetector;
 pub use self::reason::FailoverReason;
 
 /// A longer round trip is suspect.
@@ -144,6 +145,10 @@ impl LinkMonitor {
 
     pub fn has_failed(&self) -> bool {
         self.failure.is_some()
+    }
+
+    pub fn is_withholding(&self) -> bool {
+        self.declared_failure.is_some()
     }
 
     pub fn is_silent(&self) -> bool {

@@ -489,7 +489,10 @@ impl RelaySelector {
             return Some(link.departure.map_or(reason, |(planned_reason, _)| planned_reason));
         }
         let is_level = other.monitor.has_caught_up_with(&link.monitor);
-        let is_reliable = || !self.candidates.has_failed(&other.contact) || other.monitor.is_measured_as_good();
+        let is_reliable = || {
+            !self.list_suspects(now).contains(&other.contact)
+                && (!self.candidates.has_failed(&other.contact) || other.monitor.is_measured_as_good())
+        };
         match link.departure {
             Some((reason, _)) => is_level.then_some(reason),
             None if !is_level || other.monitor.suspicion().is_some() || link.monitor.has_failed() => None,
@@ -512,6 +515,9 @@ impl RelaySelector {
                 self.close_link(index, endpoint);
             } else if let Some(penalty) = self.find_trial_penalty(now, link, goal) {
                 self.candidates.record_failure(now, &link.contact, penalty);
+                if self.trial_rate.is_some() && link.monitor.suspicion().is_some() {
+                    self.search.blame_own_link();
+                }
                 self.search.end_optional_search(now);
                 self.close_link(index, endpoint);
             }
@@ -542,6 +548,7 @@ impl RelaySelector {
             self.candidates.forget_failures(&link.contact);
         }
         let penalty = match reason {
+            _ if link.monitor.is_withholding() => Some(Penalty::Heavy),
             FailoverReason::Preference | FailoverReason::Rebalance | FailoverReason::Unlisted => None,
             FailoverReason::Silence | FailoverReason::Closed | FailoverReason::Stall => Some(Penalty::Light),
             FailoverReason::Refused | FailoverReason::Draining => Some(Penalty::Light),

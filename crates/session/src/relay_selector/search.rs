@@ -46,11 +46,8 @@ const MAX_TRIAL_COUNT: usize = 3;
 /// A viewer compares a degraded link with another once the suspicion is this old, which a single defect never is.
 /// Publishers and relays take half as long, so that a fault is repaired next to its cause.
 const COMPARISON_DELAY: Duration = VIEWER_STALL_TIMEOUT.saturating_add(BUNDLE_INTERVAL);
-/// On a path that other traffic overloads, a viewer's trial may add to the cause. An honest relay whose own uplink is the
-/// cause redirects its viewers well before this time.
-const OVERLOADED_COMPARISON_DELAY: Duration = Duration::from_secs(20);
 /// A relay that reports a fault of its source gets this time to find another.
-const SOURCE_REPAIR_DURATION: Duration = TRIAL_DURATION.saturating_mul(2);
+const SOURCE_REPAIR_DURATION: Duration = TRIAL_DURATION;
 /// The pause after a comparison. It grows by `PAUSE_FACTOR` while the suspicion returns within `QUIET_DURATION`.
 const MIN_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = Duration::from_secs(120);
@@ -190,6 +187,13 @@ impl Search {
         self.optional.as_ref().is_some_and(|search| matches!(search.goal.purpose, Purpose::Comparison(_)))
     }
 
+    /// Lengthens the next pause, because a trial that had room by its train was deficient too, as behind a policer.
+    pub fn blame_own_link(&mut self) {
+        if self.is_comparing() {
+            self.comparison_pause = self.comparison_pause.max(MIN_PAUSE) * PAUSE_FACTOR;
+        }
+    }
+
     /// Ends the optional search. The pause follows a won comparison too, because the cause may be the own link.
     pub fn end_optional_search(&mut self, now: Instant) {
         if self.is_comparing() {
@@ -228,7 +232,10 @@ impl RelaySelector {
     fn update_optional_search(&mut self, now: Instant) {
         let degradation = self.selected_links().find_map(|link| Some((link.id, link.monitor.suspicion()?.1)));
         if let Some(search) = &self.search.optional {
-            if self.search.is_comparing() && degradation.is_none() {
+            // A bad link delivers well for a moment now and then, so a running trial outlasts that.
+            let is_relapse_possible =
+                self.trial_links().next().is_some() && now < self.search.last_degradation + TRIAL_DURATION * 2;
+            if self.search.is_comparing() && degradation.is_none() && !is_relapse_possible {
                 self.search.end_optional_search(now);
             } else if now >= search.deadline
                 && self.trial_links().next().is_none()
@@ -247,17 +254,7 @@ impl RelaySelector {
             self.search.next_comparison = self.search.next_comparison.min(now + SOURCE_REPAIR_DURATION);
         }
         self.search.last_degradation = now;
-        // A handshake alone shows whether another relay is faster.
-        let is_overloaded = |link: &ActiveLink| {
-            link.monitor.is_path_overloaded() && !matches!(link.monitor.suspicion(), Some((FailoverReason::Delay, _)))
-        };
-        let delay = if self.policy.prefers_earlier {
-            COMPARISON_DELAY / 2
-        } else if self.selected_links().all(is_overloaded) {
-            OVERLOADED_COMPARISON_DELAY
-        } else {
-            COMPARISON_DELAY
-        };
+        let delay = if self.policy.prefers_earlier { COMPARISON_DELAY / 2 } else { COMPARISON_DELAY };
         if self.search.optional.is_none() && now >= self.search.next_comparison.max(since + delay) {
             let goal = Goal { purpose: Purpose::Comparison(link), link_count: 1, rank_limit: usize::MAX };
             self.search.optional =
@@ -354,6 +351,8 @@ impl RelaySelector {
             _ if attempt.greeting.supply != Supply::Complete => false,
             Purpose::Comparison(link) => self.find_link(link).is_some_and(|link| match link.monitor.suspicion() {
                 Some((FailoverReason::Delay, _)) => link.monitor.is_slower_than(status.rtt),
+                // A relay whose viewers are congested too shares the bottleneck, and a trial would add to it.
+                _ if link.monitor.is_path_overloaded() && !self.policy.prefers_earlier => status.peer_load < HIGH_LOAD,
                 _ => status.peer_load < FULL_LOAD,
             }),
             Purpose::Redirect { max_load, .. } => status.peer_load < max_load,
@@ -438,6 +437,15 @@ impl RelaySelector {
         }
     }
 
+    /// Returns the relays to which the selector does not move voluntarily.
+    pub(super) fn list_suspects(&self, now: Instant) -> Vec<Contact> {
+        if self.policy.stall_timeout.is_some() {
+            self.candidates.list_suspects(now, SUSPECT_DURATION)
+        } else {
+            Vec::new()
+        }
+    }
+
     /// Returns whether a viewer's relay, which still answers, has stopped delivering.
     fn has_stream_stalled(&self) -> bool {
         let is_stalled = |link: &ActiveLink| {
@@ -480,9 +488,8 @@ impl RelaySelector {
         // A race against a remote relay could be won by that relay.
         let is_local = is_first_round && !self.policy.prefers_earlier;
         self.search.next_round = now + self.get_round_interval(now);
-        let is_voluntary = matches!(goal.purpose, Purpose::Preference | Purpose::Redirect { .. })
-            && self.policy.stall_timeout.is_some();
-        let suspects = if is_voluntary { self.candidates.list_suspects(now, SUSPECT_DURATION) } else { Vec::new() };
+        let is_voluntary = matches!(goal.purpose, Purpose::Preference | Purpose::Redirect { .. });
+        let suspects = if is_voluntary { self.list_suspects(now) } else { Vec::new() };
         let linked_keys: Vec<_> = self
             .links
             .iter()

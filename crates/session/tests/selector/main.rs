@@ -288,3 +288,54 @@ fn idle_link_with_tolerated_loss_is_rarely_silent() {
     let silent_run_count = SEEDS.map(count_silent_steps).filter(|count| *count > 0).count();
     assert!(silent_run_count <= 2, "{silent_run_count}");
 }
+
+#[test]
+fn joiner_waits_briefly_for_a_relay_with_the_whole_stream() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 2, seed);
+        network.relays[0].stated_supply = Supply::Incomplete;
+        network.set_relay_link(1, create_profile(0.0, 200.0));
+        network.run_for_ms(600);
+        assert_eq!((network.get_healthy_relays(), network.activation_count), (vec![1], 1));
+    }
+}
+
+#[test]
+fn relay_that_reports_a_fault_of_its_source_gets_one_second_once() {
+    check_viewers(|network, index| {
+        network.relays[index].supply = Supply::Incomplete;
+        let link = network.get_healthy_links()[0];
+        for _ in 0..9 {
+            network.selector.handle_source_fault(network.now.instant, link);
+            network.run_for_ms(100);
+        }
+        assert_eq!(network.activation_count, 0);
+        network.selector.handle_source_fault(network.now.instant, link);
+        assert_failover(network, index, 1600, FailoverReason::MissingLayer);
+    });
+}
+
+#[test]
+fn defect_that_every_relay_shows_causes_three_trials_in_two_minutes() {
+    check_viewers(|network, _| {
+        network.selector.set_trial_rate(200_000.0);
+        network.relays.iter_mut().for_each(|relay| relay.supply = Supply::Incomplete);
+        network.run_for_ms(120_000);
+        assert!(network.failovers.is_empty() && network.activation_count <= 3, "{}", network.activation_count);
+    });
+}
+
+#[test]
+fn distant_viewer_replaces_a_dead_relay_with_two_trials_at_once() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        network.set_own_link(create_profile(0.0, 600.0));
+        network.run_for_ms(5000);
+        let index = network.get_healthy_relays()[0];
+        network.relays[index].is_running = false;
+        network.max_gap = Duration::ZERO;
+        assert_failover(&mut network, index, 3000, FailoverReason::Silence);
+        assert_eq!((network.activation_count, network.selector.links().count()), (3, 1));
+        assert!(network.max_gap <= Duration::from_millis(1800), "{:?}", network.max_gap);
+    }
+}

@@ -3,6 +3,7 @@
 mod calls;
 mod congestion;
 mod failover;
+mod load;
 mod scenarios;
 
 use blindrelay_testbed::scenario::Scenario;

@@ -100,8 +100,8 @@ pub struct EgressBudget {
     decrease_time: Instant,
     overload_end: Instant,
     is_congested: bool,
-    /// What the links need without video, while the budget is congested.
-    base_demand: f64,
+    /// The share of the granted rate that the links need without video.
+    base_share: f64,
 }
 
 impl EgressBudget {
@@ -116,7 +116,7 @@ impl EgressBudget {
             decrease_time: Instant::ZERO,
             overload_end: Instant::ZERO,
             is_congested: false,
-            base_demand: 0.0,
+            base_share: 0.0,
         }
     }
 
@@ -130,9 +130,8 @@ impl EgressBudget {
         self.is_congested || now < self.overload_end
     }
 
-    /// Returns the share of the configured limit that the links need without video, or 0 if their video fits too.
-    pub fn get_base_share(&self) -> f64 {
-        self.max_rate.filter(|_| self.is_congested).map_or(0.0, |max_rate| self.base_demand / max_rate)
+    pub fn base_share(&self) -> f64 {
+        self.base_share
     }
 
     /// Treats the endpoint as overloaded for a moment, without votes.
@@ -195,13 +194,14 @@ impl EgressBudget {
             }
         }
         let rate = self.max_rate.map_or(self.learned_rate, |rate| self.learned_rate.min(rate * BOTTLENECK_SHARE));
+        let base_demand: f64 = links.iter().map(|link| link.layers.get_base_rate() / link.media_share).sum();
+        self.base_share = (base_demand / demand.min(rate).max(1.0)).min(1.0);
         self.is_congested = demand > rate;
         if !self.is_congested {
             links.iter_mut().for_each(|link| link.layers.remove_budget());
             return;
         }
-        self.base_demand = links.iter().map(|link| link.layers.get_base_rate() / link.media_share).sum();
-        let mut spare_rate = rate - self.base_demand;
+        let mut spare_rate = rate - base_demand;
         for link in links {
             let base_rate = link.layers.get_base_rate();
             let layer_rate = link.layers.apply_budget(now, next_update, base_rate + spare_rate * link.media_share);

@@ -65,9 +65,9 @@ impl Endpoint {
         self.budget.is_congested()
     }
 
-    /// Returns the share of the configured egress that the links need without video, or 0 if their video fits too.
+    /// Returns the share of a limited egress's media that is not video, and so cannot be left out.
     pub fn get_base_egress_share(&self) -> f64 {
-        self.budget.get_base_share()
+        self.budget.base_share()
     }
 
     /// Returns how many links wait for the next `advance`.

@@ -1,0 +1,60 @@
+//! Relays at their limits, and the return to a balanced load.
+
+use blindrelay_testbed::report::{ExpectationReport, Report};
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
+
+use crate::SEED_COUNT;
+
+fn create_scenario(duration_s: u32, cluster: &str, viewer_count: u32, remainder: &str) -> Scenario {
+    let text = format!(
+        "name = 'load'\nseed = 1\nduration_s = {duration_s}\ncluster = {{ roster_count = 1, {cluster} }}
+        media.m = {{ audio_kbps = 32 }}\nlink.l = {{ loss_percent = 2, rtt_ms = 40 }}
+        network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 2, viewer_count = {viewer_count} }}]\n{remainder}"
+    );
+    Scenario::parse(&text).unwrap()
+}
+
+/// Returns the most viewers that any relay has in second `time_s`.
+fn get_max_viewer_count(report: &Report, time_s: u32) -> u64 {
+    let entry = report.relay.load_timeline.iter().find(|entry| entry.time_s == time_s).unwrap();
+    entry.viewer_counts.iter().flatten().copied().max().unwrap()
+}
+
+#[test]
+fn viewers_spread_to_restarted_relays_without_losing_a_frame() {
+    let remainder = "event = [{ at_s = 4, action = 'kill', target = 'relay:random', count = 2, duration_s = 3 }]
+        [expect]
+        'relay.final_max_to_mean_load' = { max = 1.5 }
+        'viewers.steady.delivered_percent' = { min = 100 }
+        'viewers.false_failover_count' = { max = 0 }";
+    let scenario = create_scenario(24, "relay_count = 4, max_viewers_per_relay = 60", 112, remainder);
+    let sweep = Sweep::run(&scenario, SEED_COUNT / 2, |scenario| {
+        let mut report = simulate(scenario, &FaultConfig::default()).report;
+        assert!(get_max_viewer_count(&report, 6) > 48);
+        let viewer_count = get_max_viewer_count(&report, 17) as f64;
+        report.expectations.push(ExpectationReport {
+            field: "viewers of one relay 10 s after the others' return".to_owned(),
+            min: None,
+            max: Some(48.0),
+            value: Some(viewer_count),
+            is_met: viewer_count <= 48.0,
+        });
+        report
+    });
+    assert!(sweep.is_passed, "{sweep}");
+}
+
+/// P5 does not apply, because the relay cannot hold the audience.
+#[test]
+fn relay_whose_egress_is_too_small_for_the_audio_protects_the_viewers_that_it_has() {
+    let mut scenario = create_scenario(14, "relay_count = 1, max_egress_mbps_per_relay = 2", 60, "");
+    for seed in 0..5 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert!((10..40).contains(&get_max_viewer_count(&report, 12)), "{report}");
+        let second = report.viewers.timeline.iter().find(|entry| entry.time_s == 10).unwrap();
+        assert!(second.delivery.delay_ms.p99.is_some_and(|delay_ms| delay_ms <= 500), "{second:?}");
+    }
+}
