@@ -110,6 +110,11 @@ impl<T: Signable> Signed<T> {
         &self.content.body
     }
 
+    /// Returns the format version in which the record was signed.
+    pub fn get_format_version(&self) -> u8 {
+        self.content.version
+    }
+
     /// Returns the hash of everything that the signature covers.
     pub fn compute_hash(&self) -> [u8; 32] {
         hash_parts(T::CONTEXT, &[&encode(&self.content)])

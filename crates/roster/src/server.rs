@@ -17,8 +17,8 @@ use crate::{MembershipError, RosterConfig, RosterNode, RosterStats};
 
 /// How often the server exchanges state with its handle.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How often an idle storage thread checks that the database's path still leads to the open file.
-const PATH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the storage thread waits before it repeats a failed write of the manifests.
+const MANIFEST_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The settings of a server.
 #[derive(Clone, Debug)]
@@ -57,7 +57,10 @@ struct SharedState {
     stats: RosterStats,
     /// The manifests of the node and of the handle's users.
     trust: Option<Trust>,
+    /// The manifests in the owner's file.
     stored_manifest: Option<ManifestId>,
+    /// The manifests in the database.
+    database_manifest: ManifestId,
 }
 
 impl SharedState {
@@ -100,7 +103,8 @@ impl ServerHandle {
         self.lock_state().merge_trust(trust);
     }
 
-    /// Reports that the node's next start would load the manifests `id`. A push is confirmed only after that.
+    /// Reports that the node's next start would load the manifests `id`. A push is confirmed only after that, and
+    /// once the database has them too.
     pub fn set_stored_manifest(&self, id: ManifestId) {
         self.lock_state().stored_manifest = Some(id);
     }
@@ -109,11 +113,23 @@ impl ServerHandle {
         let mut state = self.lock_state();
         let trust = state.merge_trust(node.trust());
         node.merge_trust(now, trust);
-        if let Some(id) = state.stored_manifest {
-            node.set_stored_manifest(id);
+        if state.stored_manifest.is_some_and(|id| id == state.database_manifest) {
+            node.set_stored_manifest(state.database_manifest);
         }
         state.stats = node.get_stats();
         state.stats.counters.merge(&socket.get_counters());
+    }
+
+    /// Writes the node's manifests to `storage`, unless it has them.
+    fn store_manifests(&self, storage: &mut DiskStorage) -> Result<(), StorageError> {
+        let state = self.lock_state();
+        let unstored = state.trust.clone().filter(|trust| trust.manifest_id() != state.database_manifest);
+        drop(state);
+        if let Some(mut trust) = unstored {
+            storage.merge_manifests(&mut trust)?;
+            self.lock_state().database_manifest = trust.manifest_id();
+        }
+        Ok(())
     }
 }
 
@@ -125,13 +141,16 @@ pub fn run(config: ServerConfig, socket: Socket, handle: &ServerHandle) -> Resul
 }
 
 /// Writes each of `writes` and reports whether it is durable, until the channel closes or the file is replaced.
+/// It also stores each change of the manifests of `handle`.
 fn run_storage(
     mut storage: DiskStorage,
+    handle: &ServerHandle,
     writes: Receiver<Records>,
     report_result: impl Fn(bool),
 ) -> Result<(), StorageError> {
+    let mut next_manifest_write = get_now().instant;
     loop {
-        let result = match writes.recv_timeout(PATH_CHECK_INTERVAL) {
+        let mut result = match writes.recv_timeout(POLL_INTERVAL) {
             Ok(records) => {
                 let result = storage.append(&records);
                 report_result(result.is_ok());
@@ -140,6 +159,12 @@ fn run_storage(
             Err(RecvTimeoutError::Timeout) => storage.check_path(),
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
+        if result.is_ok() && next_manifest_write <= get_now().instant {
+            result = handle.store_manifests(&mut storage);
+            if result.is_err() {
+                next_manifest_write = get_now().instant + MANIFEST_RETRY_INTERVAL;
+            }
+        }
         match result {
             Ok(()) => {}
             Err(error @ StorageError::Replaced) => return Err(error),
@@ -155,12 +180,14 @@ pub fn run_with<W: Node + AsMut<RosterNode>>(
     handle: &ServerHandle,
     wrap_node: impl FnOnce(RosterNode) -> W,
 ) -> Result<(), ServerError> {
-    let ServerConfig { node: config, database_path: path } = config;
+    let ServerConfig { node: mut config, database_path: path } = config;
     let create_storage_error = |error| ServerError::Storage { path: path.clone(), error };
     // A node that is not listed fails before it creates a file.
     Membership::new(&config.trust).find_assignment(&config.identity.public().signing)?;
     DiskStorage::create_if_absent(&path, Provenance::New).map_err(create_storage_error)?;
-    let (storage, stored) = DiskStorage::open(&path).map_err(create_storage_error)?;
+    let (mut storage, stored) = DiskStorage::open(&path).map_err(create_storage_error)?;
+    storage.merge_manifests(&mut config.trust).map_err(create_storage_error)?;
+    handle.lock_state().database_manifest = config.trust.manifest_id();
     let mut wrapper = wrap_node(RosterNode::new(config, stored, get_now(), Entropy::from_system())?);
     let mut event_loop = EventLoop::new(socket)?;
     let waker = event_loop.create_waker();
@@ -172,7 +199,9 @@ pub fn run_with<W: Node + AsMut<RosterNode>>(
         _ = result_sender.send(is_durable);
         waker.wake();
     };
-    let storage_thread = std::thread::Builder::new().spawn(move || run_storage(storage, writes, report_result))?;
+    let storage_handle = handle.clone();
+    let storage_thread =
+        std::thread::Builder::new().spawn(move || run_storage(storage, &storage_handle, writes, report_result))?;
     let mut next_poll = get_now().instant;
     while !handle.is_stopped.load(Ordering::Relaxed) && !storage_thread.is_finished() {
         event_loop.wait_and_receive(&mut wrapper, Some(next_poll));

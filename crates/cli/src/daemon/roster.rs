@@ -126,8 +126,9 @@ impl Service for RosterService {
 /// Creates the database if there is none, and marks the key file as used.
 ///
 /// A new database belongs to a new node only if the key has no mark and can be given one. Otherwise the key may have
-/// acknowledged removals that are in another database.
-fn prepare_database(key_path: &Path, database_path: &Path) -> Result<()> {
+/// acknowledged removals that are in another database. The release 0.1.0 marked no key, so the same holds for every key
+/// of a manifest that it signed.
+fn prepare_database(key_path: &Path, database_path: &Path, trust: &Trust) -> Result<()> {
     let contents = std::fs::read(key_path).with_context(|| format!("cannot read {key_path:?}"))?;
     let is_marked = String::from_utf8_lossy(&contents).contains(USED_KEY_MARKER);
     let unmarked_key = if is_marked || !key_path.is_file() {
@@ -136,7 +137,8 @@ fn prepare_database(key_path: &Path, database_path: &Path) -> Result<()> {
         let result = OpenOptions::new().append(true).open(key_path);
         result.inspect_err(|cause| warn!(%cause, "cannot mark the key as used, so a new database counts as lost")).ok()
     };
-    let provenance = if unmarked_key.is_some() { Provenance::New } else { Provenance::Lost };
+    let has_version_1_manifest = trust.signed_manifest().is_some_and(|signed| signed.get_format_version() == 1);
+    let provenance = if unmarked_key.is_some() && !has_version_1_manifest { Provenance::New } else { Provenance::Lost };
     DiskStorage::create_if_absent(database_path, provenance).map_err(describe_storage_error(database_path))?;
     if let Some(mut file) = unmarked_key {
         let result = file.write_all(format!("\n{USED_KEY_MARKER}\n").as_bytes()).and_then(|()| file.sync_all());
@@ -162,13 +164,13 @@ pub fn run_roster(context: &Context, options: RosterOptions) -> Result<()> {
         .node
         .load_setup("roster node", |manifest| manifest.roster.iter().flat_map(Reachable::list_contacts).collect())?;
     if options.accept_data_loss {
-        prepare_database(&options.node.key, &options.database)?;
+        prepare_database(&options.node.key, &options.database, &setup.trust)?;
         return accept_data_loss(context, &options.database);
     }
     let socket =
         Socket::bind(setup.bind_address).with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
-    prepare_database(&options.node.key, &options.database)?;
+    prepare_database(&options.node.key, &options.database, &setup.trust)?;
     let service = RosterService::start(setup.identity, setup.trust, socket, &options.database)?;
     info!(port = setup.bind_address.port(), "the roster node started");
     let result = monitor.run_until_signal(&service);

@@ -40,6 +40,55 @@ fn node_that_starts_in_another_directory_serves_only_after_the_loss_is_accepted(
 }
 
 #[test]
+fn removals_that_a_restored_database_lacks_are_listed_and_void_earlier_tickets_again() {
+    let mut cluster = Cluster::start(1, 1);
+    for name in ["ada", "ben", "cleo", "dev"] {
+        cluster.run_command(&format!("subscriber add {name}@example.org --channel news --output {name}.ticket"));
+    }
+    cluster.run_command("subscriber remove ben@example.org --channel news");
+    cluster.roster[0].kill_process();
+    let backup = cluster.roster[0].workspace.copy_files();
+    cluster.roster[0].start_process("");
+    cluster.run_command("subscriber readmit ben@example.org --channel news --output ben-2.ticket");
+    cluster.run_command("subscriber remove ada@example.org ben@example.org cleo@example.org --channel news");
+
+    cluster.roster[0].kill_process();
+    backup.run_command("roster --accept-data-loss");
+    cluster.roster[0].workspace = backup;
+    cluster.roster[0].start_process("");
+    let list_states = || cluster.list_states().join(", ").replace("@example.org", "");
+    assert_eq!(list_states(), "ada removal-lost, ben removal-lost, cleo removal-lost, dev active");
+    cluster.run_command("subscriber remove ada@example.org ben@example.org --channel news");
+    cluster.run_command("subscriber readmit cleo@example.org --channel news --output cleo-2.ticket");
+    assert_eq!(list_states(), "ada removed, ben removed, cleo active, dev active");
+
+    let _publisher = cluster.start_publisher("");
+    for name in ["ada", "ben-2", "cleo"] {
+        cluster.spawn_process(&format!("watch {name}.ticket")).assert_exit(4);
+    }
+    cluster.spawn_process("watch cleo-2.ticket").wait_for_frames();
+}
+
+#[test]
+fn revocation_survives_the_restore_of_every_manifest_file() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create administrator --name stolen");
+    cluster.run_command("subscriber add ada@example.org --channel news --credential stolen.key --output ada.ticket");
+    let old_manifest = cluster.read_file("manifest");
+    cluster.run_command("credential revoke stolen");
+    cluster.run_command("manifest push");
+
+    cluster.relays.iter_mut().chain(&mut cluster.roster).for_each(Node::kill_process);
+    cluster.write_file("manifest", old_manifest);
+    cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+    cluster.relays.iter_mut().chain(&mut cluster.roster).for_each(|node| node.start_process(""));
+    let _publisher = cluster.start_publisher("");
+    let mut viewer = cluster.spawn_process("watch ada.ticket");
+    viewer.assert_exit(4);
+    assert!(!viewer.get_stderr().contains("playing"), "{}", viewer.get_stderr());
+}
+
+#[test]
 fn roster_whose_nodes_were_all_replaced_without_a_recovery_does_not_serve() {
     let mut cluster = Cluster::start(1, 3);
     for index in 0..3 {

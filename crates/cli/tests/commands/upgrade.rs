@@ -19,7 +19,8 @@ struct Deployment {
     _lock: TcpListener,
 }
 
-fn start_deployment() -> Deployment {
+/// Returns the lock of the sample's addresses, and a copy of its files.
+fn copy_sample() -> (TcpListener, Workspace) {
     let mut lock = None;
     let acquire_lock = || {
         lock = TcpListener::bind((SAMPLE_IP, 7400)).ok();
@@ -31,11 +32,16 @@ fn start_deployment() -> Deployment {
         let entry = entry.unwrap();
         std::fs::copy(entry.path(), workspace.get_path(entry.file_name().to_str().unwrap())).unwrap();
     }
+    (lock.unwrap(), workspace)
+}
+
+fn start_deployment() -> Deployment {
+    let (lock, workspace) = copy_sample();
     let node_workspace = workspace.copy_files();
     let start_node = |role| node_workspace.spawn_process(&format!("{role} --key {role}.key --metrics 127.0.0.1:0"));
     let nodes = ["relay", "roster"].map(start_node);
     wait_until(|| workspace.run_to_exit("status").0 == 0, || nodes[1].get_stderr());
-    Deployment { workspace, _nodes: nodes, _node_workspace: node_workspace, _lock: lock.unwrap() }
+    Deployment { workspace, _nodes: nodes, _node_workspace: node_workspace, _lock: lock }
 }
 
 #[test]
@@ -92,4 +98,27 @@ fn sync_needs_the_local_list_once_after_the_upgrade() {
     other.run_command(&format!("{SYNC} -o second.csv"));
     international.assert_exit(4);
     ada.wait_for_frames();
+}
+
+#[test]
+fn sync_voids_a_ticket_of_the_release_whose_holder_got_another_after_the_upgrade() {
+    let deployment = start_deployment();
+    let workspace = &deployment.workspace;
+    workspace.write_file("members.csv", "ada@example.org\nben@example.org\n회@bücher.example\n");
+    workspace.run_command("subscriber import members.csv --channel news --reissue -o renewed.csv");
+    workspace.run_command("subscriber sync members.csv --channel news --record-local-list -o first.csv");
+
+    let other = workspace.copy_files();
+    std::fs::remove_file(other.get_path("news.subscribers")).unwrap();
+    other.write_file("members.csv", "ada@example.org\nben@example.org\n");
+    other.run_command("subscriber sync members.csv --channel news --yes -o second.csv");
+    let _publisher = workspace.spawn_process("publish");
+    workspace.spawn_process("watch international.ticket").assert_exit(4);
+}
+
+#[test]
+fn node_of_the_release_that_starts_without_its_database_does_not_serve() {
+    let (_lock, workspace) = copy_sample();
+    let node = workspace.spawn_process("roster --key roster.key --database other.redb --metrics 127.0.0.1:0");
+    node.wait_for_stderr("--accept-data-loss");
 }

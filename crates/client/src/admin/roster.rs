@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, Node, Now, Outbox, Signer, StreamId, SubscriberId, Trust};
+use blindrelay_proto::{Instant, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust};
 use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_completeness_marker};
 use blindrelay_roster::{AdminEvent, AdminNode, Issuance, NodeReport, Register, RequestId, SubscriberState};
 use tokio::sync::oneshot;
@@ -165,23 +165,54 @@ impl RosterClient {
         Ok(registers)
     }
 
+    /// Returns `combine` of the registers of all IDs of each subscriber, of which the canonical one is the first.
+    async fn read_combined<T>(
+        &self,
+        timeout: Duration,
+        channel: &Aliased<StreamId>,
+        subscribers: &[Aliased<SubscriberId>],
+        combine: impl Fn(Vec<Register>) -> T,
+    ) -> Result<Vec<T>, AdminError> {
+        let mut channel_registers = Vec::new();
+        for channel in channel.iterate_ids() {
+            channel_registers.push(self.read_registers(timeout, channel, list_all_ids(subscribers)).await?.into_iter());
+        }
+        let mut results = Vec::new();
+        for subscriber in subscribers {
+            let id_count = 1 + subscriber.aliases.len();
+            let registers = channel_registers.iter_mut().flat_map(|registers| registers.take(id_count));
+            results.push(combine(registers.collect()));
+        }
+        Ok(results)
+    }
+
     pub async fn read_states(
         &self,
         timeout: Duration,
         channel: &Aliased<StreamId>,
         subscribers: &[Aliased<SubscriberId>],
     ) -> Result<Vec<SubscriberState>, AdminError> {
-        let mut channel_registers = Vec::new();
-        for channel in channel.iterate_ids() {
-            channel_registers.push(self.read_registers(timeout, channel, list_all_ids(subscribers)).await?.into_iter());
+        let get_state = |registers: Vec<Register>| {
+            combine_states(&registers.iter().map(|register| register.state).collect::<Vec<_>>())
+        };
+        self.read_combined(timeout, channel, subscribers, get_state).await
+    }
+
+    /// Returns whether each of `subscribers` has a revoked serial that reaches the gap serial, as every removal's does.
+    pub async fn check_removals(
+        &self,
+        timeout: Duration,
+        channel: &Aliased<StreamId>,
+        subscribers: &[Aliased<SubscriberId>],
+    ) -> Result<Vec<bool>, AdminError> {
+        if subscribers.is_empty() {
+            return Ok(Vec::new());
         }
-        let mut states = Vec::new();
-        for subscriber in subscribers {
-            let id_count = 1 + subscriber.aliases.len();
-            let registers = channel_registers.iter_mut().flat_map(|registers| registers.take(id_count));
-            states.push(combine_states(&registers.map(|register| register.state).collect::<Vec<_>>()));
-        }
-        Ok(states)
+        let gap_register = self.read_registers(timeout, METADATA_CHANNEL, vec![GAP_SUBSCRIBER]).await?[0];
+        let min_serial = gap_register.revoked_serial.max(Serial(1));
+        let has_removal =
+            |registers: Vec<Register>| registers.iter().any(|register| register.revoked_serial >= min_serial);
+        self.read_combined(timeout, channel, subscribers, has_removal).await
     }
 
     pub async fn list_holders(&self, timeout: Duration, channel: &Aliased<StreamId>) -> Result<Holders, AdminError> {

@@ -70,6 +70,12 @@ impl Admin {
         self.roster.read_states(self.timeout, &self.resolve_channel(channel), &self.resolve_names(names)?).await
     }
 
+    /// Returns whether the roster has stored a removal of each of `names` since it last lost data, whether or not a
+    /// readmission followed. If the result is false for a subscriber who was removed, repeat the removal.
+    pub async fn check_removals(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<Vec<bool>, AdminError> {
+        self.roster.check_removals(self.timeout, &self.resolve_channel(channel), &self.resolve_names(names)?).await
+    }
+
     /// Returns the pseudonyms of everyone who may hold a valid ticket, by the roster's record.
     pub async fn list_holders(&self, channel: StreamId) -> Result<Holders, AdminError> {
         self.roster.list_holders(self.timeout, &self.resolve_channel(channel)).await
@@ -79,11 +85,23 @@ impl Admin {
     /// [`Holders::is_complete`] holds again. Each name must be spelled as when its ticket was issued.
     pub async fn complete_holders(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
         let name_key = self.get_name_key()?;
-        let states = self.read_states(channel, names).await?;
-        let unrecorded = names.iter().zip(states).filter(|(_, state)| *state == SubscriberState::Absent);
-        let ids: Vec<_> = unrecorded.map(|(name, _)| SubscriberId::for_name(name_key, name.as_ref()).into()).collect();
         let channel = self.resolve_channel(channel);
-        self.roster.issue_serials(self.timeout, &channel, &ids).await?;
+        let subscribers = self.resolve_names(names)?;
+        let states = self.roster.read_states(self.timeout, &channel, &subscribers).await?;
+        let mut holder_ids = Vec::new();
+        let mut removed_ids = Vec::new();
+        // A record under one ID of a name does not cover the tickets that the release 0.1.0 issued under another.
+        for ((name, subscriber), state) in names.iter().zip(subscribers).zip(states) {
+            let id = SubscriberId::for_name(name_key, name.as_ref());
+            match state {
+                SubscriberState::Removed => removed_ids.push(id.into()),
+                // An issue under the canonical ID would be a readmission.
+                SubscriberState::Unknown if id == subscriber.canonical => {}
+                _ => holder_ids.push(id.into()),
+            }
+        }
+        self.roster.remove_subscribers(self.timeout, &channel, &removed_ids).await?;
+        self.roster.issue_serials(self.timeout, &channel, &holder_ids).await?;
         self.roster.mark_complete(self.timeout, &channel).await
     }
 

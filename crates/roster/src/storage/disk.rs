@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use blindrelay_proto::codec::{decode, encode};
-use blindrelay_proto::{DecodeError, StreamId};
+use blindrelay_proto::{DecodeError, StreamId, Trust, UnixTime};
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 
@@ -23,6 +23,8 @@ const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 /// Channel to an encoded incarnation.
 const INCARNATIONS: TableDefinition<[u8; 16], &[u8]> = TableDefinition::new("incarnations");
+/// One row with the node's encoded manifests, so that a restored manifest file undoes no revocation.
+const MANIFESTS: TableDefinition<(), &[u8]> = TableDefinition::new("manifests");
 /// The node reads the whole file only when it starts, so the cache has to hold little.
 const CACHE_LENGTH: usize = 16 << 20;
 const TEMPORARY_FILE_PREFIX: &str = ".roster-incomplete-";
@@ -87,12 +89,33 @@ impl DiskStorage {
 
     /// Applies `records` atomically, and returns once they are durable. After an error they may or may not be stored.
     pub fn append(&mut self, records: &Records) -> Result<(), StorageError> {
+        self.run_transaction(|transaction| write_records(transaction, records))
+    }
+
+    /// Adds the stored manifests to `trust`, and durably stores the result. Those of another organization are replaced.
+    pub fn merge_manifests(&mut self, trust: &mut Trust) -> Result<(), StorageError> {
+        self.run_transaction(|transaction| {
+            let mut table = transaction.open_table(MANIFESTS)?;
+            if let Some(stored) = table.get(())?
+                && let Err(error) = trust.update_from_encoded(stored.value(), UnixTime(0))
+            {
+                tracing::warn!(%error, "the manifests in the roster database are not valid for this organization");
+            }
+            table.insert((), trust.encoded_manifests())?;
+            Ok(())
+        })
+    }
+
+    fn run_transaction(
+        &mut self,
+        write: impl FnOnce(&WriteTransaction) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
         let database = match self.database.take() {
             Some(database) => database,
             None => self.check_path().and_then(|()| open_database(&self.path))?,
         };
         let transaction = begin_durable_write(&database)?;
-        write_records(&transaction, records)?;
+        write(&transaction)?;
         transaction.commit()?;
         self.database = Some(database);
         self.check_path()

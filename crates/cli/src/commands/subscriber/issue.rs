@@ -15,7 +15,8 @@ use zeroize::Zeroizing;
 
 use super::export::TicketTable;
 use super::store::{
-    Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error, read_standings,
+    Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error,
+    find_lost_removals, read_standings,
 };
 use super::{SingleTicketOptions, TicketOptions};
 use crate::commands::delivery::SecretDestination;
@@ -106,6 +107,9 @@ impl Issuer {
         let admin = &self.session.admin;
         let channel = self.list.get_channel();
         let tickets = if is_readmission {
+            // Otherwise the tickets from before a lost removal would stay valid.
+            let lost_names = find_lost_removals(admin, &self.list, &subscribers).await.context(NO_TICKET)?;
+            admin.remove_subscribers(channel, &Vec::from_iter(lost_names)).await.context(NO_TICKET)?;
             let tickets = admin.readmit_subscribers(channel, &subscribers, self.expiry).await;
             tickets.map(|tickets| tickets.into_iter().map(Some).collect())
         } else {

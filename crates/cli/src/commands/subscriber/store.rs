@@ -1,5 +1,6 @@
 //! A channel's subscriber list on disk, and its combination with the roster's record.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -138,18 +139,19 @@ pub enum Standing {
     Undelivered,
     Active,
     Removed,
-    /// The list shows a removal of which the roster has no record, as after a loss of its data.
+    /// The list shows a removal, and the roster has stored none since it last lost data.
     RemovalLost,
     /// The roster's record is from the release 0.1.0, which did not record whether a readmission followed a removal.
     Unknown,
 }
 
 impl Standing {
+    /// Returns the standing of a subscriber whose removal, if there is one, was not lost.
+    ///
     /// The roster decides. The list matters only where the roster has no record, and for an interrupted issue.
     pub fn new(state: SubscriberState, entry: Option<&SubscriberEntry>) -> Self {
         match (state, entry) {
             (SubscriberState::Absent, None) => Self::New,
-            (SubscriberState::Absent, Some(entry)) if entry.is_removed => Self::RemovalLost,
             (SubscriberState::Absent | SubscriberState::Active, Some(entry)) if entry.is_undelivered => {
                 Self::Undelivered
             }
@@ -178,5 +180,22 @@ impl Standing {
 /// Returns the standing of each of `names`, in order.
 pub async fn read_standings(admin: &Admin, list: &SubscriberList, names: &[impl AsRef<str>]) -> Result<Vec<Standing>> {
     let states = admin.read_states(list.get_channel(), names).await?;
-    Ok(names.iter().zip(states).map(|(name, state)| Standing::new(state, list.find_entry(name.as_ref()))).collect())
+    let lost_names = find_lost_removals(admin, list, names).await?;
+    let get_standing = |(name, state): (&str, _)| {
+        if lost_names.contains(name) { Standing::RemovalLost } else { Standing::new(state, list.find_entry(name)) }
+    };
+    Ok(names.iter().map(AsRef::as_ref).zip(states).map(get_standing).collect())
+}
+
+/// Returns those of `names` whose removal is in `list` and may be missing from the roster. A restored database has an
+/// earlier state of such a subscriber, which can be any.
+pub async fn find_lost_removals<'a>(
+    admin: &Admin,
+    list: &SubscriberList,
+    names: &'a [impl AsRef<str>],
+) -> Result<BTreeSet<&'a str>> {
+    let is_removed = |name: &&str| list.find_entry(name).is_some_and(|entry| entry.is_removed);
+    let removed_names: Vec<_> = names.iter().map(AsRef::as_ref).filter(is_removed).collect();
+    let results = admin.check_removals(list.get_channel(), &removed_names).await?;
+    Ok(removed_names.into_iter().zip(results).filter(|(_, is_stored)| !is_stored).map(|(name, _)| name).collect())
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use blindrelay_client::admin::{Holders, SubscriberState};
-use blindrelay_client::store::{SubscriberEntry, SubscriberList};
+use blindrelay_client::store::SubscriberList;
 use blindrelay_proto::SubscriberId;
 use clap::Args;
 use serde_json::{Value, json};
@@ -15,7 +15,7 @@ use super::TicketOptions;
 use super::export::{RowOptions, TicketTable};
 use super::issue::{Issuer, LOCK_TIMEOUT};
 use super::remove::{NOT_CONFIRMED, remove_names};
-use super::store::{Standing, create_unknown_channel_error, mark_removed};
+use super::store::{Standing, create_unknown_channel_error, find_lost_removals, mark_removed};
 use crate::context::Context;
 use crate::expiry::format_time;
 use crate::failure::failure;
@@ -154,14 +154,11 @@ async fn read_holders(context: &Context, issuer: &Issuer, records_local_list: bo
              Run this once with --record-local-list, where the subscriber list has everyone who got a ticket"
         ));
     }
-    let (removed, subscribed): (Vec<_>, Vec<_>) = issuer.list.entries.iter().partition(|(_, entry)| entry.is_removed);
-    let removed_names: Vec<_> = removed.into_iter().map(|(name, _)| name.clone()).collect();
-    let standings = issuer.read_standings(&removed_names).await?;
-    let lost_removals =
-        removed_names.into_iter().zip(standings).filter(|(_, standing)| *standing == Standing::RemovalLost);
-    remove_names(context, admin, channel, &lost_removals.map(|(name, _)| name).collect::<Vec<_>>()).await?;
-    let spellings =
-        subscribed.into_iter().flat_map(|(name, entry): (_, &SubscriberEntry)| entry.spellings.iter().chain([name]));
+    let names: Vec<_> = issuer.list.entries.keys().collect();
+    let lost_names = find_lost_removals(admin, &issuer.list, &names).await.context(UNKNOWN_HOLDERS)?;
+    remove_names(context, admin, channel, &lost_names.into_iter().map(str::to_owned).collect::<Vec<_>>()).await?;
+    let subscribed = issuer.list.entries.iter().filter(|(_, entry)| !entry.is_removed);
+    let spellings = subscribed.flat_map(|(name, entry)| entry.spellings.iter().chain([name]));
     admin.complete_holders(channel, &spellings.collect::<Vec<_>>()).await.context(UNKNOWN_HOLDERS)?;
     admin.list_holders(channel).await.context(UNKNOWN_HOLDERS)
 }
