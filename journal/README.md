@@ -35,6 +35,8 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [send-interval](send-interval.md) | Send interval and block length |
 | [congestion](congestion.md) | The first design for shared queues; replaced |
 | [backoff](backoff.md) | The second design for shared queues; replaced |
+| [controller](controller.md) | One congestion controller that fits a token bucket |
+| [overload](overload.md) | A shared queue that counts datagrams |
 | [stalls](stalls.md) | Stalled processes on a saturated link |
 
 ## Speed and scale

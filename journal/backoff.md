@@ -1,5 +1,7 @@
 # Backing off in datagrams
 
+This is the second design. [controller.md](controller.md) and [overload.md](overload.md) replaced it.
+
 ## Problem
 
 [The first design](congestion.md) collapsed at about 110% of a limit in datagrams, and `separate-machines` failed one run in two.

@@ -1,6 +1,7 @@
 # Send interval and block length
 
 **Finding:** a broadcast viewer should get the longest interval that its delay bound allows. Calls should send at once.
+The interval has since come to follow the worker's load: see [controller.md](controller.md).
 
 ## Problem
 
