@@ -1,8 +1,8 @@
-use std::net::{Ipv4Addr, Ipv6Addr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use blindrelay_net::process::Signal;
 
-use crate::support::{BINARY, Cluster, Node, Process, Workspace, wait_until};
+use crate::support::{BINARY, Cluster, Node, Port, Process, Workspace, wait_until};
 
 #[test]
 fn dev_prints_commands_that_work_and_cleans_up() {
@@ -164,23 +164,46 @@ fn cluster_runs_on_ipv6_with_several_threads() {
     cluster.start_call("", "").1.wait_for_frames();
 }
 
+/// Forwards between `private_address` and the newest client of `public_address`, like a port mapping.
+fn start_port_mapping(public_address: SocketAddr, private_address: SocketAddr, blocked_source: Option<SocketAddr>) {
+    let public_socket = UdpSocket::bind(public_address).unwrap();
+    std::thread::spawn(move || {
+        let mut buffer = [0; 2048];
+        let mut client = private_address;
+        while let Ok((length, source)) = public_socket.recv_from(&mut buffer) {
+            if source == private_address {
+                let _ = public_socket.send_to(&buffer[..length], client);
+            } else if Some(source) != blocked_source {
+                client = source;
+                let _ = public_socket.send_to(&buffer[..length], private_address);
+            }
+        }
+    });
+}
+
 #[test]
 fn relay_listens_behind_a_separate_advertised_address() {
     let mut cluster = Cluster::create(1, 1);
-    let (public_socket, private_port) =
-        (UdpSocket::bind(cluster.relays[0].address).unwrap(), crate::support::Port::reserve());
-    let private_address = std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, private_port.number));
-    // Forwards between the relay and the newest client, like a port mapping.
-    std::thread::spawn(move || {
-        let (mut buffer, mut client) = ([0; 2048], private_address);
-        while let Ok((length, source)) = public_socket.recv_from(&mut buffer) {
-            let destination = if source == private_address { client } else { private_address };
-            client = if source == private_address { client } else { source };
-            let _ = public_socket.send_to(&buffer[..length], destination);
-        }
-    });
+    let private_port = Port::reserve();
+    let private_address = SocketAddr::from((Ipv4Addr::LOCALHOST, private_port.number));
+    start_port_mapping(cluster.relays[0].address, private_address, None);
     cluster.start_nodes(&format!("--listen {private_address}"));
     assert_eq!(cluster.run_json("status")["nodes"][0]["address"], cluster.relays[0].address.to_string());
+}
+
+#[test]
+fn relays_that_only_clients_reach_are_isolated() {
+    let mut cluster = Cluster::create(2, 1);
+    let private_ports = [Port::reserve(), Port::reserve()];
+    let addresses = private_ports.each_ref().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port.number)));
+    for (index, relay) in cluster.relays.iter_mut().enumerate() {
+        start_port_mapping(relay.address, addresses[index], Some(addresses[1 - index]));
+        relay.start_process(&format!("--listen {}", addresses[index]));
+    }
+    cluster.roster[0].start_process("");
+    cluster.wait_for_status(|status| {
+        status["healthy"] == false && (0..2).all(|index| status["nodes"][index]["state"] == "isolated")
+    });
 }
 
 #[test]

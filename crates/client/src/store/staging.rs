@@ -218,6 +218,27 @@ mod tests {
     }
 
     #[test]
+    fn line_that_could_not_be_read_again_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let line = "\0".repeat(MAX_FILE_LENGTH as usize);
+        let error = StagedFile::with_line(&directory.path().join("list"), &line).err().unwrap();
+        assert!(error.to_string().contains("limit of 256 MiB"), "{error}");
+    }
+
+    #[test]
+    fn list_is_shared_only_with_the_group_of_a_group_writable_directory() {
+        for (directory_mode, expected_mode) in [(0o750, 0o600), (0o770, 0o660)] {
+            let directory = tempfile::tempdir().unwrap();
+            std::fs::set_permissions(&directory, Permissions::from_mode(directory_mode)).unwrap();
+            let path = directory.path().join("list");
+            let file = StagedFile::with_line(&path, "first").unwrap();
+            file.share_with_directory_group().unwrap();
+            file.replace().unwrap();
+            assert_eq!(get_mode(&path), expected_mode);
+        }
+    }
+
+    #[test]
     fn held_lock_is_reported_after_the_timeout() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("list");

@@ -120,6 +120,27 @@ fn audio_verifies_when_video_is_omitted() {
 }
 
 #[test]
+fn omitted_video_is_no_gap_in_the_audio_and_one_video_gap_at_the_next_keyframe() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let all_layers = LayerSet::with_rendition(1);
+    for layers in [all_layers, LayerSet::WITHOUT_VIDEO, LayerSet::WITHOUT_VIDEO, all_layers] {
+        assert!(broadcast.viewers[0].gaps.is_empty(), "{:?}", broadcast.viewers[0].gaps);
+        broadcast.time_ms += 10;
+        let now = broadcast.now();
+        for frame in [create_frame(Track::Video, layers == all_layers, 0), create_frame(Track::Audio, false, 0)] {
+            broadcast.sender.seal_frame(now, frame).unwrap();
+        }
+        let bytes = broadcast.sender.finish_bundle(now);
+        let mut bundle = Bundle::decode(&bytes).unwrap();
+        bundle.retain_layers(&CHANNEL, layers);
+        broadcast.viewers[0].receiver.handle_bundle(now, bundle.encode().into()).unwrap();
+        broadcast.viewers[0].drain_events();
+    }
+    let gaps = broadcast.viewers[0].gaps.iter().map(|gap| (gap.frame_count, gap.is_video_only));
+    assert_eq!(gaps.collect::<Vec<_>>(), [(2, true)]);
+}
+
+#[test]
 fn truncated_and_altered_signals_are_counted_and_disturb_nobody() {
     let mut broadcast = Broadcast::with_viewers(1);
     let now = broadcast.now();
