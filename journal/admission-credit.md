@@ -39,6 +39,12 @@ publisher sees both links. It now allows in flight what a link delivered in the 
 **Another.** Heartbeats between media bundles never reached viewers, because relays merge a batch under its newest signature.
 The queue's state now rides in every bundle while there is a queue.
 
+**A third.** Relays at first granted each other a fixed 4,096. While the publisher was paused for 4 s, the repeats of every
+waiting viewer then piled up at the relays above, where a repeat replaces nothing. Now every hop sizes its window as the
+publisher does. That is not enough with 5% loss between servers and 200 joins a second: after such a pause the slowest join
+still exceeded 3 s in 4 of 16 seeds (at most 3.65 s). Traces show stalls of 300 to 500 ms on the ingest link's background flow,
+and a publisher's rate that falls after one delay sample which spans the pause.
+
 ## Options that were not built
 
 - **A credential lookup by ID, with an "unknown issuer" reply.** It costs the first wave of a restart a round trip. The
