@@ -43,7 +43,9 @@ The queue's state now rides in every bundle while there is a queue.
 waiting viewer then piled up at the relays above, where a repeat replaces nothing. Now every hop sizes its window as the
 publisher does. That is not enough with 5% loss between servers and 200 joins a second: after such a pause the slowest join
 still exceeded 3 s in 4 of 16 seeds (at most 3.65 s). Traces show stalls of 300 to 500 ms on the ingest link's background flow,
-and a publisher's rate that falls after one delay sample which spans the pause.
+and a publisher's rate that falls after one delay sample which spans the pause (once from 2,000 to 117 kbit/s in 1.5 s).
+On the same 16 seeds, joins on the control flow lowered the median from 2.3 s to 1.1 s and left 4 seeds above 3 s. Keeping
+the ingest relay for 4 s after a pause left 4, and both together 5. Neither was kept. The controller is the next suspect.
 
 ## Options that were not built
 
