@@ -42,7 +42,7 @@ pub struct RelayMonitor {
     source_lost_since: Option<Instant>,
     /// The link that last brought a new bundle or a key.
     last_supplier: Option<LinkId>,
-    /// The oldest deferred bundle that the trial has not overtaken in time, and when it arrived.
+    /// The oldest deferred bundle that the other link has not overtaken in time, and when it arrived.
     oldest_deferred: Option<(u64, Instant)>,
     signal_link: Option<LinkId>,
 }
@@ -101,20 +101,18 @@ impl RelayMonitor {
         }
     }
 
-    /// Returns whether the unverified bundle `bytes` from `link` must wait, because a trial delivers more layers. It then
-    /// counts as deficient progress. A trial that does not overtake such a bundle in time lags, and delays no more until it has caught up.
+    /// Returns whether the unverified bundle `bytes` from `link` must wait, because another link delivers more layers. It then
+    /// counts as deficient progress. A link that does not overtake such a bundle in time lags, and delays no more until it has caught up.
     pub fn defer_bundle(&mut self, now: Instant, link: LinkId, bytes: &[u8], connection: &mut RelayConnection) -> bool {
         let selector = &mut connection.selector;
-        if !selector.is_comparing() {
+        if selector.active_links().count() < 2 {
             self.oldest_deferred = None;
             return false;
         }
-        if !selector.is_selected(link)
-            || !selector.active_links().any(|other_link| self.stream.is_outdone(now, link, other_link))
-        {
+        if !selector.active_links().any(|other_link| self.stream.is_outdone(now, link, other_link)) {
             return false;
         }
-        let Ok(bundle) = Bundle::decode(bytes) else { return false };
+        let Some(bundle) = Bundle::decode(bytes).ok().filter(|bundle| !bundle.has_keyframe()) else { return false };
         let last_sequence = self.stream.last_sequence();
         let is_overdue = |time: Instant| now >= time + MAX_SEND_INTERVAL;
         self.oldest_deferred.take_if(|(sequence, time)| Some(*sequence) <= last_sequence && !is_overdue(*time));
@@ -153,7 +151,7 @@ impl RelayMonitor {
         let delivery = self.stream.record_bundle(now, link, bundle, &mut connection.selector);
         if delivery.is_some_and(|delivery| delivery.is_complete && now < delivery.first_arrival + MAX_SEND_INTERVAL / 2)
         {
-            // A trial that lagged has caught up.
+            // A link that lagged has caught up.
             self.oldest_deferred.take_if(|(_, time)| now >= *time + MAX_SEND_INTERVAL * 2);
         }
         match self.find_shortage(now, bundle, receiver) {

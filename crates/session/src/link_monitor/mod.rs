@@ -151,6 +151,11 @@ impl LinkMonitor {
         self.declared_failure.is_some()
     }
 
+    /// Returns whether the link has omitted a layer in more than one batch.
+    pub fn keeps_omitting(&self) -> bool {
+        matches!((self.degradation, self.defect), (Some((_, since)), Some((FailoverReason::MissingLayer, Some(expiry)))) if expiry >= since + DEFECT_DURATION + MAX_SEND_INTERVAL / 2)
+    }
+
     pub fn is_silent(&self) -> bool {
         matches!(self.failure, Some((FailoverReason::Silence, _)))
     }

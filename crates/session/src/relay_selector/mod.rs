@@ -535,6 +535,8 @@ impl RelaySelector {
                 (now >= since + timeout).then_some(Penalty::Light)
             }
             _ if is_urgent => None,
+            // Its copies could exclude the keyframe with which the selected link resumes.
+            _ if !self.policy.prefers_earlier && link.monitor.keeps_omitting() => Some(Penalty::Light),
             // A new link needs a moment to catch up.
             Some((_, since)) if now >= since + TRIAL_DURATION => Some(Penalty::Light),
             _ => (now >= link.monitor.activated_at + MAX_TRIAL_DURATION).then_some(Penalty::Light),

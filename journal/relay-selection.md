@@ -1,0 +1,54 @@
+# Relay selection: a suspicion opens a trial
+
+All figures are from `sim`, on few seeds, while the congestion controller was being replaced. They show causes, not final results.
+
+## The problem
+
+Eighteen call sites drove one selector, and a viewer said "unhealthy" by not reporting progress. A relay that stayed up and
+served badly was never left: `degraded-relay` froze 20% of all video, with joins of 21 s. Shorter timeouts alone trade resume
+time for false failovers, because the old link was closed as soon as the new one delivered anything.
+
+## The decision
+
+Both subscriptions feed the receiver, so the time to *decide* costs the viewer nothing. The timeouts can be short, and the
+decision can take a second. Progress is credited at a bundle's first arrival on any link. So one timeout covers a stall, a
+relay that repeats itself and one that trails another.
+
+| Change | Without it | With it |
+| --- | --- | --- |
+| Header in the handshake's response, with a race of three (not separated) | | Joins of `half-outage` in at most 1.0 s; the release took 7 s |
+| A standby gets its copy only while the first is whole | `thin-uplink` 87% frozen in the release | 0% frozen, 1,350 kbit/s |
+| A train before a comparison | `audio-fallback`: 46 false failovers, 89% of the throttled audio | 3 and 97.6% |
+| A viewer's trial asks for video at once, and no return to a narrow relay without a train (together) | Reduced `degraded-relay`: 6.5% frozen, a join of 21 s | 2.6% and 5.9 s |
+| Two trials at once on a round trip over 400 ms | Reduced `far-links`: 7 of 12 seeds miss P5 | 4 of 12 |
+| A draining relay's viewers compare six loads | Rolling restart: 1.49 times the mean | 1.25 |
+| No voluntary return to a relay that withheld | Withheld replies: joins of up to 4.8 s, as children went back every 4 s | At most 3 s on 20 seeds |
+| Replace the ingest relay when two copies do not fit the measured uplink | Withheld keys on 650 kbit/s: 15 of 20 seeds keep 99% of the audio | 19 of 20 |
+| A link that omits video waits up to 200 ms for the other | The audio-only copy excluded the complete one (I6): decoded 98.7% | Over 99% on 40 seeds |
+| Hellos repeat their prefix twice a second | One withheld message corrupted the prefix table, and nobody joined again | Those schedules pass |
+
+## Wrong guesses
+
+- **A second subscription is harmless.** On a 160 kbit/s link it causes the stall that starts the next trial. A policer passes the
+  train too, so a trial that shows the same defect lengthens the pause ninefold.
+- **Capping the round trip in the silence timeout is free.** It is on a streaming link. An idle link of 600 ms was always silent.
+- **120 ms of silence suits every server link.** A publisher's link is idle, so every ping is a chance to fail. At 10% loss the
+  ingest relay changed twice in 20 s without a fault. The number of pings now follows the loss.
+- **Viewers on an overloaded path should not compare.** A delay of 20 s helped the shared-bottleneck sweeps (13 instead of 18 seeds
+  missed P5), but a lossy relay looks overloaded too, and `degraded-relay` went to 8% frozen. Now the other relay's stated load decides.
+- **A busy egress limit means saturation.** Keyframes fill it while video could still be dropped, and 62 of 84 viewers were shed. The
+  controller's estimate of the audio was then half the truth. The limit now comes from the measured rate and the audio's share.
+- **A longer wait for a relay that reports a bad source.** A degraded relay reports that too, so 2 s became 1 s.
+
+## Rebalancing
+
+Viewers that probe by themselves would all end up at a relay that states no load. So the loaded relay decides, names the target,
+and assumes that the target carries at least what it has sent there. In a model of ten minutes, a liar among three relays
+ends below 60% of the audience, and among six it gains nobody. Half of the joiners ignore loads, which bounds that path too.
+
+## Open
+
+- `far-links`: a join or resumption on the 600 ms link exceeds 3 s on about a third of the reduced seeds. Each lost repair costs 600 ms.
+- `degraded-relay`: a joiner that picks the relay in the first second of its fault waits for a trial and then for a keyframe.
+- A relay that forges replies hides from the relays below it. Only viewers notice, and they must find another subtree by chance.
+- A relay that resumes after a pause of 10 s serves its stale cache to joiners, who wait for the next keyframe.
