@@ -67,6 +67,10 @@ export class AudioTrack {
     if (this.unsupportedCodec || this.#decodingTimes.length + this.#queue.length >= MAX_QUEUED_COUNT) {
       return;
     }
+    // A decoder closes itself before it reports an error.
+    if (this.#decoder?.state === "closed") {
+      return;
+    }
     this.#decoder ??= this.#createDecoder(config);
     this.#decodingTimes.push(timestamp / 1000);
     this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data }));
@@ -142,12 +146,14 @@ export class AudioTrack {
   #createDecoder(config) {
     const decoder = new AudioDecoder({
       output: (data) => this.#handleOutput(data),
-      error: (error) => {
-        if (error.name === "NotSupportedError") {
-          this.unsupportedCodec = config.codec;
-        }
+      error: async () => {
         this.#statistics.decoderErrorCount += 1;
         this.#closeDecoder();
+        // Browsers differ in the error that they report for a codec which they lack.
+        const { supported } = await AudioDecoder.isConfigSupported(config);
+        if (!supported && JSON.stringify(config) === this.#configText) {
+          this.unsupportedCodec = config.codec;
+        }
       },
     });
     decoder.configure(config);

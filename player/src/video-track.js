@@ -88,6 +88,10 @@ export class VideoTrack {
 
   /** @param {VideoEvent} picture */
   #decodePicture({ timestamp, rendition, codec, data }) {
+    // A decoder closes itself before it reports an error.
+    if (this.#decoder?.state === "closed") {
+      return;
+    }
     if (codec !== undefined && codec !== this.unsupportedCodec) {
       this.unsupportedCodec = "";
       this.#decoder ??= this.#createDecoder();
@@ -116,11 +120,13 @@ export class VideoTrack {
           this.advance(this.#position);
         }
       },
-      error: (error) => {
-        if (error.name === "NotSupportedError") {
-          this.unsupportedCodec = this.#codec;
-        }
+      error: async () => {
+        const codec = this.#codec;
         this.#handleError();
+        // Browsers differ in the error that they report for a codec which they lack.
+        if (!(await VideoDecoder.isConfigSupported({ codec })).supported) {
+          this.unsupportedCodec = codec;
+        }
       },
     });
     return decoder;

@@ -137,6 +137,11 @@ test("a phone whose network drops UDP plays over WebSocket, by keyboard, across 
   await player.waitForPicture(120, "gr");
   await player.waitForTone(1000);
 
+  // Chromium decodes H.265 only with a GPU.
+  await encoder.stopProcess();
+  encoder = cluster.startEncoder("-re -f lavfi -i color=red:r=15 -c:v libx265 -tune zerolatency -g 15");
+  await page.getByText("Its format is hev1.").waitFor();
+
   // These are ffmpeg's default codecs for MPEG-TS.
   await encoder.stopProcess();
   cluster.startEncoder("-re -f lavfi -i color=red:r=15 -re -f lavfi -i sine=440");
