@@ -51,3 +51,9 @@ measured. In the same setup, a call bound to an interface without a route opened
 
 I expected TCP to fail at 5% loss, as in the trial. With BBR it delivered every frame up to 15%, but joins took over 3 s from
 10%. The links' timeouts were not changed for TCP.
+
+## The gateway's cost
+
+The same benchmark cost less on a heavily loaded machine than on an idle one: 1,261 against 2,255 µs per viewer-second for
+WebTransport at 40 ms. Waking idle virtual CPUs for the clients on loopback is the likely cause. The documentation has the idle
+machine's figures. The gateway has not been profiled, and its scaling over several threads has not been measured.
