@@ -124,6 +124,9 @@ impl Endpoint {
         let slot = &mut self.slots[id.index()];
         let (State::Responded(link) | State::Established(link)) = &mut slot.state else { return Ok(()) };
         link.prefetch();
+        if link.has_timed_out(now) {
+            return Err(DropReason::UnknownConnection);
+        }
         let (event_index, is_closing, mut has_peer_closed) = (self.output.events.len(), link.is_closing(), false);
         let result =
             link.handle_datagram(now, source, datagram, &mut self.entropy, &mut self.counters, &mut |delivery| {

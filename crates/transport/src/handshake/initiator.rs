@@ -107,6 +107,10 @@ impl Initiator {
 
     /// Returns the link, and the answer to the request.
     pub fn handle_response(&mut self, now: Instant, body: &[u8]) -> Result<(Link, Vec<u8>), DropReason> {
+        // A suspended process may have been copied, and another copy may have used the same response (I2).
+        if now >= self.started + CONNECT_TIMEOUT {
+            return Err(DropReason::HandshakeExpired);
+        }
         let payload = self.handshake.read_message(body).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let payload: ResponsePayload<'_> = codec::decode(&payload).map_err(|_| DropReason::MalformedDatagram)?;
         let cipher = LinkCipher::from_repr(payload.cipher)

@@ -73,3 +73,11 @@ fn repeated_initiation_waits_once_and_can_be_queued_again_after_its_timeout() {
     assert!(!responder.has_initiation());
     assert!(respond(&mut responder, &initiation, &[]).is_ok());
 }
+
+#[test]
+fn response_after_the_timeout_creates_no_link() {
+    let (mut initiator, mut responder, initiation) = start_handshake(b"");
+    let response = respond(&mut responder, &initiation, b"").unwrap();
+    let result = initiator.handle_response(Instant::from_micros(5_000_000), &response[PREFIX_LENGTH..]);
+    assert_eq!(result.err(), Some(DropReason::HandshakeExpired));
+}

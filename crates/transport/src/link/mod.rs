@@ -196,6 +196,11 @@ impl Link {
         self.close_deadline = self.close_deadline.min(now + CLOSE_TIMEOUT);
     }
 
+    /// A link that has timed out seals and accepts nothing more, because a suspended process may have been copied (I2).
+    pub fn has_timed_out(&self, now: Instant) -> bool {
+        now >= self.last_received + self.config.idle_timeout
+    }
+
     pub fn is_closing(&self) -> bool {
         self.close_deadline != Instant::MAX
     }

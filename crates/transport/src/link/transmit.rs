@@ -94,8 +94,7 @@ impl Link {
         counters: &mut Counters,
         deliver: &mut impl FnMut(Delivery),
     ) -> bool {
-        // After a suspend the process may have been copied, so a link that has timed out seals nothing more (I2).
-        if now >= self.last_received + self.config.idle_timeout {
+        if self.has_timed_out(now) {
             return false;
         }
         while self.get_skip_time() <= now {

@@ -1,7 +1,7 @@
 //! What an endpoint does with junk, replays and floods (I9).
 
 use blindrelay_proto::{Entropy, Node, Outbox};
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkConfig};
 
 use crate::harness::{Pair, create_address, create_profile};
 
@@ -82,4 +82,21 @@ fn small_peer_that_acknowledges_nothing_is_closed() {
         pair.server.advance(pair.now, &mut Outbox::default());
     }
     assert_eq!(pair.server.poll_event(), Some(Event::Closed { link: pair.server_link }));
+}
+
+/// A process that is restored from a memory snapshot must not repeat the counters that its original used (I2).
+#[test]
+fn datagram_does_not_revive_a_link_that_timed_out_while_suspended() {
+    let mut pair = Pair::connect(create_profile(0.0, 20.0), 1);
+    let mut outbox = Outbox::default();
+    pair.client.node_mut().send_datagram(pair.client_link, b"delayed");
+    pair.client.node_mut().advance(pair.now, &mut outbox);
+    pair.now.instant += LinkConfig::DEFAULT.idle_timeout;
+    for datagram in outbox.iter().flat_map(|transmit| transmit.datagrams()) {
+        pair.server.handle_datagram(pair.now, pair.client_address, &mut datagram.to_vec());
+    }
+    outbox.clear();
+    pair.server.send_datagram(pair.server_link, b"new");
+    pair.server.advance(pair.now, &mut outbox);
+    assert!(outbox.is_empty() && pair.server.get_status(pair.server_link).is_none());
 }
