@@ -13,6 +13,9 @@ use crate::{Counters, Entropy, Instant, ManifestId, Node, Now, Outbox, Trust, Un
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A source is dropped after this long without a useful response.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A source has this long before another one with the same manifests is asked too, since it may be slow on purpose.
+/// The time doubles with each download of those manifests that is under way.
+const EXCLUSIVE_DURATION: Duration = Duration::from_secs(3);
 /// The most unanswered requests for chunks at one source.
 const WINDOW_CHUNK_COUNT: usize = 32;
 /// The longest download, about 4.6 MB: several manifests of 10,000 relays.
@@ -35,6 +38,8 @@ struct Source {
     address: SocketAddr,
     /// When the source is dropped unless it makes progress.
     deadline: Instant,
+    /// Until when its download keeps others queued. Only its first download sets this.
+    exclusive_until: Option<Instant>,
     state: SourceState,
 }
 
@@ -89,8 +94,8 @@ impl ManifestFetcher {
             self.counters.increment("manifest_source_limit");
         } else if self.sources.values().all(|source| source.address != address) {
             let state = SourceState::Probing { next_request: now };
-            self.sources
-                .insert(self.entropy.generate_array(), Source { address, deadline: now + SOURCE_TIMEOUT, state });
+            let source = Source { address, deadline: now + SOURCE_TIMEOUT, exclusive_until: None, state };
+            self.sources.insert(self.entropy.generate_array(), source);
         }
     }
 
@@ -164,6 +169,7 @@ impl ManifestFetcher {
     /// Drops the sources that have timed out or have nothing new, and starts one download for each distinct identifier.
     fn update_sources(&mut self, now: Instant) {
         let mut active_ids = Vec::new();
+        let mut exclusive_ids = Vec::new();
         for (token, source) in std::mem::take(&mut self.sources) {
             match &source.state {
                 SourceState::Queued(download) | SourceState::Downloading(download)
@@ -173,14 +179,21 @@ impl ManifestFetcher {
                     continue;
                 }
                 SourceState::Probing { .. } | SourceState::Downloading(_) if now >= source.deadline => continue,
-                SourceState::Downloading(download) => active_ids.push(download.id),
+                SourceState::Downloading(download) => {
+                    active_ids.push(download.id);
+                    exclusive_ids.extend((Some(now) < source.exclusive_until).then_some(download.id));
+                }
                 _ => {}
             }
             self.sources.insert(token, source);
         }
         for source in self.sources.values_mut() {
             source.state = match std::mem::replace(&mut source.state, SourceState::Probing { next_request: now }) {
-                SourceState::Queued(download) if !active_ids.contains(&download.id) => {
+                SourceState::Queued(download) if !exclusive_ids.contains(&download.id) => {
+                    let active_count = active_ids.iter().filter(|id| **id == download.id).count();
+                    let duration = EXCLUSIVE_DURATION.saturating_mul(2_u32.saturating_pow(active_count as u32));
+                    let exclusive_until = *source.exclusive_until.get_or_insert(now + duration);
+                    exclusive_ids.extend((now < exclusive_until).then_some(download.id));
                     active_ids.push(download.id);
                     source.deadline = now + SOURCE_TIMEOUT;
                     SourceState::Downloading(download)

@@ -103,3 +103,23 @@ fn short_request_for_a_chunk_gets_no_response() {
     }
     assert_eq!(counters.get("invalid_manifest_request"), 2);
 }
+
+#[test]
+fn source_that_delivers_a_chunk_now_and_then_does_not_block_the_others() {
+    let trust = create_trust(1, 2, 1000);
+    let cipher = Cipher::new(trust.organization());
+    let mut slow_request_count = 0;
+    let transform = |port, datagram: &mut Vec<u8>| {
+        let mut copy = datagram.clone();
+        let response: Response<'_> = cipher.open(RESPONSE_TYPE, &mut copy).unwrap();
+        if port == 1 {
+            // The slow source's answer to the probe arrives first.
+            return slow_request_count > 0;
+        }
+        slow_request_count += usize::from(response.chunk_index.is_some());
+        // About one chunk a second arrives, so the whole download would take a minute.
+        response.chunk_index.is_none() || slow_request_count % 128 == 1
+    };
+    let (fetcher, _) = run_fetch(Trust::new(*trust.organization()), &[trust.clone(), trust.clone()], transform);
+    assert_eq!(fetcher.trust().manifest_id(), trust.manifest_id());
+}
