@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_proto::bundle::{FrameHeader, Layer, SealedFrame, Track};
 use blindrelay_proto::key_update::{KeySlice, UpdateBody};
 use blindrelay_proto::{
     Bundle, Contact, Entropy, Identity, Incarnation, KeyCursor, KeyUpdate, Manifest, Node, Now, Outbox, RelayEntry,
@@ -30,6 +31,7 @@ struct Network {
     peers: Endpoint,
     messages: Vec<(LinkId, Message)>,
     sequences: Vec<(LinkId, u64)>,
+    bundles: Vec<Bytes>,
 }
 
 impl Network {
@@ -68,6 +70,7 @@ impl Network {
             peers,
             messages: vec![],
             sequences: vec![],
+            bundles: vec![],
         }
     }
 
@@ -87,6 +90,7 @@ impl Network {
                 match event {
                     Event::Message { link, flow: Flow::Media, payload } => {
                         self.sequences.push((link, Bundle::decode(&payload).unwrap().sequence));
+                        self.bundles.push(payload);
                     }
                     Event::Message { link, payload, .. } => {
                         self.messages.push((link, self.peers.decode_message(&payload).unwrap()));
@@ -145,9 +149,13 @@ impl Network {
     fn send_heartbeat(&mut self, link: LinkId, identity: &Identity, sequence: u64) {
         let mut bundle = Bundle { incarnation: 1, sequence, ..Bundle::default() };
         bundle.sign(&CHANNEL, identity);
+        self.send_bundle(link, &bundle);
+    }
+
+    fn send_bundle(&mut self, link: LinkId, bundle: &Bundle<'_>) {
         let mut fanout = Fanout::new(CHANNEL);
         fanout.subscribe(self.now.instant, link, Start::Backfill);
-        fanout.append(self.now.instant, bundle.encode().into(), &bundle, None);
+        fanout.append(self.now.instant, bundle.encode().into(), bundle, None);
         fanout.advance(self.now.instant, &mut self.peers);
         self.run_for(5);
     }
@@ -268,4 +276,30 @@ fn flood_of_hellos_stays_within_the_credit_and_delays_a_viewer_by_one_turn() {
         .map(|join| join.suffix[0])
         .collect();
     assert_eq!(suffixes[INITIAL_JOIN_CREDIT as usize..], [0, 2, 0, 0]);
+}
+
+#[test]
+fn frames_that_a_source_repeats_under_newer_signatures_are_forwarded_once() {
+    let mut network = Network::new();
+    let (source, identity, incarnation) = network.connect_publisher();
+    let viewer = network.connect_viewer();
+    let renditions = Default::default();
+    let subscription = Message::Subscribe { incarnation, start: Start::Keyframe, next_generation: None, renditions };
+    network.send_message(viewer, &subscription);
+    // Each bundle is what merging all earlier ones gives, which needs no key.
+    let mut bundle = Bundle { incarnation: 1, layers: vec![Layer::default()], ..Bundle::default() };
+    for sequence in 1..=10 {
+        let header = FrameHeader::new(Track::Audio, false, sequence);
+        bundle.frames.push(SealedFrame { header, ciphertext: b"ciphertext" });
+        bundle.sequence = sequence;
+        bundle.layers[0].frame_count = sequence;
+        bundle.sign(&CHANNEL, &identity);
+        network.send_bundle(source, &bundle);
+        network.run_for(35);
+    }
+    network.run_for(400);
+    let bundles: Vec<_> = network.bundles.iter().map(|bytes| Bundle::decode(bytes).unwrap()).collect();
+    assert!(bundles.iter().all(|bundle| bundle.verify(&CHANNEL, &incarnation.signing_key)));
+    let timestamps_ms = bundles.iter().flat_map(Bundle::frames).map(|(header, _)| header.timestamp_ms);
+    assert_eq!(timestamps_ms.collect::<Vec<_>>(), Vec::from_iter(1..=10));
 }

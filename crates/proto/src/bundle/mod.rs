@@ -128,6 +128,21 @@ impl<'a> Bundle<'a> {
         }
     }
 
+    /// Leaves out the frames that the [`frame_counts`](Self::get_frame_counts) of an earlier bundle already count.
+    /// The signature stays valid.
+    pub fn remove_earlier_frames(&mut self, stream: &StreamId, frame_counts: &[u64; MAX_LAYER_COUNT]) {
+        let mut next_indexes = self.get_preceding_counts();
+        let is_earlier = |frame: &mut SealedFrame<'_>| {
+            let layer = usize::from(frame.header.layer);
+            let index = next_indexes[layer];
+            next_indexes[layer] = index.saturating_add(1);
+            index < frame_counts[layer]
+        };
+        for frame in self.frames.extract_if(.., is_earlier) {
+            extend_chain(&mut self.layers, stream, self.incarnation, &frame);
+        }
+    }
+
     /// Returns whether the signed bundle `next` continues this one in each of `layers`, and both fit one bundle.
     pub fn can_merge(&self, next: &Self, layers: LayerSet) -> bool {
         let (end_counts, start_counts) = (self.get_frame_counts(), next.get_preceding_counts());

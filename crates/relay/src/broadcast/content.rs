@@ -1,5 +1,6 @@
 //! What a relay holds of a broadcast's newest incarnation.
 
+use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 use blindrelay_proto::key_update::KeyUpdate;
 use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader, UpdateCache};
 use blindrelay_session::message::{Message, Start};
@@ -22,6 +23,8 @@ pub struct Content {
     /// Whether frames are missing since the newest keyframe, so that a joiner could not play on from it.
     pub is_keyframe_stale: bool,
     updates: UpdateCache,
+    /// The frame counts of the newest cached bundle.
+    frame_counts: [u64; MAX_LAYER_COUNT],
     pub last_bundle: Option<Instant>,
     pub last_frame: Option<Instant>,
 }
@@ -35,6 +38,7 @@ impl Content {
             monitor: StreamMonitor::new(true),
             is_keyframe_stale: false,
             updates: UpdateCache::default(),
+            frame_counts: [0; MAX_LAYER_COUNT],
             last_bundle: None,
             last_frame: None,
         }
@@ -74,14 +78,20 @@ impl Content {
     }
 
     /// Caches the verified `bundle` from `origin`, whose encoding is `bytes`, if it is the newest. Returns whether it did.
-    pub fn insert_bundle(&mut self, now: Instant, origin: LinkId, bytes: &Bytes, bundle: &Bundle<'_>) -> bool {
-        let is_newest = Some(bundle.sequence) > self.fanout.get_last_sequence();
-        if is_newest {
-            self.fanout.append(now, bytes.clone(), bundle, Some(origin));
-            self.last_bundle = Some(now);
-            self.last_frame = self.last_frame.max((!bundle.frames.is_empty()).then_some(now));
+    ///
+    /// Anyone can merge old frames under a new signature. They are left out, or a source could multiply this relay's egress.
+    pub fn insert_bundle(&mut self, now: Instant, origin: LinkId, bytes: &Bytes, bundle: &mut Bundle<'_>) -> bool {
+        if Some(bundle.sequence) <= self.fanout.get_last_sequence() {
+            return false;
         }
-        is_newest
+        let frame_count = bundle.frames.len();
+        bundle.remove_earlier_frames(&self.header.get_unverified().channel, &self.frame_counts);
+        let bytes = if bundle.frames.len() == frame_count { bytes.clone() } else { bundle.encode().into() };
+        self.fanout.append(now, bytes, bundle, Some(origin));
+        self.frame_counts = bundle.get_frame_counts();
+        self.last_bundle = Some(now);
+        self.last_frame = self.last_frame.max((!bundle.frames.is_empty()).then_some(now));
+        true
     }
 
     /// Returns the generation after that of the newest key update.

@@ -152,7 +152,7 @@ impl Broadcast {
         let Some(content) = self.content.as_ref().filter(|_| may_supply) else {
             return context.count_drop("unexpected_bundle");
         };
-        let bundle = match content.verify_bundle(bytes) {
+        let mut bundle = match content.verify_bundle(bytes) {
             Ok(bundle) => bundle,
             Err(Rejection::OtherIncarnation) => return context.count_drop("bundle_of_other_incarnation"),
             Err(Rejection::Invalid) => {
@@ -171,7 +171,7 @@ impl Broadcast {
             return context.count_drop("incomplete_bundle");
         }
         let Some(content) = &mut self.content else { return };
-        if !content.insert_bundle(now, link, bytes, &bundle) {
+        if !content.insert_bundle(now, link, bytes, &mut bundle) {
             return;
         }
         content.is_keyframe_stale = !bundle.has_keyframe() && (content.is_keyframe_stale || !is_complete);
