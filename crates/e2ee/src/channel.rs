@@ -46,8 +46,8 @@ impl SignalChannel {
 
     /// Returns the counter as a varint, then the ciphertext of `message` and its tag.
     ///
-    /// The counter is at least `elapsed_ms`, the session's age. A process that is restored from a memory snapshot
-    /// therefore skips the counters that the original used in the meantime (P2).
+    /// The counter is at least `elapsed_ms`, which counts from before this side's handshake message was written. A process
+    /// that is restored from a memory snapshot therefore skips the counters that the original used in the meantime (P2).
     pub fn seal(&mut self, elapsed_ms: u64, message: &impl Serialize, auditor: &Auditor) -> Vec<u8> {
         self.sent_counter = elapsed_ms.max(self.sent_counter + 1);
         let nonce = encode_nonce(self.sent_counter);

@@ -2,6 +2,7 @@
 
 mod admission;
 mod membership;
+mod relay_wait;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,8 +17,8 @@ use blindrelay_proto::{
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::admission::RelayWait;
 use self::membership::ProbeRound;
+use self::relay_wait::RelayWait;
 use super::handshake::{FinishedHandshake, HelloId};
 use super::hello_table::HelloTable;
 use super::schedule::KeySchedule;

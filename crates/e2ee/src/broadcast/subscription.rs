@@ -80,6 +80,8 @@ struct Membership {
     opener: FrameOpener,
     /// Challenges carry the milliseconds since this instant as their nonce.
     admitted_at: Instant,
+    /// The counters of `channel` follow the time since this instant.
+    hello_sent_at: Instant,
     /// Whether the hello waited so long in a queue that frames must wait for the tighter anchor of a challenge.
     awaits_anchor: bool,
 }
@@ -232,7 +234,8 @@ impl Subscription {
         let path = KeyPath::new(cursor, derive_leaf_key(&secrets.sending), incarnation.signing_key, &self.auditor);
         let was_queued = self.hello_schedule.take().is_some_and(|schedule| schedule.was_queued());
         let awaits_anchor = was_queued && now - hello.first_sent_at >= HELLO_LIFETIME;
-        self.membership = Some(Membership { channel, path, opener, admitted_at: now, awaits_anchor });
+        let hello_sent_at = hello.first_sent_at;
+        self.membership = Some(Membership { channel, path, opener, admitted_at: now, hello_sent_at, awaits_anchor });
         self.hellos = Vec::new();
         self.slice_deadline = None;
         self.challenge_retry = Some(Retry::default());
@@ -323,7 +326,7 @@ impl Subscription {
 
     pub fn send_message(&mut self, now: Instant, message: &ViewerMessage, context: &mut Context) {
         if let Some(membership) = &mut self.membership {
-            let elapsed_ms = (now - membership.admitted_at).as_millis() as u64;
+            let elapsed_ms = (now - membership.hello_sent_at).as_millis() as u64;
             let sealed = membership.channel.seal(elapsed_ms, message, &self.auditor);
             let signal = ViewerSignal::Session { leaf: membership.path.cursor.leaf, sealed: &sealed };
             context.output.push_signal(Route::default(), &signal);

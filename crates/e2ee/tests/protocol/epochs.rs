@@ -264,6 +264,44 @@ fn restored_snapshot_with_an_advanced_clock_repeats_no_key_and_nonce() {
     assert!(original.is_disjoint(&restored));
 }
 
+/// Returns the keys and nonces that `get_recorder` sees in a process that runs on, and in its copy that resumes 3 s
+/// later. `prepare` creates the state at which the copy is taken.
+fn run_original_and_copy(
+    prepare: impl Fn(&mut Broadcast),
+    get_recorder: impl Fn(&Broadcast) -> &crate::recorder::Recorder,
+) -> [Vec<impl PartialEq>; 2] {
+    [0, 3000].map(|elapsed_ms| {
+        let mut broadcast = Broadcast::with_viewers(0);
+        broadcast.add_viewer(0);
+        prepare(&mut broadcast);
+        let earlier_nonces = get_recorder(&broadcast).nonces.lock().unwrap().clone();
+        broadcast.time_ms += elapsed_ms;
+        broadcast.sends_replies = true;
+        broadcast.run(500);
+        assert!(broadcast.viewers[0].admission_count > 0);
+        let nonces = get_recorder(&broadcast).nonces.lock().unwrap();
+        nonces.difference(&earlier_nonces).copied().collect()
+    })
+}
+
+#[test]
+fn restored_publisher_seals_a_queued_grant_with_another_nonce() {
+    let queue_grant = |broadcast: &mut Broadcast| {
+        broadcast.sends_replies = false;
+        broadcast.run(200);
+    };
+    let [original, restored] = run_original_and_copy(queue_grant, |broadcast| &broadcast.recorder);
+    assert!(!restored.is_empty() && restored.iter().all(|nonce| !original.contains(nonce)));
+}
+
+#[test]
+fn restored_viewer_that_gets_the_same_reply_uses_other_nonces() {
+    // The hello has arrived after 60 ms, and its reply has not.
+    let [original, restored] =
+        run_original_and_copy(|broadcast| broadcast.run(60), |broadcast| &broadcast.viewers[0].recorder);
+    assert!(!restored.is_empty() && restored.iter().all(|nonce| !original.contains(nonce)));
+}
+
 #[test]
 fn no_frame_is_sealed_under_a_generation_whose_update_no_relay_has() {
     let mut broadcast = Broadcast::with_viewers(2);

@@ -319,3 +319,33 @@ fn joiner_can_read_the_keyframe_of_each_rendition() {
     broadcast.run_rotating(100);
     assert!(broadcast.find_readable_times(&[index]).contains(&0));
 }
+
+#[test]
+fn wait_that_a_relay_reports_is_signed_only_while_many_subscribers_join() {
+    const WAIT: std::time::Duration = std::time::Duration::from_secs(20);
+    let is_wait_signed = |broadcast: &mut Broadcast| {
+        let now = broadcast.now();
+        broadcast.sender.record_relay_wait(now, WAIT);
+        broadcast.sender.get_admission_delay(now) >= WAIT
+    };
+    let mut broadcast = Broadcast::with_viewers(0);
+    assert!(!is_wait_signed(&mut broadcast));
+    for _ in 0..20 {
+        broadcast.add_viewer(0);
+        broadcast.run(20);
+    }
+    broadcast.run(200);
+    assert!(!is_wait_signed(&mut broadcast), "all joins are of one subscriber");
+    for subscriber in 1..20 {
+        broadcast.add_viewer(subscriber);
+    }
+    broadcast.run(200);
+    assert!(is_wait_signed(&mut broadcast));
+
+    broadcast.run(1500);
+    for signal in broadcast.viewer_signals.clone() {
+        broadcast.sender.handle_signal(broadcast.now(), blindrelay_proto::Route(vec![0]), &signal);
+    }
+    broadcast.run(200);
+    assert!(!is_wait_signed(&mut broadcast), "all signals are replays");
+}

@@ -21,17 +21,8 @@ use crate::wrap::SecretKey;
 const REJOIN_PERIOD: Duration = Duration::from_secs(30);
 /// Exceeds the length of a hello with any ticket.
 const MAX_HELLO_LENGTH: usize = 1024;
-/// A reported wait at relays counts towards the admission delay for this long.
-const RELAY_WAIT_LIFETIME: Duration = Duration::from_millis(300);
 /// Hellos that wait less than this are not considered queued.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(150);
-
-/// The longest time that a recent hello spent in the queues of relays.
-#[derive(Default)]
-pub struct RelayWait {
-    duration: Duration,
-    expiry: Instant,
-}
 
 impl BroadcastSender {
     /// Queues `hello`, a whole encoded signal, or answers it as before if it is a duplicate.
@@ -57,14 +48,12 @@ impl BroadcastSender {
 
     /// Records that a hello spent `duration` in the queues of relays before it arrived at `now`.
     pub fn record_relay_wait(&mut self, now: Now, duration: Duration) {
-        if duration >= self.relay_wait.duration || now.instant >= self.relay_wait.expiry {
-            self.relay_wait = RelayWait { duration, expiry: now.instant + RELAY_WAIT_LIFETIME };
-        }
+        self.relay_wait.record_report(now.instant, duration);
     }
 
     /// Returns how long the oldest unanswered hellos have waited, here and at relays, or zero without a queue.
     pub fn get_admission_delay(&self, now: Now) -> Duration {
-        let relay_wait = if now.instant < self.relay_wait.expiry { self.relay_wait.duration } else { Duration::ZERO };
+        let relay_wait = self.relay_wait.get_duration(now.instant);
         let own_wait = self.hellos.get_oldest_arrival().map_or(Duration::ZERO, |arrival| now.instant - arrival);
         Some(relay_wait + own_wait).filter(|delay| *delay >= MIN_QUEUE_DELAY).unwrap_or_default()
     }
@@ -152,7 +141,7 @@ impl BroadcastSender {
         }
         let verdict: Verdict = ticket.map(|ticket| self.create_grant(now, &ticket, &leaf_key));
         channel.log_keys(&self.schedule.sealer.auditor);
-        let sealed = channel.seal(0, &verdict, &self.schedule.sealer.auditor);
+        let sealed = channel.seal(self.schedule.sealer.get_timestamp_ms(now), &verdict, &self.schedule.sealer.auditor);
         let reply = Bytes::from(codec::encode(&PublisherSignal::Reply { handshake: &reply, sealed: &sealed }));
         match ticket.and_then(|ticket| Ok((ticket, verdict?.cursor.leaf))) {
             Ok((ticket, leaf)) => {

@@ -77,6 +77,7 @@ impl BroadcastSender {
         let timestamp_ms = self.schedule.sealer.get_timestamp_ms(now);
         self.send_message(now, leaf, &PublisherMessage::Response { nonce, timestamp_ms });
         if !was_confirmed {
+            self.relay_wait.record_confirmation(now, ticket.subscriber);
             for older_leaf in self.sessions.confirm(leaf) {
                 self.evict(now, older_leaf, None);
             }
@@ -141,8 +142,8 @@ impl BroadcastSender {
 
     fn send_message(&mut self, now: Instant, leaf: u32, message: &PublisherMessage) {
         let Some(session) = self.sessions.get_mut(leaf) else { return };
-        let elapsed_ms = (now - session.admitted_at).as_millis() as u64;
-        let sealed = session.channel.seal(elapsed_ms, message, &self.schedule.sealer.auditor);
+        let timestamp_ms = self.schedule.sealer.get_timestamp_ms(now);
+        let sealed = session.channel.seal(timestamp_ms, message, &self.schedule.sealer.auditor);
         self.output.push_signal(session.route.clone(), &PublisherSignal::Session(&sealed));
     }
 }
