@@ -6,7 +6,7 @@ mod inputs;
 
 use conversations::mutator::{self, Mutator};
 use conversations::{cluster, link, signals};
-use inputs::{binary, gateway, manifests, mpegts, text};
+use inputs::{binary, bundle_chain, gateway, manifests, mpegts, text};
 
 /// How a target interprets its input.
 enum Kind {
@@ -25,8 +25,10 @@ const TARGETS: &[(&str, Kind)] = &[
     ("roster_messages", Kind::Conversation(cluster::run_roster_cluster)),
     ("broadcast_signals", Kind::Conversation(signals::run_broadcast)),
     ("call_signals", Kind::Conversation(signals::run_call)),
+    ("manifest_download", Kind::Conversation(manifests::run_download)),
     ("message", Kind::Parser(binary::parse_message, binary::create_messages)),
     ("bundle", Kind::Parser(binary::parse_bundle, binary::create_bundles)),
+    ("bundle_chain", Kind::Parser(bundle_chain::forward_bundles, bundle_chain::create_chains)),
     ("key_update", Kind::Parser(binary::parse_key_update, binary::create_key_updates)),
     ("sframe", Kind::Parser(binary::parse_sframe, binary::create_sframes)),
     ("erasure", Kind::Parser(binary::reconstruct_block, binary::create_blocks)),

@@ -3,7 +3,7 @@
 use blindrelay_mpegts::{
     AccessUnit, AudioCodec, CodecParameters, DatagramDetector, Demultiplexer, Multiplexer, Picture, Program, VideoCodec,
 };
-use blindrelay_proto::Instant;
+use blindrelay_proto::{Instant, codec};
 
 /// Demultiplexes `input`, and multiplexes its units again.
 pub fn parse_stream(input: &[u8]) -> bool {
@@ -16,7 +16,25 @@ pub fn parse_stream(input: &[u8]) -> bool {
         assert_eq!(CodecParameters::decode(&unit.parameters.encode(), unit.rendition > 0), Some(unit.parameters));
         multiplexer.write_unit(&unit, &mut output);
     }
+    write_sender_units(input);
     !output.is_empty()
+}
+
+/// Multiplexes `input` as a list of frames whose fields a sender has chosen freely.
+fn write_sender_units(input: &[u8]) {
+    let mut multiplexer = Multiplexer::default();
+    let mut remainder = input;
+    while let Ok(((rendition, is_keyframe, presentation_time_us, parameters, payload), tail)) =
+        codec::decode_prefix::<(u8, bool, u64, &[u8], &[u8])>(remainder)
+    {
+        remainder = tail;
+        let rendition = rendition % 8;
+        if let Some(parameters) = CodecParameters::decode(parameters, rendition > 0) {
+            let payload = payload.to_vec().into();
+            let unit = AccessUnit { rendition, is_keyframe, presentation_time_us, parameters, payload };
+            multiplexer.write_unit(&unit, &mut Vec::new());
+        }
+    }
 }
 
 pub fn create_streams() -> Vec<Vec<u8>> {

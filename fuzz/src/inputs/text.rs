@@ -7,6 +7,7 @@ use blindrelay_client::store::{
     CredentialFile, CredentialList, InviteList, Kind, ManifestFile, OrganizationKey, PrivateKey, Record,
     SubscriberEntry, SubscriberList, TicketFile,
 };
+use blindrelay_proto::text::{Protection, TextRecord};
 use blindrelay_proto::{Entropy, Invite, PublicIdentity, Role, ViewerAccess, codec};
 use blindrelay_testbed::scenario::Scenario;
 use serde::ser::SerializeTuple;
@@ -30,14 +31,15 @@ impl<T: Record> Record for RawRecord<T> {
     const KIND: Kind = T::KIND;
 }
 
-/// Tries `input` as the text of a record, and as its body.
+/// Tries `input` as the text of a record, and as its body in the current version and in version 1.
 fn parse_record_as<T: Record>(input: &[u8]) -> bool {
     let wrapped = RawRecord::<T>(input.to_vec(), std::marker::PhantomData).to_text();
-    let Ok(record) = T::from_text(&String::from_utf8_lossy(input)).or_else(|_| T::from_text(&wrapped)) else {
-        return false;
-    };
-    assert_eq!(T::from_text(&record.to_text()).map(|copy| copy.to_text()), Ok(record.to_text()));
-    true
+    let results =
+        [T::from_text(&String::from_utf8_lossy(input)), T::from_text(&wrapped), T::decode_body(T::KIND, 1, input)];
+    for record in results.iter().flatten() {
+        assert_eq!(T::from_text(&record.to_text()).map(|copy| copy.to_text()), Ok(record.to_text()));
+    }
+    results.iter().any(Result::is_ok)
 }
 
 pub fn parse_record(input: &[u8]) -> bool {
@@ -54,11 +56,20 @@ pub fn parse_record(input: &[u8]) -> bool {
         parse_record_as::<SubscriberList>,
         parse_record_as::<InviteList>,
     ];
-    parsers.iter().filter(|parse| parse(input)).count() > 0
+    let is_keyless_ticket = TicketFile::decode_body(Kind::KeylessTicket, 1, input).is_ok();
+    parsers.iter().filter(|parse| parse(input)).count() > 0 || is_keyless_ticket
 }
 
 fn encode_text_and_body(record: &impl Record) -> [Vec<u8>; 2] {
     [format!("> {}\r\n", *record.to_text()).into_bytes(), codec::encode(record)]
+}
+
+/// Returns the unencrypted bodies of the records that the first release wrote.
+fn read_version_1_bodies() -> Vec<Vec<u8>> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/cli/tests/samples/release-0.1.0");
+    let texts = directory.read_dir().unwrap().filter_map(|entry| std::fs::read_to_string(entry.unwrap().path()).ok());
+    let records = texts.filter_map(|text| text.parse::<TextRecord>().ok());
+    records.filter(|record| record.protection == Protection::None).map(|record| record.body.to_vec()).collect()
 }
 
 pub fn create_records() -> Vec<Vec<u8>> {
@@ -80,7 +91,10 @@ pub fn create_records() -> Vec<Vec<u8>> {
         encode_text_and_body(&SubscriberList { organization, channel_name: "briefing".into(), entries }),
         encode_text_and_body(&InviteList { entries: [("source".into(), FIXTURE.invite_entry.clone())].into() }),
     ]
-    .concat()
+    .into_iter()
+    .flatten()
+    .chain(read_version_1_bodies())
+    .collect()
 }
 
 pub fn parse_cli_input(input: &[u8]) -> bool {
