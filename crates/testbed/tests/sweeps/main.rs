@@ -6,6 +6,7 @@ mod failover;
 mod load;
 mod scenarios;
 
+use blindrelay_testbed::report::Status;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
 
@@ -15,6 +16,12 @@ const SEED_COUNT: usize = 20;
 #[track_caller]
 fn assert_sweep_passes(text: &str, fault_config: &FaultConfig) {
     let scenario = Scenario::parse(text).unwrap();
-    let sweep = Sweep::run(&scenario, SEED_COUNT, |scenario| simulate(scenario, fault_config).report);
+    let sweep = Sweep::run(&scenario, SEED_COUNT, |scenario| {
+        let mut report = simulate(scenario, fault_config).report;
+        if report.promises.iter().any(|promise| promise.name == "P5" && promise.status == Status::NotExamined) {
+            report.errors.push("P5 was not judged".to_owned());
+        }
+        report
+    });
     assert!(sweep.is_passed, "{sweep}");
 }
