@@ -60,15 +60,28 @@ impl SignalChannel {
     }
 
     pub fn open<Message: DeserializeOwned>(&mut self, sealed: &[u8]) -> Result<Message, SignalError> {
+        let (counter, plaintext) = self.decrypt(sealed, self.received_counter)?;
+        self.received_counter = counter;
+        codec::decode(&plaintext).map_err(|_| SignalError::Malformed)
+    }
+
+    /// Opens a message that a later one has overtaken. It may be a replay, so acting on it must be idempotent.
+    pub fn open_overtaken<Message: DeserializeOwned>(&self, sealed: &[u8]) -> Result<Message, SignalError> {
+        codec::decode(&self.decrypt(sealed, 0)?.1).map_err(|_| SignalError::Malformed)
+    }
+
+    /// Returns the counter, which must exceed `last_counter`, and the plaintext.
+    fn decrypt(&self, sealed: &[u8], last_counter: u64) -> Result<(u64, Zeroizing<Vec<u8>>), SignalError> {
         let (counter, ciphertext): (u64, _) = codec::decode_prefix(sealed).map_err(|_| SignalError::Malformed)?;
-        if counter <= self.received_counter {
+        if counter <= last_counter {
             return Err(SignalError::Unauthentic);
         }
         let mut buffer = Zeroizing::new(ciphertext.to_vec());
-        let plaintext = AesGcmKey::new(&*self.receiving_key)
+        let length = AesGcmKey::new(&*self.receiving_key)
             .open_in_place(encode_nonce(counter), &[], &mut buffer)
-            .map_err(|_| SignalError::Unauthentic)?;
-        self.received_counter = counter;
-        codec::decode(plaintext).map_err(|_| SignalError::Malformed)
+            .map_err(|_| SignalError::Unauthentic)?
+            .len();
+        buffer.truncate(length);
+        Ok((counter, buffer))
     }
 }

@@ -27,8 +27,7 @@ pub use broadcast::{
     Refusal, SenderEvent, SenderStats, SliceError, split_hello,
 };
 pub use call::{
-    AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, PathProposal, STREAMING_INTERVAL,
-    SafetyCode,
+    AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, PathProposal, SafetyCode,
 };
 pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};
 pub use gap_counter::Gap;

@@ -26,8 +26,8 @@ const VIEWER_CONFIG: LinkConfig = LinkConfig {
 const CALL_CONFIG: LinkConfig = LinkConfig {
     traffic_class: LinkRole::Call as usize,
     min_repair_timeout: Duration::from_millis(400),
-    failure_target: 0.03,
-    max_lag: Duration::from_millis(250),
+    failure_target: 0.008,
+    max_lag: Duration::from_millis(150),
     catch_up_duration: Duration::from_secs(1),
     ..LinkConfig::DEFAULT
 };

@@ -128,6 +128,11 @@ pub fn number_renditions(frames: &[Frame]) -> Vec<OutgoingFrame> {
     (1..).zip(frames).map(number_frame).collect()
 }
 
+/// Returns the length of the longest audio frame of `profile`.
+pub fn get_max_audio_length(profile: &MediaProfile) -> usize {
+    ((profile.audio_kbps * 125.0 / AUDIO_FRAMES_PER_S).ceil() as usize).max(MIN_PAYLOAD_LENGTH)
+}
+
 /// Models the frame sizes of a video encoder with rate control.
 struct VideoEncoder {
     mean_length: f64,

@@ -24,17 +24,22 @@ pub struct Caller {
     last_heard: Instant,
     /// When a relay last reported the reporter's presence, or no relay served the source.
     last_present: Instant,
-    link_count: usize,
 }
 
 impl Caller {
     pub fn new(now: Instant, pass: Delegated<Pass>) -> Self {
-        Self { pass, last_heard: now, last_present: now, link_count: RANKED_POLICY.link_count }
+        Self { pass, last_heard: now, last_present: now }
     }
 
     /// Returns the state while a relay serves the source and there is no call.
     pub fn get_dialing_state(&self, now: Instant) -> CallState {
         if now < self.last_present + ABSENCE_TIMEOUT { CallState::Waiting } else { CallState::ReporterAbsent }
+    }
+
+    /// Returns how many relays the source should have links to.
+    pub fn get_link_count(&self, now: Instant) -> usize {
+        let added_count = (now - self.last_heard).div_duration_f64(WIDENING_INTERVAL) as usize;
+        (RANKED_POLICY.link_count + added_count).min(MAX_LINK_COUNT)
     }
 
     pub fn advance(
@@ -51,18 +56,13 @@ impl Caller {
         }
 
         self.last_heard = self.last_heard.max(session.get_last_heard().unwrap_or_default());
-        let added_count = (now.instant - self.last_heard).div_duration_f64(WIDENING_INTERVAL) as usize;
-        let link_count = (RANKED_POLICY.link_count + added_count).min(MAX_LINK_COUNT);
-        if link_count != self.link_count {
-            self.link_count = link_count;
-            connection.selector.set_link_count(link_count);
-        }
 
         // A transit path ends at a relay that the source cannot name, and a standby there would replace its bridge.
         let current_path = paths.get_current().filter(|path| path.presence == Presence::Direct && session.has_call());
         let Some(current_link) = current_path.map(|path| path.link) else { return };
-        for path in paths.iter_mut().filter(|path| path.link != current_link && healthy_links.contains(&path.link)) {
-            if path.presence == Presence::Direct && !path.is_bridged && path.answer_deadline <= now.instant {
+        for path in paths.iter_mut().filter(|path| path.link != current_link) {
+            let is_usable = healthy_links.contains(&path.link) || !connection.selector.is_proven(path.link);
+            if is_usable && path.presence == Presence::Direct && !path.is_bridged && path.answer_deadline <= now.instant {
                 path.answer_deadline = get_answer_deadline(now.instant, path.link, connection);
                 session.propose_path(now, path.route.clone(), path.create_proposal(false));
             }

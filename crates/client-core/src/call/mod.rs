@@ -64,6 +64,8 @@ pub struct CallNode {
     relay: Option<SocketAddr>,
     /// Whether frames were lost since the last video frame.
     has_gap: bool,
+    /// When the peer's last frame arrived.
+    last_frame: Instant,
     next_check: Instant,
     state: CallState,
     /// The `Ringing` or `Connected` state of the current call.
@@ -121,7 +123,7 @@ impl CallNode {
             session,
             paths: PathSet::default(),
             relay: None,
-            has_gap: false,
+            has_gap: false, last_frame: Instant::ZERO,
             next_check: now.instant,
             state: CallState::Connecting,
             call_state: None,
@@ -338,6 +340,8 @@ impl CallNode {
                 path.presence = presence;
                 if has_new_route && is_current {
                     self.select_path(now, link);
+                } else if has_new_route {
+                    path.answer_deadline = now.instant;
                 }
             }
             (_, Message::Bridged) => path.is_bridged = true,
@@ -406,6 +410,7 @@ impl CallNode {
     fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {
         let event = match event {
             e2ee::CallEvent::Frame(frame) => {
+                self.last_frame = now.instant;
                 self.paths.loss_monitor.record_frame();
                 // After a gap, a link that has only left out video resumes it at a keyframe, and needs no other.
                 if frame.frame.track == Track::Video && std::mem::take(&mut self.has_gap) && !frame.frame.is_keyframe {
@@ -475,12 +480,17 @@ impl CallNode {
         {
             self.select_path(now, link);
         }
+        let mut link_count = RANKED_POLICY.link_count;
         if let Role::Caller(caller) = &mut self.role {
             caller.advance(now, &mut self.paths, &mut self.session, &mut self.connection);
+            link_count = caller.get_link_count(now.instant);
         }
-        let Some(last_heard) = self.session.get_last_heard() else { return };
+        self.paths.update_link_count(now.instant, link_count, &mut self.connection);
+        if !self.session.has_call() {
+            return;
+        }
         let link = self.paths.get_current().filter(|path| path.is_bridged).map(|path| path.link);
-        self.sender.set_link(now.instant, link, last_heard);
+        self.sender.set_link(now.instant, link, self.last_frame, &self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
             self.events.push_back(CallEvent::RelayChanged { address });
@@ -499,7 +509,11 @@ impl CallNode {
         if self.next_check <= now.instant {
             self.next_check = now.instant + CHECK_INTERVAL;
             self.update_state(now.instant);
+            self.sender.update_bundle_interval(&self.connection);
             self.report_bitrate(now.instant);
+            if self.session.is_closing() {
+                self.sender.repeat_last_bundle(now.instant, &self.connection);
+            }
         }
         self.sender.advance(now.instant, &mut self.session, &mut self.connection);
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL, PathProposal, STREAMING_INTERVAL};
+use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL, PathProposal};
 use blindrelay_proto::{ExchangeKey, Instant, Route};
 use blindrelay_session::FailoverReason;
 use blindrelay_session::message::Presence;
@@ -15,9 +15,13 @@ use super::loss_monitor::LossMonitor;
 use crate::relay_connection::RelayConnection;
 
 /// The peer's next message may be late by this much plus two round trips to the relay, which covers its repair.
-const SILENCE_MARGIN: Duration = Duration::from_millis(150);
+/// A failed link is noticed much sooner by the party at its end, which then asks the other to follow.
+const SILENCE_MARGIN: Duration = Duration::from_millis(350);
 /// The answer to a proposal may take this long plus three round trips to the relay.
 const ANSWER_MARGIN: Duration = Duration::from_millis(450);
+/// The standby often fails with the current relay, and that shows only later. So a failure adds a link at once.
+const SEARCH_DURATION: Duration = Duration::from_millis(1500);
+const SEARCH_LINK_COUNT: usize = 3;
 /// A path without the reporter is tried only once the others have failed this many times more.
 const ABSENCE_PENALTY: u32 = 2;
 
@@ -47,6 +51,9 @@ pub struct PathSet {
     paths: Vec<Path>,
     current: Option<LinkId>,
     selected_at: Instant,
+    /// The end of the search that the last failure of a link began.
+    search_end: Instant,
+    link_count: usize,
     pub loss_monitor: LossMonitor,
 }
 
@@ -108,6 +115,15 @@ impl PathSet {
         }
     }
 
+    /// Keeps links to `min_count` relays, or to more shortly after a failure.
+    pub fn update_link_count(&mut self, now: Instant, min_count: usize, connection: &mut RelayConnection) {
+        let link_count = if now < self.search_end { min_count.max(SEARCH_LINK_COUNT) } else { min_count };
+        if link_count != self.link_count {
+            self.link_count = link_count;
+            connection.selector.set_link_count(link_count);
+        }
+    }
+
     /// Returns when the current path fails unless the peer is heard, or the relay bridges the call.
     pub fn get_failure_time(&self, session: &CallSession, connection: &RelayConnection) -> Option<Instant> {
         let path = self.get_current()?;
@@ -117,8 +133,7 @@ impl PathSet {
         let Some(last_heard) = session.get_last_heard().filter(|_| path.is_bridged) else {
             return Some(path.answer_deadline);
         };
-        let interval = if session.is_peer_streaming() { STREAMING_INTERVAL } else { KEEP_ALIVE_INTERVAL };
-        let silence_time = last_heard + interval + SILENCE_MARGIN + get_round_trip(path.link, connection) * 2;
+        let silence_time = last_heard + KEEP_ALIVE_INTERVAL + SILENCE_MARGIN + get_round_trip(path.link, connection) * 2;
         Some(silence_time.max(path.answer_deadline))
     }
 
@@ -141,10 +156,11 @@ impl PathSet {
         let reason = match self.paths.iter().find(|path| Some(path.link) == self.current) {
             None => None,
             Some(path) if has_alternative && !is_usable(path) && connection.selector.is_proven(path.link) => {
+                self.search_end = now + SEARCH_DURATION;
                 Some(FailoverReason::Silence)
             }
             Some(_) if has_failed => Some(FailoverReason::WithheldSignals),
-            Some(_) if has_alternative && self.loss_monitor.take_suspicion(now) => Some(FailoverReason::WithheldFrames),
+            Some(_) if has_alternative && self.loss_monitor.is_suspect(now) => Some(FailoverReason::WithheldFrames),
             Some(_) => return None,
         };
         if let Some(path) = self.current.and_then(|link| self.get_mut(link)) {

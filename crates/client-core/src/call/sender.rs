@@ -12,14 +12,21 @@ use super::renditions::RenditionSelector;
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
-/// A bundle holds two audio frames. The relay's cost is per bundle, so its send interval adds to that, up to a limit.
+/// A bundle holds two audio frames. The cost of a relay, and of many networks, is per bundle, so the relay's send
+/// interval and the link's queue delay beyond `JITTER_MARGIN` add to that, up to a limit.
 const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(45);
-const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(105);
+const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(165);
+const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(60);
+const JITTER_MARGIN: Duration = Duration::from_millis(30);
 /// An audio frame closes a bundle that is due within this time, which is just below the interval of audio frames.
 const AUDIO_MARGIN: Duration = Duration::from_millis(15);
-/// A new path repeats the frames since the peer was last heard, and those of this time before it.
-const REPLAY_MARGIN: Duration = Duration::from_millis(200);
-const MAX_REPLAY_DURATION: Duration = Duration::from_millis(600);
+/// A new path repeats the frames since the peer's last one, and those of this time before it.
+const REPLAY_MARGIN: Duration = Duration::from_millis(150);
+/// A longer replay would delay the live frames, so only the newest bundle is repeated then.
+const MAX_REPLAY_DURATION: Duration = Duration::from_millis(550);
+/// After this long without a frame the peer is idle, and its last frame does not date a failure.
+const IDLE_DURATION: Duration = Duration::from_secs(2);
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The first path of a session gets all frames that can still arrive fresh.
 const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
 
@@ -30,8 +37,10 @@ pub struct MediaSender {
     path_rate: Option<f64>,
     link: Option<LinkId>,
     has_had_link: bool,
+    next_repeat: Option<Instant>,
     /// What the other party's link carries, in bytes per second.
     peer_rate: Option<f64>,
+    relay_interval: Duration,
 }
 
 impl MediaSender {
@@ -43,7 +52,9 @@ impl MediaSender {
             path_rate: None,
             link: None,
             has_had_link: false,
+            next_repeat: None,
             peer_rate: None,
+            relay_interval: Duration::ZERO,
         }
     }
 
@@ -66,8 +77,8 @@ impl MediaSender {
         }
     }
 
-    /// Sends on `link` from now on. The previous link failed at about `last_heard` in both directions.
-    pub fn set_link(&mut self, now: Instant, link: Option<LinkId>, last_heard: Instant) {
+    /// Sends on `link` from now on. The previous link failed at about the peer's `last_frame` in both directions.
+    pub fn set_link(&mut self, now: Instant, link: Option<LinkId>, last_frame: Instant, connection: &RelayConnection) {
         if link == self.link {
             return;
         }
@@ -75,12 +86,35 @@ impl MediaSender {
             self.outgoing.fanout.unsubscribe(previous);
         }
         if let Some(link) = link {
-            let age = match self.has_had_link {
-                true => (now - last_heard + REPLAY_MARGIN).min(MAX_REPLAY_DURATION),
-                false => MAX_FIRST_REPLAY_DURATION,
+            let age = match now - last_frame + REPLAY_MARGIN {
+                _ if !self.has_had_link => MAX_FIRST_REPLAY_DURATION,
+                age if age <= MAX_REPLAY_DURATION => age,
+                age if age >= IDLE_DURATION => MAX_REPLAY_DURATION,
+                _ => MIN_BUNDLE_INTERVAL,
             };
-            self.outgoing.fanout.subscribe(now, link, Start::Recent(age.as_millis() as u16));
+            let start = Start::Recent(age.as_millis() as u16);
+            // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
+            let was_congested = connection.endpoint.get_status(link).is_some_and(|status| status.is_congested);
+            if was_congested || self.path_rate.is_some_and(|rate| rate < self.outgoing.fanout.get_offered_rate()) {
+                self.outgoing.fanout.subscribe_with_probing(now, link, start);
+            } else {
+                self.outgoing.fanout.subscribe(now, link, start);
+            }
             self.has_had_link = true;
+        }
+    }
+
+    /// Sends the newest bundle again, once in `REPEAT_INTERVAL` of an idle link. A receiver asks for a lost block only
+    /// when a later one arrives, so nothing else repairs the last one before a hang-up.
+    pub fn repeat_last_bundle(&mut self, now: Instant, connection: &RelayConnection) {
+        if self.next_repeat.is_none() || !self.get_backlog(now, self.link, connection).is_zero() {
+            self.next_repeat = Some(now + REPEAT_INTERVAL);
+        }
+        if let (Some(link), Some(sequence)) = (self.link, self.outgoing.fanout.get_last_sequence())
+            && self.next_repeat <= Some(now)
+        {
+            self.next_repeat = Some(now + REPEAT_INTERVAL);
+            self.outgoing.fanout.subscribe(now, link, Start::After(sequence - 1));
         }
     }
 
@@ -95,7 +129,13 @@ impl MediaSender {
     /// Records the relay's report on the other party's link and on itself.
     pub fn handle_status(&mut self, peer_rate: u32, send_interval: Duration) {
         self.peer_rate = Some(peer_rate.into());
-        self.outgoing.bundle_interval = (MIN_BUNDLE_INTERVAL + send_interval).min(MAX_BUNDLE_INTERVAL);
+        self.relay_interval = send_interval.min(MAX_RELAY_INTERVAL);
+    }
+
+    pub fn update_bundle_interval(&mut self, connection: &RelayConnection) {
+        let status = self.link.and_then(|link| connection.endpoint.get_status(link));
+        let queue_delay = status.map_or(Duration::ZERO, |status| status.queue_delay.saturating_sub(JITTER_MARGIN));
+        self.outgoing.bundle_interval = (MIN_BUNDLE_INTERVAL + self.relay_interval + queue_delay).min(MAX_BUNDLE_INTERVAL);
     }
 
     /// Returns the bits per second to report, if the estimate has changed enough.

@@ -20,7 +20,7 @@ use self::caller::Caller;
 use self::listener::Listener;
 use self::padding::AudioPadding;
 use self::session::Context;
-pub use self::session::{KEEP_ALIVE_INTERVAL, STREAMING_INTERVAL, SafetyCode};
+pub use self::session::{KEEP_ALIVE_INTERVAL, SafetyCode};
 use self::signal::{Answer, Body, CallSignal};
 pub use self::signal::{CallEnd, PathProposal};
 use self::slot::CallSlot;
@@ -306,6 +306,11 @@ impl CallSession {
         self.slot.get_session().is_some()
     }
 
+    /// Returns whether a hang-up waits for the last frames.
+    pub fn is_closing(&self) -> bool {
+        self.slot.is_closing()
+    }
+
     /// Returns whether there is an accepted call that neither party is known to have hung up.
     pub fn is_connected(&self) -> bool {
         self.slot.get_session().is_some_and(|session| session.answer == Answer::Accepted) && !self.slot.is_closing()
@@ -322,11 +327,6 @@ impl CallSession {
             Role::Caller(caller) => caller.get_pending_last_heard(),
             _ => None,
         }
-    }
-
-    /// Returns whether a live peer sends again within [`STREAMING_INTERVAL`], and not only [`KEEP_ALIVE_INTERVAL`].
-    pub fn is_peer_streaming(&self) -> bool {
-        self.slot.get_session().is_some_and(|session| session.is_peer_streaming)
     }
 
     /// Drops what has lapsed. It precedes every use of a key.

@@ -7,8 +7,9 @@ use crate::frame::OutgoingFrame;
 
 /// 20 ms at 64 kbit/s, which is twice the usual mean rate of Opus speech.
 const DEFAULT_PAYLOAD_LENGTH: usize = 160;
-/// The most bytes that a plaintext needs besides its payload and codec parameters.
-const FRAMING_LENGTH: usize = 16;
+/// The most bytes that a plaintext needs besides its payload and codec parameters, without a presentation time.
+const FRAMING_LENGTH: usize = 6;
+const MAX_TIME_LENGTH: usize = 10;
 
 pub struct AudioPadding {
     /// It doubles until the longest frame so far fits, and never shrinks.
@@ -34,7 +35,8 @@ impl AudioPadding {
         while self.payload_length < length {
             self.payload_length *= 2;
         }
-        let padded_length = (self.payload_length + FRAMING_LENGTH).min(MAX_FRAME_LENGTH);
+        let time_length = frame.description.presentation_time_us.map_or(0, |_| MAX_TIME_LENGTH);
+        let padded_length = (self.payload_length + FRAMING_LENGTH + time_length).min(MAX_FRAME_LENGTH);
         frame.padded_length = frame.padded_length.max(padded_length);
     }
 }

@@ -28,8 +28,6 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const VALIDITY: Duration = Duration::from_secs(60);
 /// A party that has sent neither a frame nor a signal for this long sends a keep-alive.
 pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(450);
-/// A party sends its first keep-alive this long after its last frame, so that its peer tells a pause from a failure.
-pub const STREAMING_INTERVAL: Duration = Duration::from_millis(100);
 /// A session or handshake that has sent nothing for this long has lapsed. Its process was suspended, and may be one
 /// of several copies of a snapshot, which would repeat each other's nonces (I2).
 pub const LAPSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -88,11 +86,6 @@ pub struct Session {
     pub confirmed_count: u64,
     /// The peer's frames that this side has accepted or skipped.
     pub received_count: u64,
-    /// What the peer's frame or message with the latest timestamp implies.
-    pub is_peer_streaming: bool,
-    peer_timestamp_ms: u64,
-    /// Whether a frame was sealed since the last keep-alive.
-    is_streaming: bool,
     /// Whether `advance` has found the session lapsed, which stops its timers.
     has_lapsed: bool,
     channel: SignalChannel,
@@ -141,9 +134,6 @@ impl Session {
             sent_count: 0,
             confirmed_count: 0,
             received_count: 0,
-            is_peer_streaming: false,
-            peer_timestamp_ms: 0,
-            is_streaming: false,
             has_lapsed: false,
             channel: SignalChannel::new(secrets),
             next_channel: None,
@@ -222,7 +212,6 @@ impl Session {
         let counter = self.sealer.seal_frame(now, frame)?;
         self.sent_count = counter + 1;
         self.last_sent = now;
-        self.is_streaming = true;
         Ok(counter)
     }
 
@@ -231,15 +220,7 @@ impl Session {
         let missing_count = frame.position.counter.saturating_sub(self.received_count);
         self.received_count = frame.position.counter.saturating_add(1);
         self.last_heard = now;
-        self.record_peer_streaming(frame.timestamp_ms, true);
         missing_count
-    }
-
-    fn record_peer_streaming(&mut self, timestamp_ms: u64, is_streaming: bool) {
-        if timestamp_ms >= self.peer_timestamp_ms {
-            self.peer_timestamp_ms = timestamp_ms;
-            self.is_peer_streaming = is_streaming;
-        }
     }
 
     /// Tells the peer that this side has ended the call and waits for nothing.
@@ -260,7 +241,6 @@ impl Session {
             generation: self.sealer.get_generation(),
             answer: self.answer,
             received_count: self.received_count,
-            is_streaming: self.is_streaming,
             body,
         };
         let sealed = self.channel.seal(message.timestamp_ms, &message, &self.sealer.auditor);
@@ -296,12 +276,17 @@ impl Session {
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
         self.confirmed_count = message.received_count;
-        self.record_peer_streaming(message.timestamp_ms, message.is_streaming);
         let is_fresh = self.opener.anchor.check_freshness(now, message.timestamp_ms);
         if is_fresh {
             self.last_heard = now;
         }
         Ok((message, is_fresh))
+    }
+
+    /// Returns the body of an authentic, fresh message that a later one has overtaken, or that is replayed.
+    pub fn open_overtaken(&mut self, now: Instant, sealed: &[u8]) -> Option<Body> {
+        let message: Message = self.channel.open_overtaken(sealed).ok().filter(|_| !self.is_lapsed(now))?;
+        self.opener.anchor.check_freshness(now, message.timestamp_ms).then_some(message.body)
     }
 
     /// Activates the listener's pending epoch once the caller seals with `peer_generation`.
@@ -360,14 +345,9 @@ impl Session {
             let key = offer.get_or_insert_with(|| (ExchangeSecret::generate(&mut context.entropy), now)).0.public_key();
             self.send(now, Body::Renewal { generation: self.generation + 1, key }, context);
         }
-        if self.get_keep_alive_time() <= now {
-            self.is_streaming = false;
+        if self.last_sent + KEEP_ALIVE_INTERVAL <= now {
             self.send(now, Body::KeepAlive, context);
         }
-    }
-
-    fn get_keep_alive_time(&self) -> Instant {
-        self.last_sent + if self.is_streaming { STREAMING_INTERVAL } else { KEEP_ALIVE_INTERVAL }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -377,7 +357,7 @@ impl Session {
         };
         let challenge_deadline =
             self.challenge.map(|(_, deadline)| deadline).or(self.opener.anchor.get_challenge_deadline());
-        find_earliest([renewal_deadline, challenge_deadline, Some(self.get_keep_alive_time())])
+        find_earliest([renewal_deadline, challenge_deadline, Some(self.last_sent + KEEP_ALIVE_INTERVAL)])
             .filter(|_| !self.has_lapsed)
     }
 }

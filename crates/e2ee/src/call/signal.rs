@@ -83,8 +83,6 @@ pub struct Message {
     pub answer: Answer,
     /// The successor of the last counter that the sender accepted.
     pub received_count: u64,
-    /// Whether the sender will send a frame or a keep-alive within 100 ms.
-    pub is_streaming: bool,
     pub body: Body,
 }
 

@@ -8,7 +8,7 @@ use blindrelay_proto::{Bundle, Instant, InviteId, Route};
 use super::CallEvent;
 use super::handshake::CallerToken;
 use super::session::{Context, RETRY_INTERVAL, Session};
-use super::signal::{Answer, Body, CallEnd, EndStage, Message};
+use super::signal::{Answer, Body, CallEnd, EndStage, Message, PathProposal};
 use crate::frame::{BundleError, ReceivedFrame};
 use crate::opener::OpenError;
 use crate::output::SignalError;
@@ -105,6 +105,17 @@ impl CallSlot {
     pub fn handle_sealed(&mut self, now: Instant, route: &Route, sealed: &[u8], context: &mut Context) -> bool {
         if let Some(Ok((message, is_fresh))) = self.get_session_mut().map(|session| session.open_message(now, sealed)) {
             self.handle_message(now, route.clone(), message, is_fresh, context);
+            return true;
+        }
+        if let Some(body) = self.get_session_mut().and_then(|session| session.open_overtaken(now, sealed)) {
+            // Paths differ in delay. A proposal that names its relay can still make that relay a standby.
+            match body {
+                Body::Path(PathProposal { relay: relay @ Some(_), .. }) => {
+                    let proposal = PathProposal { relay, is_selected: false };
+                    context.output.push_event(CallEvent::PathProposed { route: route.clone(), proposal });
+                }
+                _ => context.output.counters.increment(SignalError::Duplicate),
+            }
             return true;
         }
         let Some((Call { session, .. }, reason)) = &mut self.ended else { return false };

@@ -128,6 +128,10 @@ impl Feed {
         }
     }
 
+    pub fn with_base_layer(self) -> Self {
+        Self { layer: 0, allowed_layer: 0, ..self }
+    }
+
     pub fn set_max_rendition(&mut self, rendition: u8) {
         if self.is_selective {
             self.requested_layer = rendition.min(TOP_LAYER);

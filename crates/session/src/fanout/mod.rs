@@ -83,6 +83,16 @@ impl Fanout {
         self.insert_feed(now, link, Feed::new(now, start, None, &self.cache));
     }
 
+    /// Like [`subscribe`](Self::subscribe), but each layer above 0 starts only after a probe has carried its rate.
+    pub fn subscribe_with_probing(&mut self, now: Instant, link: LinkId, start: Start) {
+        self.insert_feed(now, link, Feed::new(now, start, None, &self.cache).with_base_layer());
+    }
+
+    /// Returns the bytes per second of all layers.
+    pub fn get_offered_rate(&self) -> f64 {
+        self.cache.cumulative_rates().iter().copied().fold(0.0, f32::max).into()
+    }
+
     /// Starts or restarts feeding `link` with layer 0 and one rendition: at first the lowest or the one that the viewer
     /// is playing, and then the highest that fits its rate.
     pub fn subscribe_viewer(&mut self, now: Instant, link: LinkId, start: Start, request: RenditionRequest) {
@@ -122,8 +132,7 @@ impl Fanout {
     /// The endpoint's budget lowers a layer without lowering the pacing rate, so the offered rate is then too high anyway.
     pub fn get_media_rate(&self, link: LinkId, endpoint: &Endpoint) -> Option<f64> {
         let status = endpoint.get_status(link)?;
-        let rates = self.cache.cumulative_rates();
-        let mean_rate = f64::from(rates[0] + rates.iter().copied().fold(0.0, f32::max)) / 2.0;
+        let mean_rate = (f64::from(self.cache.cumulative_rates()[0]) + self.get_offered_rate()) / 2.0;
         Some(if status.is_congested { status.get_media_rate().min(mean_rate) } else { status.get_media_rate() })
     }
 

@@ -9,7 +9,7 @@ use blindrelay_proto::{Instant, Node, Now, Outbox};
 use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
-use crate::media::{MediaSource, number_renditions};
+use crate::media::{MediaSource, get_max_audio_length, number_renditions};
 use crate::plan::Member;
 use crate::record::{RunTime, SenderInfo, SenderRecorder};
 
@@ -47,6 +47,8 @@ impl Party {
         let recorder = SenderRecorder::new(SenderInfo { stream: None, instance });
         host.node_mut().set_tap(sink.recorder.create_tap());
         host.node_mut().session_mut().set_key_log(recorder.create_log());
+        // The synthetic audio has a constant rate, which its sender declares as an application would.
+        host.node_mut().session_mut().set_max_audio_length(get_max_audio_length(&plan.media));
         let source = Some(shared.create_source(context.plan.get_source_id(member), instance, &plan.media, start));
         let end = plan.end.map(|end| context.origin + end);
         Self { host, sink, source, recorder, call, is_caller, is_connected: false, end }

@@ -34,6 +34,18 @@ fn calls_connect_and_resume_when_one_network_blocks_four_of_six_relays() {
 }
 
 #[test]
+fn calls_leave_a_relay_that_is_lossy_slow_or_narrow() {
+    for keys in ["loss_percent = 50, rtt_ms = 60", "rtt_ms = 3000", "rtt_ms = 60, bandwidth_kbps = 400"] {
+        let tail = format!(
+            "link.sick = {{ {keys} }}
+            event = [{{ at_s = 2.5, action = 'set_link', target = 'relay:random', link = 'sick' }}]
+            expect = {{ 'calls.audio.timeline.7.delivered_percent' = {{ min = 99 }}, 'calls.video.timeline.13.frozen_percent' = {{ max = 3 }} }}"
+        );
+        assert_sweep_passes(&create_scenario(6, 18, "", &tail), &FaultConfig::default());
+    }
+}
+
+#[test]
 fn calls_resume_when_a_relay_stops_hearing_their_parties() {
     let tail = "event = [{ at_s = 6, action = 'partition', target = 'caller:random', count = 12, peer = 'relay:random', one_way = true }]";
     assert_sweep_passes(&create_scenario(4, 6, "", tail), &FaultConfig::default());
