@@ -28,6 +28,8 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 
 | Entry | Subject |
 | --- | --- |
+| [call-handshake](call-handshake.md) | Version 2 of the call handshake |
+| [call-paths](call-paths.md) | How a call finds and leaves relays, and its repair |
 | [transport](transport.md) | Why links are not QUIC |
 | [repair-schemes](repair-schemes.md) | Retransmission, block coding or a sliding window |
 | [erasure-library](erasure-library.md) | The choice of erasure code |

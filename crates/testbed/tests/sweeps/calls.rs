@@ -39,7 +39,7 @@ fn calls_leave_a_relay_that_is_lossy_slow_or_narrow() {
         let tail = format!(
             "link.sick = {{ {keys} }}
             event = [{{ at_s = 2.5, action = 'set_link', target = 'relay:random', link = 'sick' }}]
-            expect = {{ 'calls.audio.timeline.7.delivered_percent' = {{ min = 99 }}, 'calls.video.timeline.13.frozen_percent' = {{ max = 3 }} }}"
+            expect = {{ 'calls.audio.timeline.7.delivered_percent' = {{ min = 99 }}, 'calls.video.timeline.12.frozen_percent' = {{ max = 3 }} }}"
         );
         assert_sweep_passes(&create_scenario(6, 18, "", &tail), &FaultConfig::default());
     }

@@ -1,0 +1,40 @@
+# How a call finds and leaves relays
+
+All figures are simulated, on the busy night's links.
+
+**Blocked relays.** An idle reporter cannot know that a source is blocked from its two relays. Listening on 12 relays would show its address
+to all of them, so the source's relay looks for the reporter instead and acts as a source there. With four of six relays blocked, all 30
+calls of the reproduction with real processes have media within 3 s.
+
+**Resumption** (240 calls, 10 of 60 relays die three times; p99 in ms, range over 8 seeds). 15% of the affected calls lose their standby too, so
+the tail is the search for a third relay.
+
+| Change, each on top of the last | p99 |
+| --- | --- |
+| Standby bridged in advance, either party leaves a path (p50 about 345) | 960-1,104 |
+| A failure adds a third link at once | 800-986 |
+| Proposals travel with the link's hello, and count when overtaken | 782-998 |
+| A long outage replays only the newest bundle | 698-914 |
+| Not kept: three links throughout, which shows both addresses to a third relay without any failure | 740-816 |
+
+Shortening the replay first seemed to gain nothing. It was dated from the last authentic message, which the new path's proposal had just
+refreshed, so it had been short all along.
+
+**Dropped: a 250 ms timeout on the peer's silence.** It caused 2 of 206 changes of path when relays died, and 38 false ones in a minute on
+bounded links, where a keyframe takes that long. The party at a failed link notices first anyway.
+
+**A narrow relay looks like a narrow link of one's own.** Trying another path whenever video was missing made 77 changes in 50 s, and each
+delayed audio by over a second, because a new link starts at 2 Mbit/s. A trial now starts after 3 s, without video until a probe passes, and
+the next one waits 16 s. Two more rules for a link that shrinks to 60 kbit/s gained nothing and were removed: discarding bundles that had
+waited 500 ms, and a minimum time between changes.
+
+**Repair** (100 calls; audio p99 in ms, wire ratio with audio padded to its own constant size).
+
+| Failure target of a block | p99 | Wire ratio |
+| --- | --- | --- |
+| 0.03 | 201 | 1.90 |
+| **0.008** | 145 | 2.21 |
+| 0.003 | 117 | 2.43 |
+
+Closing a bundle with an audio frame instead of a timer took the median from 86 to 77 ms. The sliding-window code of `experiments/repair`
+was not run again, since block repair meets the bound of 170 ms.
