@@ -62,7 +62,8 @@ impl Caller {
         let Some(current_link) = current_path.map(|path| path.link) else { return };
         for path in paths.iter_mut().filter(|path| path.link != current_link) {
             let is_usable = healthy_links.contains(&path.link) || !connection.selector.is_proven(path.link);
-            if is_usable && path.presence == Presence::Direct && !path.is_bridged && path.answer_deadline <= now.instant {
+            if is_usable && path.presence == Presence::Direct && !path.is_bridged && path.answer_deadline <= now.instant
+            {
                 path.answer_deadline = get_answer_deadline(now.instant, path.link, connection);
                 session.propose_path(now, path.route.clone(), path.create_proposal(false));
             }

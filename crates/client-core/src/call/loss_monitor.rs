@@ -31,7 +31,12 @@ pub struct LossMonitor {
 
 impl Default for LossMonitor {
     fn default() -> Self {
-        Self { deficits: [HEAVY_LOSS, LASTING_LOSS], counts_from: Instant::ZERO, last_change: None, hold_off: MIN_HOLD_OFF }
+        Self {
+            deficits: [HEAVY_LOSS, LASTING_LOSS],
+            counts_from: Instant::ZERO,
+            last_change: None,
+            hold_off: MIN_HOLD_OFF,
+        }
     }
 }
 

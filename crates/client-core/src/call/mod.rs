@@ -21,7 +21,7 @@ use blindrelay_proto::{
     Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Route, Signer, StreamId, Track, Trust, UnixTime,
 };
 use blindrelay_session::message::{Admission, Message, Presence};
-use blindrelay_session::{LinkRole, MessageEndpoint};
+use blindrelay_session::{FailoverReason, LinkRole, MessageEndpoint};
 use blindrelay_transport::{LinkId, Tap};
 use zeroize::Zeroizing;
 
@@ -36,6 +36,8 @@ use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayC
 
 /// The call counts as reconnecting after this much silence.
 const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A node whose timer is this late was suspended.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
 /// The state and the bitrate estimate are updated at this interval.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -123,7 +125,8 @@ impl CallNode {
             session,
             paths: PathSet::default(),
             relay: None,
-            has_gap: false, last_frame: Instant::ZERO,
+            has_gap: false,
+            last_frame: Instant::ZERO,
             next_check: now.instant,
             state: CallState::Connecting,
             call_state: None,
@@ -502,6 +505,16 @@ impl CallNode {
         self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
     }
 
+    /// After a suspension, both ends of each link hold seconds of backlog and take the pause for congestion. A new link to
+    /// the same relay is faster.
+    fn replace_suspended_links(&mut self, now: Instant) {
+        if now >= self.next_check + SUSPENSION_DURATION {
+            for link in Vec::from_iter(self.connection.selector.active_links()) {
+                self.connection.reject(now, link, FailoverReason::Preference);
+            }
+        }
+    }
+
     fn advance_call(&mut self, now: Now) {
         self.advance_paths(now);
         self.session.advance(now);
@@ -537,6 +550,7 @@ impl Node for CallNode {
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if self.phase != Phase::Ended {
+            self.replace_suspended_links(now.instant);
             self.connection.advance_selector(now.instant);
             self.process_events(now);
         }

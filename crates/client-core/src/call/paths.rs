@@ -133,7 +133,8 @@ impl PathSet {
         let Some(last_heard) = session.get_last_heard().filter(|_| path.is_bridged) else {
             return Some(path.answer_deadline);
         };
-        let silence_time = last_heard + KEEP_ALIVE_INTERVAL + SILENCE_MARGIN + get_round_trip(path.link, connection) * 2;
+        let silence_time =
+            last_heard + KEEP_ALIVE_INTERVAL + SILENCE_MARGIN + get_round_trip(path.link, connection) * 2;
         Some(silence_time.max(path.answer_deadline))
     }
 

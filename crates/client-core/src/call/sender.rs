@@ -135,7 +135,8 @@ impl MediaSender {
     pub fn update_bundle_interval(&mut self, connection: &RelayConnection) {
         let status = self.link.and_then(|link| connection.endpoint.get_status(link));
         let queue_delay = status.map_or(Duration::ZERO, |status| status.queue_delay.saturating_sub(JITTER_MARGIN));
-        self.outgoing.bundle_interval = (MIN_BUNDLE_INTERVAL + self.relay_interval + queue_delay).min(MAX_BUNDLE_INTERVAL);
+        self.outgoing.bundle_interval =
+            (MIN_BUNDLE_INTERVAL + self.relay_interval + queue_delay).min(MAX_BUNDLE_INTERVAL);
     }
 
     /// Returns the bits per second to report, if the estimate has changed enough.

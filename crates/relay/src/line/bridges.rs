@@ -85,7 +85,9 @@ impl Bridges {
                 sender,
                 receiver,
                 fanout,
-                media_start: None, last_bundle: now, is_settled: false,
+                media_start: None,
+                last_bundle: now,
+                is_settled: false,
                 onward_rate: None,
                 next_rate_report,
             });
