@@ -104,7 +104,7 @@ fn lossy_links_deliver_everything_within_their_bounds() {
     ] {
         let mut session = Session::start(create_profile(loss_percent, rtt_ms), 1);
         session.utilization = utilization;
-        session.play(20_000);
+        session.play(3000);
         let outcome = session.play(300_000);
         let (p99_ms, wire_ratio) = (outcome.get_p99_ms(), outcome.wire_ratio);
         println!("loss {loss_percent}%, rtt {rtt_ms} ms: p99 {p99_ms} ms, wire ratio {wire_ratio:.3}");
