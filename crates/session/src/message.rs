@@ -93,6 +93,8 @@ pub enum Message {
     ManifestChunkRequest { offset: u32, length: u16 },
     /// The answer to such a request.
     ManifestChunk { id: ManifestId, total_length: u32, offset: u32, bytes: Bytes },
+    /// A relay with many streams asks a publisher for bundles of at least this duration. 0 withdraws the request.
+    SetBundleInterval { interval_ms: u16 },
 }
 
 /// The start of a hello, or its index in the table that both ends of a link keep.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{BroadcastSender, OutgoingFrame, SealError, split_hello};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, HEARTBEAT_INTERVAL};
+use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, HEARTBEAT_INTERVAL, MAX_REQUESTED_BUNDLE_INTERVAL};
 use blindrelay_proto::{
     Counters, Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId, UpdateCache,
 };
@@ -47,6 +47,8 @@ pub struct Broadcast {
     renditions: RenditionFilter,
     /// The step of `renditions` that the link to the ingest relay carries.
     step: u8,
+    /// The latest request for a longer bundle interval. It applies only while its link leads to the ingest relay.
+    requested_interval: Option<(LinkId, Duration)>,
     last_counter: Option<u64>,
 }
 
@@ -61,6 +63,7 @@ impl Broadcast {
             requests: SubscriptionRequests::default(),
             renditions: RenditionFilter::default(),
             step: u8::MAX,
+            requested_interval: None,
             last_counter: None,
         }
     }
@@ -77,7 +80,11 @@ impl Broadcast {
     pub fn follow_uplink(&mut self, endpoint: &Endpoint, link: LinkId) {
         let Some(status) = endpoint.get_status(link) else { return };
         let interval = Duration::from_secs_f64(BUNDLE_INTERVAL_LENGTH / status.rate);
-        self.outgoing.bundle_interval = interval.clamp(MIN_BUNDLE_INTERVAL, BUNDLE_INTERVAL);
+        let requested_interval = self
+            .requested_interval
+            .filter(|(requester, _)| *requester == link)
+            .map_or(Duration::ZERO, |(_, interval)| interval);
+        self.outgoing.bundle_interval = interval.clamp(MIN_BUNDLE_INTERVAL, BUNDLE_INTERVAL).max(requested_interval);
         self.step = if status.is_congested { status.max_layer as u8 } else { u8::MAX };
     }
 
@@ -149,6 +156,10 @@ impl Broadcast {
             }
             Message::Unsubscribe => self.unsubscribe(link),
             Message::KeyUpdateStored { generation } => self.sender.handle_update_stored(now, generation),
+            Message::SetBundleInterval { interval_ms } => {
+                let interval = Duration::from_millis(interval_ms.into()).min(MAX_REQUESTED_BUNDLE_INTERVAL);
+                self.requested_interval = Some((link, interval));
+            }
             // A hello needs credit, so it arrives as a join.
             Message::Request { mut route, payload } if split_hello(&payload).is_none() => {
                 route.0.push(link.0);

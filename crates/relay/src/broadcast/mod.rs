@@ -4,6 +4,7 @@
 //! both directions, so a relay with a publisher below it pushes the stream up the tree.
 
 mod audience;
+mod bundle_interval;
 mod content;
 mod joins;
 mod sources;
@@ -21,6 +22,7 @@ use blindrelay_transport::{Event, Flow, LinkId};
 use bytes::Bytes;
 
 use self::audience::Audience;
+pub use self::bundle_interval::get_small_stream_interval;
 use self::content::Content;
 use self::joins::JoinQueue;
 use self::sources::Neighbor;

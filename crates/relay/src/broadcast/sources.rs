@@ -38,6 +38,8 @@ pub struct Neighbor {
     /// Whether this relay has forwarded a request to the neighbor. No other neighbor may send replies.
     pub has_received_request: bool,
     pub has_sent_bundle: bool,
+    /// The bundle interval that this relay has asked of a publisher, or 0.
+    pub bundle_interval_ms: u16,
     /// The neighbor owes no key update before this generation.
     pub next_generation: u64,
     /// Whether it has sent a key update, and has withheld none since.
@@ -68,6 +70,7 @@ impl Neighbor {
             has_sent_announcement: false,
             has_received_request: false,
             has_sent_bundle: false,
+            bundle_interval_ms: 0,
             next_generation: 0,
             has_sent_update: false,
             lacks_keys_since: None,

@@ -10,6 +10,7 @@ use blindrelay_transport::LinkId;
 
 use super::{Peer, RelayNode, Service, Stream, StreamKey};
 use crate::admission::PeerRole;
+use crate::broadcast::get_small_stream_interval;
 use crate::capacity::{Plan, Pressure};
 
 /// The handshakes that one turn runs, about 0.3 ms of work, before the worker looks for other work again.
@@ -66,8 +67,21 @@ impl RelayNode {
         self.capacity.get_pressure() <= max_pressure
     }
 
+    fn request_bundle_intervals(&mut self) {
+        let broadcast_count = self.streams.keys().filter(|key| matches!(key, StreamKey::Broadcast(_))).count();
+        let interval = get_small_stream_interval(broadcast_count);
+        for stream in self.streams.values_mut() {
+            if let Service::Broadcast(broadcast) = &mut stream.service {
+                broadcast.request_bundle_interval(interval, &mut self.endpoint);
+            }
+        }
+    }
+
     /// Sheds and moves peers if that is due, and updates the load that handshakes state.
     pub(super) fn advance_capacity(&mut self, now: Now) {
+        if self.capacity.poll_timeout() <= now.instant {
+            self.request_bundle_intervals();
+        }
         let is_congested = now.instant >= self.capacity.poll_timeout() && self.is_congested();
         let actions =
             self.capacity.advance(now.instant, &self.config, self.viewer_count, is_congested, &mut self.endpoint);
