@@ -24,7 +24,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [subscriber-lists](subscriber-lists.md) | Why the roster decides, and how local lists are written |
 | [cli](cli.md) | The commands and their files |
 
-## Links and congestion
+## Links, congestion and failover
 
 | Entry | Subject |
 | --- | --- |
@@ -39,6 +39,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [backoff](backoff.md) | The second design for shared queues; replaced |
 | [controller](controller.md) | One congestion controller that fits a token bucket |
 | [overload](overload.md) | A shared queue that counts datagrams |
+| [relay-selection](relay-selection.md) | Leaving a bad relay by comparing it with another |
 | [stalls](stalls.md) | Stalled processes on a saturated link |
 
 ## Speed and scale
@@ -58,6 +59,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | Entry | Subject |
 | --- | --- |
 | [mpeg-ts](mpeg-ts.md) | MPEG-TS as audio and video frames |
+| [browser](browser.md) | The gateway, the web player and the TCP fallback |
 | [udp-input](udp-input.md) | Bursts of UDP input |
 | [reply-addresses](reply-addresses.md) | Replies on hosts with several addresses |
 

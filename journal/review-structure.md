@@ -68,3 +68,41 @@ implementations for publishers and calls, only forwards. These remain:
   roster watcher. Either may receive one first, and one copy would have to be passed into every call of both.
 - `ViewerNode` decodes each bundle again after `BroadcastReceiver` has decoded it.
 - The call's `finish_bundle` takes a time that it does not use.
+
+## Third review, before 0.2.0
+
+A language model that wrote none of the code read `ViewerNode`, `CallNode`, `RelaySelector`, the relay's admission and the
+publisher's handling of removals, and searched the whole workspace with scripts. It did not read the congestion controller.
+
+### Tuning parameters
+
+The count is that of top-level `const` items outside tests, at `57df22e`. It includes a few plain size limits, and no inline
+literals. The figures of 0.1.0 come from an earlier review, whose grouping of files was similar but not the same.
+
+| Area | 0.1.0 | Now | Where |
+| --- | --- | --- | --- |
+| Congestion and overload | 103 | 165 | `transport/congestion` 102, `session/fanout` and link roles 21, the relay's capacity 30, senders 12 |
+| Failover | 43 | 107 | Selector and monitors 45, `proto/timeouts.rs` 25 (most derived from four), relay sources 5, clients 32 |
+| Link timers and repair | 28 | 71 | `transport/link`, `transport/flow` |
+
+**Replacing six controllers with one did not reduce the number of parameters.** It gave each a single owner, and the product now
+also handles renditions, policers, path MTUs, load balancing and comparisons of relays. Which of the new constants a test needs was
+not measured. Disabling them one at a time against the seed sweeps is the next step.
+
+### Changes
+
+| Finding | Change |
+| --- | --- |
+| Modules imported each other in five groups, in `proto`, `session`, `cli` and `testbed` | The shared items moved to modules of their own, or to the importing side |
+| Twelve types in the SDK's signatures could not be named with that crate alone | `low_level` exports their crates, and `crates/sdk-check` compiles the examples with an application's dependencies |
+| Three dependencies were unused, or used only by tests | Removed or moved |
+| Goodbye, newcomer, vanish, surge, owed | Leave signal, new client, and the like |
+| The protocol page held two versions of its message table, with a merge's conflict markers | One table, checked against `Message` |
+
+### Left as it is
+
+- A search for six repeated lines gave 96 pairs. Two are identical text: a signature that both cryptographic backends share, and
+  the variants that `CallEvent` passes on from `e2ee`. The others match only by shape, mostly lists of constants.
+- Five files have 520 to 590 lines: the viewer, the call, the relay's node, and both halves of the selector.
+- Failover is still the hardest path. One selector decides, but nine files in the clients and the relay report to it.
+- `ViewerNode` still decodes each bundle a second time.
