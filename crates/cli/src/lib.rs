@@ -107,7 +107,7 @@ Examples:
     /// Sign, show and push the list of nodes
     #[command(subcommand)]
     Manifest(commands::manifest::ManifestCommand),
-    /// Issue, list and revoke the credentials of administrators, publishers and reporters
+    /// Issue, list and revoke the credentials of administrators, publishers, reporters and monitors
     #[command(subcommand)]
     Credential(commands::credential::CredentialCommand),
     /// Run a relay; SIGTERM moves its viewers and calls to other relays, then exits

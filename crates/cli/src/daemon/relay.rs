@@ -20,7 +20,7 @@ pub struct RelayOptions {
     /// The number of worker threads; use at most one for each core
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     threads: u8,
-    /// Redirect newcomers above this number of viewers [default: 5000 for each thread]
+    /// Refuse new viewers above this number of viewers [default: 5000 for each thread]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     max_viewers: Option<u32>,
     /// Send at most this many megabits of UDP payload per second; the newest viewers lose their video first
