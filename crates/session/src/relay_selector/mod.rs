@@ -207,6 +207,7 @@ impl RelaySelector {
     }
 
     /// Returns the links that are proven and have not failed: the selected ones by rank, and then those on trial.
+    /// For an owner that only sends, a relay that has served badly follows the other selected ones.
     pub fn get_healthy_links(&self, now: Instant, endpoint: &Endpoint) -> Vec<LinkId> {
         let is_healthy = |link: &&ActiveLink| {
             link.monitor.is_proven()
@@ -217,7 +218,9 @@ impl RelaySelector {
                     .is_some_and(|status| link.monitor.find_failure(now, &status.into()).is_none())
         };
         let mut healthy: Vec<_> = self.links.iter().filter(is_healthy).collect();
-        healthy.sort_by_key(|link| (!link.is_selected(), link.rank));
+        // An idle link does not show whether the fault remains, and the first link carries a publisher's whole stream.
+        let is_demoted = |link: &ActiveLink| self.is_sending_only && self.candidates.has_served_badly(&link.contact);
+        healthy.sort_by_key(|link| (!link.is_selected(), is_demoted(link), link.rank));
         healthy.iter().map(|link| link.id).collect()
     }
 
