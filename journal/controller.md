@@ -45,6 +45,9 @@ The design came from a model of a single link. These parts of it failed in the p
 The real binary, on loopback: `policer-small-bucket` delivers 100% of audio and video, reordered datagrams and a wrong clock rate
 lose no frame, and a viewer of a stream with long keyframe intervals starts in 0.19 s with no delta frame before its keyframe.
 
+Beside a TCP download (BBR) on a kernel `tbf` of 10 Mbit/s, a stream of 1.2 Mbit/s kept its full frame rate and the download got 8.2 Mbit/s,
+with queues of 50, 200 and 500 ms. The longest gap was 0.53 s.
+
 One link in virtual time:
 
 | Loss | 0% | 5% | 15% | 20% |

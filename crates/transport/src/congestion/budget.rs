@@ -23,8 +23,10 @@ const VOTE_WINDOW: Duration = Duration::from_secs(5);
 const MIN_VOTER_AGE: Duration = Duration::from_millis(1500);
 /// A queue of this length counts even while it shrinks, as it does between two keyframes.
 const LONG_QUEUE_DELAY_S: f64 = 0.2;
-/// One decrease for each round of reports.
-const DECREASE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two decreases is `UPDATE_INTERVAL` plus this share of the queue delay, which holds up the reports.
+const DECREASE_DELAY_SHARE: f64 = 0.5;
+/// The duration of an overload that `record_overload` reports.
+const BRIEF_OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 /// The endpoint counts as overloaded for this long after the last votes for that.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(15);
 /// The budget's share of a bottleneck. The rest is for keyframes, which all links send at once.
@@ -94,6 +96,8 @@ pub struct EgressBudget {
     pacer: Pacer,
     /// What the votes have shown; infinite without a shared bottleneck.
     learned_rate: f64,
+    /// The most links that have shared `learned_rate` since its last decrease.
+    link_count: usize,
     tally: Tally,
     has_overload_votes: bool,
     next_update: Instant,
@@ -110,6 +114,7 @@ impl EgressBudget {
             max_rate,
             pacer: Pacer::default(),
             learned_rate: f64::INFINITY,
+            link_count: 0,
             tally: Tally::default(),
             has_overload_votes: false,
             next_update: Instant::ZERO,
@@ -136,7 +141,7 @@ impl EgressBudget {
 
     /// Treats the endpoint as overloaded for a moment, without votes.
     pub fn record_overload(&mut self, now: Instant) {
-        self.overload_end = self.overload_end.max(now + DECREASE_INTERVAL);
+        self.overload_end = self.overload_end.max(now + BRIEF_OVERLOAD_DURATION);
     }
 
     pub fn record_vote(&mut self, vote: Vote) {
@@ -176,9 +181,12 @@ impl EgressBudget {
         let demand: f64 = links.iter().map(|link| link.layers.get_sought_rate(next_update) / link.media_share).sum();
         let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
         if links.len() >= MIN_LINK_COUNT && self.has_overload_votes {
+            let delay_s = links.iter().map(|link| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
+            let decrease_interval = UPDATE_INTERVAL + Duration::from_secs_f64(DECREASE_DELAY_SHARE * delay_s.max(0.0));
             if !self.is_overloaded(now) {
                 self.decrease_time = now;
-            } else if now > self.decrease_time + DECREASE_INTERVAL {
+            } else if now > self.decrease_time + decrease_interval {
+                self.link_count = links.len();
                 self.learned_rate = delivery_rate.min(demand) * BOTTLENECK_SHARE;
                 self.decrease_time = now;
             }
@@ -186,6 +194,11 @@ impl EgressBudget {
         } else if self.learned_rate > demand * MAX_SPARE_RATIO {
             self.learned_rate = f64::INFINITY;
         } else {
+            if links.len() > self.link_count {
+                // Viewers that leave a failed relay bring their share of a bottleneck that lies on their side.
+                self.learned_rate *= links.len() as f64 / self.link_count.max(1) as f64;
+                self.link_count = links.len();
+            }
             let elapsed_s = (now - self.decrease_time).as_secs_f64();
             self.learned_rate *= 1.0 + UPDATE_INTERVAL.as_secs_f64() * elapsed_s / GROWTH_S.powi(2);
             if now > self.decrease_time + VOTE_WINDOW {

@@ -7,8 +7,10 @@ use super::{Endpoint, LinkId, State, find_link_mut};
 use crate::{Batch, Flow, MediaDemand, MediaStatus};
 
 impl Endpoint {
-    /// Starts a feed on `link`, with `layer` as its highest until the controller changes that.
+    /// Starts a feed on `link`, with `layer` as its highest until the controller changes that. While the endpoint's
+    /// budget is congested, the feed starts with layer 0.
     pub fn start_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand, layer: usize) {
+        let layer = if self.budget.is_congested() { 0 } else { layer };
         if let Some(link) = find_link_mut(&mut self.slots, link) {
             link.start_media(now, demand, layer);
         }

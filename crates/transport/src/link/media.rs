@@ -170,6 +170,8 @@ impl Link {
 
     pub fn abandon_media(&mut self) -> Option<u64> {
         self.media.needs_resend = false;
+        // The debt of the abandoned blocks must not block the repair of what replaces them.
+        self.media.repair_credit = self.media.repair_credit.max(0.0);
         let position = self.senders[Flow::Media as usize].abandon_blocks()?;
         // The feedback's `oldest_media_block` tells the peer to stop waiting.
         self.schedule_feedback(Instant::ZERO);

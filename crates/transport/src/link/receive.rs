@@ -220,7 +220,8 @@ impl Link {
     fn handle_requests(&mut self, now: Instant, feedback: &Feedback, covered_time: Instant, counters: &mut Counters) {
         let retry_rate = RETRY_SHARE * self.controller.policy().pacing_rate;
         let loss = self.get_repair_loss();
-        let is_overloaded = self.is_overloaded();
+        // Behind a queue, another round of repair costs too much delay to save the margin.
+        let has_margin = !self.is_overloaded() || self.controller.has_queue();
         for request in &feedback.requests {
             let sender = &mut self.senders[request.flow as usize];
             if request.flow == Flow::Media && !sender.holds_block(request) {
@@ -228,7 +229,7 @@ impl Link {
                 self.schedule_feedback(now);
                 continue;
             }
-            sender.handle_request(now, request, covered_time, loss, !is_overloaded, |length| {
+            sender.handle_request(now, request, covered_time, loss, has_margin, |length| {
                 let is_affordable = match request.flow {
                     Flow::Control => true,
                     // The pacing rate may be far above this link's share of an overloaded egress.
