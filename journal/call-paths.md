@@ -25,8 +25,13 @@ bounded links, where a keyframe takes that long. The party at a failed link noti
 
 **A narrow relay looks like a narrow link of one's own.** Trying another path whenever video was missing made 77 changes in 50 s, and each
 delayed audio by over a second, because a new link starts at 2 Mbit/s. A trial now starts after 3 s, without video until a probe passes, and
-the next one waits 16 s. Two more rules for a link that shrinks to 60 kbit/s gained nothing and were removed: discarding bundles that had
-waited 500 ms, and a minimum time between changes.
+the next one waits 16 s.
+
+**A link that shrinks from unlimited to 60 kbit/s** left calls without a frame for over 3 s on 19 of 20 seeds. Two causes. The repair timeout
+was four smoothed round trips, so with a full queue each hop held frames until they were stale; with the base round trip 4 of 20 failed.
+And one long datagram takes 194 ms there, which looks like a dead relay, so the party sent its video again on a new link. It now withdraws that
+video when the old link answers and both have a queue. 8 of 200 fresh seeds still fail. Discarding old bundles, a minimum time between changes,
+shorter bundles and dropping video without reports gained little or nothing, and were removed.
 
 **Repair** (100 calls; audio p99 in ms, wire ratio with audio padded to its own constant size).
 

@@ -26,6 +26,7 @@ const VIEWER_CONFIG: LinkConfig = LinkConfig {
 const CALL_CONFIG: LinkConfig = LinkConfig {
     traffic_class: LinkRole::Call as usize,
     min_repair_timeout: Duration::from_millis(400),
+    waits_for_queue: false,
     failure_target: 0.008,
     max_lag: Duration::from_millis(150),
     catch_up_duration: Duration::from_secs(1),

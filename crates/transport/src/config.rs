@@ -38,6 +38,8 @@ pub struct LinkConfig {
     pub idle_timeout: Duration,
     /// A receiver waits for a missing media block for this long, or for four round trips if that is longer.
     pub min_repair_timeout: Duration,
+    /// Whether those round trips include the queue delay. Waiting out a queue is futile if late media is rejected.
+    pub waits_for_queue: bool,
     /// The accepted probability that a media block's first burst does not decode, while rate and CPU allow.
     pub failure_target: f64,
     /// The layer falls when the queue delay, plus the backlog that would remain after `catch_up_duration`, exceeds this.
@@ -53,6 +55,7 @@ impl LinkConfig {
         is_batched: false,
         idle_timeout: Duration::from_secs(10),
         min_repair_timeout: Duration::from_secs(1),
+        waits_for_queue: true,
         failure_target: 0.002,
         max_lag: Duration::from_millis(500),
         catch_up_duration: Duration::from_secs(8),

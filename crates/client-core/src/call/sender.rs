@@ -26,6 +26,9 @@ const REPLAY_MARGIN: Duration = Duration::from_millis(150);
 const MAX_REPLAY_DURATION: Duration = Duration::from_millis(550);
 /// After this long without a frame the peer is idle, and its last frame does not date a failure.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
+/// A link that was left for silence and shows such a queue within this time was overflowing, and not dead.
+const OVERFLOW_WINDOW: Duration = Duration::from_secs(1);
+const OVERFLOW_QUEUE_DELAY: Duration = Duration::from_millis(60);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The first path of a session gets all frames that can still arrive fresh.
 const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
@@ -37,6 +40,8 @@ pub struct MediaSender {
     path_rate: Option<f64>,
     link: Option<LinkId>,
     has_had_link: bool,
+    /// The link that was left last and when, until that has been judged.
+    previous_link: Option<(LinkId, Instant)>,
     next_repeat: Option<Instant>,
     /// What the other party's link carries, in bytes per second.
     peer_rate: Option<f64>,
@@ -52,6 +57,7 @@ impl MediaSender {
             path_rate: None,
             link: None,
             has_had_link: false,
+            previous_link: None,
             next_repeat: None,
             peer_rate: None,
             relay_interval: Duration::ZERO,
@@ -84,6 +90,7 @@ impl MediaSender {
         }
         if let Some(previous) = std::mem::replace(&mut self.link, link) {
             self.outgoing.fanout.unsubscribe(previous);
+            self.previous_link = Some((previous, now));
         }
         if let Some(link) = link {
             let age = match now - last_frame + REPLAY_MARGIN {
@@ -96,7 +103,11 @@ impl MediaSender {
             // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
             let was_congested = connection.endpoint.get_status(link).is_some_and(|status| status.is_congested);
             if was_congested || self.path_rate.is_some_and(|rate| rate < self.outgoing.fanout.get_offered_rate()) {
-                self.outgoing.fanout.subscribe_with_probing(now, link, start);
+                self.outgoing.fanout.subscribe_with_probing(
+                    now,
+                    link,
+                    Start::Recent(MIN_BUNDLE_INTERVAL.as_millis() as u16),
+                );
             } else {
                 self.outgoing.fanout.subscribe(now, link, start);
             }
@@ -146,10 +157,27 @@ impl MediaSender {
         self.outgoing.update_bitrate(now, path_rate)
     }
 
+    /// Withdraws the video from the new link if the previous one answers again, and both have a queue. The party's own link has
+    /// then shrunk, and the video would overflow it once more.
+    fn check_previous_link(&mut self, now: Instant, connection: &mut RelayConnection) {
+        let has_queue = |(link, left_at): &mut (LinkId, Instant)| {
+            let status = connection.endpoint.get_status(*link).filter(|_| now < *left_at + OVERFLOW_WINDOW);
+            status.is_some_and(|status| status.last_received > *left_at && status.queue_delay > OVERFLOW_QUEUE_DELAY)
+        };
+        if let Some(link) = self.link
+            && connection.endpoint.get_status(link).is_some_and(|status| status.queue_delay > OVERFLOW_QUEUE_DELAY)
+            && self.previous_link.take_if(has_queue).is_some()
+        {
+            connection.endpoint.abandon_media(link);
+            self.outgoing.fanout.subscribe_with_probing(now, link, Start::Recent(REPLAY_MARGIN.as_millis() as u16));
+        }
+    }
+
     pub fn advance(&mut self, now: Instant, session: &mut CallSession, connection: &mut RelayConnection) {
         if self.outgoing.get_bundle_time().is_some_and(|bundle_time| bundle_time <= now) {
             self.finish_bundle(now, session);
         }
+        self.check_previous_link(now, connection);
         self.outgoing.fanout.advance(now, &mut connection.endpoint);
     }
 

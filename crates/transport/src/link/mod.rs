@@ -261,6 +261,7 @@ impl Link {
 
     /// Returns how long a receiver waits for a missing media block.
     fn get_repair_timeout(&self) -> Duration {
-        self.config.min_repair_timeout.max(self.controller.rtt() * 4)
+        let rtt = if self.config.waits_for_queue { self.controller.rtt() } else { self.controller.base_rtt() };
+        self.config.min_repair_timeout.max(rtt * 4)
     }
 }
