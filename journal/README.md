@@ -81,6 +81,7 @@ Language models wrote these reviews. None is an outside audit.
 | --- | --- |
 | [review-promises](review-promises.md) | The promises against recorded runs |
 | [review-cryptography](review-cryptography.md) | The cryptography |
+| [review-cryptography-2](review-cryptography-2.md) | The cryptography, parsers and tests of version 2 |
 | [review-assumptions](review-assumptions.md) | The code against the documentation of its dependencies |
 | [review-structure](review-structure.md) | Structure, and the number of tuning parameters |
 | [review-new-user](review-new-user.md) | The README and the quick start, as a new user |
