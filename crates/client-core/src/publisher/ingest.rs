@@ -10,8 +10,13 @@ use blindrelay_transport::LinkId;
 
 use super::broadcast::{Broadcast, Obligation};
 use super::subscription_requests::is_late;
-use crate::relay_connection::RelayConnection;
+use crate::relay_connection::{RANKED_POLICY, RelayConnection};
 
+/// The number of links while relays falsify the stream. The standby may supply the other relays no better than the ingest
+/// relay does, and only a relay with a link can say so, by asking for the stream too.
+const EXTENDED_LINK_COUNT: usize = 4;
+/// Long enough for the standby's copy to start, and for another relay to get a link and a copy.
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// If relays cannot reach each other, every standby needs a copy, and replacing the ingest relay again helps nobody.
 const MIN_CHOICE_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -21,6 +26,9 @@ pub struct Ingest {
     /// What the ingest relay owes, and since when.
     obligation: Option<(Obligation, Instant)>,
     last_served_at: Option<Instant>,
+    /// Until when the last report of invalid data counts.
+    report_expiry: Instant,
+    has_extra_links: bool,
     /// When the ingest relay may next be replaced because the uplink cannot carry two copies.
     next_choice: Instant,
 }
@@ -52,6 +60,7 @@ impl Ingest {
             self.obligation = None;
         }
         let Some(broadcast) = broadcast else {
+            self.update_link_count(now.instant, connection, 0);
             self.last_served_at = Some(now.instant);
             self.obligation = None;
             return;
@@ -66,9 +75,10 @@ impl Ingest {
                 connection.selector.report_defect(now.instant, link, FailoverReason::MissingLayer);
             }
             // A standby's copy shows that the ingest relay does not supply the others, and the uplink must choose.
-            let has_second_copy =
-                connection.selector.active_links().any(|other| other != link && fanout.is_subscribed(other));
-            if has_second_copy
+            let is_fed_standby = |other: &LinkId| *other != link && fanout.is_subscribed(*other);
+            let extra_copy_count = connection.selector.active_links().filter(is_fed_standby).count();
+            self.update_link_count(now.instant, connection, extra_copy_count);
+            if extra_copy_count > 0
                 && now.instant >= self.next_choice
                 && (!is_complete
                     || fanout.lacks_room_for_copy(link, &connection.endpoint)
@@ -80,6 +90,20 @@ impl Ingest {
             }
         }
         self.check_obligation(now.instant, connection, link, obligation);
+    }
+
+    /// Records a standby's report that another relay has sent it invalid data.
+    pub fn handle_source_lost(&mut self, now: Instant) {
+        self.report_expiry = now + REPORT_LIFETIME;
+    }
+
+    /// Keeps extra links while a standby takes the stream after such a report, and while a second one takes it too.
+    fn update_link_count(&mut self, now: Instant, connection: &mut RelayConnection, extra_copy_count: usize) {
+        let is_enabled =
+            (extra_copy_count > 0 && now < self.report_expiry) || (extra_copy_count > 1 && self.has_extra_links);
+        if std::mem::replace(&mut self.has_extra_links, is_enabled) != is_enabled {
+            connection.selector.set_link_count(if is_enabled { EXTENDED_LINK_COUNT } else { RANKED_POLICY.link_count });
+        }
     }
 
     /// Replaces the relay at `link` if it has left the same `obligation` open for too long.

@@ -160,6 +160,11 @@ impl Broadcast {
             Err(Rejection::OtherIncarnation) => return context.count_drop("bundle_of_other_incarnation"),
             Err(Rejection::Invalid) => {
                 self.parents.reject(now, link, FailoverReason::InvalidData, context.endpoint);
+                for (publisher_link, neighbor) in &self.neighbors {
+                    if neighbor.role == PeerRole::Publisher && neighbor.is_standby {
+                        context.endpoint.send(*publisher_link, &Message::SourceLost);
+                    }
+                }
                 return context.count_drop("invalid_bundle");
             }
         };

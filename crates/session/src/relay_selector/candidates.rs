@@ -7,6 +7,8 @@ use blindrelay_proto::{Contact, Instant};
 /// A candidate that failed is not tried for this long. Each further failure doubles the delay.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_EXPONENT: u32 = 5;
+/// For this long after a relay has sent invalid data, its greeting is not believed.
+const DISTRUST_DURATION: Duration = Duration::from_secs(4);
 
 /// One address of a relay that may be selected. Candidates with the same key are the same relay, and are adjacent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +38,7 @@ struct Entry {
     last_failure: Option<Instant>,
     penalty_sum: u32,
     has_served_badly: bool,
+    distrust_end: Instant,
 }
 
 impl Entry {
@@ -73,6 +76,7 @@ impl CandidateList {
                 last_failure: None,
                 penalty_sum: 0,
                 has_served_badly: false,
+                distrust_end: Instant::ZERO,
             },
         };
         self.entries = candidates.into_iter().map(create_entry).collect();
@@ -109,6 +113,17 @@ impl CandidateList {
 
     pub fn has_served_badly(&self, contact: &Contact) -> bool {
         self.find_index(contact).is_some_and(|index| self.entries[index].has_served_badly)
+    }
+
+    pub fn record_invalid_data(&mut self, now: Instant, contact: &Contact) {
+        if let Some(index) = self.find_index(contact) {
+            self.entries[index].distrust_end = now + DISTRUST_DURATION;
+        }
+    }
+
+    /// Returns whether the unranked `contact` has recently sent invalid data.
+    pub fn is_distrusted(&self, now: Instant, contact: &Contact) -> bool {
+        !self.is_ranked && self.find_index(contact).is_some_and(|index| now < self.entries[index].distrust_end)
     }
 
     pub fn forget_failures(&mut self, contact: &Contact) {

@@ -552,6 +552,9 @@ impl RelaySelector {
         if now >= link.monitor.activated_at + STABLE_DURATION {
             self.candidates.forget_failures(&link.contact);
         }
+        if reason == FailoverReason::InvalidData {
+            self.candidates.record_invalid_data(now, &link.contact);
+        }
         let penalty = match reason {
             _ if link.monitor.is_withholding() => Some(Penalty::Heavy),
             FailoverReason::Preference | FailoverReason::Rebalance | FailoverReason::Unlisted => None,

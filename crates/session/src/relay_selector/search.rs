@@ -27,7 +27,7 @@ const MAX_ATTEMPT_COUNT: usize = 12;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After the first answer of a round, the others are awaited this long to compare their loads.
 const ANSWER_WINDOW: Duration = Duration::from_millis(25);
-/// They are awaited this long if the best answer so far comes from a relay that is full or lacks part of the stream.
+/// They are awaited this long if the best answer so far comes from a relay that is full, distrusted or lacks part of the stream.
 const POOR_ANSWER_WINDOW: Duration = Duration::from_millis(300);
 /// Each compared load is raised by a random share of up to this, so that a crowd spreads over similar relays.
 const LOAD_DITHER: f64 = 0.25;
@@ -41,6 +41,8 @@ const HEDGING_RTT: Duration = Duration::from_millis(400);
 /// No trial shows whether a relay will withhold the next key or reply. So a receiver of a stream does not move
 /// voluntarily to a relay that has served it badly within this time.
 const SUSPECT_DURATION: Duration = Duration::from_secs(120);
+/// A trial's rate includes the repair of at most this share of lost packets.
+const MAX_REPAIRED_LOSS: f64 = 0.3;
 const TRAIN_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_TRIAL_COUNT: usize = 3;
 /// A viewer compares a degraded link with another once the suspicion is this old, which a single defect never is.
@@ -283,17 +285,23 @@ impl RelaySelector {
         }
         if let Some(first_answer) = self.search.attempts.iter().filter_map(|attempt| attempt.answered_at).min() {
             let is_complete = self.search.attempts.iter().all(|attempt| attempt.answered_at.is_some());
-            let index = self.find_best_answer(endpoint)?;
+            let index = self.find_best_answer(now, endpoint)?;
             let best_answer = &self.search.attempts[index];
             let is_full = endpoint.get_status(best_answer.link).is_some_and(|status| status.peer_load >= FULL_LOAD);
-            let is_poor =
-                best_answer.greeting.supply == Supply::Incomplete || (is_full && !self.policy.prefers_earlier);
+            let is_poor = best_answer.greeting.supply == Supply::Incomplete
+                || self.candidates.is_distrusted(now, &best_answer.contact)
+                || (is_full && !self.policy.prefers_earlier);
             let window_end = first_answer + if is_poor { POOR_ANSWER_WINDOW } else { ANSWER_WINDOW };
             if !is_complete && now < window_end {
                 return Some(window_end);
             }
             let min_rate = match goal.purpose {
-                Purpose::Comparison(_) | Purpose::Redirect { .. } if self.is_comparing() => self.trial_rate,
+                Purpose::Comparison(_) | Purpose::Redirect { .. } if self.is_comparing() => {
+                    // The loss may be that of the client's own network, where the trial would have to repair it too.
+                    let status = self.selected_links().find_map(|link| endpoint.get_status(link.id));
+                    let loss = status.map_or(0.0, |status| status.receive_loss.min(MAX_REPAIRED_LOSS));
+                    self.trial_rate.map(|rate| rate / (1.0 - loss))
+                }
                 Purpose::Preference => {
                     self.candidates.has_served_badly(&self.search.attempts[index].contact).then_some(MIN_RETURN_RATE)
                 }
@@ -394,7 +402,7 @@ impl RelaySelector {
 
     /// Of the answers with the best rank, half of the clients take the least loaded and the others a random one.
     /// So a relay that understates its load gets at most twice its share of the joiners.
-    fn find_best_answer(&self, endpoint: &Endpoint) -> Option<usize> {
+    fn find_best_answer(&self, now: Instant, endpoint: &Endpoint) -> Option<usize> {
         let get_random_byte = |attempt: &Attempt, index: usize| {
             endpoint.get_channel_binding(attempt.link).map_or(0, |channel_binding| channel_binding[index])
         };
@@ -408,7 +416,8 @@ impl RelaySelector {
             let random_byte = get_random_byte(attempt, 2);
             let compared_load = if compares_loads { load } else { load.max(HIGH_LOAD) };
             let dithered_load = f64::from(compared_load) * (1.0 + LOAD_DITHER * f64::from(random_byte) / 256.0);
-            (load >= FULL_LOAD, attempt.greeting.supply, attempt.rank, dithered_load as u64, random_byte)
+            let is_distrusted = self.candidates.is_distrusted(now, &attempt.contact);
+            (is_distrusted, load >= FULL_LOAD, attempt.greeting.supply, attempt.rank, dithered_load as u64, random_byte)
         };
         answers().min_by_key(|(_, attempt)| get_order(attempt)).map(|(index, _)| index)
     }
