@@ -168,3 +168,33 @@ join 0.86 s and the slowest resumption 1.26 s. Its checks of P1 and P2 sample me
 
 Two other models accepted the exclusion of an incarnation's stale first frames from the decoded share. The share's freshness check dates a frame
 by its capture and not its sealing, so after a sender's pause it can exclude a frame that is up to 0.5 s inside the window.
+
+## Fourth check, of protocol version 2
+
+A model that did not write the code recorded real `publish`, `watch` and `call` processes without the testbed, on one busy machine.
+Each of 6 relays, 3 roster nodes and the clients had a network namespace. Client links had 15 or 20% kernel loss in each direction,
+a 60 ms round trip and a token bucket of 6 Mbit/s (10 for the publisher). Frames were numbered, marked and timestamped, with a
+keyframe every 2 s. The checks found all 27 violations that were added to the records, and the marker in clients' memory.
+
+One deployment met 19 faults. Relays, the ingest relay, roster nodes and the publisher were killed, paused and cut off, 8 subscribers
+were removed, and viewers were restarted. In another, each of three sites in turn lost 50%, was limited to 4 Mbit/s a node, and
+was cut from the other sites, for 10 s each. The table has one run of each commit.
+
+| | Bound | `c12113e` | `ae347d2` |
+| --- | --- | --- | --- |
+| Markers in nodes' memory, files and traffic | 0 | 0 | 0 |
+| Last frame of a removed subscriber | 3 s | 2.34 s | 2.35 s |
+| Duplicate, reordered or altered frames | 0 | 41, after viewers' restarts | 0 of 230,316 |
+| 19 faults: slowest join, longest gap | 3 s | 1.09 s, 2.35 s | 1.28 s, 1.28 s |
+| 19 faults: the worst viewer's share of frames | 99% | 99.97% | 99.94% |
+| Sites: longest time without any frame | 3 s | 3.21 s | **3.30 s** |
+| Sites: longest time without video | 3 s | 16.7 s | **11.8 s** |
+| Sites: pairs of a client and a fault without whole media after 4 s | 0 of 126 | 24 | **21** |
+
+**A degraded site still misses its target.** Viewers often stay on its relays with audio alone until the fault ends. Calls move after
+up to 7 s, and can then lack video for several more. Cuts between sites passed. Two runs at `cacc40a` had 5 and 15 misses, so the
+runs vary widely. Single runs without `--zone`, and with client links of 50 Mbit/s, had 6 and 5. The likely cause, from reading only: a
+comparison prefers the other relay of the same zone, and its deficient trial is blamed on the viewer's own link, which postpones
+the next comparison by 18 s.
+
+Not checked: P2, frame keys in memory, hostile relays, a modified client that keeps its keys, the web player and separate machines.
