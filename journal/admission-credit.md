@@ -46,6 +46,7 @@ still exceeded 3 s in 4 of 16 seeds (at most 3.65 s). Traces show stalls of 300 
 and a publisher's rate that falls after one delay sample which spans the pause (once from 2,000 to 117 kbit/s in 1.5 s).
 On the same 16 seeds, joins on the control flow lowered the median from 2.3 s to 1.1 s and left 4 seeds above 3 s. Keeping
 the ingest relay for 4 s after a pause left 4, and both together 5. Neither was kept. The controller is the next suspect.
+The whole key-faults scenario misses P5 on 10 of seeds 7 to 26, each with a slowest join of 3.2 to 4.6 s around that pause.
 
 ## Options that were not built
 
