@@ -159,6 +159,11 @@ impl Feed {
     ) -> Turn {
         let demand = self.get_demand(cache);
         if !std::mem::replace(&mut self.is_started, true) {
+            // The viewers of a failed relay arrive together, and their video backlogs would fill a shared queue
+            // before the budget can react.
+            if self.is_selective && self.held_sequence > 0 && endpoint.is_egress_overloaded(now) {
+                (self.layer, self.allowed_layer) = (0, 0);
+            }
             endpoint.start_media(now, link, &demand, self.allowed_layer.into());
         }
         let Some(mut status) = endpoint.update_media(now, link, &demand) else {

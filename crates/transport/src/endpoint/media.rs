@@ -67,6 +67,11 @@ impl Endpoint {
         self.budget.is_congested()
     }
 
+    /// Returns whether the egress is congested, or its links have recently shown a shared bottleneck.
+    pub fn is_egress_overloaded(&self, now: Instant) -> bool {
+        self.budget.is_overloaded(now)
+    }
+
     /// Returns the share of a limited egress's media that is not video, and so cannot be left out.
     pub fn get_base_egress_share(&self) -> f64 {
         self.budget.base_share()
