@@ -290,7 +290,12 @@ impl CallNode {
                 ConnectionEvent::Released(link) => self.paths.remove_link(link),
                 ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
                 // The session counts a bad bundle, and a relay that sends only those is left for its silence.
-                ConnectionEvent::Bundle(_, bytes) => drop(self.session.handle_bundle(now, bytes)),
+                ConnectionEvent::Bundle(link, bytes) => {
+                    if let Some(path) = self.paths.get_mut(link) {
+                        path.last_arrival = now.instant;
+                    }
+                    let _ = self.session.handle_bundle(now, bytes);
+                }
                 ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
                 ConnectionEvent::Refused(error) => self.abort(CallEnd::Refused(error)),
                 ConnectionEvent::Foreign(_) => {}
@@ -326,6 +331,9 @@ impl CallNode {
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         let is_current = self.paths.get_current().is_some_and(|path| path.link == link);
         let Some(path) = self.paths.get_mut(link) else { return };
+        if matches!(message, Message::Request { .. } | Message::Reply { .. }) {
+            path.last_arrival = now.instant;
+        }
         match (&self.role, message) {
             (_, Message::Welcome { .. }) => {
                 self.connection.report_progress(now.instant, link);

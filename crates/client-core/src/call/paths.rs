@@ -36,6 +36,8 @@ pub struct Path {
     pub is_bridged: bool,
     /// Until this time the newest proposal may still be answered.
     pub answer_deadline: Instant,
+    /// When a bundle or signal last arrived on the path. A peer that has lost its link to this relay is still heard on others.
+    pub last_arrival: Instant,
     /// How often the path was left since the peer was last heard.
     failure_count: u32,
 }
@@ -66,6 +68,7 @@ impl PathSet {
             presence,
             is_bridged: false,
             answer_deadline: Instant::ZERO,
+            last_arrival: Instant::ZERO,
             failure_count: 0,
         });
     }
@@ -133,8 +136,10 @@ impl PathSet {
         let Some(last_heard) = session.get_last_heard().filter(|_| path.is_bridged) else {
             return Some(path.answer_deadline);
         };
-        let silence_time =
-            last_heard + KEEP_ALIVE_INTERVAL + SILENCE_MARGIN + get_round_trip(path.link, connection) * 2;
+        let silence_time = last_heard.min(path.last_arrival)
+            + KEEP_ALIVE_INTERVAL
+            + SILENCE_MARGIN
+            + get_round_trip(path.link, connection) * 2;
         Some(silence_time.max(path.answer_deadline))
     }
 
