@@ -48,10 +48,13 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | --- | --- |
 | [baseline](baseline.md) | The first end-to-end figures |
 | [relay-cost](relay-cost.md) | A relay's CPU time for each viewer |
+| [relay-speed](relay-speed.md) | What one relay thread holds, and why it collapsed |
+| [bundle-layers](bundle-layers.md) | Layers, and one signature for a batch |
 | [send-path](send-path.md) | `sendmmsg` with GSO against io_uring |
 | [udp-io](udp-io.md) | The socket layer and the event loop |
 | [client-cpu](client-cpu.md) | The CPU time of `publish`, `watch` and `call` |
 | [scale](scale.md) | The runs across machines, and each bottleneck |
+| [release-figures](release-figures.md) | The figures of 0.1.0 that were not measured again |
 | [floods](floods.md) | Which floods viewers survive |
 
 ## Media and hosts

@@ -30,8 +30,14 @@ the next one waits 16 s.
 **A link that shrinks from unlimited to 60 kbit/s** left calls without a frame for over 3 s on 19 of 20 seeds. Two causes. The repair timeout
 was four smoothed round trips, so with a full queue each hop held frames until they were stale; with the base round trip 4 of 20 failed.
 And one long datagram takes 194 ms there, which looks like a dead relay, so the party sent its video again on a new link. It now withdraws that
-video when the old link answers and both have a queue. 8 of 200 fresh seeds still fail. Discarding old bundles, a minimum time between changes,
+video when the old link answers and both have a queue. 8 of 200 fresh seeds still failed. Discarding old bundles, a minimum time between changes,
 shorter bundles and dropping video without reports gained little or nothing, and were removed.
+
+A trace of one remaining seed showed another cause. One party closed a link, the close was lost, and the other party then selected that
+relay and stayed, because it still heard its peer on the old path. A path's silence is now judged by what arrives on that path. Of 400
+fresh seeds, those with a gap of over 3 s went from 13 to 10, which is within the noise, and those without full audio 6 s after the
+dip from 24 to 6. So the sweep's 20 seeds pass narrowly, and an unrelated change can fail one. Starting a new path without video did not help: after
+a second change within 2 s it made 32 of 200 seeds fail, and on a silent new link it froze video after ordinary failovers.
 
 **Repair** (100 calls; audio p99 in ms, wire ratio with audio padded to its own constant size).
 
