@@ -176,11 +176,6 @@ impl RelaySelector {
         self.next_check = Instant::ZERO;
     }
 
-    /// Returns the number of relays among the candidates.
-    pub fn get_candidate_count(&self) -> usize {
-        self.candidates.get_relay_count()
-    }
-
     /// Returns whether progress has been reported on `link`.
     pub fn is_proven(&self, link: LinkId) -> bool {
         self.find_link(link).is_some_and(|link| link.monitor.is_proven())
