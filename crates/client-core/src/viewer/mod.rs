@@ -1,6 +1,9 @@
 //! A viewer: follows a broadcast through whichever relay is healthy.
 
 mod arrival_estimator;
+mod bundles;
+mod event;
+mod playback;
 mod relay_candidates;
 mod relay_monitor;
 mod renditions;
@@ -8,31 +11,25 @@ mod reorder_buffer;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use blindrelay_e2ee::{
-    Announcement, BroadcastReceiver, BundleError, Gap, Position, ReceivedFrame, ReceiverEvent, Refusal, split_hello,
-};
+use blindrelay_e2ee::{Announcement, BroadcastReceiver, Position, split_hello};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Bootstrap, Bundle, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader,
-    Trust, TrustError, ViewerAccess,
+    Bootstrap, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Trust,
+    ViewerAccess,
 };
 use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, Message, Start};
 use blindrelay_session::{FailoverReason, LinkRole, MessageEndpoint};
 use blindrelay_transport::{LinkId, Tap};
-use bytes::Bytes;
 
+pub use self::event::{ViewerEnd, ViewerEvent, ViewerState};
 use self::relay_candidates::select_candidates;
 use self::relay_monitor::{RelayMonitor, VIEWER_POLICY};
 pub use self::renditions::Rendition;
 use self::renditions::RenditionTracker;
-use self::reorder_buffer::{MAX_HELD_BUNDLE_COUNT, ReorderBuffer};
-use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection, RelayFault};
-
-/// The viewer is no longer playing after this long without a frame.
-const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
+use self::reorder_buffer::ReorderBuffer;
+use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection};
 
 /// The settings of a [`ViewerNode`].
 #[derive(Clone, Debug)]
@@ -45,88 +42,6 @@ pub struct ViewerConfig {
     pub zone: Option<String>,
     /// The last frame that an earlier run accepted. No frame up to it is accepted again.
     pub last_position: Option<Position>,
-}
-
-/// Why a viewer has stopped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[non_exhaustive]
-pub enum ViewerEnd {
-    /// The application left.
-    #[error("you left the broadcast")]
-    Left,
-    /// An administrator removed the subscriber.
-    #[error("an administrator removed you from this channel")]
-    Removed,
-    /// The ticket or its issuer's credential has expired.
-    #[error("the ticket has expired")]
-    Expired,
-    /// Newer sessions of the same ticket reached its limit.
-    #[error("the ticket is in use on too many other devices")]
-    Replaced,
-    /// The ticket is not accepted for another reason.
-    #[error("the ticket was refused: {0}")]
-    Refused(TrustError),
-}
-
-impl From<TrustError> for ViewerEnd {
-    fn from(error: TrustError) -> Self {
-        if error == TrustError::Expired { Self::Expired } else { Self::Refused(error) }
-    }
-}
-
-/// What a viewer is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[non_exhaustive]
-pub enum ViewerState {
-    /// No frame has arrived yet.
-    Connecting,
-    /// Frames are arriving.
-    Playing,
-    /// Frames are arriving, but the link is too slow for video.
-    AudioOnly,
-    /// A relay answers, but the publisher is absent, idle or paused.
-    Paused,
-    /// The publisher has signed the end of its broadcast. Playback resumes with the channel's next publisher.
-    BroadcastEnded,
-    /// No relay answers.
-    Reconnecting,
-    /// No relay has served the viewer for a while. It keeps trying.
-    NoRelay(RelayFault),
-    /// The final state.
-    Ended(ViewerEnd),
-}
-
-/// What a viewer reports.
-#[derive(Clone, Debug)]
-#[non_exhaustive]
-pub enum ViewerEvent {
-    /// The next frame, authentic and in sender order.
-    Frame(ReceivedFrame),
-    /// The state has changed.
-    State(ViewerState),
-    /// The SDK has changed between UDP and TCP, or failed to. The state machine itself never reports this.
-    Carrier(crate::tunnel::CarrierEvent),
-    /// Frames before the next one are missing.
-    Gap {
-        /// How many, over all tracks of the rendition that is playing. After a change of publisher it is a lower
-        /// bound and may be 0, because nobody knows how many frames a crashed publisher had sealed.
-        frame_count: u64,
-    },
-    /// Only video is missing before the next frame, which is a keyframe. A decoder needs no action.
-    VideoGap {
-        /// How many video frames.
-        frame_count: u64,
-    },
-    /// The viewer has left its relay. `RelayChanged` follows.
-    Failover {
-        /// Why.
-        reason: FailoverReason,
-    },
-    /// The stream now arrives from another relay.
-    RelayChanged {
-        /// The relay's address.
-        address: SocketAddr,
-    },
 }
 
 /// The state machine of a viewer.
@@ -362,61 +277,6 @@ impl ViewerNode {
         }
     }
 
-    /// Holds the bundles that `link` delivered behind an invalid one. Those that continue `last_sequence` of
-    /// `incarnation` are used immediately, because no gap precedes them.
-    fn hold_later_bundles(&mut self, now: Now, link: LinkId, incarnation: u64) {
-        let later_bundles: Vec<_> =
-            self.connection.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT).cloned().collect();
-        for bytes in later_bundles {
-            let continues_stream = |last_sequence: u64| {
-                Bundle::decode(&bytes).is_ok_and(|bundle| {
-                    bundle.incarnation == incarnation && bundle.get_first_sequence() == last_sequence.saturating_add(1)
-                })
-            };
-            if self.relay_monitor.last_sequence().is_some_and(continues_stream) {
-                self.use_held_bundle(now, bytes);
-            } else if !self.reorder_buffer.insert(now.instant, &bytes) {
-                self.connection.endpoint.counters_mut().increment("bundle_not_held");
-            }
-        }
-    }
-
-    /// Passes the bundle `bytes` to the receiver, which counts it if it is invalid.
-    fn use_held_bundle(&mut self, now: Now, bytes: Bytes) {
-        if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes)
-            && self.receiver.get_incarnation() == Some(incarnation)
-        {
-            self.relay_monitor.record_held_bundle(now.instant, sequence);
-        }
-    }
-
-    fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
-        if self.relay_monitor.defer_bundle(now.instant, link, &bytes, &mut self.connection)
-            && self.reorder_buffer.insert(now.instant, &bytes)
-        {
-            return;
-        }
-        for earlier_bytes in self.reorder_buffer.take_earlier_bundles(&bytes) {
-            self.use_held_bundle(now, earlier_bytes);
-        }
-        let Some(current_incarnation) = self.receiver.get_incarnation() else { return };
-        match self.receiver.handle_bundle(now, bytes.clone()) {
-            Ok((incarnation, _)) if incarnation == current_incarnation => {}
-            Err(BundleError::Malformed | BundleError::BadSignature) => {
-                self.hold_later_bundles(now, link, current_incarnation.number);
-                return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
-            }
-            _ => return,
-        }
-        let Ok(bundle) = Bundle::decode(&bytes) else { return };
-        if self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
-            self.renditions.record_bundle(&bundle);
-        }
-        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended) {
-            self.ended_incarnation = Some(current_incarnation);
-        }
-    }
-
     /// Reports a change of the selected relay, once that has delivered.
     fn update_relay(&mut self) {
         let selector = &self.connection.selector;
@@ -446,102 +306,6 @@ impl ViewerNode {
                 self.connection.endpoint.send(link, &message);
             }
         }
-    }
-
-    /// Reports the gap before the frame at `position` that the frame counts of one run and incarnation cannot show.
-    fn record_position(&mut self, position: Position) {
-        let Some(previous) = self.last_position.replace(position) else { return };
-        let skipped_count = position.counter.saturating_sub(previous.counter.saturating_add(1));
-        if previous.incarnation != position.incarnation {
-            let is_reported = matches!(self.events.back(), Some(ViewerEvent::Gap { .. }));
-            if !is_reported && self.ended_incarnation < Some(previous.incarnation) {
-                self.events.push_back(ViewerEvent::Gap { frame_count: 0 });
-            }
-        } else if self.last_frame.is_none() && skipped_count > 0 {
-            // Counters also count the renditions that were never meant to arrive.
-            let frame_count = if self.renditions.renditions().len() > 1 { 0 } else { skipped_count };
-            self.events.push_back(ViewerEvent::Gap { frame_count });
-        }
-    }
-
-    fn process_receiver_output(&mut self, now: Now) {
-        self.send_signals(now);
-        self.update_relay();
-        while let Some(event) = self.receiver.poll_event() {
-            match event {
-                _ if self.has_ended() => {}
-                ReceiverEvent::Frame(frame) => {
-                    if self.last_frame.is_none() {
-                        self.relay_monitor.finish_join(now.instant, &mut self.connection);
-                        self.update_relay();
-                    }
-                    self.record_position(frame.position);
-                    self.last_frame = Some(now.instant);
-                    self.set_state(if self.renditions.is_video_omitted() {
-                        ViewerState::AudioOnly
-                    } else {
-                        ViewerState::Playing
-                    });
-                    self.reorder_buffer.record_frame(now.instant, &frame);
-                    self.events.push_back(ViewerEvent::Frame(frame));
-                }
-                ReceiverEvent::Gap(Gap { frame_count, is_video_only }) => {
-                    self.events.push_back(if is_video_only {
-                        ViewerEvent::VideoGap { frame_count }
-                    } else {
-                        ViewerEvent::Gap { frame_count }
-                    });
-                }
-                ReceiverEvent::Refused(reason) => self.end(match reason {
-                    Refusal::Removed => ViewerEnd::Removed,
-                    Refusal::Replaced => ViewerEnd::Replaced,
-                    Refusal::Expired => ViewerEnd::Expired,
-                    Refusal::IssuerRevoked => ViewerEnd::Refused(TrustError::Revoked),
-                    Refusal::InvalidTicket => ViewerEnd::Refused(TrustError::InvalidSignature),
-                }),
-                ReceiverEvent::Admitted => {
-                    self.first_admission.get_or_insert(now.instant);
-                    self.send_subscriptions();
-                }
-            }
-        }
-    }
-
-    fn get_playing_deadline(&self) -> Option<Instant> {
-        let is_playing = matches!(self.state, ViewerState::Playing | ViewerState::AudioOnly);
-        self.last_frame.filter(|_| is_playing).map(|last_frame| last_frame + PLAYING_TIMEOUT)
-    }
-
-    /// Chooses among the states without frames.
-    fn update_idle_state(&mut self, now: Instant) {
-        if self.ended_incarnation.is_some() && self.ended_incarnation == self.receiver.get_incarnation() {
-            return self.set_state(ViewerState::BroadcastEnded);
-        }
-        if self.get_playing_deadline().is_some_and(|deadline| now < deadline) {
-            return;
-        }
-        match self.connection.get_relay_fault(now) {
-            Some(RelayFault::Unreachable) if self.last_frame.is_some() => {
-                return self.set_state(ViewerState::Reconnecting);
-            }
-            Some(fault) => return self.set_state(ViewerState::NoRelay(fault)),
-            None => {}
-        }
-        let is_responsive = |link| {
-            self.connection.endpoint.get_status(link).is_some_and(|status| now - status.last_received < PLAYING_TIMEOUT)
-        };
-        let has_relay = self.connection.selector.active_links().any(is_responsive);
-        self.set_state(match (self.last_frame, has_relay) {
-            (Some(_), true) => ViewerState::Paused,
-            (Some(_), false) => ViewerState::Reconnecting,
-            (None, true)
-                if find_earliest([self.relay_monitor.source_lost_since(), self.first_admission])
-                    .is_some_and(|time| now >= time + PLAYING_TIMEOUT) =>
-            {
-                ViewerState::Paused
-            }
-            (None, _) => ViewerState::Connecting,
-        });
     }
 }
 

@@ -1,0 +1,67 @@
+//! The path of a bundle from a link to the receiver, directly or through the reorder buffer.
+
+use blindrelay_e2ee::BundleError;
+use blindrelay_proto::{Bundle, Now};
+use blindrelay_session::FailoverReason;
+use blindrelay_transport::LinkId;
+use bytes::Bytes;
+
+use super::ViewerNode;
+use super::reorder_buffer::MAX_HELD_BUNDLE_COUNT;
+
+impl ViewerNode {
+    /// Holds the bundles that `link` delivered behind an invalid one. Those that continue `last_sequence` of
+    /// `incarnation` are used immediately, because no gap precedes them.
+    fn hold_later_bundles(&mut self, now: Now, link: LinkId, incarnation: u64) {
+        let later_bundles: Vec<_> =
+            self.connection.endpoint.peek_media(link).take(MAX_HELD_BUNDLE_COUNT).cloned().collect();
+        for bytes in later_bundles {
+            let continues_stream = |last_sequence: u64| {
+                Bundle::decode(&bytes).is_ok_and(|bundle| {
+                    bundle.incarnation == incarnation && bundle.get_first_sequence() == last_sequence.saturating_add(1)
+                })
+            };
+            if self.relay_monitor.last_sequence().is_some_and(continues_stream) {
+                self.use_held_bundle(now, bytes);
+            } else if !self.reorder_buffer.insert(now.instant, &bytes) {
+                self.connection.endpoint.counters_mut().increment("bundle_not_held");
+            }
+        }
+    }
+
+    /// Passes the bundle `bytes` to the receiver, which counts it if it is invalid.
+    pub(super) fn use_held_bundle(&mut self, now: Now, bytes: Bytes) {
+        if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes)
+            && self.receiver.get_incarnation() == Some(incarnation)
+        {
+            self.relay_monitor.record_held_bundle(now.instant, sequence);
+        }
+    }
+
+    pub(super) fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
+        if self.relay_monitor.defer_bundle(now.instant, link, &bytes, &mut self.connection)
+            && self.reorder_buffer.insert(now.instant, &bytes)
+        {
+            return;
+        }
+        for earlier_bytes in self.reorder_buffer.take_earlier_bundles(&bytes) {
+            self.use_held_bundle(now, earlier_bytes);
+        }
+        let Some(current_incarnation) = self.receiver.get_incarnation() else { return };
+        match self.receiver.handle_bundle(now, bytes.clone()) {
+            Ok((incarnation, _)) if incarnation == current_incarnation => {}
+            Err(BundleError::Malformed | BundleError::BadSignature) => {
+                self.hold_later_bundles(now, link, current_incarnation.number);
+                return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
+            }
+            _ => return,
+        }
+        let Ok(bundle) = Bundle::decode(&bytes) else { return };
+        if self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
+            self.renditions.record_bundle(&bundle);
+        }
+        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended) {
+            self.ended_incarnation = Some(current_incarnation);
+        }
+    }
+}

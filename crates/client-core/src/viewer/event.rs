@@ -1,0 +1,91 @@
+//! What a viewer reports to its application.
+
+use std::net::SocketAddr;
+
+use blindrelay_e2ee::ReceivedFrame;
+use blindrelay_proto::TrustError;
+use blindrelay_session::FailoverReason;
+
+use crate::relay_connection::RelayFault;
+
+/// Why a viewer has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum ViewerEnd {
+    /// The application left.
+    #[error("you left the broadcast")]
+    Left,
+    /// An administrator removed the subscriber.
+    #[error("an administrator removed you from this channel")]
+    Removed,
+    /// The ticket or its issuer's credential has expired.
+    #[error("the ticket has expired")]
+    Expired,
+    /// Newer sessions of the same ticket reached its limit.
+    #[error("the ticket is in use on too many other devices")]
+    Replaced,
+    /// The ticket is not accepted for another reason.
+    #[error("the ticket was refused: {0}")]
+    Refused(TrustError),
+}
+
+impl From<TrustError> for ViewerEnd {
+    fn from(error: TrustError) -> Self {
+        if error == TrustError::Expired { Self::Expired } else { Self::Refused(error) }
+    }
+}
+
+/// What a viewer is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum ViewerState {
+    /// No frame has arrived yet.
+    Connecting,
+    /// Frames are arriving.
+    Playing,
+    /// Frames are arriving, but the link is too slow for video.
+    AudioOnly,
+    /// A relay answers, but the publisher is absent, idle or paused.
+    Paused,
+    /// The publisher has signed the end of its broadcast. Playback resumes with the channel's next publisher.
+    BroadcastEnded,
+    /// No relay answers.
+    Reconnecting,
+    /// No relay has served the viewer for a while. It keeps trying.
+    NoRelay(RelayFault),
+    /// The final state.
+    Ended(ViewerEnd),
+}
+
+/// What a viewer reports.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub enum ViewerEvent {
+    /// The next frame, authentic and in sender order.
+    Frame(ReceivedFrame),
+    /// The state has changed.
+    State(ViewerState),
+    /// The SDK has changed between UDP and TCP, or failed to. The state machine itself never reports this.
+    Carrier(crate::tunnel::CarrierEvent),
+    /// Frames before the next one are missing.
+    Gap {
+        /// How many, over all tracks of the rendition that is playing. After a change of publisher it is a lower
+        /// bound and may be 0, because nobody knows how many frames a crashed publisher had sealed.
+        frame_count: u64,
+    },
+    /// Only video is missing before the next frame, which is a keyframe. A decoder needs no action.
+    VideoGap {
+        /// How many video frames.
+        frame_count: u64,
+    },
+    /// The viewer has left its relay. `RelayChanged` follows.
+    Failover {
+        /// Why.
+        reason: FailoverReason,
+    },
+    /// The stream now arrives from another relay.
+    RelayChanged {
+        /// The relay's address.
+        address: SocketAddr,
+    },
+}

@@ -1,0 +1,111 @@
+//! Derives a viewer's events and state from the output of its receiver.
+
+use std::time::Duration;
+
+use blindrelay_e2ee::{Gap, Position, ReceiverEvent, Refusal};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Instant, Now, TrustError};
+
+use super::{ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
+use crate::relay_connection::RelayFault;
+
+/// The viewer is no longer playing after this long without a frame.
+const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl ViewerNode {
+    /// Reports the gap before the frame at `position` that the frame counts of one run and incarnation cannot show.
+    fn record_position(&mut self, position: Position) {
+        let Some(previous) = self.last_position.replace(position) else { return };
+        let skipped_count = position.counter.saturating_sub(previous.counter.saturating_add(1));
+        if previous.incarnation != position.incarnation {
+            let is_reported = matches!(self.events.back(), Some(ViewerEvent::Gap { .. }));
+            if !is_reported && self.ended_incarnation < Some(previous.incarnation) {
+                self.events.push_back(ViewerEvent::Gap { frame_count: 0 });
+            }
+        } else if self.last_frame.is_none() && skipped_count > 0 {
+            // Counters also count the renditions that were never meant to arrive.
+            let frame_count = if self.renditions.renditions().len() > 1 { 0 } else { skipped_count };
+            self.events.push_back(ViewerEvent::Gap { frame_count });
+        }
+    }
+
+    pub(super) fn process_receiver_output(&mut self, now: Now) {
+        self.send_signals(now);
+        self.update_relay();
+        while let Some(event) = self.receiver.poll_event() {
+            match event {
+                _ if self.has_ended() => {}
+                ReceiverEvent::Frame(frame) => {
+                    if self.last_frame.is_none() {
+                        self.relay_monitor.finish_join(now.instant, &mut self.connection);
+                        self.update_relay();
+                    }
+                    self.record_position(frame.position);
+                    self.last_frame = Some(now.instant);
+                    self.set_state(if self.renditions.is_video_omitted() {
+                        ViewerState::AudioOnly
+                    } else {
+                        ViewerState::Playing
+                    });
+                    self.reorder_buffer.record_frame(now.instant, &frame);
+                    self.events.push_back(ViewerEvent::Frame(frame));
+                }
+                ReceiverEvent::Gap(Gap { frame_count, is_video_only }) => {
+                    self.events.push_back(if is_video_only {
+                        ViewerEvent::VideoGap { frame_count }
+                    } else {
+                        ViewerEvent::Gap { frame_count }
+                    });
+                }
+                ReceiverEvent::Refused(reason) => self.end(match reason {
+                    Refusal::Removed => ViewerEnd::Removed,
+                    Refusal::Replaced => ViewerEnd::Replaced,
+                    Refusal::Expired => ViewerEnd::Expired,
+                    Refusal::IssuerRevoked => ViewerEnd::Refused(TrustError::Revoked),
+                    Refusal::InvalidTicket => ViewerEnd::Refused(TrustError::InvalidSignature),
+                }),
+                ReceiverEvent::Admitted => {
+                    self.first_admission.get_or_insert(now.instant);
+                    self.send_subscriptions();
+                }
+            }
+        }
+    }
+
+    pub(super) fn get_playing_deadline(&self) -> Option<Instant> {
+        let is_playing = matches!(self.state, ViewerState::Playing | ViewerState::AudioOnly);
+        self.last_frame.filter(|_| is_playing).map(|last_frame| last_frame + PLAYING_TIMEOUT)
+    }
+
+    /// Chooses among the states without frames.
+    pub(super) fn update_idle_state(&mut self, now: Instant) {
+        if self.ended_incarnation.is_some() && self.ended_incarnation == self.receiver.get_incarnation() {
+            return self.set_state(ViewerState::BroadcastEnded);
+        }
+        if self.get_playing_deadline().is_some_and(|deadline| now < deadline) {
+            return;
+        }
+        match self.connection.get_relay_fault(now) {
+            Some(RelayFault::Unreachable) if self.last_frame.is_some() => {
+                return self.set_state(ViewerState::Reconnecting);
+            }
+            Some(fault) => return self.set_state(ViewerState::NoRelay(fault)),
+            None => {}
+        }
+        let is_responsive = |link| {
+            self.connection.endpoint.get_status(link).is_some_and(|status| now - status.last_received < PLAYING_TIMEOUT)
+        };
+        let has_relay = self.connection.selector.active_links().any(is_responsive);
+        self.set_state(match (self.last_frame, has_relay) {
+            (Some(_), true) => ViewerState::Paused,
+            (Some(_), false) => ViewerState::Reconnecting,
+            (None, true)
+                if find_earliest([self.relay_monitor.source_lost_since(), self.first_admission])
+                    .is_some_and(|time| now >= time + PLAYING_TIMEOUT) =>
+            {
+                ViewerState::Paused
+            }
+            (None, _) => ViewerState::Connecting,
+        });
+    }
+}
