@@ -118,7 +118,7 @@ pub struct Group {
     pub rendition_counts: [u64; MAX_RENDITION_COUNT],
     /// The changes of rendition in steady time.
     pub switch_count: u64,
-    /// The gaps that receivers reported although the frames before and after them were consecutive.
+    /// The gaps that receivers reported although the next frame followed both the previous frame and that of its track.
     pub false_gap_count: u64,
 }
 

@@ -224,6 +224,7 @@ impl ReceiverRecorder {
         self.start_attempts(recorder, now);
         self.frame_count += 1;
         let previous_instance = self.newest.map(|(instance, _)| instance);
+        let expected_index = self.windows[usize::from(track == Track::Video)].next_index;
         let Some(stamp) = self.check_frame(recorder, now, track, payload) else { return };
 
         let capture_time = self.info.grid.get_capture_time(track, stamp.index);
@@ -234,7 +235,8 @@ impl ReceiverRecorder {
             self.is_video_decodable = is_keyframe || (self.is_video_decodable && !is_switch);
             self.rendition = Some(stamp.rendition);
         }
-        if self.sequence_after_gap.take() == self.newest {
+        // Missing video is reported when the video resumes, which may directly follow an audio frame.
+        if self.sequence_after_gap.take() == self.newest && stamp.index == expected_index {
             recorder.record.groups.entry(self.info.get_main_group()).or_default().false_gap_count += 1;
         }
         let is_frozen = is_video && (!self.is_video_decodable || delay > self.info.role.get_playout_deadline());

@@ -4,6 +4,7 @@ mod calls;
 mod congestion;
 mod failover;
 mod load;
+mod renditions;
 mod scenarios;
 
 use blindrelay_testbed::report::Status;
