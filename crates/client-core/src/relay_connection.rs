@@ -68,6 +68,8 @@ pub struct RelayConnection {
     pub endpoint: Endpoint,
     pub selector: RelaySelector,
     pub trust: Trust,
+    /// The zone whose best relay ranks first.
+    pub first_zone: Option<String>,
     has_merged_trust: bool,
     manifest_download: ManifestDownload,
     membership: Membership,
@@ -90,6 +92,7 @@ impl RelayConnection {
             endpoint,
             selector: RelaySelector::new(policy, []),
             trust,
+            first_zone: None,
             has_merged_trust: false,
             manifest_download: ManifestDownload::default(),
             membership,
@@ -115,7 +118,7 @@ impl RelayConnection {
         let stream = self.stream();
         let contacts = match self.trust.manifest() {
             Some(manifest) => manifest
-                .rank_relays(&stream)
+                .rank_relays_from_zone(&stream, self.first_zone.as_deref())
                 .into_iter()
                 .take(RANKED_CANDIDATE_COUNT)
                 .flat_map(Reachable::list_contacts)

@@ -58,9 +58,14 @@ impl Bootstrap {
         Self::select(manifest, &relays)
     }
 
-    /// Takes the relays of an invite: those that rank best for `line`, best first.
-    pub fn for_invite(manifest: &Manifest, line: &StreamId) -> Self {
-        Self::select(manifest, &manifest.rank_relays(line))
+    /// Takes the relays of an invite: those that rank best for `line` from the reporter's `zone`, best first.
+    pub fn for_invite(manifest: &Manifest, line: &StreamId, zone: Option<&str>) -> Self {
+        Self::select(manifest, &manifest.rank_relays_from_zone(line, zone))
+    }
+
+    /// Returns the zone of the first relay, if that is known.
+    pub fn get_first_zone(&self) -> Option<&str> {
+        self.relays.first().map(|relay| relay.zone.as_str()).filter(|zone| !zone.is_empty())
     }
 
     /// Takes the first of `candidates`, and for each address family or gateway that they lack, the next that has it.
@@ -230,9 +235,22 @@ mod tests {
         let manifest = create_manifest();
         for byte in 0..50 {
             let line = StreamId([byte; 16]);
-            let contacts = Bootstrap::for_invite(&manifest, &line).list_contacts();
+            let contacts = Bootstrap::for_invite(&manifest, &line, None).list_contacts();
             assert_eq!(contacts[0], manifest.rank_relays(&line)[0].contact);
             assert!(contacts.iter().any(|contact| contact.address.is_ipv6()));
+        }
+    }
+
+    #[test]
+    fn invite_implies_the_ranking_of_its_reporter() {
+        let manifest = create_manifest();
+        for (byte, zone) in (0..60).zip([Some("small"), Some("unlisted"), None].into_iter().cycle()) {
+            let line = StreamId([byte; 16]);
+            let bootstrap = Bootstrap::for_invite(&manifest, &line, zone);
+            let ranking = manifest.rank_relays_from_zone(&line, zone);
+            assert_eq!(manifest.rank_relays_from_zone(&line, bootstrap.get_first_zone()), ranking);
+            assert!(zone != Some("small") || ranking[0].zone == "small");
+            assert!(ranking[..2].contains(&manifest.rank_relays(&line)[0]));
         }
     }
 }

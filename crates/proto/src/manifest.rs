@@ -109,6 +109,16 @@ impl Manifest {
         relays.sort_by_cached_key(|relay| hash_parts("blindrelay rank", &[&stream.0, &relay.contact.key.0]));
         relays
     }
+
+    /// Like [`rank_relays`](Self::rank_relays), but the best relay of `zone` comes first. The others keep their order, so
+    /// a peer that does not know `zone` still finds a common relay, and the second relay rarely fails with the first.
+    pub fn rank_relays_from_zone(&self, stream: &StreamId, zone: Option<&str>) -> Vec<&RelayEntry> {
+        let mut relays = self.rank_relays(stream);
+        if let Some(index) = relays.iter().position(|relay| Some(relay.zone.as_str()) == zone) {
+            relays[..=index].rotate_right(1);
+        }
+        relays
+    }
 }
 
 /// The fields of a manifest in format version 1, where a node has one address.

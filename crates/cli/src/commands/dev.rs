@@ -154,7 +154,7 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
     let options = ReporterOptions { credential: "reporter.key".into(), invites: None };
     let reporter = options.open_reporter(context, Path::new(MANIFEST_PATH))?;
     let mut invite = SecretDestination::new(Some("source.invite".into()))?;
-    create_invite(&reporter, "source", get_now().wall + VALIDITY, &mut invite)?;
+    create_invite(&reporter, "source", None, get_now().wall + VALIDITY, &mut invite)?;
     invite.commit_file().map(drop)
 }
 

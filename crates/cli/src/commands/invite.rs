@@ -36,6 +36,17 @@ pub struct Reporter {
     pub invites: InviteStore,
 }
 
+impl Reporter {
+    /// Warns if no relay is in `zone`. Calls then work as without a zone.
+    pub fn warn_of_unknown_zone(&self, context: &Context, zone: Option<&str>) {
+        let zones = self.trust.manifest().into_iter().flat_map(|manifest| &manifest.relays).map(|relay| &relay.zone);
+        if let Some(zone) = zone.filter(|zone| zones.clone().all(|listed_zone| listed_zone != zone)) {
+            let quoted_zone = quote_with_suggestion(zone, zones.filter(|zone| !zone.is_empty()));
+            context.output.print_warning(format_args!("the manifest has no relay in the zone {quoted_zone}"));
+        }
+    }
+}
+
 impl ReporterOptions {
     /// Reads the credential, and verifies it with the manifest at `manifest_path`.
     pub fn open_reporter(&self, context: &Context, manifest_path: &Path) -> Result<Reporter> {
@@ -67,6 +78,9 @@ pub enum InviteCommand {
         /// How long the invite is valid
         #[arg(long, value_name = "DURATION", default_value = "90d", value_parser = parse_duration)]
         valid_for: Duration,
+        /// Make the source call through a relay of this zone, which must be that of `call listen`
+        #[arg(long, value_parser = parse_label)]
+        zone: Option<String>,
         /// Write the invite to FILE instead of standard output
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
@@ -95,11 +109,12 @@ pub enum InviteCommand {
 impl InviteCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Create { name, valid_for, output, manifest, reporter } => {
+            Self::Create { name, valid_for, zone, output, manifest, reporter } => {
                 let reporter = reporter.open_reporter(context, &manifest)?;
+                reporter.warn_of_unknown_zone(context, zone.as_deref());
                 let mut destination = SecretDestination::new(output)?;
                 let expiry = context.limit_expiry(valid_for, &reporter.credential);
-                create_invite(&reporter, &name, expiry, &mut destination)?;
+                create_invite(&reporter, &name, zone.as_deref(), expiry, &mut destination)?;
                 destination.commit(context, "invite", &name, expiry)
             }
             Self::List(reporter) => {
@@ -129,11 +144,13 @@ impl InviteCommand {
 pub fn create_invite(
     reporter: &Reporter,
     name: &str,
+    zone: Option<&str>,
     expiry: UnixTime,
     destination: &mut SecretDestination,
 ) -> Result<()> {
     let signer = &reporter.credential.signer;
-    let (invite, entry) = store::create_invite(signer, &reporter.trust, expiry, &mut Entropy::from_system());
+    let (invite, entry) =
+        store::create_invite_in_zone(signer, &reporter.trust, zone, expiry, &mut Entropy::from_system());
     destination.stage(invite.to_text())?;
     reporter.invites.update_list(|list| match list.entries.insert(name.to_owned(), entry) {
         Some(_) => Err(failure!(InvalidInput, "an invite named {name:?} exists; revoke it or choose another name")),

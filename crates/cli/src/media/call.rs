@@ -23,6 +23,7 @@ use crate::commands::invite::{Reporter, ReporterOptions};
 use crate::commands::invite_store::InviteStore;
 use crate::context::{Context, MANIFEST_PATH, load_access_envelope};
 use crate::failure::{FailureKind, classify_refusal, failure};
+use crate::input::names::parse_label;
 use crate::output::{Output, format_count};
 
 /// How often a listener reads its invites again.
@@ -43,6 +44,9 @@ Examples:
         /// How to answer calls [default: ask in the foreground of a terminal, otherwise automatic]
         #[arg(long, value_name = "MODE")]
         answer: Option<AnswerChoice>,
+        /// Take calls at a relay of this zone; pass the same to `invite create`
+        #[arg(long, value_parser = parse_label)]
+        zone: Option<String>,
         #[command(flatten)]
         reporter: ReporterOptions,
         #[command(flatten)]
@@ -108,13 +112,15 @@ struct Party {
 impl CallCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Listen { manifest, answer, reporter, media } => {
-                let Reporter { credential, trust, invites: store } = reporter.open_reporter(context, &manifest)?;
+            Self::Listen { manifest, answer, zone, reporter: reporter_options, media } => {
+                let reporter = reporter_options.open_reporter(context, &manifest)?;
+                reporter.warn_of_unknown_zone(context, zone.as_deref());
+                let Reporter { credential, trust, invites: store } = reporter;
                 let invites = store.load_list()?;
                 if invites.entries.is_empty() {
                     context.output.print_warning(format_args!(
                         "no invite is listed beside {}, so no source can call",
-                        reporter.credential.display()
+                        reporter_options.credential.display()
                     ));
                 }
                 let (answer_mode, answers) =
@@ -124,7 +130,8 @@ impl CallCommand {
                     };
                 let (source, sink) = media.open_media().await?;
                 let entries = invites.entries.values().cloned();
-                let options = media.get_client_options(answer_mode);
+                let mut options = media.get_client_options(answer_mode);
+                options.zone = zone;
                 let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
                 let party = Party::new(call, context.output, Some(invites));
                 let session = run_session(context.output, &media.session, &party, Some(source), sink);

@@ -9,35 +9,35 @@ mod listener;
 mod loss_monitor;
 mod paths;
 mod renditions;
+mod routing;
 mod sender;
+mod session_output;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_e2ee::{self as e2ee, AnswerMode, CallId, CallSession, OutgoingFrame, PathProposal, SealError};
+use blindrelay_e2ee::{AnswerMode, CallId, CallSession, OutgoingFrame, SealError};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Route, Signer, StreamId, Track, Trust, UnixTime,
+    Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Signer, StreamId, Track, Trust, UnixTime,
 };
-use blindrelay_session::message::{Admission, Message, Presence};
-use blindrelay_session::{FailoverReason, LinkRole, MessageEndpoint};
-use blindrelay_transport::{LinkId, Tap};
+use blindrelay_session::LinkRole;
+use blindrelay_session::message::Admission;
+use blindrelay_transport::Tap;
 use zeroize::Zeroizing;
 
 use self::caller::Caller;
 pub use self::event::{CallEnd, CallEvent, CallState};
+use self::listener::Listener;
 pub use self::listener::PolledCalls;
-use self::listener::{Listener, request_bridge};
 use self::paths::PathSet;
 use self::sender::MediaSender;
 use crate::TrustHolder;
-use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayConnection};
+use crate::relay_connection::{Membership, RANKED_POLICY, RelayConnection};
 
 /// The call counts as reconnecting after this much silence.
 const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A node whose timer is this late was suspended.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
 /// The state and the bitrate estimate are updated at this interval.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -86,6 +86,7 @@ impl CallNode {
         let membership =
             Membership { stream, admission: Admission::Pass(pass.clone()), identity, profile: LinkRole::Call };
         let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
+        connection.first_zone = bootstrap.get_first_zone().map(str::to_owned);
         connection.select_ranked_relays(&bootstrap.list_contacts());
         let mut node = Self::new(Role::Caller(Box::new(Caller::new(now.instant, pass))), connection, session, now);
         if let Err(error) = validity {
@@ -131,6 +132,14 @@ impl CallNode {
             state: CallState::Connecting,
             call_state: None,
             events: VecDeque::from([CallEvent::State(CallState::Connecting)]),
+        }
+    }
+
+    /// Makes a reporter take its calls at a relay of `zone`, as its invites should state too.
+    pub fn set_zone(&mut self, zone: Option<String>) {
+        if matches!(self.role, Role::Listener(_)) {
+            self.connection.first_zone = zone;
+            self.connection.select_ranked_relays(&[]);
         }
     }
 
@@ -282,245 +291,9 @@ impl CallNode {
         self.set_state(state);
     }
 
-    fn process_events(&mut self, now: Now) {
-        while let Some(event) = self.connection.poll_event(now) {
-            match event {
-                _ if self.phase == Phase::Ended => {}
-                ConnectionEvent::Activated(link) => self.add_link(now, link),
-                ConnectionEvent::Released(link) => self.paths.remove_link(link),
-                ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
-                // The session counts a bad bundle, and a relay that sends only those is left for its silence.
-                ConnectionEvent::Bundle(link, bytes) => {
-                    if let Some(path) = self.paths.get_mut(link) {
-                        path.last_arrival = now.instant;
-                    }
-                    let _ = self.session.handle_bundle(now, bytes);
-                }
-                ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
-                ConnectionEvent::Refused(error) => self.abort(CallEnd::Refused(error)),
-                ConnectionEvent::Foreign(_) => {}
-            }
-            self.process_session_output(now);
-        }
-    }
-
-    fn add_link(&mut self, now: Now, link: LinkId) {
-        let Some(contact) = self.connection.selector.get_contact(link) else { return };
-        if matches!(self.role, Role::Listener(_)) {
-            return self.paths.add_link(link, contact.key, Presence::Absent);
-        }
-        // A source expects the reporter, so that its first signal travels with the link's hello.
-        self.paths.add_link(link, contact.key, Presence::Direct);
-        let is_healthy = |link| self.connection.get_healthy_links(now.instant).contains(&link);
-        let has_failed = |link| self.connection.selector.is_proven(link) && !is_healthy(link);
-        if self.paths.get_current().is_none_or(|path| has_failed(path.link)) {
-            self.select_path(now, link);
-        }
-    }
-
-    /// A source ends its call when the manifest revokes the reporter.
-    fn handle_manifest_change(&mut self, now: Now) {
-        if let Role::Caller(caller) = &self.role
-            && let Err(error) = self.connection.trust.verify(&caller.pass, now.wall)
-        {
-            return self.abort(CallEnd::Refused(error));
-        }
-        self.connection.select_ranked_relays(&[]);
-    }
-
-    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
-        let is_current = self.paths.get_current().is_some_and(|path| path.link == link);
-        let Some(path) = self.paths.get_mut(link) else { return };
-        if matches!(message, Message::Request { .. } | Message::Reply { .. }) {
-            path.last_arrival = now.instant;
-        }
-        match (&self.role, message) {
-            (_, Message::Welcome { .. }) => {
-                self.connection.report_progress(now.instant, link);
-                self.update_state(now.instant);
-            }
-            (Role::Listener(_), Message::Request { mut route, payload }) if route.0.len() < Route::MAX_LENGTH => {
-                route.0.push(link.0);
-                self.session.handle_signal(now, route, &payload);
-            }
-            (Role::Caller(_), Message::Reply { payload, .. }) => {
-                self.session.handle_signal(now, path.route.clone(), &payload);
-            }
-            (Role::Caller(_), Message::Presence(presence)) => {
-                let has_new_route = presence != path.presence && presence != Presence::Absent;
-                path.presence = presence;
-                if has_new_route && is_current {
-                    self.select_path(now, link);
-                } else if has_new_route {
-                    path.answer_deadline = now.instant;
-                }
-            }
-            (_, Message::Bridged) => path.is_bridged = true,
-            (role, Message::Unbridged) => {
-                path.is_bridged = false;
-                if matches!(role, Role::Listener(_)) {
-                    path.presence = Presence::Absent;
-                }
-            }
-            (_, Message::CallStatus { peer_rate, send_interval_ms }) if is_current => {
-                self.sender.handle_status(peer_rate, Duration::from_millis(send_interval_ms.into()));
-            }
-            (_, Message::CallStatus { .. }) => {}
-            _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
-        }
-    }
-
-    /// Sends on the path at `link`, and asks the peer to follow.
-    fn select_path(&mut self, now: Now, link: LinkId) {
-        self.paths.select_link(now.instant, link, &mut self.connection);
-        if let Some(path) = self.paths.get_current() {
-            self.session.propose_path(now, path.route.clone(), path.create_proposal(true));
-            // A peer that is idle would not be heard on the new path in time.
-            self.session.send_challenge(now);
-        }
-    }
-
-    fn handle_proposal(&mut self, now: Now, route: Route, proposal: PathProposal) {
-        let Some(path) = route.0.last().and_then(|token| self.paths.get_mut(LinkId(*token))) else { return };
-        let link = path.link;
-        if matches!(self.role, Role::Listener(_)) {
-            if proposal.relay.is_some_and(|relay| relay != path.relay) {
-                return self.connection.endpoint.counters_mut().increment("call_proposal_redirected");
-            }
-            request_bridge(path, route.clone(), &mut self.connection);
-        }
-        if proposal.is_selected {
-            self.paths.select_link(now.instant, link, &mut self.connection);
-            self.session.set_route(route);
-        }
-    }
-
-    fn process_session_output(&mut self, now: Now) {
-        self.send_signals();
-        while let Some(event) = self.session.poll_event() {
-            if self.phase != Phase::Ended {
-                self.handle_session_event(now, event);
-                self.send_signals();
-            }
-        }
-    }
-
-    fn send_signals(&mut self) {
-        while let Some((mut route, payload)) = self.session.poll_signal() {
-            let link = route.0.pop().map(LinkId).or(self.paths.get_current().map(|path| path.link));
-            let message = match self.role {
-                Role::Caller(_) => Message::Request { route, payload },
-                Role::Listener(_) => Message::Reply { route, payload },
-            };
-            if let Some(link) = link {
-                self.connection.endpoint.send(link, &message);
-            }
-        }
-    }
-
-    fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {
-        let event = match event {
-            e2ee::CallEvent::Frame(frame) => {
-                self.last_frame = now.instant;
-                self.paths.loss_monitor.record_frame();
-                // After a gap, a link that has only left out video resumes it at a keyframe, and needs no other.
-                if frame.frame.track == Track::Video && std::mem::take(&mut self.has_gap) && !frame.frame.is_keyframe {
-                    self.session.request_keyframe(now);
-                }
-                CallEvent::Frame(frame)
-            }
-            e2ee::CallEvent::Gap { frame_count } => {
-                self.paths.loss_monitor.record_gap(now.instant, frame_count);
-                self.has_gap = true;
-                CallEvent::Gap { frame_count }
-            }
-            e2ee::CallEvent::Incoming { call, invite } => {
-                if let Role::Listener(listener) = &mut self.role {
-                    listener.start_call(call, &mut self.paths);
-                }
-                CallEvent::Incoming { call, invite }
-            }
-            e2ee::CallEvent::BusyCaller { invite } => CallEvent::BusyCaller { invite },
-            e2ee::CallEvent::Unconfirmed { frame_count } => CallEvent::Unconfirmed { frame_count },
-            e2ee::CallEvent::KeyframeRequested => CallEvent::KeyframeRequested,
-            e2ee::CallEvent::Ringing { invite, safety_code } => {
-                return self.start_session(now, CallState::Ringing { invite, safety_code });
-            }
-            e2ee::CallEvent::Connected { invite, safety_code } => {
-                self.start_session(now, CallState::Connected { invite, safety_code });
-                CallEvent::KeyframeRequested
-            }
-            e2ee::CallEvent::PathProposed { route, proposal } => return self.handle_proposal(now, route, proposal),
-            e2ee::CallEvent::Ended(reason) => return self.finish_call(now.instant, reason),
-        };
-        self.events.push_back(event);
-    }
-
-    fn start_session(&mut self, now: Now, state: CallState) {
-        // The bundles of an earlier session would not open.
-        self.sender = MediaSender::new(self.connection.stream());
-        if matches!(self.role, Role::Caller(_)) {
-            // A bridge may lead to a listener that has crashed.
-            self.paths.forget_bridges();
-            if let Some(path) = self.paths.get_current() {
-                self.select_path(now, path.link);
-            }
-        }
-        self.call_state = Some(state.clone());
-        self.set_state(state);
-    }
-
-    fn finish_call(&mut self, now: Instant, reason: e2ee::CallEnd) {
-        self.call_state = None;
-        self.sender = MediaSender::new(self.connection.stream());
-        let Role::Listener(listener) = &mut self.role else { return self.abort(CallEnd::Session(reason)) };
-        listener.call = None;
-        self.paths.reset_selection(&mut self.connection);
-        self.set_state(CallState::Ended(CallEnd::Session(reason)));
-        match self.phase {
-            Phase::Running => self.update_state(now),
-            Phase::Stopping | Phase::Ended => self.abort(CallEnd::Stopped),
-        }
-    }
-
-    /// Leaves a failed path, and directs the media to the current one.
-    fn advance_paths(&mut self, now: Now) {
-        let is_source = matches!(self.role, Role::Caller(_));
-        if (is_source || self.session.has_call())
-            && let Some(link) = self.paths.find_replacement(now.instant, is_source, &self.session, &mut self.connection)
-        {
-            self.select_path(now, link);
-        }
-        let mut link_count = RANKED_POLICY.link_count;
-        if let Role::Caller(caller) = &mut self.role {
-            caller.advance(now, &mut self.paths, &mut self.session, &mut self.connection);
-            link_count = caller.get_link_count(now.instant);
-        }
-        self.paths.update_link_count(now.instant, link_count, &mut self.connection);
-        if !self.session.has_call() {
-            return;
-        }
-        let link = self.paths.get_current().filter(|path| path.is_bridged).map(|path| path.link);
-        self.sender.set_link(now.instant, link, self.last_frame, &self.connection);
-        if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
-            self.relay = Some(address);
-            self.events.push_back(CallEvent::RelayChanged { address });
-        }
-    }
-
     fn report_bitrate(&mut self, now: Instant) {
         let estimate = self.sender.update_bitrate(now, &self.connection);
         self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
-    }
-
-    /// After a suspension, both ends of each link hold seconds of backlog and take the pause for congestion. A new link to
-    /// the same relay is faster.
-    fn replace_suspended_links(&mut self, now: Instant) {
-        if now >= self.next_check + SUSPENSION_DURATION {
-            for link in Vec::from_iter(self.connection.selector.active_links()) {
-                self.connection.reject(now, link, FailoverReason::Preference);
-            }
-        }
     }
 
     fn advance_call(&mut self, now: Now) {

@@ -30,6 +30,9 @@ pub struct CallOptions {
     pub interface: Option<String>,
     /// Whether a reporter's calls ring until [`CallHandle::accept`]. By default they connect at once.
     pub answer_mode: AnswerMode,
+    /// The zone of the relay at which a reporter takes calls. Its invites must name the same one, through
+    /// [`create_invite_in_zone`](crate::store::create_invite_in_zone). A source ignores it.
+    pub zone: Option<String>,
     /// The longest audio payload that the encoder produces, 160 bytes by default. Every audio frame is padded to it.
     /// A longer frame doubles it from then on, which relays can see.
     pub max_audio_length: Option<usize>,
@@ -84,6 +87,7 @@ impl Call {
     ) -> Result<Self, Error> {
         Self::spawn(options, Bootstrap::default(), |now, entropy| {
             let mut node = CallNode::new_listener_with_mode(signer, trust, options.answer_mode, now, entropy);
+            node.set_zone(options.zone.clone());
             apply_invites(&mut node, invites);
             node
         })

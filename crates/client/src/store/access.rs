@@ -38,13 +38,24 @@ pub fn create_invite(
     expiry: UnixTime,
     entropy: &mut Entropy,
 ) -> (Invite, InviteEntry) {
+    create_invite_in_zone(reporter, trust, None, expiry, entropy)
+}
+
+/// Like [`create_invite`], for a reporter who listens in `zone`. The source then calls through a relay of that zone.
+pub fn create_invite_in_zone(
+    reporter: &Signer,
+    trust: &Trust,
+    zone: Option<&str>,
+    expiry: UnixTime,
+    entropy: &mut Entropy,
+) -> (Invite, InviteEntry) {
     let line = StreamId::for_line(&reporter.identity.public().signing);
     let identity = Identity::generate(entropy);
     let entry =
         InviteEntry { id: InviteId(entropy.generate_array()), psk: Zeroizing::new(entropy.generate_array()), expiry };
     let invite = Invite {
         organization: *trust.organization(),
-        bootstrap: trust.manifest().map(|manifest| Bootstrap::for_invite(manifest, &line)).unwrap_or_default(),
+        bootstrap: trust.manifest().map(|manifest| Bootstrap::for_invite(manifest, &line, zone)).unwrap_or_default(),
         pass: reporter.sign(Pass { invite: entry.id, expiry, identity: *identity.public() }),
         identity,
         psk: entry.psk.clone(),

@@ -28,7 +28,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-pub use access::create_invite;
+pub use access::{create_invite, create_invite_in_zone};
 pub use blindrelay_proto::TicketFile;
 pub use blindrelay_proto::text::{FormatError, Kind};
 pub use envelope::{Envelope, ListKey};

@@ -186,6 +186,11 @@ impl RelaySelector {
         self.find_link(link).map(|link| link.contact)
     }
 
+    /// Returns the rank of the activated `link`, where 0 is the best.
+    pub fn get_rank(&self, link: LinkId) -> Option<usize> {
+        self.find_link(link).map(|link| link.rank)
+    }
+
     /// Returns whether `link` is selected, and not only on trial.
     pub fn is_selected(&self, link: LinkId) -> bool {
         self.find_link(link).is_some_and(ActiveLink::is_selected)

@@ -39,6 +39,7 @@ impl Party {
                 return CallNode::new_caller(invite.clone(), now, entropy);
             }
             let mut node = CallNode::new_listener(reporter.clone(), context.deployment.trust.clone(), now, entropy);
+            node.set_zone(context.deployment.topology.get_zone(call));
             node.set_invites(vec![(entry.id, entry.psk.clone(), entry.expiry)]);
             node
         });

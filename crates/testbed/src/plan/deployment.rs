@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use blindrelay_client::store::{InviteEntry, create_invite};
+use blindrelay_client::store::{InviteEntry, create_invite_in_zone};
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{
     Contact, Entropy, Identity, Invite, Manifest, RelayEntry, Role, RosterEntry, Serial, Signed, Signer, StreamId,
@@ -175,7 +175,8 @@ impl Deployment {
     pub fn issue_invite(&self, call: u32, entropy: &mut Entropy) -> (Signer, Invite, InviteEntry) {
         let identity = self.derive_identity(Member::Listener(call));
         let reporter = Signer::issue(&self.organization, identity, Role::Reporter, EXPIRY);
-        let (invite, entry) = create_invite(&reporter, &self.trust, EXPIRY, entropy);
+        let zone = self.topology.get_zone(call);
+        let (invite, entry) = create_invite_in_zone(&reporter, &self.trust, zone.as_deref(), EXPIRY, entropy);
         (reporter, invite, entry)
     }
 }

@@ -1,8 +1,11 @@
 //! Calls on the links of the busy night, while relays and parties fail.
 
-use blindrelay_testbed::sim::FaultConfig;
+use std::time::Duration;
 
-use crate::assert_sweep_passes;
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
+
+use crate::{SEED_COUNT, assert_sweep_passes};
 
 /// Returns a scenario of `call_count` calls. `link_keys` apply to the mobile link, and `tail` is appended.
 fn create_scenario(relay_count: u32, call_count: u32, link_keys: &str, tail: &str) -> String {
@@ -24,6 +27,27 @@ fn calls_resume_within_800_ms_after_a_sixth_of_the_relays_die() {
     let tail = "event = [{ at_s = 6, action = 'kill', target = 'relay:random', count = 2 }]
         expect = { 'calls.resume_ms.p99' = { max = 800 } }";
     assert_sweep_passes(&create_scenario(12, 30, "", tail), &FaultConfig::default());
+}
+
+/// The one call is in the zone of relay 0, so relay 1 is only its standby.
+#[test]
+fn call_passes_through_the_zone_of_its_reporter() {
+    let text = create_scenario(2, 1, "", "").replace("roster_count = 1", "roster_count = 1, zone_count = 2");
+    for seed in 0..SEED_COUNT as u64 {
+        let scenario = Scenario { seed, ..Scenario::parse(&text).unwrap() };
+        let [near_byte_count, far_byte_count] = [0, 1].map(|relay_index| {
+            let bottleneck = Some(Bottleneck {
+                scope: BottleneckScope::RelayUplink(relay_index),
+                period: Duration::ZERO..Duration::ZERO,
+                datagrams_per_s: f64::INFINITY,
+                bytes_per_s: f64::INFINITY,
+                max_queue_delay: Duration::ZERO,
+            });
+            let simulation = simulate(&scenario, &FaultConfig { bottleneck, ..FaultConfig::default() });
+            simulation.offered_loads.iter().map(|load| load.byte_count).sum::<u64>()
+        });
+        assert!(near_byte_count > 5 * far_byte_count, "seed {seed}: {near_byte_count} and {far_byte_count} bytes");
+    }
 }
 
 #[test]

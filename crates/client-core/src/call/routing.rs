@@ -1,0 +1,169 @@
+//! What a party does about its relays: their links and messages, and the path that it sends on.
+
+use std::time::Duration;
+
+use blindrelay_e2ee::PathProposal;
+use blindrelay_proto::{Instant, Now, Route};
+use blindrelay_session::FailoverReason;
+use blindrelay_session::message::{Message, Presence};
+use blindrelay_transport::LinkId;
+
+use super::listener::request_bridge;
+use super::{CallEnd, CallEvent, CallNode, Phase, Role};
+use crate::relay_connection::{ConnectionEvent, RANKED_POLICY};
+
+/// A node whose timer is this late was suspended.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
+
+impl CallNode {
+    pub(super) fn process_events(&mut self, now: Now) {
+        while let Some(event) = self.connection.poll_event(now) {
+            match event {
+                _ if self.phase == Phase::Ended => {}
+                ConnectionEvent::Activated(link) => self.add_link(now, link),
+                ConnectionEvent::Released(link) => self.paths.remove_link(link),
+                ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
+                // The session counts a bad bundle, and a relay that sends only those is left for its silence.
+                ConnectionEvent::Bundle(link, bytes) => {
+                    if let Some(path) = self.paths.get_mut(link) {
+                        path.last_arrival = now.instant;
+                    }
+                    let _ = self.session.handle_bundle(now, bytes);
+                }
+                ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
+                ConnectionEvent::Refused(error) => self.abort(CallEnd::Refused(error)),
+                ConnectionEvent::Foreign(_) => {}
+            }
+            self.process_session_output(now);
+        }
+    }
+
+    fn add_link(&mut self, now: Now, link: LinkId) {
+        let Some(contact) = self.connection.selector.get_contact(link) else { return };
+        if matches!(self.role, Role::Listener(_)) {
+            return self.paths.add_link(link, contact.key, Presence::Absent);
+        }
+        // A source expects the reporter, so that its first signal travels with the link's hello.
+        self.paths.add_link(link, contact.key, Presence::Direct);
+        let is_healthy = |link| self.connection.get_healthy_links(now.instant).contains(&link);
+        let has_failed = |link| self.connection.selector.is_proven(link) && !is_healthy(link);
+        // Links come up in any order, and a move costs nothing before there is media.
+        let get_rank = |link| self.connection.selector.get_rank(link);
+        let is_outranked = |current_link| !self.session.has_call() && get_rank(link) < get_rank(current_link);
+        if self.paths.get_current().is_none_or(|path| has_failed(path.link) || is_outranked(path.link)) {
+            self.select_path(now, link);
+        }
+    }
+
+    /// A source ends its call when the manifest revokes the reporter.
+    fn handle_manifest_change(&mut self, now: Now) {
+        if let Role::Caller(caller) = &self.role
+            && let Err(error) = self.connection.trust.verify(&caller.pass, now.wall)
+        {
+            return self.abort(CallEnd::Refused(error));
+        }
+        self.connection.select_ranked_relays(&[]);
+    }
+
+    fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
+        let is_current = self.paths.get_current().is_some_and(|path| path.link == link);
+        let Some(path) = self.paths.get_mut(link) else { return };
+        if matches!(message, Message::Request { .. } | Message::Reply { .. }) {
+            path.last_arrival = now.instant;
+        }
+        match (&self.role, message) {
+            (_, Message::Welcome { .. }) => {
+                self.connection.report_progress(now.instant, link);
+                self.update_state(now.instant);
+            }
+            (Role::Listener(_), Message::Request { mut route, payload }) if route.0.len() < Route::MAX_LENGTH => {
+                route.0.push(link.0);
+                self.session.handle_signal(now, route, &payload);
+            }
+            (Role::Caller(_), Message::Reply { payload, .. }) => {
+                self.session.handle_signal(now, path.route.clone(), &payload);
+            }
+            (Role::Caller(_), Message::Presence(presence)) => {
+                let has_new_route = presence != path.presence && presence != Presence::Absent;
+                path.presence = presence;
+                if has_new_route && is_current {
+                    self.select_path(now, link);
+                } else if has_new_route {
+                    path.answer_deadline = now.instant;
+                }
+            }
+            (_, Message::Bridged) => path.is_bridged = true,
+            (role, Message::Unbridged) => {
+                path.is_bridged = false;
+                if matches!(role, Role::Listener(_)) {
+                    path.presence = Presence::Absent;
+                }
+            }
+            (_, Message::CallStatus { peer_rate, send_interval_ms }) if is_current => {
+                self.sender.handle_status(peer_rate, Duration::from_millis(send_interval_ms.into()));
+            }
+            (_, Message::CallStatus { .. }) => {}
+            _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
+        }
+    }
+
+    /// Sends on the path at `link`, and asks the peer to follow.
+    pub(super) fn select_path(&mut self, now: Now, link: LinkId) {
+        self.paths.select_link(now.instant, link, &mut self.connection);
+        if let Some(path) = self.paths.get_current() {
+            self.session.propose_path(now, path.route.clone(), path.create_proposal(true));
+            // A peer that is idle would not be heard on the new path in time.
+            self.session.send_challenge(now);
+        }
+    }
+
+    pub(super) fn handle_proposal(&mut self, now: Now, route: Route, proposal: PathProposal) {
+        let Some(path) = route.0.last().and_then(|token| self.paths.get_mut(LinkId(*token))) else { return };
+        let link = path.link;
+        if matches!(self.role, Role::Listener(_)) {
+            if proposal.relay.is_some_and(|relay| relay != path.relay) {
+                return self.connection.endpoint.counters_mut().increment("call_proposal_redirected");
+            }
+            request_bridge(path, route.clone(), &mut self.connection);
+        }
+        if proposal.is_selected {
+            self.paths.select_link(now.instant, link, &mut self.connection);
+            self.session.set_route(route);
+        }
+    }
+
+    /// Leaves a failed path, and directs the media to the current one.
+    pub(super) fn advance_paths(&mut self, now: Now) {
+        let is_source = matches!(self.role, Role::Caller(_));
+        if (is_source || self.session.has_call())
+            && let Some(link) = self.paths.find_replacement(now.instant, is_source, &self.session, &mut self.connection)
+        {
+            self.select_path(now, link);
+        }
+        let mut link_count = RANKED_POLICY.link_count;
+        if let Role::Caller(caller) = &mut self.role {
+            caller.advance(now, &mut self.paths, &mut self.session, &mut self.connection);
+            link_count = caller.get_link_count(now.instant);
+        }
+        self.paths.update_link_count(now.instant, link_count, &mut self.connection);
+        if !self.session.has_call() {
+            return;
+        }
+        let link = self.paths.get_current().filter(|path| path.is_bridged).map(|path| path.link);
+        self.sender.set_link(now.instant, link, self.last_frame, &self.connection);
+        if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
+            self.relay = Some(address);
+            self.events.push_back(CallEvent::RelayChanged { address });
+        }
+    }
+
+    /// After a suspension, both ends of each link hold seconds of backlog and take the pause for congestion. A new link to
+    /// the same relay is faster.
+    pub(super) fn replace_suspended_links(&mut self, now: Instant) {
+        if now >= self.next_check + SUSPENSION_DURATION {
+            for link in Vec::from_iter(self.connection.selector.active_links()) {
+                self.connection.reject(now, link, FailoverReason::Preference);
+            }
+        }
+    }
+}

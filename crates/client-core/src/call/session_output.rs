@@ -1,0 +1,100 @@
+//! What a party does with the signals and events of its end-to-end session.
+
+use blindrelay_e2ee as e2ee;
+use blindrelay_proto::{Instant, Now, Track};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::Message;
+use blindrelay_transport::LinkId;
+
+use super::sender::MediaSender;
+use super::{CallEnd, CallEvent, CallNode, CallState, Phase, Role};
+
+impl CallNode {
+    pub(super) fn process_session_output(&mut self, now: Now) {
+        self.send_signals();
+        while let Some(event) = self.session.poll_event() {
+            if self.phase != Phase::Ended {
+                self.handle_session_event(now, event);
+                self.send_signals();
+            }
+        }
+    }
+
+    fn send_signals(&mut self) {
+        while let Some((mut route, payload)) = self.session.poll_signal() {
+            let link = route.0.pop().map(LinkId).or(self.paths.get_current().map(|path| path.link));
+            let message = match self.role {
+                Role::Caller(_) => Message::Request { route, payload },
+                Role::Listener(_) => Message::Reply { route, payload },
+            };
+            if let Some(link) = link {
+                self.connection.endpoint.send(link, &message);
+            }
+        }
+    }
+
+    fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {
+        let event = match event {
+            e2ee::CallEvent::Frame(frame) => {
+                self.last_frame = now.instant;
+                self.paths.loss_monitor.record_frame();
+                // After a gap, a link that has only left out video resumes it at a keyframe, and needs no other.
+                if frame.frame.track == Track::Video && std::mem::take(&mut self.has_gap) && !frame.frame.is_keyframe {
+                    self.session.request_keyframe(now);
+                }
+                CallEvent::Frame(frame)
+            }
+            e2ee::CallEvent::Gap { frame_count } => {
+                self.paths.loss_monitor.record_gap(now.instant, frame_count);
+                self.has_gap = true;
+                CallEvent::Gap { frame_count }
+            }
+            e2ee::CallEvent::Incoming { call, invite } => {
+                if let Role::Listener(listener) = &mut self.role {
+                    listener.start_call(call, &mut self.paths);
+                }
+                CallEvent::Incoming { call, invite }
+            }
+            e2ee::CallEvent::BusyCaller { invite } => CallEvent::BusyCaller { invite },
+            e2ee::CallEvent::Unconfirmed { frame_count } => CallEvent::Unconfirmed { frame_count },
+            e2ee::CallEvent::KeyframeRequested => CallEvent::KeyframeRequested,
+            e2ee::CallEvent::Ringing { invite, safety_code } => {
+                return self.start_session(now, CallState::Ringing { invite, safety_code });
+            }
+            e2ee::CallEvent::Connected { invite, safety_code } => {
+                self.start_session(now, CallState::Connected { invite, safety_code });
+                CallEvent::KeyframeRequested
+            }
+            e2ee::CallEvent::PathProposed { route, proposal } => return self.handle_proposal(now, route, proposal),
+            e2ee::CallEvent::Ended(reason) => return self.finish_call(now.instant, reason),
+        };
+        self.events.push_back(event);
+    }
+
+    fn start_session(&mut self, now: Now, state: CallState) {
+        // The bundles of an earlier session would not open.
+        self.sender = MediaSender::new(self.connection.stream());
+        if matches!(self.role, Role::Caller(_)) {
+            // A bridge may lead to a listener that has crashed.
+            self.paths.forget_bridges();
+            if let Some(path) = self.paths.get_current() {
+                self.select_path(now, path.link);
+            }
+        }
+        self.call_state = Some(state.clone());
+        self.set_state(state);
+    }
+
+    fn finish_call(&mut self, now: Instant, reason: e2ee::CallEnd) {
+        self.call_state = None;
+        self.sender = MediaSender::new(self.connection.stream());
+        let Role::Listener(listener) = &mut self.role else { return self.abort(CallEnd::Session(reason)) };
+        listener.call = None;
+        self.paths.reset_selection(&mut self.connection);
+        self.set_state(CallState::Ended(CallEnd::Session(reason)));
+        match self.phase {
+            Phase::Running => self.update_state(now),
+            Phase::Stopping | Phase::Ended => self.abort(CallEnd::Stopped),
+        }
+    }
+}
