@@ -1,6 +1,7 @@
 //! A node behind emulated links.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Node, Now, Outbox};
@@ -91,6 +92,14 @@ impl Link {
             profile.competing_flow_count = 0.0;
         }
         self.model.set_profile(profile);
+    }
+
+    fn get_min_delay(&self) -> Duration {
+        match &self.impairment {
+            Impairment::Clean => Duration::ZERO,
+            Impairment::Profile(profile) => Duration::from_micros((profile.rtt_ms / 2.0 * 1e3) as u64),
+            Impairment::Blocked => Duration::MAX,
+        }
     }
 
     fn exceeds_mtu(&self, packet_length: usize) -> bool {
@@ -233,7 +242,55 @@ impl<N> Impaired<N> {
 
     /// Returns whether datagrams that the node sent are still in flight. Dropping the wrapper loses them.
     pub fn is_sending(&self) -> bool {
-        self.links[Direction::Outbound as usize].queue.get_next_release_time().is_some()
+        self.poll_release_time().is_some()
+    }
+
+    /// Returns the least time that a datagram takes on any link, in either direction.
+    pub fn get_min_delay(&self) -> Duration {
+        let links = self.links.iter().flat_map(|set| set.peer_links.values().chain([&set.default_link]));
+        links.map(Link::get_min_delay).fold(Duration::MAX, Duration::min)
+    }
+
+    /// Returns when [`release_outbound`](Self::release_outbound) has a datagram.
+    pub fn poll_release_time(&self) -> Option<Instant> {
+        self.links[Direction::Outbound as usize].queue.get_next_release_time()
+    }
+
+    /// Appends the node's datagrams that have crossed their links by `now` to `outbox`.
+    pub fn release_outbound(&mut self, now: Instant, outbox: &mut Outbox) {
+        let queue = &mut self.links[Direction::Outbound as usize].queue;
+        while queue.release_next(now, |destination, datagram| outbox.push(destination, datagram)) {}
+    }
+}
+
+impl<N: Node> Impaired<N> {
+    /// Passes the inbound datagrams that are due to the node and advances it. Only what it sends on clean links
+    /// reaches `outbox`. The rest waits for [`release_outbound`](Self::release_outbound).
+    pub fn advance_node(&mut self, now: Now, outbox: &mut Outbox) {
+        if !outbox.is_empty() {
+            // The filter below works in place, and must not see datagrams of other nodes.
+            let mut own_outbox = Outbox::default();
+            self.advance_node(now, &mut own_outbox);
+            for transmit in own_outbox.iter() {
+                transmit.datagrams().for_each(|datagram| outbox.push(transmit.destination, datagram));
+            }
+            return;
+        }
+        let [inbound, outbound] = &mut self.links;
+        while inbound
+            .queue
+            .release_next(now.instant, |source, datagram| self.node.handle_datagram(now, source, datagram))
+        {}
+        self.node.advance(now, outbox);
+        outbox.retain(|transmit| {
+            outbound.submit(now.instant, transmit.destination, transmit.datagrams(), transmit.contents.len())
+        });
+    }
+
+    /// Returns when [`advance_node`](Self::advance_node) must run next.
+    pub fn poll_node_timeout(&self) -> Option<Instant> {
+        let inbound_time = self.links[Direction::Inbound as usize].queue.get_next_release_time();
+        find_earliest([self.node.poll_timeout(), inbound_time])
     }
 }
 
@@ -252,29 +309,11 @@ impl<N: Node> Node for Impaired<N> {
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
-        if !outbox.is_empty() {
-            // The filter below works in place, and must not see datagrams of other nodes.
-            let mut own_outbox = Outbox::default();
-            self.advance(now, &mut own_outbox);
-            for transmit in own_outbox.iter() {
-                transmit.datagrams().for_each(|datagram| outbox.push(transmit.destination, datagram));
-            }
-            return;
-        }
-        let [inbound, outbound] = &mut self.links;
-        while inbound
-            .queue
-            .release_next(now.instant, |source, datagram| self.node.handle_datagram(now, source, datagram))
-        {}
-        self.node.advance(now, outbox);
-        outbox.retain(|transmit| {
-            outbound.submit(now.instant, transmit.destination, transmit.datagrams(), transmit.contents.len())
-        });
-        while outbound.queue.release_next(now.instant, |destination, datagram| outbox.push(destination, datagram)) {}
+        self.advance_node(now, outbox);
+        self.release_outbound(now.instant, outbox);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let [inbound, outbound] = self.links.each_ref().map(|links| links.queue.get_next_release_time());
-        find_earliest([self.node.poll_timeout(), inbound, outbound])
+        find_earliest([self.poll_node_timeout(), self.poll_release_time()])
     }
 }

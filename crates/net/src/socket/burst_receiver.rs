@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use libc::c_int;
 use socket2::SockRef;
@@ -157,16 +157,15 @@ impl BurstReceiver {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
             result => result?,
         };
-        let timestamp = control.find_value::<libc::timespec>(&header, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS);
-        let arrival_time = timestamp.map_or_else(SystemTime::now, |time| {
-            SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-        });
+        let arrival_time = control.find_timestamp(&header).unwrap_or_else(SystemTime::now);
         Ok(Some(TimedDatagram { payload: self.buffer[..length].to_vec(), arrival_time, socket_index }))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// Linux's default `net.core.rmem_max`.

@@ -3,13 +3,14 @@
 #![allow(unsafe_code)]
 
 use std::net::IpAddr;
+use std::time::{Duration, SystemTime};
 
 use libc::c_int;
 
 const HEADER_LENGTH: usize = size_of::<libc::cmsghdr>();
 /// The alignment of `CMSG_ALIGN`.
 const ALIGNMENT: usize = size_of::<usize>();
-/// Holds an `in6_pktinfo` and one integer, with their headers.
+/// Holds an `in6_pktinfo` or a `timespec`, and one integer, with their headers.
 const CAPACITY: usize = 64;
 
 /// The type of a control message's value.
@@ -103,6 +104,12 @@ impl ControlBuffer {
             remainder = remainder.get(message_length.next_multiple_of(ALIGNMENT)..)?;
         }
         None
+    }
+
+    /// Returns when the kernel received a datagram, if its socket has `SO_TIMESTAMPNS`.
+    pub fn find_timestamp(&self, header: &libc::msghdr) -> Option<SystemTime> {
+        let time = self.find_value::<libc::timespec>(header, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS)?;
+        Some(SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
     }
 
     /// Returns the local address at which a datagram arrived, in the socket's address family.

@@ -6,6 +6,7 @@ use std::io;
 use std::mem::zeroed;
 use std::net::{SocketAddr, SocketAddrV6, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::time::SystemTime;
 
 use blindrelay_proto::{Outbox, Transmit};
 use libc::c_int;
@@ -140,6 +141,11 @@ impl Socket {
         }
     }
 
+    /// Makes the kernel record when it receives each datagram. Only a client's socket has room for that control message.
+    pub fn enable_timestamps(&mut self) -> io::Result<()> {
+        set_option::<c_int>(&self.socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
+    }
+
     /// Sends each datagram separately from now on. The socket does so by itself if a device rejects `UDP_SEGMENT`.
     pub fn disable_segmentation_offload(&mut self) {
         self.offload.has_segmentation = false;
@@ -223,7 +229,7 @@ impl Socket {
     pub(super) fn receive_batch(
         &mut self,
         buffer: &mut ReceiveBuffer,
-        handle_datagram: &mut impl FnMut(SocketAddr, &mut [u8]),
+        handle_datagram: &mut impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
     ) -> io::Result<usize> {
         // Without offload, small slots keep a batch in few pages.
         let slot_length = if self.offload.has_receive { MAX_MESSAGE_LENGTH } else { MAX_DATAGRAM_LENGTH };
@@ -259,7 +265,10 @@ impl Socket {
             {
                 table.insert(now, normalize_address(source), local_address);
             }
-            self.deliver_message(source, &mut slot[..length], segment_length, handle_datagram);
+            let timestamp = message.control.find_timestamp(&header.msg_hdr);
+            self.deliver_message(source, &mut slot[..length], segment_length, &mut |source, datagram| {
+                handle_datagram(timestamp, source, datagram);
+            });
         }
         Ok(message_count)
     }

@@ -14,7 +14,7 @@ mod reply_addresses;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{Counters, Outbox};
@@ -132,6 +132,15 @@ impl Socket {
         &mut self,
         buffer: &mut ReceiveBuffer,
         mut handle_datagram: impl FnMut(SocketAddr, &mut [u8]),
+    ) -> bool {
+        self.receive_with_timestamps(buffer, |_, source, datagram| handle_datagram(source, datagram))
+    }
+
+    /// Like [`receive`](Self::receive), with the time at which the kernel received each datagram, if that is enabled.
+    pub fn receive_with_timestamps(
+        &mut self,
+        buffer: &mut ReceiveBuffer,
+        mut handle_datagram: impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
     ) -> bool {
         match self.receive_batch(buffer, &mut handle_datagram) {
             Ok(message_count) => message_count == RECEIVE_BATCH_SIZE,

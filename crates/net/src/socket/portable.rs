@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::SystemTime;
 
 use blindrelay_proto::Transmit;
 
@@ -26,13 +27,15 @@ impl Socket {
     fn receive_individually(
         &mut self,
         buffer: &mut ReceiveBuffer,
-        handle_datagram: &mut impl FnMut(SocketAddr, &mut [u8]),
+        handle_datagram: &mut impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
     ) -> io::Result<usize> {
         // The extra byte reveals an oversized datagram.
         let storage = &mut buffer.0[..=MAX_DATAGRAM_LENGTH];
         for _ in 0..RECEIVE_BATCH_SIZE {
             let (length, source) = self.socket.recv_from(storage)?;
-            self.deliver_message(source, &mut storage[..length], length, handle_datagram);
+            self.deliver_message(source, &mut storage[..length], length, &mut |source, datagram| {
+                handle_datagram(None, source, datagram)
+            });
         }
         Ok(RECEIVE_BATCH_SIZE)
     }
@@ -59,7 +62,7 @@ impl Socket {
     pub(super) fn receive_batch(
         &mut self,
         buffer: &mut ReceiveBuffer,
-        handle_datagram: &mut impl FnMut(SocketAddr, &mut [u8]),
+        handle_datagram: &mut impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
     ) -> io::Result<usize> {
         self.receive_individually(buffer, handle_datagram)
     }

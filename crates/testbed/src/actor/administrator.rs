@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Instant, Node, Now, Outbox, Serial};
+use blindrelay_proto::{Instant, Now, Outbox, Serial};
 use blindrelay_roster::{AdminEvent, AdminNode, Register, RequestId};
 
 use super::Context;
-use super::client::{Client, Exit, Shared, Task};
+use super::client::{Activity, Client, Exit, Shared, Task};
 use super::emulated_host::{EmulatedHost, Links};
 use crate::plan::Member;
 use crate::record::{RemovalRecord, RosterRead, RunTime, TAIL_DURATION};
@@ -108,7 +108,7 @@ impl Client for Administrator {
         &mut self.host
     }
 
-    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
+    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> Activity {
         let mut removals = BTreeMap::<_, Vec<_>>::new();
         for viewer in shared.removal_queue.drain(..) {
             removals.entry(shared.context.plan.viewers[viewer as usize].stream).or_default().push(viewer);
@@ -118,15 +118,15 @@ impl Client for Administrator {
             let removed_viewers = std::mem::take(&mut self.removed_viewers);
             self.start_requests(&shared.context, now, false, removed_viewers);
         }
-        self.host.advance(now, outbox);
+        self.host.advance_node(now, outbox);
         while let Some(event) = self.host.node_mut().poll_event() {
             self.handle_event(shared, now, event);
         }
-        true
+        Activity::Running
     }
 
     fn poll_timeout(&self, _context: &Context) -> Option<Instant> {
-        find_earliest([self.host.poll_timeout(), self.read_time])
+        find_earliest([self.host.poll_node_timeout(), self.read_time])
     }
 
     fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {

@@ -32,6 +32,16 @@ pub enum Exit {
     Killed,
 }
 
+/// Whether a generator keeps a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    Running,
+    /// It is dropped once its datagrams have crossed its links.
+    Finished,
+    /// It is dropped at once, with the datagrams that are in flight.
+    Stopped,
+}
+
 /// Something that a generator does at a later time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
@@ -103,9 +113,10 @@ pub trait Client {
         self.links_mut().handle_datagram(now, source, datagram);
     }
 
-    /// Acts as its user would, advances the node and records its events. Returns false when the client is done.
-    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool;
+    /// Acts as its user would, advances the node and records its events.
+    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> Activity;
 
+    /// Returns when `advance` must run next. The datagrams that the client has sent do not count.
     fn poll_timeout(&self, context: &Context) -> Option<Instant>;
 
     fn handle_job_result(&mut self, _now: Now, _result: HandshakeResult) {}

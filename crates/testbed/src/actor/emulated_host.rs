@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindrelay_net::impairment::CompetingStats;
 use blindrelay_net::{Direction, Impaired, LinkProfile};
@@ -56,6 +57,12 @@ pub struct EmulatedHost<N>(Impaired<Clocked<N>>);
 pub trait Links: Node {
     /// Sets the links to their condition at `now`.
     fn apply_faults(&mut self, context: &Context, faults: &FaultTable, now: Now);
+
+    /// See [`Impaired::get_min_delay`].
+    fn get_min_delay(&self) -> Duration;
+
+    /// See [`Impaired::release_outbound`]. Returns when the next datagram is due, if one is still in flight.
+    fn release_outbound(&mut self, now: Instant, outbox: &mut Outbox) -> Option<Instant>;
 }
 
 impl<N: Node> EmulatedHost<N> {
@@ -86,9 +93,14 @@ impl<N: Node> EmulatedHost<N> {
         self.0.node().get_local_now(now)
     }
 
-    /// Returns whether datagrams of the node are still in flight.
-    pub fn is_sending(&self) -> bool {
-        self.0.is_sending()
+    /// See [`Impaired::advance_node`].
+    pub fn advance_node(&mut self, now: Now, outbox: &mut Outbox) {
+        self.0.advance_node(now, outbox);
+    }
+
+    /// See [`Impaired::poll_node_timeout`].
+    pub fn poll_node_timeout(&self) -> Option<Instant> {
+        self.0.poll_node_timeout()
     }
 
     /// Returns what the competing flows on the node's link have delivered.
@@ -103,6 +115,15 @@ impl<N: Node> EmulatedHost<N> {
 }
 
 impl<N: Node> Links for EmulatedHost<N> {
+    fn get_min_delay(&self) -> Duration {
+        self.0.get_min_delay()
+    }
+
+    fn release_outbound(&mut self, now: Instant, outbox: &mut Outbox) -> Option<Instant> {
+        self.0.release_outbound(now, outbox);
+        self.0.poll_release_time()
+    }
+
     fn apply_faults(&mut self, context: &Context, faults: &FaultTable, now: Now) {
         let member = self.0.node().member;
         let topology = &context.deployment.topology;

@@ -14,6 +14,7 @@ mod party;
 mod publisher;
 mod server;
 mod signature_cache;
+mod slot;
 mod viewer;
 
 use std::ops::Range;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use blindrelay_client::node::{CallEvent, CallNode, CallState};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Instant, Node, Now, Outbox};
+use blindrelay_proto::{Instant, Now, Outbox};
 
-use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
+use super::client::{Activity, Client, Exit, LINGER_TIMEOUT, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
 use crate::media::{MediaSource, get_max_audio_length, number_renditions};
@@ -70,11 +70,11 @@ impl Client for Party {
         Some(&mut self.sink)
     }
 
-    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
+    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> Activity {
         let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
         if self.get_deadline().is_some_and(|deadline| deadline <= now.instant) {
             if self.source.take().is_none() {
-                return false;
+                return Activity::Stopped;
             }
             self.sink.recorder.close(&mut shared.recorder, time);
             shared.credentials.release_invite(self.call);
@@ -87,7 +87,7 @@ impl Client for Party {
                 }
             }
         }
-        self.host.advance(now, outbox);
+        self.host.advance_node(now, outbox);
         self.recorder.record_output(&mut shared.recorder, time);
         self.sink.recorder.record_arrivals(time);
         while let Some(event) = self.host.node_mut().poll_event() {
@@ -107,13 +107,13 @@ impl Client for Party {
                 _ => {}
             }
         }
-        !self.host.node().is_finished() || self.host.is_sending() || self.source.is_some()
+        if self.host.node().is_finished() && self.source.is_none() { Activity::Finished } else { Activity::Running }
     }
 
     fn poll_timeout(&self, context: &Context) -> Option<Instant> {
         let capture_time =
             self.source.as_ref().and_then(MediaSource::poll_timeout).map(|time| context.get_instant(time));
-        find_earliest([self.host.poll_timeout(), capture_time, self.get_deadline()])
+        find_earliest([self.host.poll_node_timeout(), capture_time, self.get_deadline()])
     }
 
     fn add_progress(&self, progress: &mut Progress) {

@@ -3,10 +3,10 @@
 use blindrelay_client::node::{PublisherConfig, PublisherEvent, PublisherNode, PublisherState};
 use blindrelay_e2ee::HandshakeResult;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Incarnation, Instant, Node, Now, Outbox};
+use blindrelay_proto::{Incarnation, Instant, Now, Outbox};
 
 use super::Context;
-use super::client::{Client, Exit, Shared};
+use super::client::{Activity, Client, Exit, Shared};
 use super::emulated_host::{EmulatedHost, Links};
 use crate::media::{MediaSource, number_renditions};
 use crate::plan::Member;
@@ -68,7 +68,7 @@ impl Client for Publisher {
         &mut self.host
     }
 
-    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
+    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> Activity {
         let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
         self.follow_incarnation(shared, time);
         let is_capturing = now.instant >= shared.context.origin;
@@ -80,7 +80,7 @@ impl Client for Publisher {
             self.has_started |= !is_refused;
             self.recorder.record_pause(&mut shared.recorder, time, is_refused && self.has_started);
         }
-        self.host.advance(now, outbox);
+        self.host.advance_node(now, outbox);
         self.follow_incarnation(shared, time);
         let node = self.host.node_mut();
         while let Some(event) = node.poll_event() {
@@ -102,11 +102,11 @@ impl Client for Publisher {
         let new_length = sent_length - std::mem::replace(&mut self.recorded_uplink_length, sent_length);
         shared.recorder.record.uplink_bytes += if is_capturing { new_length } else { 0 };
         shared.has_unsaved_seals = true;
-        true
+        Activity::Running
     }
 
     fn poll_timeout(&self, context: &Context) -> Option<Instant> {
-        find_earliest([self.host.poll_timeout(), self.source.poll_timeout().map(|time| context.get_instant(time))])
+        find_earliest([self.host.poll_node_timeout(), self.source.poll_timeout().map(|time| context.get_instant(time))])
     }
 
     fn handle_job_result(&mut self, now: Now, result: HandshakeResult) {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Instant, Node, Now, Outbox};
+use blindrelay_proto::{Instant, Now, Outbox};
 
-use super::client::{Client, Exit, LINGER_TIMEOUT, Shared, Sink};
+use super::client::{Activity, Client, Exit, LINGER_TIMEOUT, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
 use crate::plan::{Departure, Member};
@@ -79,12 +79,12 @@ impl Client for Viewer {
         Some(&mut self.sink)
     }
 
-    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
+    fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> Activity {
         let time = shared.context.get_run_time(now);
         if let Some((_, departure)) = self.get_departure().filter(|(due_time, _)| *due_time <= now.instant) {
             self.sink.recorder.close(&mut shared.recorder, time);
             self.phase = match departure {
-                Departure::Crash => return false,
+                Departure::Crash => return Activity::Stopped,
                 Departure::Leave => {
                     let local_now = self.host.get_local_now(now);
                     self.host.node_mut().leave(local_now);
@@ -96,7 +96,7 @@ impl Client for Viewer {
                 }
             };
         }
-        self.host.advance(now, outbox);
+        self.host.advance_node(now, outbox);
         self.sink.recorder.record_arrivals(time);
         while let Some(event) = self.host.node_mut().poll_event() {
             match event {
@@ -108,8 +108,11 @@ impl Client for Viewer {
                 _ => {}
             }
         }
-        let is_finished = self.host.node().is_finished() && !self.host.is_sending();
-        !is_finished && !matches!(self.phase, Phase::Leaving(deadline) if deadline <= now.instant)
+        match self.phase {
+            Phase::Leaving(deadline) if deadline <= now.instant => Activity::Stopped,
+            _ if self.host.node().is_finished() => Activity::Finished,
+            _ => Activity::Running,
+        }
     }
 
     fn poll_timeout(&self, _context: &Context) -> Option<Instant> {
@@ -117,7 +120,7 @@ impl Client for Viewer {
             Phase::Leaving(deadline) => Some(deadline),
             _ => self.get_departure().map(|(time, _)| time),
         };
-        find_earliest([self.host.poll_timeout(), own_timeout])
+        find_earliest([self.host.poll_node_timeout(), own_timeout])
     }
 
     fn add_progress(&self, progress: &mut Progress) {
@@ -167,18 +170,18 @@ impl Client for RejoiningViewer {
         &mut self.host
     }
 
-    fn advance(&mut self, _shared: &mut Shared, now: Now, outbox: &mut Outbox) -> bool {
-        self.host.advance(now, outbox);
+    fn advance(&mut self, _shared: &mut Shared, now: Now, outbox: &mut Outbox) -> Activity {
+        self.host.advance_node(now, outbox);
         let node = self.host.node_mut();
         while let Some(event) = node.poll_event() {
             self.attempt.is_admitted |= matches!(event, ViewerEvent::Frame(_));
         }
         self.attempt.is_admitted |= node.receiver_mut().key_cursor().is_some();
-        now.instant < self.deadline && !node.is_finished()
+        if now.instant < self.deadline && !node.is_finished() { Activity::Running } else { Activity::Stopped }
     }
 
     fn poll_timeout(&self, _context: &Context) -> Option<Instant> {
-        find_earliest([self.host.poll_timeout(), Some(self.deadline)])
+        find_earliest([self.host.poll_node_timeout(), Some(self.deadline)])
     }
 
     fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {

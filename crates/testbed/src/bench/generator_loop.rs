@@ -5,16 +5,17 @@
 
 use std::fs::File;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context as _;
 use blindrelay_e2ee::HandshakeResult;
 use blindrelay_net::clock::get_instant;
 use blindrelay_net::{JobPool, ReceiveBuffer, Socket, get_now};
-use blindrelay_proto::{Counters, Instant, Outbox};
+use blindrelay_proto::{Counters, Instant, Now, Outbox};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 
@@ -32,6 +33,7 @@ const MAX_EVENT_COUNT: usize = 16_384;
 struct Sockets {
     poll: Poll,
     sockets: Vec<Option<Socket>>,
+    buffer: ReceiveBuffer,
     layout: Layout,
     has_client_gro: bool,
     opened_count: usize,
@@ -51,6 +53,7 @@ impl Sockets {
         if !self.has_client_gro && !member.is_process() {
             socket.set_receive_offload(false);
         }
+        socket.enable_timestamps()?;
         self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), Token(id), Interest::READABLE)?;
         Ok(socket)
     }
@@ -72,6 +75,19 @@ impl Network for Sockets {
     fn close(&mut self, id: SocketId) {
         if let Some(socket) = self.sockets[id].take() {
             self.counters.merge(&socket.get_counters());
+        }
+    }
+
+    fn receive(&mut self, id: SocketId, mut handle_datagram: impl FnMut(Now, Duration, SocketAddr, &mut [u8])) {
+        let Some(socket) = &mut self.sockets[id] else { return };
+        // The clocks are read after the system call, so that a pause of the process cannot make a datagram look fresh.
+        let mut read_times = None;
+        while socket.receive_with_timestamps(&mut self.buffer, |timestamp, source, datagram| {
+            let (now, system_time) = *read_times.get_or_insert_with(|| (get_now(), SystemTime::now()));
+            let age = timestamp.and_then(|timestamp| system_time.duration_since(timestamp).ok());
+            handle_datagram(now, age.unwrap_or_default(), source, datagram);
+        }) {
+            read_times = None;
         }
     }
 
@@ -118,6 +134,7 @@ pub fn run_generator(
     let mut network = Sockets {
         poll: Poll::new()?,
         sockets: Vec::new(),
+        buffer: ReceiveBuffer::default(),
         layout: config.layout.clone(),
         has_client_gro: context.plan.scenario.network.client_gro,
         opened_count: share.clients.map_or(0, |(residue, _)| residue as usize * 37),
@@ -126,7 +143,8 @@ pub fn run_generator(
         error: None,
     };
     let mut pool = JobPool::new(0, None);
-    let (mut events, mut buffer) = (Events::with_capacity(MAX_EVENT_COUNT), ReceiveBuffer::default());
+    let mut events = Events::with_capacity(MAX_EVENT_COUNT);
+    generator.enable_lookahead();
     let measured_times = context.origin..context.origin + context.plan.scenario.get_duration();
     let (mut lags, mut max_recent_lag) = (Histogram::default(), Duration::ZERO);
     let (mut turn_start, mut next_status) = (get_instant(), Instant::ZERO);
@@ -142,17 +160,7 @@ pub fn run_generator(
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
             _ => {}
         }
-        for Token(id) in events.iter().map(|event| event.token()) {
-            let Some(socket) = &mut network.sockets[id] else { continue };
-            // The clock is read after the system call, so that a pause of the process cannot make a datagram look fresh.
-            let mut now = None;
-            while socket.receive(&mut buffer, |source, datagram| {
-                generator.handle_datagram(*now.get_or_insert_with(get_now), id, source, datagram);
-            }) {
-                now = None;
-            }
-            generator.finish_receiving(now.unwrap_or_else(get_now), id, &mut network);
-        }
+        events.iter().for_each(|event| generator.handle_readable(turn_start, event.token().0));
         exchange_jobs(&mut pool, &mut generator);
         let timer_start = get_instant();
         let mut now = get_now();

@@ -1,5 +1,8 @@
 //! Runs a share of a plan's clients, each on its own socket, from one timer heap.
 
+#[cfg(test)]
+mod tests;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::net::SocketAddr;
@@ -16,6 +19,7 @@ use super::client::{Client, Exit, Shared, Task};
 use super::faults::Edge;
 use super::party::{LISTENER_LEAD, Party};
 use super::publisher::Publisher;
+use super::slot::Slot;
 use super::viewer::{RejoiningViewer, Viewer};
 use super::{Context, Credentials, Progress, Share};
 use crate::media::MediaPool;
@@ -25,15 +29,12 @@ use crate::scenario::Effect;
 
 /// The most clients and tasks that one call of [`Generator::advance`] runs, so that its clock reading stays fresh.
 const MAX_STEP_COUNT: usize = 16;
-/// A client runs again no sooner than this, so that one whose timeout stays in the past cannot stop a virtual clock.
-const MIN_STEP_INTERVAL: Duration = Duration::from_micros(50);
-/// A paused client queues this many datagrams, as a socket's receive buffer would.
-const MAX_PAUSED_DATAGRAM_COUNT: usize = 200;
+/// Less than the time by which faults are announced, and short enough for a socket's receive buffer.
+const MAX_LOOKAHEAD: Duration = Duration::from_millis(40);
 /// About this many removed viewers of a run try to return.
 const REJOINING_VIEWER_COUNT: usize = 200;
 /// They try again this long after their publisher has restarted.
 const RESTART_RETRY_DELAY: Duration = Duration::from_secs(2);
-const NO_DEADLINE: Instant = Instant::from_micros(u64::MAX);
 
 /// Names an open socket of one generator. The numbers are small, and are reused after [`Network::close`].
 pub type SocketId = usize;
@@ -46,6 +47,10 @@ pub trait Network {
     /// Closes `socket`.
     fn close(&mut self, socket: SocketId);
 
+    /// Passes each datagram that waits at `socket` to `handle_datagram`, with the time after the read, how long it had
+    /// waited by then, and its source. The simulator has none.
+    fn receive(&mut self, _socket: SocketId, _handle_datagram: impl FnMut(Now, Duration, SocketAddr, &mut [u8])) {}
+
     /// Sends `outbox` from `socket` and clears it.
     fn send(&mut self, socket: SocketId, outbox: &mut Outbox);
 
@@ -53,25 +58,17 @@ pub trait Network {
     fn save_record(&mut self, record: Record);
 }
 
-struct Slot {
-    client: Box<dyn Client>,
-    member: Member,
-    /// The time of the slot's live entry in the timer heap. Other entries are stale.
-    deadline: Instant,
-    /// The datagrams that wait for a paused client.
-    paused_input: Option<Vec<(SocketAddr, Vec<u8>)>>,
-}
-
 /// The viewers, calls, administrator and publishers of one [`Share`].
 ///
-/// A driver passes each datagram to [`handle_datagram`](Self::handle_datagram), calls
-/// [`finish_receiving`](Self::finish_receiving) after a socket's last one, and calls [`advance`](Self::advance) while
-/// [`poll_timeout`](Self::poll_timeout) is due.
+/// A driver calls [`advance`](Self::advance) while [`poll_timeout`](Self::poll_timeout) is due. The simulator passes
+/// each datagram to [`handle_datagram`](Self::handle_datagram), and calls [`finish_receiving`](Self::finish_receiving)
+/// after a socket's last one. A driver with real sockets calls [`handle_readable`](Self::handle_readable) instead.
 pub struct Generator {
     shared: Shared,
     slots: Slab<Slot>,
     sockets: BTreeMap<Member, SocketId>,
     timers: BinaryHeap<Reverse<(Instant, u32)>>,
+    max_lookahead: Duration,
     outbox: Outbox,
     administrator: Option<Member>,
     /// The next instance of each client that has had one end early.
@@ -132,6 +129,7 @@ impl Generator {
             slots: Slab::new(),
             sockets: BTreeMap::new(),
             timers: BinaryHeap::new(),
+            max_lookahead: Duration::ZERO,
             outbox: Outbox::default(),
             administrator,
             instances: publishers.map(|member| (member, instance)).collect(),
@@ -158,10 +156,23 @@ impl Generator {
 
     /// Processes a datagram that has arrived at `socket`.
     pub fn handle_datagram(&mut self, now: Now, socket: SocketId, source: SocketAddr, datagram: &mut [u8]) {
-        let Some(slot) = self.slots.get_mut(socket) else { return };
-        match &mut slot.paused_input {
-            None => slot.client.handle_datagram(&self.shared, now, source, datagram),
-            Some(queue) => queue.extend((queue.len() < MAX_PAUSED_DATAGRAM_COUNT).then(|| (source, datagram.to_vec()))),
+        if let Some(slot) = self.slots.get_mut(socket) {
+            slot.handle_datagram(&self.shared, now, Duration::ZERO, source, datagram);
+        }
+    }
+
+    /// Lets clients behind delayed links run in few, long turns. Call it before the first `advance`, and only if
+    /// [`Network::receive`] yields the datagrams.
+    pub fn enable_lookahead(&mut self) {
+        self.max_lookahead = MAX_LOOKAHEAD;
+    }
+
+    /// Schedules the turn that reads the datagrams that have entered `socket` by `now`.
+    pub fn handle_readable(&mut self, now: Instant, socket: SocketId) {
+        if let Some(slot) = self.slots.get_mut(socket) {
+            let read_time = slot.get_read_time(now);
+            slot.turn_time = slot.turn_time.min(read_time);
+            self.set_timer(socket, read_time);
         }
     }
 
@@ -196,8 +207,12 @@ impl Generator {
 
     /// Runs some of the faults, tasks and clients that are due, earliest first.
     pub fn advance(&mut self, now: Now, network: &mut impl Network) {
-        while let Some((fault, edge)) = self.shared.faults.poll_edge(now) {
-            self.apply_fault(now, &fault, edge, network);
+        if self.shared.faults.poll_timeout().is_some_and(|time| time <= now.instant) {
+            self.synchronize_clients(now, network);
+            while let Some((fault, edge)) = self.shared.faults.poll_edge(now) {
+                self.apply_fault(now, &fault, edge, network);
+            }
+            self.synchronize_clients(now, network);
         }
         for _ in 0..MAX_STEP_COUNT {
             let timer = self.timers.peek().map(|timer| timer.0).filter(|(time, _)| *time <= now.instant);
@@ -210,8 +225,12 @@ impl Generator {
             let Some((time, socket)) = timer else { return };
             self.timers.pop();
             if let Some(slot) = self.slots.get_mut(socket as usize).filter(|slot| slot.deadline == time) {
-                slot.deadline = NO_DEADLINE;
-                self.run_client(now, socket as usize, network);
+                slot.deadline = Instant::MAX;
+                if slot.is_turn_due(now.instant) {
+                    self.run_client(now, socket as usize, network);
+                } else {
+                    self.send_datagrams(now, socket as usize, network);
+                }
             }
         }
     }
@@ -230,7 +249,7 @@ impl Generator {
 
     /// Ends the run and returns the rest of the record.
     pub fn finish(mut self, now: Now) -> Record {
-        self.slots.drain().for_each(|slot| slot.client.finish(&mut self.shared, now, Exit::Finished));
+        self.slots.drain().for_each(|slot| slot.finish(&mut self.shared, now, Exit::Finished));
         let mut record = self.take_record();
         self.shared.counters.iter().for_each(|(role, counters)| record.add_counters(role, counters));
         record
@@ -245,14 +264,26 @@ impl Generator {
         }
     }
 
-    fn run_client(&mut self, now: Now, socket: SocketId, network: &mut impl Network) {
+    /// Reads `socket` and gives its client a turn.
+    fn run_client(&mut self, mut now: Now, socket: SocketId, network: &mut impl Network) {
         let slot = &mut self.slots[socket];
-        if slot.paused_input.is_some() {
+        network.receive(socket, |read_time, age, source, datagram| {
+            now = read_time;
+            slot.handle_datagram(&self.shared, now, age, source, datagram);
+        });
+        if !slot.is_paused() {
+            slot.run_turn(&mut self.shared, now, &mut self.outbox);
+        }
+        self.send_datagrams(now, socket, network);
+    }
+
+    /// Sends what has crossed the links of the client of `socket`, and then schedules or drops the client.
+    fn send_datagrams(&mut self, now: Now, socket: SocketId, network: &mut impl Network) {
+        let slot = &mut self.slots[socket];
+        if slot.is_paused() {
             return;
         }
-        let is_running = slot.client.advance(&mut self.shared, now, &mut self.outbox);
-        let timeout =
-            if self.outbox.is_full() { Some(now.instant) } else { slot.client.poll_timeout(&self.shared.context) };
+        let timeout = slot.release_outbound(now.instant, &mut self.outbox);
         if !self.outbox.is_empty() {
             if std::mem::take(&mut self.shared.has_unsaved_seals) {
                 network.save_record(self.shared.recorder.take_record());
@@ -260,9 +291,8 @@ impl Generator {
             network.send(socket, &mut self.outbox);
         }
         match timeout {
-            _ if !is_running => self.remove_client(now, socket, Exit::Finished, network),
-            Some(timeout) => self.set_timer(socket, timeout.max(now.instant + MIN_STEP_INTERVAL)),
-            None => {}
+            Some(timeout) => self.set_timer(socket, timeout),
+            None => self.remove_client(now, socket, Exit::Finished, network),
         }
         if !self.shared.removal_queue.is_empty()
             && let Some(&socket) = self.administrator.and_then(|member| self.sockets.get(&member))
@@ -276,7 +306,8 @@ impl Generator {
         if let Some(sink) = client.sink_mut() {
             sink.update_exemptions(&mut self.shared);
         }
-        let socket = self.slots.insert(Slot { client, member, deadline: NO_DEADLINE, paused_input: None });
+        let socket = self.slots.insert(Slot::new(now.instant, member, client));
+        self.slots[socket].update_lookahead(self.max_lookahead);
         self.sockets.insert(member, socket);
         network.open(socket, member);
         self.run_client(now, socket, network);
@@ -286,7 +317,7 @@ impl Generator {
         let slot = self.slots.remove(socket);
         self.sockets.remove(&slot.member);
         network.close(socket);
-        slot.client.finish(&mut self.shared, now, exit);
+        slot.finish(&mut self.shared, now, exit);
     }
 
     fn run_task(&mut self, now: Now, task: Task, network: &mut impl Network) {
@@ -339,13 +370,22 @@ impl Generator {
         *self.instances.entry(member).and_modify(|instance| *instance += 1).or_insert(1)
     }
 
+    /// Gives every client that may look ahead a turn: before a fault, so that it cannot act on the client's past, and
+    /// after it, because it may have shortened the lookahead.
+    fn synchronize_clients(&mut self, now: Now, network: &mut impl Network) {
+        if !self.max_lookahead.is_zero() {
+            let sockets: Vec<_> = self.slots.iter().map(|(socket, _)| socket).collect();
+            sockets.into_iter().for_each(|socket| self.run_client(now, socket, network));
+        }
+    }
+
     fn apply_fault(&mut self, now: Now, fault: &Fault, edge: Edge, network: &mut impl Network) {
         if let Effect::Partition { .. } | Effect::SetLink(_) = fault.effect {
-            let Shared { context, faults, .. } = &self.shared;
-            return self
-                .slots
-                .iter_mut()
-                .for_each(|(_, slot)| slot.client.links_mut().apply_faults(context, faults, now));
+            for (_, slot) in &mut self.slots {
+                slot.client.links_mut().apply_faults(&self.shared.context, &self.shared.faults, now);
+                slot.update_lookahead(self.max_lookahead);
+            }
+            return;
         }
         for &member in &fault.targets {
             let Some(&socket) = self.sockets.get(&member) else { continue };
@@ -360,11 +400,9 @@ impl Generator {
                 }
                 _ if member.is_process() => {}
                 (Effect::Kill(_), Edge::Start) => self.kill_client(now, socket, fault.end, network),
-                (Effect::Pause, Edge::Start) => slot.paused_input = Some(Vec::new()),
+                (Effect::Pause, Edge::Start) => slot.pause(),
                 (Effect::Pause, Edge::End) => {
-                    for (source, mut datagram) in slot.paused_input.take().unwrap_or_default() {
-                        slot.client.handle_datagram(&self.shared, now, source, &mut datagram);
-                    }
+                    slot.resume(&self.shared, now);
                     self.run_client(now, socket, network);
                 }
                 _ => {}
