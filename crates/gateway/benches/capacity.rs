@@ -93,7 +93,7 @@ fn start_gateway(
     let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, generated.cert.pem() + &generated.signing_key.serialize_pem()).unwrap();
-    let config = GatewayConfig {
+    let create_config = || GatewayConfig {
         bind_address: (Ipv4Addr::LOCALHOST, 0).into(),
         node_address,
         certificate: Some(Arc::new(Certificate::load(file.path(), file.path()).unwrap())),
@@ -105,7 +105,8 @@ fn start_gateway(
     let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
     let tls =
         builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth();
-    (Gateway::start(config).unwrap(), tls)
+    // The ephemeral TCP port may be in use for UDP.
+    ((0..20).find_map(|_| Gateway::start(create_config()).ok()).unwrap(), tls)
 }
 
 fn measure_workload(workload: Workload) {

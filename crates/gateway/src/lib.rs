@@ -11,7 +11,7 @@ mod web_transport;
 
 use std::hash::RandomState;
 use std::io;
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -23,14 +23,14 @@ use tokio::runtime::Runtime;
 use self::admission::SessionTable;
 pub use self::admission::{Carrier, Limits};
 pub use self::certificate::{Certificate, CertificateError};
+use self::web_transport::WorkerThread;
 
 /// A client must finish its TLS and HTTP handshakes within this time.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A session closes once the node has sent it nothing for this long. Live links exchange pings several times a second.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const LISTEN_BACKLOG: i32 = 4096;
-/// The size requested for each kernel buffer of the QUIC socket, which all sessions share.
-const QUIC_BUFFER_LENGTH: usize = 16 << 20;
+const THREAD_NAME: &str = "blindrelay-gateway";
 
 /// The settings of a [`Gateway`].
 #[derive(Debug)]
@@ -43,7 +43,7 @@ pub struct GatewayConfig {
     pub certificate: Option<Arc<Certificate>>,
     /// The limits on sessions.
     pub limits: Limits,
-    /// The number of worker threads, at least 1.
+    /// The number of threads for each carrier, at least 1.
     pub thread_count: usize,
 }
 
@@ -88,6 +88,7 @@ impl Shared {
 pub struct Gateway {
     /// `None` only during the drop.
     runtime: Option<Runtime>,
+    web_transport_threads: Vec<WorkerThread>,
     local_address: SocketAddr,
     shared: Arc<Shared>,
 }
@@ -99,7 +100,7 @@ impl Gateway {
         let local_address = listener.local_addr()?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(config.thread_count)
-            .thread_name("blindrelay-gateway")
+            .thread_name(THREAD_NAME)
             .enable_all()
             .build()?;
         let shared = Arc::new(Shared {
@@ -111,11 +112,12 @@ impl Gateway {
             counters: Mutex::default(),
         });
         let handle = runtime.handle().clone();
-        let gateway = Self { runtime: Some(runtime), local_address, shared: shared.clone() };
+        let mut gateway =
+            Self { runtime: Some(runtime), web_transport_threads: Vec::new(), local_address, shared: shared.clone() };
         let _guard = handle.enter();
         if let Some(certificate) = &config.certificate {
-            let endpoint = web_transport::create_endpoint(bind_udp_socket(local_address)?, certificate)?;
-            handle.spawn(web_transport::accept_sessions(endpoint, shared.clone()));
+            gateway.web_transport_threads =
+                WorkerThread::start_group(local_address, config.thread_count, certificate, &shared)?;
         }
         let acceptor = config.certificate.as_ref().map(web_socket::create_acceptor);
         handle.spawn(web_socket::accept_sessions(listener.try_into()?, acceptor, shared));
@@ -125,6 +127,11 @@ impl Gateway {
     /// Returns the bound address.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Returns whether a thread has panicked, so that some clients are no longer served.
+    pub fn has_failed(&self) -> bool {
+        self.web_transport_threads.iter().any(WorkerThread::has_failed)
     }
 
     /// Returns the current gauges and totals.
@@ -163,14 +170,5 @@ fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
-    Ok(socket.into())
-}
-
-fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = create_socket(address, Type::DGRAM)?;
-    // Linux caps an excessive size. Other systems refuse it and keep their default.
-    let _ = socket.set_recv_buffer_size(QUIC_BUFFER_LENGTH);
-    let _ = socket.set_send_buffer_size(QUIC_BUFFER_LENGTH);
-    socket.bind(&address.into())?;
     Ok(socket.into())
 }

@@ -4,16 +4,15 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use blindrelay_net::clock::get_instant;
 use blindrelay_net::{ReceiveBuffer, Socket};
 use blindrelay_proto::Outbox;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
-use tokio::time::Instant;
 
 use crate::admission::{ClientAddress, Permit};
 use crate::{IDLE_TIMEOUT, Shared};
@@ -26,7 +25,7 @@ thread_local! {
 }
 
 pub struct NodeSocket {
-    socket: AsyncFd<Socket>,
+    socket: Socket,
     outbox: Outbox,
     last_received: Instant,
     permit: Permit,
@@ -34,17 +33,10 @@ pub struct NodeSocket {
 }
 
 impl NodeSocket {
-    /// Returns `None`, and counts it, if the system refuses a socket.
-    pub fn bind(permit: Permit, shared: Arc<Shared>) -> Option<Self> {
-        let bind_socket = || -> io::Result<_> {
-            let socket = Socket::bind((select_source_address(permit.address(), &shared), 0).into())?;
-            socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
-            #[allow(unsafe_code)]
-            // SAFETY: `Socket` owns one descriptor for its whole life, and this module never replaces the `Socket`.
-            Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
-        };
-        let socket = bind_socket().inspect_err(|_| shared.count_event("node_socket_failed")).ok()?;
-        Some(Self { socket, outbox: Outbox::default(), last_received: Instant::now(), permit, shared })
+    pub fn bind(permit: Permit, shared: Arc<Shared>) -> io::Result<Self> {
+        let socket = Socket::bind((select_source_address(permit.address(), &shared), 0).into())?;
+        socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
+        Ok(Self { socket, outbox: Outbox::default(), last_received: Instant::now(), permit, shared })
     }
 
     /// Queues `datagram` for [`flush_datagrams`](Self::flush_datagrams), unless it exceeds a limit.
@@ -60,16 +52,14 @@ impl NodeSocket {
     }
 
     pub fn flush_datagrams(&mut self) {
-        self.socket.get_mut().send(&mut self.outbox);
+        self.socket.send(&mut self.outbox);
     }
 
-    /// Waits until the socket is readable, and passes one batch of the node's datagrams to `handle_datagram`.
-    /// It is cancel safe.
-    pub async fn receive_datagrams(&mut self, mut handle_datagram: impl FnMut(&[u8])) -> io::Result<()> {
-        let mut guard = self.socket.readable_mut().await?;
+    /// Passes one batch of the node's datagrams to `handle_datagram` without blocking. Returns whether more may be queued.
+    pub fn receive_datagrams(&mut self, mut handle_datagram: impl FnMut(&[u8])) -> bool {
         let mut received_length = 0;
         let has_more = RECEIVE_BUFFER.with_borrow_mut(|buffer| {
-            guard.get_inner_mut().receive(buffer, |source, datagram| {
+            self.socket.receive(buffer, |source, datagram| {
                 if source == self.shared.node_address {
                     received_length += datagram.len() as u64;
                     handle_datagram(datagram);
@@ -78,14 +68,11 @@ impl NodeSocket {
                 }
             })
         });
-        if !has_more {
-            guard.clear_ready();
-        }
         if received_length > 0 {
             self.shared.node_received_bytes.fetch_add(received_length, Ordering::Relaxed);
             self.last_received = Instant::now();
         }
-        Ok(())
+        has_more
     }
 
     /// Returns when the session is idle, unless the node sends a datagram before that.
@@ -94,9 +81,15 @@ impl NodeSocket {
     }
 }
 
+impl AsRawFd for NodeSocket {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+}
+
 impl Drop for NodeSocket {
     fn drop(&mut self) {
-        self.shared.merge_counters(&self.socket.get_ref().get_counters());
+        self.shared.merge_counters(&self.socket.get_counters());
     }
 }
 

@@ -1,5 +1,6 @@
 //! Sessions over WebSocket: each binary message holds several datagrams.
 
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,8 @@ use blindrelay_net::clock::get_instant;
 use blindrelay_net::tcp::configure_tunnel_socket;
 use blindrelay_proto::gateway_message::{MAX_MESSAGE_LENGTH, append_datagram, split_message};
 use futures_util::{SinkExt, StreamExt};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
@@ -54,6 +56,12 @@ async fn serve_connection(stream: TcpStream, acceptor: Option<TlsAcceptor>, perm
     }
 }
 
+fn register_socket(node: NodeSocket) -> io::Result<AsyncFd<NodeSocket>> {
+    #[allow(unsafe_code)]
+    // SAFETY: a `NodeSocket` owns one descriptor for its whole life, and this module never replaces the `NodeSocket`.
+    Ok(unsafe { AsyncFd::register_with_interest(node, Interest::READABLE) }?)
+}
+
 async fn serve_session(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     handshake_deadline: Instant,
@@ -70,7 +78,9 @@ async fn serve_session(
     let Ok(Ok(web_socket)) = timeout_at(handshake_deadline, handshake).await else {
         return shared.count_event("handshake_failed");
     };
-    let Some(mut node) = NodeSocket::bind(permit, shared.clone()) else { return };
+    let Ok(mut node) = NodeSocket::bind(permit, shared.clone()).and_then(register_socket) else {
+        return shared.count_event("node_socket_failed");
+    };
 
     let (mut sink, mut stream) = web_socket.split();
     let (queue, mut queued_messages) = mpsc::channel(MAX_QUEUED_MESSAGE_COUNT);
@@ -81,14 +91,15 @@ async fn serve_session(
             }
         }
     });
-    let mut idle_timer = pin!(tokio::time::sleep_until(node.get_idle_deadline()));
+    let mut idle_timer = pin!(tokio::time::sleep_until(node.get_ref().get_idle_deadline().into()));
     let mut messages: Vec<Vec<u8>> = Vec::new();
     loop {
         tokio::select! {
             () = &mut writer => return,
-            result = node.receive_datagrams(|datagram| append_datagram(&mut messages, datagram)) => {
-                if result.is_err() {
-                    return;
+            result = node.readable_mut() => {
+                let Ok(mut guard) = result else { return };
+                if !guard.get_inner_mut().receive_datagrams(|datagram| append_datagram(&mut messages, datagram)) {
+                    guard.clear_ready();
                 }
                 for message in messages.drain(..) {
                     if queue.try_send(message).is_err() {
@@ -99,22 +110,23 @@ async fn serve_session(
             message = stream.next() => {
                 let is_valid = match message {
                     Some(Ok(Message::Binary(message))) => {
-                        split_message(&message, |datagram| node.queue_datagram(datagram)).is_ok()
+                        split_message(&message, |datagram| node.get_mut().queue_datagram(datagram)).is_ok()
                     }
                     Some(Ok(Message::Ping(_) | Message::Pong(_))) => true,
                     Some(Ok(Message::Text(_) | Message::Frame(_))) => false,
                     Some(Ok(Message::Close(_)) | Err(_)) | None => return,
                 };
-                node.flush_datagrams();
+                node.get_mut().flush_datagrams();
                 if !is_valid {
                     return shared.count_event("malformed_message");
                 }
             }
             () = &mut idle_timer => {
-                if idle_timer.deadline() == node.get_idle_deadline() {
+                let deadline = node.get_ref().get_idle_deadline().into();
+                if idle_timer.deadline() == deadline {
                     return shared.count_event("session_idle");
                 }
-                idle_timer.as_mut().reset(node.get_idle_deadline());
+                idle_timer.as_mut().reset(deadline);
             }
         }
     }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindrelay_gateway::{Certificate, CertificateError, Gateway, GatewayConfig, Limits};
+use blindrelay_gateway::{Certificate, CertificateError, Gateway, GatewayConfig, GatewayStats, Limits};
 use futures_util::{SinkExt, StreamExt};
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, RootCertStore};
@@ -15,6 +15,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
+use wtransport::error::ConnectionError;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -57,7 +58,7 @@ impl Fixture {
                 node_address: node.local_addr().unwrap(),
                 certificate: Some(certificate.clone()),
                 limits,
-                thread_count: 1,
+                thread_count: 2,
             })
             .ok()
         };
@@ -97,13 +98,18 @@ impl Fixture {
         (buffer[..length].to_vec(), source)
     }
 
-    async fn wait_for_event(&self, reason: &str) {
-        let poll_counter = async {
-            while self.gateway.get_stats().counters.get(reason) == 0 {
+    async fn wait_until(&self, is_expected: impl Fn(GatewayStats) -> bool) {
+        let poll_stats = async {
+            while !is_expected(self.gateway.get_stats()) {
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }
         };
-        tokio::time::timeout(TIMEOUT, poll_counter).await.expect(reason);
+        let result = tokio::time::timeout(TIMEOUT, poll_stats).await;
+        assert!(result.is_ok(), "{:?}", self.gateway.get_stats());
+    }
+
+    async fn wait_for_event(&self, reason: &str) {
+        self.wait_until(|stats| stats.counters.get(reason) > 0).await;
     }
 }
 
@@ -138,6 +144,44 @@ async fn web_transport_carries_the_base_datagram_length() {
     assert_eq!(*client.receive_datagram().await.unwrap(), [3; 952]);
     let stats = fixture.gateway.get_stats();
     assert_eq!((stats.counters.get("datagram_exceeds_mtu"), stats.web_transport_session_count), (1, 1));
+}
+
+#[tokio::test]
+async fn web_transport_sessions_are_separate_and_end_with_their_client_or_the_gateway() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut clients = Vec::new();
+    for index in 0..20 {
+        let client = fixture.connect_web_transport().await.unwrap();
+        client.send_datagram([index]).unwrap();
+        let (datagram, session_address) = fixture.receive_at_node().await;
+        for _ in 0..60 {
+            fixture.node.send_to(&datagram.repeat(900), session_address).await.unwrap();
+        }
+        for _ in 0..60 {
+            assert_eq!(*client.receive_datagram().await.unwrap(), [index; 900]);
+        }
+        clients.push(client);
+    }
+    clients.split_off(1).iter().for_each(|client| client.close(0u32.into(), b""));
+    fixture.wait_until(|stats| stats.web_transport_session_count == 1).await;
+    assert_eq!(fixture.gateway.get_stats().counters.get("session_idle"), 0);
+    drop(fixture);
+    assert!(matches!(clients[0].closed().await, ConnectionError::ApplicationClosed(_)));
+}
+
+#[tokio::test]
+async fn web_transport_session_closes_when_the_node_stays_silent() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let client = fixture.connect_web_transport().await.unwrap();
+    // The client's own datagrams keep QUIC's idle timeout from expiring.
+    let send_datagrams = async {
+        while client.send_datagram([1]).is_ok() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, send_datagrams).await.unwrap();
+    let stats = fixture.gateway.get_stats();
+    assert_eq!((stats.counters.get("session_idle"), stats.web_transport_session_count), (1, 0));
 }
 
 #[cfg(target_os = "linux")]

@@ -52,7 +52,7 @@ pub struct GatewayOptions {
     #[arg(long, value_name = "COUNT", default_value_t = Limits::DEFAULT.max_address_session_count as u32,
         value_parser = clap::value_parser!(u32).range(1..))]
     max_sessions_per_address: u32,
-    /// The number of worker threads; use at most one for each core
+    /// The number of threads for each of WebTransport and WebSocket; use at most one for each core
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     threads: u8,
     /// The TCP address of /metrics and /health
@@ -98,6 +98,7 @@ pub fn run_gateway(context: &Context, options: GatewayOptions) -> Result<()> {
     let mut health = Health::Starting;
     let mut reload_error = None;
     while !is_stop_requested.load(Ordering::Relaxed) {
+        anyhow::ensure!(!gateway.has_failed(), "a thread of the gateway has failed");
         let mut sample = create_sample(gateway.get_stats(), limits);
         if let Some(certificate) = &certificate {
             reload_certificate(certificate, &mut reload_error);

@@ -1,0 +1,94 @@
+//! A worker's UDP socket for QUIC.
+//!
+//! `blindrelay_net::Socket` does not fit: it ends a segmented send wherever a datagram's second byte changes, and that
+//! byte is random in the packets to a browser.
+
+use std::io::{self, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsRawFd, RawFd};
+
+use quinn_proto::Transmit;
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use socket2::Type;
+
+use crate::create_socket;
+
+/// The size requested for each kernel buffer, which all sessions of a worker share.
+const KERNEL_BUFFER_LENGTH: usize = 16 << 20;
+/// The longest message that receive offload produces.
+const MAX_MESSAGE_LENGTH: usize = 1 << 16;
+/// This many packets of QUIC's least MTU fit one message.
+const MAX_SEGMENT_COUNT: usize = 50;
+
+pub struct QuicSocket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+}
+
+/// Storage for [`QuicSocket::receive_packets`].
+pub struct PacketBuffer(Box<[u8]>);
+
+impl Default for PacketBuffer {
+    fn default() -> Self {
+        Self(vec![0; BATCH_SIZE * MAX_MESSAGE_LENGTH].into())
+    }
+}
+
+impl QuicSocket {
+    /// Binds `socket_count` sockets to `address`. The kernel picks one for each client address and port.
+    pub fn bind_group(address: SocketAddr, socket_count: usize) -> io::Result<Vec<Self>> {
+        let bind_socket = |index| {
+            let socket = create_socket(address, Type::DGRAM)?;
+            // Linux caps an excessive size. Other systems refuse it and keep their default.
+            let _ = socket.set_recv_buffer_size(KERNEL_BUFFER_LENGTH);
+            let _ = socket.set_send_buffer_size(KERNEL_BUFFER_LENGTH);
+            // The first socket sets SO_REUSEPORT only after binding. Otherwise it would join another process's group.
+            socket.set_reuse_port(index > 0)?;
+            socket.bind(&address.into())?;
+            socket.set_reuse_port(socket_count > 1)?;
+            Ok(Self { state: UdpSocketState::new((&socket).into())?, socket: socket.into() })
+        };
+        (0..socket_count).map(bind_socket).collect()
+    }
+
+    /// Returns the most packets of one [`Transmit`].
+    pub fn get_max_segment_count(&self) -> usize {
+        self.state.max_gso_segments().min(MAX_SEGMENT_COUNT)
+    }
+
+    /// Sends the packets that QUIC has written to `buffer`, and clears it.
+    pub fn send_packets(&self, transmit: &Transmit, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let message = quinn_udp::Transmit {
+            destination: transmit.destination,
+            // Congestion control is off, so the packets must not claim to react to congestion marks.
+            ecn: None,
+            contents: &buffer[..transmit.size],
+            segment_size: transmit.segment_size,
+            src_ip: transmit.src_ip,
+        };
+        let result = self.state.try_send((&self.socket).into(), &message);
+        buffer.clear();
+        result
+    }
+
+    /// Reads one batch without blocking, and passes on each packet. Returns whether more may be queued.
+    pub fn receive_packets(&self, buffer: &mut PacketBuffer, mut handle_packet: impl FnMut(&RecvMeta, &[u8])) -> bool {
+        let mut chunks = buffer.0.chunks_mut(MAX_MESSAGE_LENGTH);
+        let mut slots: [_; BATCH_SIZE] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut messages = [RecvMeta::default(); BATCH_SIZE];
+        let message_count = match self.state.recv((&self.socket).into(), &mut slots, &mut messages) {
+            Ok(message_count) => message_count,
+            Err(error) => return error.kind() != io::ErrorKind::WouldBlock,
+        };
+        for (message, slot) in messages[..message_count].iter().zip(&slots) {
+            slot[..message.len].chunks(message.stride.max(1)).for_each(|packet| handle_packet(message, packet));
+        }
+        message_count == BATCH_SIZE
+    }
+}
+
+impl AsRawFd for QuicSocket {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+}
