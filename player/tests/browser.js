@@ -20,7 +20,13 @@ export function launchBrowser() {
   }
   // The gateways' certificate is self-signed. WebTransport ignores this flag, and checks the manifest's hash.
   const args = ["--disable-gpu", "--ignore-certificate-errors", "--autoplay-policy=document-user-activation-required"];
-  return chromium.launch({ executablePath, args, timeout: TIMEOUT_MS });
+  // These defaults of Playwright would turn off what a user's browser does to a background tab.
+  const ignoreDefaultArgs = [
+    "--disable-background-timer-throttling",
+    "--disable-backgrounding-occluded-windows",
+    "--disable-renderer-backgrounding",
+  ];
+  return chromium.launch({ executablePath, args, ignoreDefaultArgs, timeout: TIMEOUT_MS });
 }
 
 /** Runs in the page: connects an analyser beside the audio output. */
@@ -64,6 +70,21 @@ export class PlayerPage {
     await player.page.addInitScript(initScript ?? "");
     await player.page.goto(url);
     return player;
+  }
+
+  /**
+   * Moves this tab behind a new one, or to the front.
+   * @param {boolean} isHidden
+   */
+  async setHidden(isHidden) {
+    // Playwright keeps every page visible by emulating focus. Only its own session can end that, and has no public API.
+    const session = Reflect.get(this.page, "_connection").toImpl(this.page).delegate._mainFrameSession._client;
+    await session.send("Emulation.setFocusEmulationEnabled", { enabled: false });
+    await (isHidden ? this.page.evaluate(() => void open("", "_blank", "noopener")) : this.page.bringToFront());
+    await waitUntil(
+      () => this.page.evaluate(() => document.hidden),
+      (value) => value === isHidden,
+    );
   }
 
   /**

@@ -91,6 +91,8 @@ export class Cluster {
    * @type {string[]}
    */
   siteRequests = [];
+  /** Code that the site appends to the script of the player's worker. */
+  workerSuffix = "";
   /** @type {Process[]} */
   #processes = [];
   /** @type {{ close(): unknown }[]} */
@@ -146,9 +148,9 @@ export class Cluster {
    * Starts whichever of the relay and its gateway is not running.
    * @param {Relay} relay
    */
-  async startRelay(relay) {
+  async startRelay(relay, relayFlags = "") {
     const addresses = `--node 127.0.0.1:${relay.port} --listen 127.0.0.1:${relay.gatewayPort} --metrics 127.0.0.1:0`;
-    relay.process ??= await this.#startDaemon(`-C ${relay.directory} relay`);
+    relay.process ??= await this.#startDaemon(`-C ${relay.directory} relay ${relayFlags}`);
     relay.gateway ??= await this.#startDaemon(`gateway ${addresses}`);
   }
 
@@ -207,7 +209,8 @@ export class Cluster {
       const name = request.url?.slice(1) || "index.html";
       try {
         const body = await readFile(join(name === "manifest" ? this.directory : PLAYER_DIRECTORY, name));
-        response.writeHead(200, { "Content-Type": CONTENT_TYPES[extname(name)] ?? "text/plain" }).end(body);
+        response.writeHead(200, { "Content-Type": CONTENT_TYPES[extname(name)] ?? "text/plain" });
+        response.end(name === "worker.js" ? body + this.workerSuffix : body);
       } catch {
         response.writeHead(404).end();
       }

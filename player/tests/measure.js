@@ -1,51 +1,19 @@
 // Measures the player over WebTransport on a lossy path: node tests/measure.js [LOSS_PERCENT] [DURATION_S] [JOIN_COUNT]
 //
 // The stream flashes and beeps at the start of each second. The page's probes time both, which gives the skew between
-// the canvas and the audio output. The middle fifth of the run is in a simulated background tab.
+// the canvas and the audio output. The middle fifth of the run is in a background tab.
 
-import { createSocket } from "node:dgram";
-import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { PlayerPage, launchBrowser } from "./browser.js";
 import { Cluster, waitUntil } from "./cluster.js";
-
-/** @import { Socket } from "node:dgram" */
+import { ImpairedPath } from "./path.js";
 
 const [lossPercent = 15, durationS = 600, joinCount = 20] = process.argv.slice(2).map(Number);
-const ONE_WAY_DELAY_MS = 25;
 const PROGRAM = `-re -f lavfi -i testsrc2=s=1280x720:r=30,drawbox=0:0:64:64:black:fill,drawbox=0:0:64:64:white:fill:enable='lt(mod(t,1),0.1)'
   -re -f lavfi -i aevalsrc='sin(2*PI*1000*t)*lt(mod(t,1),0.1)':s=48000
   -c:v libx264 -preset ultrafast -tune zerolatency -g 60 -b:v 1200k -maxrate 1200k -bufsize 600k -c:a libopus -b:a 32k`;
-
-/**
- * Returns the port of a UDP proxy to `gatewayPort`, with delay and random loss in both directions.
- * @param {number} gatewayPort
- */
-async function startLossyProxy(gatewayPort) {
-  /** @type {(socket: Socket, datagram: Buffer, port: number) => void} */
-  const forwardDatagram = (socket, datagram, port) => {
-    if (Math.random() * 100 >= lossPercent) {
-      setTimeout(() => socket.send(datagram, port, "127.0.0.1"), ONE_WAY_DELAY_MS);
-    }
-  };
-  const createProxySocket = () =>
-    createSocket({ type: "udp4", recvBufferSize: 4 << 20 })
-      .bind(0, "127.0.0.1")
-      .unref();
-  const outside = createProxySocket();
-  /** @type {Map<number, Socket>} */
-  const insides = new Map();
-  outside.on("message", (datagram, { port }) => {
-    const inside =
-      insides.get(port) ?? createProxySocket().on("message", (reply) => forwardDatagram(outside, reply, port));
-    insides.set(port, inside);
-    forwardDatagram(inside, datagram, gatewayPort);
-  });
-  await once(outside, "listening");
-  return outside.address().port;
-}
 
 /** Runs in the page: records when the canvas turns white and when the output turns loud, on the performance clock. */
 function installProbes() {
@@ -53,7 +21,6 @@ function installProbes() {
     firstPicture: 0,
     flashes: /** @type {number[]} */ ([]),
     beeps: /** @type {number[]} */ ([]),
-    isHidden: false,
   };
   Object.assign(window, { probe });
   const sampler = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
@@ -87,11 +54,6 @@ function installProbes() {
       probe.beeps.push(time);
     }
   }, 20);
-  // Headless Chromium never hides a tab. A hidden one gets no animation frames.
-  Object.defineProperty(document, "hidden", { get: () => probe.isHidden });
-  const requestFrame = requestAnimationFrame;
-  window.requestAnimationFrame = (callback) =>
-    requestFrame((time) => (probe.isHidden ? void requestAnimationFrame(callback) : callback(time)));
 }
 
 /** @param {number[]} values */
@@ -120,8 +82,7 @@ const browser = await launchBrowser();
 const session = await browser.newBrowserCDPSession();
 const cluster = new Cluster();
 try {
-  // WebSocket would bypass the proxy, so nothing listens on its advertised port.
-  await cluster.start(3, (port, scheme) => (scheme === "https" ? startLossyProxy(port) : cluster.reservePort()));
+  await Object.assign(new ImpairedPath(), { lossPercent }).startCluster(cluster, 3);
   await cluster.startPublisher();
   cluster.startEncoder(PROGRAM);
   const link = await cluster.createLink("ada");
@@ -149,17 +110,19 @@ try {
   await player.page.keyboard.press("ArrowUp");
   const memory = [];
   for (let tenth = 0; tenth < 10; tenth++) {
-    await player.page.evaluate(
-      (isHidden) => (Reflect.get(window, "probe").isHidden = isHidden),
-      tenth === 4 || tenth === 5,
-    );
+    if (tenth === 4 || tenth === 6) {
+      await player.setHidden(tenth === 4);
+    }
     await sleep(durationS * 100);
     memory.push(await getRendererMemory());
   }
   /** @type {{ flashes: number[], beeps: number[] }} */
   const { flashes, beeps } = await player.page.evaluate(() => Reflect.get(window, "probe"));
   const skews = flashes.flatMap((flash) => beeps.map((beep) => flash - beep).filter((skew) => Math.abs(skew) < 500));
-  console.log(`picture minus sound, ms, of ${flashes.length} flashes:`, summarizeValues(skews));
+  console.log(
+    `picture minus sound, ms, of ${flashes.length} flashes and ${beeps.length} beeps:`,
+    summarizeValues(skews),
+  );
   console.log("beyond 80 ms:", skews.filter((skew) => Math.abs(skew) > 80).map(Math.round));
   console.log("renderer memory, MiB:", memory.join(" "));
   console.log(await player.getStatistics(), player.errors);

@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { PlayerPage, launchBrowser } from "./browser.js";
 import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
+import { ImpairedPath } from "./path.js";
 
 /** @import { TestContext } from "node:test" */
 
@@ -18,6 +19,10 @@ const FIRST_PROGRAM = `-re -f lavfi -i color=red:160x180:r=15,pad=320:180:color=
 /** Green beside red with B-frames, and 1,000 Hz in AAC at 44.1 kHz. */
 const SECOND_PROGRAM = `-re -f lavfi -i color=lime:120x120:r=15,pad=240:120:color=red -re -f lavfi -i sine=1000
   ${H264} -bf 2 -c:a aac`;
+/** Red beside blue with noise, so that the two renditions take their 150 and 1,200 kbit/s. */
+const NOISY_PROGRAM = `-re -f lavfi -i color=red:160x180:r=15,pad=320:180:color=blue,noise=alls=20:allf=t
+  -re -f lavfi -i sine=440 -map 0 -map 0 -map 1 -s:v:0 160x90 ${H264} -tune zerolatency -c:a libopus -b:a 32k
+  -b:v:0 150k -maxrate:v:0 150k -bufsize:v:0 75k -b:v:1 1200k -maxrate:v:1 1200k -bufsize:v:1 600k`;
 const PHONE = { viewport: { width: 360, height: 640 } };
 
 const browser = await launchBrowser();
@@ -154,6 +159,79 @@ test("a phone whose network drops UDP plays over WebSocket, by keyboard, across 
   assert.deepEqual(player.errors, []);
 });
 
+test("the quality follows the rate of the path, and the sound continues", async (context) => {
+  const [cluster, path] = [new Cluster(), new ImpairedPath()];
+  context.after(() => cluster.stop());
+  await path.startCluster(cluster, 1);
+  await cluster.startPublisher();
+  cluster.startEncoder(NOISY_PROGRAM);
+  const player = await openPlayer(context, await cluster.createLink("ada"), PHONE);
+  await player.waitForPicture(180, "rb");
+  await player.page.keyboard.press("ArrowUp");
+  path.downlinkKbps = 600;
+  await player.waitForPicture(90, "rb");
+  path.downlinkKbps = 150;
+  await player.waitForState("audio-only", "Audio only");
+  await player.waitForTone(440);
+  path.downlinkKbps = Infinity;
+  await player.waitForPicture(180, "rb");
+  await player.waitForState("playing", "Live");
+  assert.equal((await player.waitForProgress()).decoderErrorCount, 0);
+});
+
+test("a background tab keeps playing the sound, and returns with the current picture", async (context) => {
+  const cluster = await startCluster(context, 1);
+  await cluster.startPublisher();
+  const encoder = cluster.startEncoder(FIRST_PROGRAM);
+  const player = await openPlayer(context, await cluster.createLink("ada"));
+  await player.waitForPicture(180, "rb");
+  await player.page.keyboard.press("ArrowUp");
+  await player.setHidden(true);
+  await encoder.stopProcess();
+  cluster.startEncoder(SECOND_PROGRAM);
+  await player.waitForTone(1000);
+  await player.setHidden(false);
+  await player.waitForPicture(120, "gr");
+  assert.deepEqual(player.errors, []);
+});
+
+test("relays that are full or refuse a ticket are explained, and so is a fourth device", async (context) => {
+  const cluster = await startCluster(context, 1);
+  const [relay] = cluster.relays;
+  assert.ok(relay);
+  await relay.process?.stopProcess();
+  relay.process = undefined;
+  await cluster.startRelay(relay, "--max-viewers 4");
+  await cluster.startPublisher();
+  cluster.startEncoder(FIRST_PROGRAM);
+
+  // By this device's clock the ticket is still valid, so the player does not take the relay's word for its expiry.
+  const expiredLink = await cluster.createLink("bob", "--valid-for 1s");
+  await sleep(2000);
+  cluster.workerSuffix = "Date.now = () => new Date().getTime() - 120_000;";
+  const slowDevice = await openPlayer(context, expiredLink, PHONE);
+  await slowDevice.waitForState("relays-refuse", "The servers refuse this link");
+  cluster.workerSuffix = "";
+
+  const joinBroadcast = async (/** @type {string} */ link) => {
+    const player = await openPlayer(context, link, PHONE);
+    await player.waitForPicture(180, "rb");
+    return player;
+  };
+  const link = await cluster.createLink("ada");
+  const firstDevice = await joinBroadcast(link);
+  for (let index = 0; index < 3; index++) {
+    await joinBroadcast(link);
+  }
+  await firstDevice.waitForState("replaced", "This link is in use on too many devices");
+
+  const lastAdmitted = await joinBroadcast(await cluster.createLink("eve"));
+  const refused = await openPlayer(context, await cluster.createLink("joe"), PHONE);
+  await refused.waitForState("relays-full", "The servers are full");
+  await lastAdmitted.page.goto("about:blank");
+  await refused.waitForPicture(180, "rb");
+});
+
 test("an unusable link, site or browser is explained", async (context) => {
   const [cluster, otherCluster] = await Promise.all([startCluster(context, 1), startCluster(context, 1)]);
   const link = await cluster.createLink("ada");
@@ -164,9 +242,15 @@ test("an unusable link, site or browser is explained", async (context) => {
   await player.waitForState("paused", "Paused");
 
   const foreignTicket = new URL(await otherCluster.createLink("eve")).hash;
+  const publicKey = (await cluster.runCommand("key create subscriber.key")).trim();
+  const keylessTicket = await cluster.runCommand(
+    `subscriber add ben@example.org --channel news --public-key ${publicKey}`,
+  );
   for (const [url, state, heading] of /** @type {const} */ ([
     [link.slice(0, -30), "damaged-ticket", "This link is incomplete or damaged"],
     [cluster.siteUrl + foreignTicket, "foreign-ticket", "This link is from another organization"],
+    [`${cluster.siteUrl}#${keylessTicket.trim()}`, "needs-key", "This ticket needs your own key"],
+    [link.replace(/ticket-\d+/, "ticket-99"), "incompatible", "This player is out of date"],
   ])) {
     await player.page.goto(url);
     await player.waitForState(state, heading);
@@ -190,6 +274,12 @@ test("an unusable link, site or browser is explained", async (context) => {
   await cluster.relays[0]?.gateway?.stopProcess();
   await player.page.reload();
   await player.waitForState("unreachable", "No server answers");
+
+  const hostsPath = join(cluster.directory, "hosts.txt");
+  await writeFile(hostsPath, (await readFile(hostsPath, "utf8")).replace(/ \w+:\/\/\S+/g, ""));
+  await cluster.runCommand("manifest sign hosts.txt");
+  await player.page.goto(await cluster.createLink("joe"));
+  await player.waitForState("no-gateway", "This broadcast is not available in browsers");
   assert.deepEqual(player.errors, []);
 });
 
