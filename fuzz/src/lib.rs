@@ -6,7 +6,7 @@ mod inputs;
 
 use conversations::mutator::{self, Mutator};
 use conversations::{cluster, link, signals};
-use inputs::{binary, bundle_chain, gateway, manifests, mpegts, text};
+use inputs::{binary, bundle_chain, codec_strings, gateway, manifests, mpegts, text};
 
 /// How a target interprets its input.
 enum Kind {
@@ -37,6 +37,7 @@ const TARGETS: &[(&str, Kind)] = &[
     ("manifest_fetch", Kind::Parser(manifests::handle_fetch_input, manifests::create_fetch_inputs)),
     ("gateway_message", Kind::Parser(gateway::parse_message, gateway::create_messages)),
     ("mpegts", Kind::Parser(mpegts::parse_stream, mpegts::create_streams)),
+    ("codec_strings", Kind::Parser(codec_strings::parse_frame, codec_strings::create_frames)),
     ("scenario", Kind::Parser(text::parse_scenario, text::read_scenarios)),
 ];
 

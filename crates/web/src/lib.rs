@@ -18,6 +18,8 @@ use self::access::read_access;
 use self::clock::Clock;
 use self::event::Event;
 use self::media::MediaConverter;
+#[doc(hidden)]
+pub use self::media::{read_audio_config, read_video_codec};
 
 #[wasm_bindgen]
 extern "C" {

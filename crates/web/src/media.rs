@@ -59,7 +59,7 @@ impl MediaConverter {
 }
 
 /// Returns the codec string of RFC 6381 for `keyframe`, or the name of the format if it has none.
-fn read_video_codec(codec: VideoCodec, keyframe: &[u8]) -> Result<String, &'static str> {
+pub fn read_video_codec(codec: VideoCodec, keyframe: &[u8]) -> Result<String, &'static str> {
     let starts = keyframe.windows(START_CODE.len()).enumerate().filter(|(_, window)| *window == START_CODE);
     let mut units = starts.map(|(index, _)| &keyframe[index + START_CODE.len()..]);
     match codec {
@@ -88,7 +88,7 @@ fn read_h265_codec(unit: &[u8]) -> Option<String> {
 }
 
 /// Returns the configuration for `packet`, or the name of the format if it has none.
-fn read_audio_config(program: Program, packet: &[u8]) -> Result<AudioConfig, &'static str> {
+pub fn read_audio_config(program: Program, packet: &[u8]) -> Result<AudioConfig, &'static str> {
     match (program.audio, program.opus_channel_code) {
         (Some(AudioCodec::Opus), number_of_channels @ (1 | 2)) => {
             Ok(AudioConfig { codec: "opus".to_owned(), sample_rate: OPUS_SAMPLE_RATE, number_of_channels })

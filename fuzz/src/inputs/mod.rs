@@ -2,6 +2,7 @@
 
 pub mod binary;
 pub mod bundle_chain;
+pub mod codec_strings;
 pub mod gateway;
 pub mod manifests;
 pub mod mpegts;
