@@ -127,8 +127,9 @@ impl InviteCommand {
                 Ok(context.output.print_result(values, format_table(["NAME", "STATE", "EXPIRY"], rows))?)
             }
             Self::Revoke { name, reporter } => {
-                reporter.open_store(context)?.update_list(|list| match list.entries.remove(&name) {
-                    Some(_) => Ok(()),
+                let store = reporter.open_store(context)?;
+                store.update_list(|list| match list.entries.remove(&name) {
+                    Some(entry) => store.record_revocation(&entry),
                     None => {
                         let quoted_name = quote_with_suggestion(&name, list.entries.keys());
                         Err(failure!(UnknownName, "unknown invite {quoted_name}; nothing was revoked"))

@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::store::{
-    CredentialFile, DirectoryLock, Envelope, FileError, InviteList, ListKey, Record, StagedFile, resolve_link,
+    CredentialFile, DirectoryLock, Envelope, FileError, InviteEntry, InviteList, ListKey, Record, StagedFile,
+    resolve_link,
 };
 
+use super::invite_revocations::InviteRevocations;
 use crate::failure::failure;
 
 /// A reader that cannot see the copy tries an incomplete list this often, since a write may be under way.
@@ -23,6 +25,7 @@ const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub struct InviteStore {
     path: PathBuf,
     credential_path: PathBuf,
+    revocations: InviteRevocations,
     key: ListKey,
     /// Whether the list is written encrypted. It is if the credential is.
     is_sealed: bool,
@@ -31,8 +34,10 @@ pub struct InviteStore {
 impl InviteStore {
     /// Returns the store at `path` of the reporter `credential`, which was read from `credential_path`.
     pub fn new(path: &Path, credential: &CredentialFile, credential_path: &Path) -> Result<Self> {
+        let path = resolve_link(path);
         let store = Self {
-            path: resolve_link(path),
+            revocations: InviteRevocations::new(&path),
+            path,
             credential_path: credential_path.to_owned(),
             key: credential.derive_list_key(),
             is_sealed: Envelope::load(credential_path)?.is_encrypted(),
@@ -44,7 +49,7 @@ impl InviteStore {
         Ok(store)
     }
 
-    /// Reads the list, which is empty if its file does not exist.
+    /// Reads the list without its revoked invites. It is empty if its file does not exist.
     pub fn load_list(&self) -> Result<InviteList> {
         if self.path.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
             return Err(failure!(
@@ -57,7 +62,20 @@ impl InviteStore {
             Err(error) if error.is_not_found() => return Ok(InviteList::default()),
             result => result?,
         };
-        Ok(envelope.open_sealed(&self.key).map_err(|cause| FileError::format(&self.path, cause))?)
+        let stored: InviteList =
+            envelope.open_sealed(&self.key).map_err(|cause| FileError::format(&self.path, cause))?;
+        let mut list = InviteList::default();
+        for (name, entry) in stored.entries {
+            if !self.revocations.contains(&entry)? {
+                list.entries.insert(name, entry);
+            }
+        }
+        Ok(list)
+    }
+
+    /// Revokes `entry` also for older copies of the list that may be restored.
+    pub fn record_revocation(&self, entry: &InviteEntry) -> Result<()> {
+        Ok(self.revocations.insert(entry, &self.credential_path)?)
     }
 
     fn read_envelope(&self) -> Result<Envelope, FileError> {

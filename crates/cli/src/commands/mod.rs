@@ -8,6 +8,7 @@ mod delivery;
 pub mod dev;
 mod dev_player;
 pub mod invite;
+mod invite_revocations;
 pub mod invite_store;
 pub mod key;
 pub mod manifest;

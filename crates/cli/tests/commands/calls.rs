@@ -54,6 +54,27 @@ fn revoking_an_invite_ends_its_call_and_refuses_the_next() {
 }
 
 #[test]
+fn restoring_an_older_list_revives_no_revoked_invite() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    cluster.run_command("invite create kept --output kept.invite");
+    let list_path = cluster.get_path("reporter.invites");
+    let backup = std::fs::read(&list_path).unwrap();
+    cluster.run_command("invite revoke source");
+    std::fs::write(&list_path, backup).unwrap();
+
+    let invites = cluster.run_json("invite list");
+    assert_eq!(invites.as_array().unwrap().iter().map(|invite| &invite["name"]).collect::<Vec<_>>(), ["kept"]);
+    let listener = cluster.spawn_process("call listen");
+    listener.wait_for_state("waiting");
+    cluster.spawn_process("call dial source.invite").assert_exit(4);
+    cluster.spawn_process("call dial kept.invite").wait_for_frames();
+    // The name is free again, and the new invite is valid.
+    cluster.run_command("invite create source --output renewed.invite");
+    listener.wait_for_stderr("\"invite_count\":2");
+}
+
+#[test]
 fn second_listener_and_second_holder_of_the_invite_do_not_disturb_a_call() {
     let cluster = Cluster::start(2, 1);
     let (listener, caller) = cluster.start_call("", "");
