@@ -71,7 +71,9 @@ pub type Outcome = (RequestId, Result<(Kind, Vec<Register>), RequestError>);
 struct PendingRequest {
     kind: Kind,
     channel: StreamId,
-    subscribers: Vec<SubscriberId>,
+    /// Each with its index in `registers`. They are sorted, so that a node walks its B-trees in order, and learns
+    /// nothing about the order of the names.
+    subscribers: Vec<(SubscriberId, usize)>,
     registers: Vec<Register>,
     /// The number of leading `subscribers` that are part of an operation.
     started_count: usize,
@@ -171,6 +173,8 @@ impl Coordinator {
             return self.outcomes.push_back((id, Err(RequestError::Refused(Refusal::Busy))));
         }
         let registers = vec![Register::default(); subscribers.len()];
+        let mut subscribers: Vec<_> = subscribers.into_iter().zip(0..).collect();
+        subscribers.sort_unstable();
         let deadline = now + self.timeout;
         let request =
             PendingRequest { kind, channel, subscribers, registers, started_count: 0, finished_count: 0, deadline };
@@ -209,7 +213,8 @@ impl Coordinator {
         {
             let start = request.started_count;
             request.started_count = request.subscribers.len().min(start + MAX_BATCH_ENTRY_COUNT - subscribers.len());
-            subscribers.extend_from_slice(&request.subscribers[start..request.started_count]);
+            subscribers
+                .extend(request.subscribers[start..request.started_count].iter().map(|(subscriber, _)| subscriber));
             parts.push((id, start..request.started_count));
             if request.started_count == request.subscribers.len() {
                 self.waiting.remove(&id);
@@ -290,7 +295,9 @@ impl Coordinator {
             let results: Vec<_> = registers.by_ref().take(range.len()).collect();
             let Some(request) = self.requests.get_mut(&id) else { continue };
             request.finished_count += range.len();
-            request.registers[range].copy_from_slice(&results);
+            for ((_, index), register) in request.subscribers[range].iter().zip(results) {
+                request.registers[*index] = register;
+            }
             self.deadlines.remove(&(request.deadline, id));
             if request.finished_count < request.subscribers.len() {
                 request.deadline = now + self.timeout;

@@ -1,5 +1,6 @@
 //! `subscriber remove`. It needs only the roster: a list that is locked, unreadable or read-only never prevents it.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -21,8 +22,8 @@ use crate::context::{Context, ExpiryPolicy};
 use crate::input::names::parse_address;
 use crate::output::{format_count, format_table};
 
-/// The number of removals between updates of the progress bar.
-const BATCH_SIZE: usize = 32_768;
+/// The number of removals between updates of the progress bar. A roster client keeps as many in flight.
+const BATCH_SIZE: usize = 131_072;
 /// How long a confirmed removal waits to note itself in the list.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 pub const NOT_CONFIRMED: &str =
@@ -49,7 +50,7 @@ pub struct RemoveOptions {
 }
 
 pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Result<()> {
-    let mut names = match &options.file {
+    let names = match &options.file {
         Some(path) => {
             let members = options.rows.load_spreadsheet(context, path, false)?.members;
             members.into_iter().map(|member| member.subscriber.name).collect()
@@ -58,9 +59,7 @@ pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Re
     };
     let session = context.create_admin(&options.target.admin, ExpiryPolicy::Accept)?;
     let admin = &session.admin;
-    names.iter().filter(|name| **name != normalize_subscriber_name(name)).for_each(|name| admin.add_spelling(name));
-    names.sort_by_cached_key(|name| normalize_subscriber_name(name));
-    names.dedup_by_key(|name| normalize_subscriber_name(name));
+    let names = deduplicate_names(admin, names);
 
     let channel_name = &options.target.channel;
     let store = SubscriberStore::for_credential(&session.credential, channel_name);
@@ -73,7 +72,12 @@ pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Re
     let list = stored_list.ok().flatten().unwrap_or_else(|| store.create_empty_list());
     add_spellings(admin, &list);
 
-    let unknown_names = find_unknown_names(admin, &list, &names).await.context(NOT_CONFIRMED)?;
+    // Even with `--include-unknown`, a channel without a list needs one known name, since its name may be mistyped.
+    let unknown_names = if options.include_unknown && !is_list_missing {
+        Vec::new()
+    } else {
+        find_unknown_names(admin, &list, &names).await.context(NOT_CONFIRMED)?
+    };
     if is_list_missing && unknown_names.len() == names.len() {
         return Err(create_unknown_channel_error(channel_name));
     }
@@ -95,6 +99,19 @@ pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Re
     let subscribers = format_count(names.len(), "subscriber");
     let text = format!("Removed {subscribers} from {channel_name}; the roster has confirmed it.");
     Ok(context.output.print_result(json!({ "removed_count": names.len(), "confirmed": true }), text)?)
+}
+
+/// Returns the first spelling of each of `names`, sorted by canonical name, and reports every spelling to `admin`.
+fn deduplicate_names(admin: &Admin, names: Vec<String>) -> Vec<String> {
+    let mut first_spellings = BTreeMap::new();
+    for name in names {
+        let canonical_name = normalize_subscriber_name(&name);
+        if name != canonical_name {
+            admin.add_spelling(&name);
+        }
+        first_spellings.entry(canonical_name).or_insert(name);
+    }
+    first_spellings.into_values().collect()
 }
 
 /// Removes `names` whatever their state, since another administrator may have readmitted them a moment ago.
