@@ -60,7 +60,7 @@ pub enum ConnectionEvent {
     ManifestChanged,
     /// A relay has refused the client's admission, and the client's own verification agrees.
     Refused(TrustError),
-    /// An event of another link on the same endpoint.
+    /// An event of another link on the same endpoint, or a datagram on an activated link.
     Foreign(Event),
 }
 
@@ -136,6 +136,11 @@ impl RelayConnection {
 
     pub fn get_healthy_links(&self, now: Instant) -> Vec<LinkId> {
         self.selector.get_healthy_links(now, &self.endpoint)
+    }
+
+    /// Returns whether `link` was healthy once, and is not now.
+    pub fn has_failed(&self, now: Instant, link: LinkId) -> bool {
+        self.selector.is_proven(link) && !self.get_healthy_links(now).contains(&link)
     }
 
     /// Records that `link` has delivered what the client needs from it.
@@ -215,6 +220,9 @@ impl RelayConnection {
             }
             let connection_event = match self.endpoint.poll_event()? {
                 event if !self.selector.links().any(|link| link == event.link()) => {
+                    Some(ConnectionEvent::Foreign(event))
+                }
+                event @ Event::Datagram { link, .. } if self.selector.get_contact(link).is_some() => {
                     Some(ConnectionEvent::Foreign(event))
                 }
                 Event::Message { link, flow: Flow::Media, payload } => {

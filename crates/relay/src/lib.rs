@@ -27,6 +27,7 @@ struct Context<'a> {
     now: Now,
     config: &'a RelayConfig,
     endpoint: &'a mut Endpoint,
+    call_load: &'a mut line::CallLoad,
 }
 
 impl Context<'_> {

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
 use crate::capacity::Capacity;
-use crate::line::Line;
+use crate::line::{CallLoad, Line};
 use crate::manifest::{ManifestMessages, create_chunk};
 use crate::stats::LinkQuality;
 use crate::{Context, RelayStats};
@@ -113,6 +113,7 @@ pub struct RelayNode {
     manifest_responder: ManifestResponder,
     stored_manifest: ManifestId,
     capacity: Capacity,
+    call_load: CallLoad,
     /// The links that have had their train and are not admitted yet.
     measured_links: BTreeSet<LinkId>,
     /// The viewer that was last asked to move.
@@ -137,6 +138,7 @@ impl RelayNode {
         endpoint.defer_handshakes();
         Self {
             capacity,
+            call_load: CallLoad::default(),
             manifest_messages: ManifestMessages::new(&config.trust),
             manifest_responder: ManifestResponder::new(config.trust.organization()),
             stored_manifest: ManifestId::default(),
@@ -254,13 +256,28 @@ impl RelayNode {
 
     /// Runs `update` on the service of `id`, if it exists, and schedules the service for the next `advance`.
     fn update_stream(&mut self, now: Now, id: StreamKey, update: impl FnOnce(&mut Service, &mut Context<'_>)) {
+        self.run_service(now, id, |service, context| {
+            update(service, context);
+            Some(Instant::ZERO)
+        });
+    }
+
+    /// Runs `step` on the service of `id`, if it exists, and schedules the service by the time that `step` returns.
+    fn run_service(
+        &mut self,
+        now: Now,
+        id: StreamKey,
+        step: impl FnOnce(&mut Service, &mut Context<'_>) -> Option<Instant>,
+    ) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        update(&mut stream.service, &mut Context { now, config: &self.config, endpoint: &mut self.endpoint });
-        if stream.timer != Some(Instant::ZERO) {
-            if let Some(timer) = stream.timer.replace(Instant::ZERO) {
+        let context =
+            &mut Context { now, config: &self.config, endpoint: &mut self.endpoint, call_load: &mut self.call_load };
+        let deadline = step(&mut stream.service, context);
+        if let Some(deadline) = deadline.filter(|deadline| stream.timer.is_none_or(|timer| *deadline < timer)) {
+            if let Some(timer) = stream.timer.replace(deadline) {
                 self.timers.remove(&(timer, id));
             }
-            self.timers.insert((Instant::ZERO, id));
+            self.timers.insert((deadline, id));
         }
     }
 
@@ -280,8 +297,8 @@ impl RelayNode {
                     self.measured_links.remove(&link);
                 }
                 Event::Closed { link } if self.peers.contains_key(&link) => self.remove_peer(now, link),
-                Event::Datagram { link, .. } if !self.parent_streams.contains_key(&link) => {
-                    self.endpoint.counters_mut().increment("unexpected_message")
+                Event::Datagram { link, payload } if !self.parent_streams.contains_key(&link) => {
+                    self.handle_probe(now, link, &payload)
                 }
                 Event::Connected { .. } | Event::Datagram { .. } | Event::Closed { .. } => {
                     self.handle_parent_event(now, &event)
@@ -289,6 +306,19 @@ impl RelayNode {
                 Event::Accepted { .. } => {}
             }
         }
+    }
+
+    fn handle_probe(&mut self, now: Now, link: LinkId, payload: &[u8]) {
+        let Some(peer) = self.peers.get(&link) else {
+            return self.endpoint.counters_mut().increment("unexpected_message");
+        };
+        self.run_service(now, peer.stream, |service, context| {
+            match service {
+                Service::Broadcast(_) => context.count_drop("unexpected_message"),
+                Service::Line(line) => line.handle_probe(context, link, payload),
+            }
+            None
+        });
     }
 
     fn handle_parent_event(&mut self, now: Now, event: &Event) {
@@ -313,8 +343,11 @@ impl RelayNode {
             None => self.parent_streams.get(&link).map(|stream| (*stream, PeerRole::Parent)),
         };
         if let (Some((stream, _)), Flow::Media) = (membership, flow) {
-            return self.update_stream(now, stream, |service, context| match service {
-                Service::Broadcast(broadcast) => broadcast.handle_bundle(context, link, payload),
+            return self.run_service(now, stream, |service, context| match service {
+                Service::Broadcast(broadcast) => {
+                    broadcast.handle_bundle(context, link, payload);
+                    Some(Instant::ZERO)
+                }
                 Service::Line(line) => line.handle_bundle(context, link, payload),
             });
         }
@@ -490,7 +523,8 @@ impl RelayNode {
 
     fn advance_stream(&mut self, now: Now, id: StreamKey) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        let context = &mut Context { now, config: &self.config, endpoint: &mut self.endpoint };
+        let context =
+            &mut Context { now, config: &self.config, endpoint: &mut self.endpoint, call_load: &mut self.call_load };
         let (deadline, is_unused) = match &mut stream.service {
             Service::Line(line) => (line.advance(context), line.is_unused()),
             Service::Broadcast(broadcast) => {
@@ -531,7 +565,9 @@ impl Node for RelayNode {
             self.timers.extract_if(..=(now.instant, StreamKey::Line(StreamId([u8::MAX; 16]))), |_| true).collect();
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
         self.manifest_responder.flush_responses(outbox);
-        self.endpoint.record_utilization(now.instant, self.capacity.load_meter.recent_utilization());
+        let utilization = self.capacity.load_meter.recent_utilization();
+        self.endpoint.record_utilization(now.instant, utilization);
+        self.call_load.record_utilization(now.instant, utilization, self.viewer_count);
         self.endpoint.advance(now, outbox);
         self.process_events(now);
         self.accept_handshakes(now);

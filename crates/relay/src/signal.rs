@@ -13,6 +13,15 @@ const MAX_REPLY_LENGTH: usize = 4096;
 /// It holds the challenges of 100,000 viewers that change relays together.
 const MAX_QUEUED_LENGTH: usize = 4 * 1024 * 1024;
 
+/// Returns whether a request's `route` and `payload` are within the limits, and counts it otherwise.
+pub fn check_request(context: &mut Context<'_>, route: &Route, payload: &[u8]) -> bool {
+    let is_valid = route.0.len() < Route::MAX_LENGTH && payload.len() <= MAX_REQUEST_LENGTH;
+    if !is_valid {
+        context.count_drop("signal_too_long");
+    }
+    is_valid
+}
+
 /// Forwards a request that arrived on `from` to `next_hop`, on `flow`.
 pub fn forward_request(
     context: &mut Context<'_>,
@@ -22,8 +31,8 @@ pub fn forward_request(
     mut route: Route,
     payload: Bytes,
 ) {
-    if route.0.len() >= Route::MAX_LENGTH || payload.len() > MAX_REQUEST_LENGTH {
-        return context.count_drop("signal_too_long");
+    if !check_request(context, &route, &payload) {
+        return;
     }
     route.0.push(from.0);
     send_signal(context, flow, next_hop.filter(|next_hop| *next_hop != from), &Message::Request { route, payload });

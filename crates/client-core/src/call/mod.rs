@@ -12,6 +12,7 @@ mod renditions;
 mod routing;
 mod sender;
 mod session_output;
+mod standby_probe;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -302,9 +303,11 @@ impl CallNode {
         self.process_session_output(now);
         if self.next_check <= now.instant {
             self.next_check = now.instant + CHECK_INTERVAL;
+            self.session.set_queue_delay(self.paths.estimate_queue_delay(&self.connection));
             self.update_state(now.instant);
             self.sender.update_bundle_interval(&self.connection);
             self.report_bitrate(now.instant);
+            self.probe_standby(now.instant);
             if self.session.is_closing() {
                 self.sender.repeat_last_bundle(now.instant, &self.connection);
             }
@@ -332,6 +335,7 @@ impl Node for CallNode {
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if self.phase != Phase::Ended {
             self.replace_suspended_links(now.instant);
+            self.update_link_count(now.instant);
             self.connection.advance_selector(now.instant);
             self.process_events(now);
         }

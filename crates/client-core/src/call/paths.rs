@@ -6,12 +6,14 @@
 use std::time::Duration;
 
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL, PathProposal};
+use blindrelay_proto::timeouts::{FAST_PING_DELAY, PING_INTERVAL};
 use blindrelay_proto::{ExchangeKey, Instant, Route};
 use blindrelay_session::FailoverReason;
 use blindrelay_session::message::Presence;
 use blindrelay_transport::LinkId;
 
 use super::loss_monitor::LossMonitor;
+use super::standby_probe::StandbyProbe;
 use crate::relay_connection::RelayConnection;
 
 /// The peer's next message may be late by this much plus two round trips to the relay, which covers its repair.
@@ -22,6 +24,11 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(450);
 /// The standby often fails with the current relay, and that shows only later. So a failure adds a link at once.
 const SEARCH_DURATION: Duration = Duration::from_millis(1500);
 const SEARCH_LINK_COUNT: usize = 3;
+/// Standbys are pinged at least this share of the current relay's silence apart.
+const PING_BACKOFF_DIVISOR: u32 = 8;
+/// A signal and its answer cross two links, and a full queue often costs each a repair.
+const QUEUE_DELAY_FACTOR: u32 = 4;
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 /// A path without the reporter is tried only once the others have failed this many times more.
 const ABSENCE_PENALTY: u32 = 2;
 
@@ -56,7 +63,9 @@ pub struct PathSet {
     /// The end of the search that the last failure of a link began.
     search_end: Instant,
     link_count: usize,
+    next_ping: Instant,
     pub loss_monitor: LossMonitor,
+    pub standby_probe: StandbyProbe,
 }
 
 impl PathSet {
@@ -97,6 +106,7 @@ impl PathSet {
     pub fn reset_selection(&mut self, connection: &mut RelayConnection) {
         self.current = None;
         self.loss_monitor = LossMonitor::default();
+        self.standby_probe = StandbyProbe::default();
         connection.selector.pin(None);
     }
 
@@ -118,13 +128,56 @@ impl PathSet {
         }
     }
 
-    /// Keeps links to `min_count` relays, or to more shortly after a failure.
+    /// Returns the best healthy link, other than the current one, at which the call is bridged.
+    pub fn find_standby(&self, now: Instant, connection: &RelayConnection) -> Option<LinkId> {
+        let is_bridged = |link: &LinkId| self.paths.iter().any(|path| path.link == *link && path.is_bridged);
+        connection.get_healthy_links(now).into_iter().filter(|link| Some(*link) != self.current).find(is_bridged)
+    }
+
+    /// Keeps links to `min_count` relays, or to more shortly after a failure. The selector must not have seen the failure
+    /// yet, or its first round of handshakes lacks the added one.
     pub fn update_link_count(&mut self, now: Instant, min_count: usize, connection: &mut RelayConnection) {
+        if self.current.is_some_and(|link| connection.has_failed(now, link)) {
+            self.search_end = now + SEARCH_DURATION;
+        }
         let link_count = if now < self.search_end { min_count.max(SEARCH_LINK_COUNT) } else { min_count };
         if link_count != self.link_count {
             self.link_count = link_count;
             connection.selector.set_link_count(link_count);
         }
+    }
+
+    /// Pings the other relays while a ping of the current one is overdue. Bundles are `added_interval` further apart than usual.
+    pub fn ping_standbys(&mut self, now: Instant, added_interval: Duration, connection: &mut RelayConnection) {
+        let Some(status) = self.current.and_then(|link| connection.endpoint.get_status(link)) else { return };
+        if now < self.next_ping.max(status.last_received + FAST_PING_DELAY + added_interval + status.rtt) {
+            return;
+        }
+        self.next_ping = now + PING_INTERVAL.max((now - status.last_received) / PING_BACKOFF_DIVISOR);
+        for path in &self.paths {
+            if Some(path.link) != self.current && !self.has_outlived_current(path.link, connection) {
+                connection.endpoint.send_ping(path.link);
+            }
+        }
+    }
+
+    /// Returns whether the relay at `link` was heard well after the current one. Otherwise it may have failed too, or the
+    /// party's own link has, and media on another path would only add to the queue there.
+    fn has_outlived_current(&self, link: LinkId, connection: &RelayConnection) -> bool {
+        let get_last_received = |link| connection.endpoint.get_status(link).map(|status| status.last_received);
+        get_last_received(link) > self.current.and_then(get_last_received).map(|time| time + FAST_PING_DELAY)
+    }
+
+    /// Returns what queues add to a round trip between the parties, if the peer's link is like this party's.
+    pub fn estimate_queue_delay(&self, connection: &RelayConnection) -> Duration {
+        let status = self.current.and_then(|link| connection.endpoint.get_status(link));
+        status.map_or(Duration::ZERO, |status| (status.queue_delay * QUEUE_DELAY_FACTOR).min(MAX_QUEUE_DELAY))
+    }
+
+    /// Returns whether `link` is a second link to the current path's relay, whose bridge would replace the current one.
+    pub fn duplicates_current(&self, link: LinkId) -> bool {
+        let is_duplicate = |current: &Path| self.iter().any(|path| path.link == link && path.relay == current.relay);
+        self.get_current().is_some_and(|current| current.link != link && is_duplicate(current))
     }
 
     /// Returns when the current path fails unless the peer is heard, or the relay bridges the call.
@@ -155,18 +208,24 @@ impl PathSet {
         if session.get_last_heard() > Some(self.selected_at) {
             self.paths.iter_mut().for_each(|path| path.failure_count = 0);
         }
-        let healthy_links = connection.get_healthy_links(now);
+        let mut healthy_links = connection.get_healthy_links(now);
+        let status = self.current.and_then(|link| connection.endpoint.get_status(link));
+        let is_silent = status.is_some_and(|status| now >= status.last_received + FAST_PING_DELAY + status.rtt);
+        if is_silent && self.current.is_some_and(|link| !healthy_links.contains(&link)) {
+            healthy_links.retain(|link| self.has_outlived_current(*link, connection));
+        }
         let is_usable = |path: &Path| path.presence != Presence::Absent && healthy_links.contains(&path.link);
         let has_alternative = self.paths.iter().any(|path| Some(path.link) != self.current && is_usable(path));
         let has_failed = self.get_failure_time(session, connection) <= Some(now);
         let reason = match self.paths.iter().find(|path| Some(path.link) == self.current) {
             None => None,
             Some(path) if has_alternative && !is_usable(path) && connection.selector.is_proven(path.link) => {
-                self.search_end = now + SEARCH_DURATION;
                 Some(FailoverReason::Silence)
             }
             Some(_) if has_failed => Some(FailoverReason::WithheldSignals),
-            Some(_) if has_alternative && self.loss_monitor.is_suspect(now) => Some(FailoverReason::WithheldFrames),
+            Some(_) if has_alternative && self.loss_monitor.is_suspect(now) && !self.standby_probe.is_active(now) => {
+                Some(FailoverReason::WithheldFrames)
+            }
             Some(_) => return None,
         };
         if let Some(path) = self.current.and_then(|link| self.get_mut(link)) {
@@ -184,11 +243,15 @@ impl PathSet {
             .map(|path| path.link)
             .or(self.get_current().map(|path| path.link));
         if let Some(reason) = reason.filter(|_| link != self.current && session.has_call()) {
-            connection.endpoint.counters_mut().increment("call_path_changed");
-            connection.endpoint.counters_mut().increment(reason);
+            record_path_change(reason, connection);
         }
         link
     }
+}
+
+pub fn record_path_change(reason: FailoverReason, connection: &mut RelayConnection) {
+    connection.endpoint.counters_mut().increment("call_path_changed");
+    connection.endpoint.counters_mut().increment(reason);
 }
 
 fn get_round_trip(link: LinkId, connection: &RelayConnection) -> Duration {

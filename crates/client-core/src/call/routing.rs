@@ -6,9 +6,10 @@ use blindrelay_e2ee::PathProposal;
 use blindrelay_proto::{Instant, Now, Route};
 use blindrelay_session::FailoverReason;
 use blindrelay_session::message::{Message, Presence};
-use blindrelay_transport::LinkId;
+use blindrelay_transport::{Event, LinkId};
 
 use super::listener::request_bridge;
+use super::paths::record_path_change;
 use super::{CallEnd, CallEvent, CallNode, Phase, Role};
 use crate::relay_connection::{ConnectionEvent, RANKED_POLICY};
 
@@ -32,6 +33,7 @@ impl CallNode {
                 }
                 ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
                 ConnectionEvent::Refused(error) => self.abort(CallEnd::Refused(error)),
+                ConnectionEvent::Foreign(Event::Datagram { link, payload }) => self.handle_probe(now, link, &payload),
                 ConnectionEvent::Foreign(_) => {}
             }
             self.process_session_output(now);
@@ -45,8 +47,7 @@ impl CallNode {
         }
         // A source expects the reporter, so that its first signal travels with the link's hello.
         self.paths.add_link(link, contact.key, Presence::Direct);
-        let is_healthy = |link| self.connection.get_healthy_links(now.instant).contains(&link);
-        let has_failed = |link| self.connection.selector.is_proven(link) && !is_healthy(link);
+        let has_failed = |link| self.connection.has_failed(now.instant, link);
         // Links come up in any order, and a move costs nothing before there is media.
         let get_rank = |link| self.connection.selector.get_rank(link);
         let is_outranked = |current_link| !self.session.has_call() && get_rank(link) < get_rank(current_link);
@@ -100,7 +101,8 @@ impl CallNode {
                 }
             }
             (_, Message::CallStatus { peer_rate, send_interval_ms }) if is_current => {
-                self.sender.handle_status(peer_rate, Duration::from_millis(send_interval_ms.into()));
+                let added_interval = Duration::from_millis(send_interval_ms.into());
+                self.sender.handle_status(peer_rate, added_interval, &mut self.connection);
             }
             (_, Message::CallStatus { .. }) => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
@@ -118,8 +120,11 @@ impl CallNode {
     }
 
     pub(super) fn handle_proposal(&mut self, now: Now, route: Route, proposal: PathProposal) {
-        let Some(path) = route.0.last().and_then(|token| self.paths.get_mut(LinkId(*token))) else { return };
-        let link = path.link;
+        let Some(link) = route.0.last().copied().map(LinkId) else { return };
+        if !proposal.is_selected && self.paths.duplicates_current(link) {
+            return;
+        }
+        let Some(path) = self.paths.get_mut(link) else { return };
         if matches!(self.role, Role::Listener(_)) {
             if proposal.relay.is_some_and(|relay| relay != path.relay) {
                 return self.connection.endpoint.counters_mut().increment("call_proposal_redirected");
@@ -132,6 +137,37 @@ impl CallNode {
         }
     }
 
+    pub(super) fn update_link_count(&mut self, now: Instant) {
+        let min_count = match &self.role {
+            Role::Caller(caller) => caller.get_link_count(now),
+            Role::Listener(_) => RANKED_POLICY.link_count,
+        };
+        self.paths.update_link_count(now, min_count, &mut self.connection);
+    }
+
+    pub(super) fn probe_standby(&mut self, now: Instant) {
+        let shortfall = self.sender.get_shortfall();
+        let standby = shortfall.and_then(|_| self.paths.find_standby(now, &self.connection));
+        self.paths.standby_probe.advance(now, shortfall, standby, &mut self.connection.endpoint);
+    }
+
+    /// Moves to the path at `link` with all media, if `payload` shows that it carries them.
+    fn handle_probe(&mut self, now: Now, link: LinkId, payload: &[u8]) {
+        if !self.paths.standby_probe.handle_datagram(now.instant, link, payload, &mut self.connection.endpoint) {
+            return;
+        }
+        // A queue that many links share spreads no train.
+        if self.sender.is_too_narrow(link, &self.connection) {
+            return;
+        }
+        if self.paths.get_current().is_none_or(|path| path.link != link) {
+            record_path_change(FailoverReason::MissingLayer, &mut self.connection);
+            self.select_path(now, link);
+        }
+        self.sender.set_proven_link(now.instant, link);
+        self.events.push_back(CallEvent::KeyframeRequested);
+    }
+
     /// Leaves a failed path, and directs the media to the current one.
     pub(super) fn advance_paths(&mut self, now: Now) {
         let is_source = matches!(self.role, Role::Caller(_));
@@ -140,17 +176,17 @@ impl CallNode {
         {
             self.select_path(now, link);
         }
-        let mut link_count = RANKED_POLICY.link_count;
         if let Role::Caller(caller) = &mut self.role {
             caller.advance(now, &mut self.paths, &mut self.session, &mut self.connection);
-            link_count = caller.get_link_count(now.instant);
         }
-        self.paths.update_link_count(now.instant, link_count, &mut self.connection);
         if !self.session.has_call() {
             return;
         }
+        self.paths.ping_standbys(now.instant, self.sender.relay_interval(), &mut self.connection);
         let link = self.paths.get_current().filter(|path| path.is_bridged).map(|path| path.link);
-        self.sender.set_link(now.instant, link, self.last_frame, &self.connection);
+        // The relay holds the bundles that precede its bridge only briefly, so the first ones of a session wait for it.
+        let early_link = self.paths.get_current().filter(|_| self.sender.has_had_link()).map(|path| path.link);
+        self.sender.set_link(now.instant, link.or(early_link), self.last_frame, &self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
             self.events.push_back(CallEvent::RelayChanged { address });

@@ -4,19 +4,21 @@ use std::time::Duration;
 
 use blindrelay_e2ee::CallSession;
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::MAX_CALL_BACKLOG;
 use blindrelay_proto::{Instant, StreamId, Track};
 use blindrelay_session::message::Start;
 use blindrelay_transport::LinkId;
 
 use super::renditions::RenditionSelector;
+use super::standby_probe::Shortfall;
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
-/// A bundle holds two audio frames. The cost of a relay, and of many networks, is per bundle, so the relay's send
-/// interval and the link's queue delay beyond `JITTER_MARGIN` add to that, up to a limit.
+/// A bundle holds two audio frames. The cost of a relay, and of many networks, is per bundle, so a busy relay's
+/// request and the link's queue delay beyond `JITTER_MARGIN` add to that, up to a limit.
 const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(45);
 const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(165);
-const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(60);
+const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(120);
 const JITTER_MARGIN: Duration = Duration::from_millis(30);
 /// An audio frame closes a bundle that is due within this time, which is just below the interval of audio frames.
 const AUDIO_MARGIN: Duration = Duration::from_millis(15);
@@ -26,10 +28,11 @@ const REPLAY_MARGIN: Duration = Duration::from_millis(150);
 const MAX_REPLAY_DURATION: Duration = Duration::from_millis(550);
 /// After this long without a frame the peer is idle, and its last frame does not date a failure.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
-/// A link that was left for silence and shows such a queue within this time was overflowing, and not dead.
-const OVERFLOW_WINDOW: Duration = Duration::from_secs(1);
-const OVERFLOW_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// An idle link with a longer queue shares a bottleneck with the current one.
+const MAX_STANDBY_QUEUE_DELAY: Duration = Duration::from_millis(60);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// A probe can take many seconds, so the video of this first period of a session starts without one.
+const FIRST_PICTURE_DURATION: Duration = Duration::from_secs(2);
 /// The first path of a session gets all frames that can still arrive fresh.
 const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
 
@@ -39,9 +42,8 @@ pub struct MediaSender {
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
     path_rate: Option<f64>,
     link: Option<LinkId>,
-    has_had_link: bool,
-    /// The link that was left last and when, until that has been judged.
-    previous_link: Option<(LinkId, Instant)>,
+    /// When the session first had a link.
+    start_time: Option<Instant>,
     next_repeat: Option<Instant>,
     /// What the other party's link carries, in bytes per second.
     peer_rate: Option<f64>,
@@ -56,8 +58,7 @@ impl MediaSender {
             renditions: RenditionSelector::default(),
             path_rate: None,
             link: None,
-            has_had_link: false,
-            previous_link: None,
+            start_time: None,
             next_repeat: None,
             peer_rate: None,
             relay_interval: Duration::ZERO,
@@ -90,19 +91,18 @@ impl MediaSender {
         }
         if let Some(previous) = std::mem::replace(&mut self.link, link) {
             self.outgoing.fanout.unsubscribe(previous);
-            self.previous_link = Some((previous, now));
         }
         if let Some(link) = link {
             let age = match now - last_frame + REPLAY_MARGIN {
-                _ if !self.has_had_link => MAX_FIRST_REPLAY_DURATION,
+                _ if self.start_time.is_none() => MAX_FIRST_REPLAY_DURATION,
                 age if age <= MAX_REPLAY_DURATION => age,
                 age if age >= IDLE_DURATION => MAX_REPLAY_DURATION,
                 _ => MIN_BUNDLE_INTERVAL,
             };
             let start = Start::Recent(age.as_millis() as u16);
             // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
-            let was_congested = connection.endpoint.get_status(link).is_some_and(|status| status.is_congested);
-            if was_congested || self.path_rate.is_some_and(|rate| rate < self.outgoing.fanout.get_offered_rate()) {
+            let is_narrow = self.is_too_narrow(link, connection) || self.get_shortfall().is_some();
+            if now >= *self.start_time.get_or_insert(now) + FIRST_PICTURE_DURATION && is_narrow {
                 self.outgoing.fanout.subscribe_with_probing(
                     now,
                     link,
@@ -111,8 +111,43 @@ impl MediaSender {
             } else {
                 self.outgoing.fanout.subscribe(now, link, start);
             }
-            self.has_had_link = true;
         }
+    }
+
+    /// Sends all media on `link` from now on, because its path has carried their rate.
+    pub fn set_proven_link(&mut self, now: Instant, link: LinkId) {
+        if let Some(previous) = self.link.replace(link) {
+            self.outgoing.fanout.unsubscribe(previous);
+        }
+        self.path_rate = None;
+        self.peer_rate = None;
+        // The audio may still wait in the queues of the previous path.
+        let start = Start::Recent(MAX_REPLAY_DURATION.as_millis() as u16);
+        self.outgoing.fanout.subscribe_from_next_keyframe(now, link, start);
+    }
+
+    /// Returns whether the controller of `link` has met a bottleneck below the offered rate. An idle link learns that from
+    /// a queue that it shares with the current one.
+    pub fn is_too_narrow(&self, link: LinkId, connection: &RelayConnection) -> bool {
+        connection.endpoint.get_status(link).is_some_and(|status| {
+            status.is_congested
+                || status.queue_delay > MAX_STANDBY_QUEUE_DELAY
+                || (status.is_rate_measured && status.get_media_rate() < self.outgoing.fanout.get_offered_rate())
+        })
+    }
+
+    pub fn relay_interval(&self) -> Duration {
+        self.relay_interval
+    }
+
+    pub fn has_had_link(&self) -> bool {
+        self.start_time.is_some()
+    }
+
+    /// Returns the rates if the path carries less than is offered.
+    pub fn get_shortfall(&self) -> Option<Shortfall> {
+        let offered_rate = self.outgoing.fanout.get_offered_rate();
+        self.path_rate.filter(|rate| *rate < offered_rate).map(|path_rate| Shortfall { offered_rate, path_rate })
     }
 
     /// Sends the newest bundle again, once in `REPEAT_INTERVAL` of an idle link. A receiver asks for a lost block only
@@ -138,9 +173,11 @@ impl MediaSender {
     }
 
     /// Records the relay's report on the other party's link and on itself.
-    pub fn handle_status(&mut self, peer_rate: u32, send_interval: Duration) {
+    pub fn handle_status(&mut self, peer_rate: u32, added_interval: Duration, connection: &mut RelayConnection) {
         self.peer_rate = Some(peer_rate.into());
-        self.relay_interval = send_interval.min(MAX_RELAY_INTERVAL);
+        self.relay_interval = added_interval.min(MAX_RELAY_INTERVAL);
+        // The relay asks the peer for the same interval.
+        connection.selector.set_added_interval(self.relay_interval);
     }
 
     pub fn update_bundle_interval(&mut self, connection: &RelayConnection) {
@@ -157,27 +194,11 @@ impl MediaSender {
         self.outgoing.update_bitrate(now, path_rate)
     }
 
-    /// Withdraws the video from the new link if the previous one answers again, and both have a queue. The party's own link has
-    /// then shrunk, and the video would overflow it once more.
-    fn check_previous_link(&mut self, now: Instant, connection: &mut RelayConnection) {
-        let has_queue = |(link, left_at): &mut (LinkId, Instant)| {
-            let status = connection.endpoint.get_status(*link).filter(|_| now < *left_at + OVERFLOW_WINDOW);
-            status.is_some_and(|status| status.last_received > *left_at && status.queue_delay > OVERFLOW_QUEUE_DELAY)
-        };
-        if let Some(link) = self.link
-            && connection.endpoint.get_status(link).is_some_and(|status| status.queue_delay > OVERFLOW_QUEUE_DELAY)
-            && self.previous_link.take_if(has_queue).is_some()
-        {
-            connection.endpoint.abandon_media(link);
-            self.outgoing.fanout.subscribe_with_probing(now, link, Start::Recent(REPLAY_MARGIN.as_millis() as u16));
-        }
-    }
-
     pub fn advance(&mut self, now: Instant, session: &mut CallSession, connection: &mut RelayConnection) {
         if self.outgoing.get_bundle_time().is_some_and(|bundle_time| bundle_time <= now) {
             self.finish_bundle(now, session);
         }
-        self.check_previous_link(now, connection);
+        self.outgoing.fanout.skip_late_bundles(now, MAX_CALL_BACKLOG, &mut connection.endpoint);
         self.outgoing.fanout.advance(now, &mut connection.endpoint);
     }
 

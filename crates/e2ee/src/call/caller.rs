@@ -196,14 +196,15 @@ impl Caller {
     }
 
     /// Returns when to start the next handshake, or `None` once the call is ending.
-    fn get_hello_time(&self, slot: &CallSlot) -> Option<Instant> {
+    fn get_hello_time(&self, slot: &CallSlot, context: &Context) -> Option<Instant> {
         let last_heard = slot.get_last_heard().max(self.get_pending_last_heard());
-        let silence_deadline = last_heard.map(|last_heard| last_heard + SILENCE_TIMEOUT + self.round_trip);
+        let silence_timeout = SILENCE_TIMEOUT + self.round_trip + context.queue_delay;
+        let silence_deadline = last_heard.map(|last_heard| last_heard + silence_timeout);
         (!slot.is_closing()).then(|| self.next_hello.max(silence_deadline.unwrap_or_default()))
     }
 
     pub fn advance(&mut self, now: Instant, slot: &mut CallSlot, context: &mut Context) {
-        if self.get_hello_time(slot).is_some_and(|hello_time| hello_time <= now) {
+        if self.get_hello_time(slot, context).is_some_and(|hello_time| hello_time <= now) {
             // The challenge goes first: a listener that still has the session answers it before the handshake.
             slot.send_challenge(now, context);
             self.send_hello(now, slot.get_last_heard(), context);
@@ -213,13 +214,14 @@ impl Caller {
         }
     }
 
-    pub fn poll_timeout(&self, slot: &CallSlot) -> Option<Instant> {
-        find_earliest([self.get_hello_time(slot), self.pending.as_ref().and_then(Session::poll_timeout)])
+    pub fn poll_timeout(&self, slot: &CallSlot, context: &Context) -> Option<Instant> {
+        find_earliest([self.get_hello_time(slot, context), self.pending.as_ref().and_then(Session::poll_timeout)])
     }
 
     fn send_hello(&mut self, now: Instant, last_heard: Option<Instant>, context: &mut Context) {
         let is_early = self.unanswered_count < MAX_HELLO_COUNT;
-        self.next_hello = now + if is_early { FIRST_RETRY_INTERVAL } else { LATER_RETRY_INTERVAL };
+        self.next_hello =
+            now + context.queue_delay + if is_early { FIRST_RETRY_INTERVAL } else { LATER_RETRY_INTERVAL };
         self.unanswered_count += 1;
         let silence_ms = last_heard.map(|last_heard| (now - last_heard).as_millis().try_into().unwrap_or(u32::MAX));
         let request = CallRequest { token: self.token.clone(), silence_ms };

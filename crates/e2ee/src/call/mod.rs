@@ -126,7 +126,7 @@ impl CallSession {
     }
 
     fn new(role: Role, entropy: Entropy) -> Self {
-        let context = Context { entropy, key_log: None, output: Output::new() };
+        let context = Context { entropy, key_log: None, output: Output::new(), queue_delay: Duration::ZERO };
         Self {
             role,
             slot: CallSlot::default(),
@@ -144,6 +144,11 @@ impl CallSession {
     /// Pads audio frames as if each had `payload_length` bytes, instead of 160.
     pub fn set_max_audio_length(&mut self, payload_length: usize) {
         self.padding = AudioPadding::new(payload_length);
+    }
+
+    /// Sets what queues add to a round trip between the parties, which lengthens the retry intervals.
+    pub fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.context.queue_delay = queue_delay;
     }
 
     /// Replaces a listener's invites, each with its pre-shared key and expiry. A missing invite is revoked, and its
@@ -353,7 +358,7 @@ impl CallSession {
     /// Returns when `advance` must run next.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let role_time = match &self.role {
-            Role::Caller(caller) => caller.poll_timeout(&self.slot),
+            Role::Caller(caller) => caller.poll_timeout(&self.slot, &self.context),
             Role::Listener(listener) => listener.poll_timeout(&self.slot),
             Role::Finished => None,
         };

@@ -54,6 +54,8 @@ pub struct Context {
     pub entropy: Entropy,
     pub key_log: Option<Arc<dyn KeyLog>>,
     pub output: Output<CallEvent>,
+    /// What queues add to a round trip between the parties. Retries wait that much longer, or they would keep those full.
+    pub queue_delay: Duration,
 }
 
 /// One side's progress in renewing the keys. The caller starts every exchange.
@@ -250,7 +252,7 @@ impl Session {
 
     /// Sends a challenge now, and again until one that was sent from now on is answered.
     pub fn send_challenge(&mut self, now: Instant, context: &mut Context) {
-        self.schedule_challenge(now, RETRY_INTERVAL);
+        self.schedule_challenge(now, RETRY_INTERVAL + context.queue_delay);
         self.send(now, Body::Challenge, context);
     }
 
@@ -335,7 +337,7 @@ impl Session {
         if let Some((_, deadline)) = &mut self.challenge
             && *deadline <= now
         {
-            *deadline = now + RETRY_INTERVAL;
+            *deadline = now + RETRY_INTERVAL + context.queue_delay;
             self.send(now, Body::Challenge, context);
         }
         if let Renewal::Caller { deadline, offer } = &mut self.renewal

@@ -1,55 +1,61 @@
 //! The pairs of links whose media a line exchanges.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Bundle, Instant, StreamId, Track};
+use blindrelay_proto::timeouts::MAX_CALL_BACKLOG;
+use blindrelay_proto::{Bundle, Instant, StreamId};
 use blindrelay_session::message::{Message, Start};
 use blindrelay_session::{Fanout, MessageEndpoint};
-use blindrelay_transport::{Endpoint, LinkId};
+use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 use bytes::Bytes;
 
 use crate::Context;
 
 const RATE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// Video that starts this much later than the other media is probed first. Its sender may be trying another relay because
-/// the receiver's link is too narrow.
-const LATE_VIDEO_DELAY: Duration = Duration::from_millis(300);
 /// Media that resumes after this long starts anew.
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
+/// A party that changes its path sends before the bridge exists, which saves a round trip. A line holds such bundles
+/// within these limits.
+const MAX_EARLY_AGE: Duration = Duration::from_millis(400);
+const MAX_EARLY_COUNT: usize = 32;
+const MAX_EARLY_LENGTH: usize = 128 * 1024;
+/// The datagrams per second with which a party may probe a bridge. Nothing paces them.
+const MAX_PROBE_RATE: f64 = 32.0;
 
 /// One direction of a bridge.
 struct Direction {
     sender: LinkId,
     receiver: LinkId,
     fanout: Fanout,
-    /// The arrival of the first bundle, and of the first after each pause.
-    media_start: Option<Instant>,
-    last_bundle: Instant,
-    /// Whether the feed's way to start video is settled since `media_start`.
-    is_settled: bool,
+    last_bundle: Option<Instant>,
     /// What the path beyond the receiver carries, if the receiver is a relay.
     onward_rate: Option<u32>,
     next_rate_report: Instant,
+    probe_limit: RateLimit,
+}
+
+struct EarlyBundle {
+    sender: LinkId,
+    arrival: Instant,
+    bytes: Bytes,
 }
 
 impl Direction {
-    /// Lets the feed send video at once if that arrives with the first media and the link last carried all,
-    /// and otherwise after a probe.
-    fn follow_video_start(&mut self, now: Instant, bundle: &Bundle<'_>, endpoint: &Endpoint) {
-        if self.media_start.is_none() || now >= self.last_bundle + PAUSE_DURATION {
-            self.media_start = Some(now);
-            self.is_settled = endpoint.get_status(self.receiver).is_some_and(|status| status.is_congested);
-            match self.is_settled {
-                true => self.fanout.subscribe_with_probing(now, self.receiver, Start::Recent(0)),
-                false => self.fanout.subscribe(now, self.receiver, Start::Recent(0)),
-            }
-        }
-        self.last_bundle = now;
-        self.is_settled |= bundle.frames().any(|(header, _)| header.track == Track::Video);
-        if !self.is_settled && self.media_start.is_some_and(|start| now >= start + LATE_VIDEO_DELAY) {
-            self.is_settled = true;
-            self.fanout.subscribe_with_probing(now, self.receiver, Start::Recent(0));
+    /// Returns when it must run next.
+    fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        self.fanout.skip_late_bundles(context.now.instant, MAX_CALL_BACKLOG, context.endpoint);
+        self.fanout.advance(context.now.instant, context.endpoint);
+        self.fanout.discard_sent(context.now.instant);
+        self.fanout.poll_timeout()
+    }
+
+    /// Starts the feed anew, with a probe before the video if the link did not carry that last time.
+    fn start_feed(&mut self, now: Instant, endpoint: &Endpoint) {
+        match endpoint.get_status(self.receiver).is_some_and(|status| status.is_congested) {
+            true => self.fanout.subscribe_with_probing(now, self.receiver, Start::Recent(0)),
+            false => self.fanout.subscribe(now, self.receiver, Start::Recent(0)),
         }
     }
 }
@@ -58,12 +64,13 @@ impl Direction {
 #[derive(Default)]
 pub struct Bridges {
     directions: Vec<Direction>,
+    early_bundles: VecDeque<EarlyBundle>,
 }
 
 impl Bridges {
     /// Returns whether any bridge has carried media, which a standby has not.
     pub fn has_media(&self) -> bool {
-        self.directions.iter().any(|direction| direction.media_start.is_some())
+        self.directions.iter().any(|direction| direction.last_bundle.is_some())
     }
 
     pub fn contains(&self, link: LinkId) -> bool {
@@ -79,18 +86,25 @@ impl Bridges {
         self.remove(context, second);
         let now = context.now.instant;
         for (sender, receiver) in [(first, second), (second, first)] {
-            let fanout = Fanout::new(stream);
-            let next_rate_report = now + RATE_REPORT_INTERVAL;
+            // The first report of a busy worker cannot wait until the rates are measured.
+            let report_delay =
+                if context.call_load.added_interval_ms() > 0 { Duration::ZERO } else { RATE_REPORT_INTERVAL };
             self.directions.push(Direction {
                 sender,
                 receiver,
-                fanout,
-                media_start: None,
-                last_bundle: now,
-                is_settled: false,
+                fanout: Fanout::new(stream),
+                last_bundle: None,
                 onward_rate: None,
-                next_rate_report,
+                next_rate_report: now + report_delay,
+                probe_limit: RateLimit::default(),
             });
+        }
+        for bundle in std::mem::take(&mut self.early_bundles) {
+            if self.contains(bundle.sender) && now < bundle.arrival + MAX_EARLY_AGE {
+                self.handle_bundle(context, bundle.sender, &bundle.bytes);
+            } else {
+                context.count_drop("bundle_without_bridge");
+            }
         }
     }
 
@@ -109,30 +123,58 @@ impl Bridges {
         }
     }
 
-    pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
-        let Some(direction) = self.directions.iter_mut().find(|direction| direction.sender == link) else {
-            return context.count_drop("bundle_without_bridge");
+    fn find_direction(&mut self, sender: LinkId) -> Option<&mut Direction> {
+        self.directions.iter_mut().find(|direction| direction.sender == sender)
+    }
+
+    /// Passes the datagram `payload` from `link` to the other end of its bridge.
+    pub fn handle_probe(&mut self, context: &mut Context<'_>, link: LinkId, payload: &[u8]) {
+        let Some(direction) = self.find_direction(link) else { return context.count_drop("unexpected_message") };
+        match direction.probe_limit.consume_token(context.now.instant, MAX_PROBE_RATE) {
+            true => context.endpoint.send_datagram(direction.receiver, payload),
+            false => context.count_drop("message_rate_exceeded"),
+        }
+    }
+
+    fn hold_bundle(&mut self, context: &mut Context<'_>, sender: LinkId, bytes: &[u8]) {
+        // A copy does not keep the rest of its batch in memory.
+        let bytes = Bytes::copy_from_slice(bytes);
+        self.early_bundles.push_back(EarlyBundle { sender, arrival: context.now.instant, bytes });
+        while self.early_bundles.len() > MAX_EARLY_COUNT
+            || self.early_bundles.iter().map(|bundle| bundle.bytes.len()).sum::<usize>() > MAX_EARLY_LENGTH
+        {
+            self.early_bundles.pop_front();
+            context.count_drop("bundle_without_bridge");
+        }
+    }
+
+    /// Forwards the bundle `bytes` from `link` at once. Returns when [`advance`](Self::advance) must continue with it.
+    pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) -> Option<Instant> {
+        let Some(direction) = self.find_direction(link) else {
+            self.hold_bundle(context, link, bytes);
+            return None;
         };
-        let Ok(bundle) = Bundle::decode(bytes) else { return context.count_drop("malformed_bundle") };
+        let bundle = Bundle::decode(bytes).inspect_err(|_| context.count_drop("malformed_bundle")).ok()?;
         let now = context.now.instant;
-        direction.follow_video_start(now, &bundle, context.endpoint);
+        context.call_load.record_bundle();
+        if direction.last_bundle.replace(now).is_none_or(|time| now >= time + PAUSE_DURATION) {
+            direction.start_feed(now, context.endpoint);
+        }
         direction.fanout.append(now, bytes.clone(), &bundle, None);
         if now >= direction.next_rate_report
             && let Some(rate) = direction.fanout.get_media_rate(direction.receiver, context.endpoint)
         {
             direction.next_rate_report = now + RATE_REPORT_INTERVAL;
             let peer_rate = (rate as u32).min(direction.onward_rate.unwrap_or(u32::MAX));
-            let send_interval_ms = context.endpoint.get_send_interval().as_millis().try_into().unwrap_or(u8::MAX);
+            let send_interval_ms = context.call_load.added_interval_ms();
             context.endpoint.send_deferred_message(link, Message::CallStatus { peer_rate, send_interval_ms }.encode());
         }
+        direction.fanout.serve_link(now, direction.receiver, context.endpoint);
+        direction.advance(context)
     }
 
     /// Returns when it must run next.
     pub fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
-        find_earliest(self.directions.iter_mut().map(|direction| {
-            direction.fanout.advance(context.now.instant, context.endpoint);
-            direction.fanout.discard_sent(context.now.instant);
-            direction.fanout.poll_timeout()
-        }))
+        find_earliest(self.directions.iter_mut().map(|direction| direction.advance(context)))
     }
 }

@@ -1,6 +1,7 @@
 //! A reporter's line: routes sources' signals to the reporter, and exchanges the media of its calls.
 
 mod bridges;
+mod load;
 mod transit;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use blindrelay_transport::{Event, Flow, LinkId};
 use bytes::Bytes;
 
 use self::bridges::Bridges;
+pub use self::load::CallLoad;
 use self::transit::Transit;
 use crate::admission::{Grant, PeerRole};
 use crate::{Context, signal};
@@ -23,6 +25,16 @@ const MAX_REPORTER_LINK_COUNT: usize = 8;
 const MAX_TRANSIT_LINK_COUNT: usize = 2;
 /// A reporter pings an idle link several times within this time, so it has left if it is silent for longer.
 const REPORTER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Both parties of a failed relay come to the next one at about the same time. So a source's newest signals wait this
+/// long for the reporter.
+const HOLD_DURATION: Duration = Duration::from_millis(500);
+const MAX_HELD_COUNT: usize = 2;
+
+struct HeldRequest {
+    arrival: Instant,
+    route: Route,
+    payload: Bytes,
+}
 
 /// A link on which calls arrive.
 struct Source {
@@ -31,6 +43,7 @@ struct Source {
     relay: Option<VerifyingKey>,
     /// What it was told last.
     presence: Option<Presence>,
+    held_requests: Vec<HeldRequest>,
 }
 
 pub struct Line {
@@ -81,15 +94,38 @@ impl Line {
         if grant.role == PeerRole::Reporter {
             self.reporters.drain(..(self.reporters.len() + 1).saturating_sub(MAX_REPORTER_LINK_COUNT));
             self.reporters.push(link);
+            self.forward_held_requests(context, link);
         } else {
             let relay = (grant.role == PeerRole::Transit).then_some(grant.key);
             let earlier_links = self.sources.iter().rev().filter(|source| relay.is_some() && source.relay == relay);
             if let Some(oldest_link) = earlier_links.map(|source| source.link).nth(MAX_TRANSIT_LINK_COUNT - 1) {
                 self.remove_peer(context, oldest_link);
             }
-            self.sources.push(Source { link, relay, presence: None });
+            self.sources.push(Source { link, relay, presence: None, held_requests: Vec::new() });
         }
         self.update_presence(context);
+    }
+
+    fn forward_held_requests(&mut self, context: &mut Context<'_>, reporter: LinkId) {
+        for source in &mut self.sources {
+            for HeldRequest { arrival, route, payload } in source.held_requests.drain(..) {
+                let next_hop = (context.now.instant < arrival + HOLD_DURATION).then_some(reporter);
+                signal::forward_request(context, Flow::Control, source.link, next_hop, route, payload);
+            }
+        }
+    }
+
+    fn hold_request(&mut self, context: &mut Context<'_>, link: LinkId, route: Route, payload: &[u8]) {
+        let Some(source) = self.sources.iter_mut().find(|source| source.link == link) else { return };
+        if !signal::check_request(context, &route, payload) {
+            return;
+        }
+        if source.held_requests.len() == MAX_HELD_COUNT {
+            source.held_requests.remove(0);
+            context.count_drop("signal_without_route");
+        }
+        let payload = Bytes::copy_from_slice(payload);
+        source.held_requests.push(HeldRequest { arrival: context.now.instant, route, payload });
     }
 
     pub fn remove_peer(&mut self, context: &mut Context<'_>, link: LinkId) {
@@ -172,7 +208,10 @@ impl Line {
         } else if role == PeerRole::Source {
             let transit = self.transit.get_or_insert_with(|| Box::new(Transit::new(context, self.stream)));
             transit.record_request(context.now.instant);
-            signal::forward_request(context, Flow::Control, link, transit.current(), route, payload);
+            match transit.current() {
+                Some(next_hop) => signal::forward_request(context, Flow::Control, link, Some(next_hop), route, payload),
+                None => self.hold_request(context, link, route, &payload),
+            }
         }
     }
 
@@ -192,8 +231,13 @@ impl Line {
         }
     }
 
-    pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
-        self.bridges.handle_bundle(context, link, bytes);
+    /// Returns when [`advance`](Self::advance) must run at the latest because of the bundle.
+    pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) -> Option<Instant> {
+        self.bridges.handle_bundle(context, link, bytes)
+    }
+
+    pub fn handle_probe(&mut self, context: &mut Context<'_>, link: LinkId, payload: &[u8]) {
+        self.bridges.handle_probe(context, link, payload);
     }
 
     fn advance_transit(&mut self, context: &mut Context<'_>) {

@@ -132,6 +132,21 @@ impl Feed {
         Self { layer: 0, allowed_layer: 0, ..self }
     }
 
+    pub fn with_keyframe_wait(self) -> Self {
+        Self { layer: 0, min_switch_index: self.live_index, ..self }
+    }
+
+    /// Returns how many bundles it has skipped.
+    pub fn skip_late_bundles(&mut self, now: Instant, max_wait: Duration, cache: &Cache) -> u64 {
+        let index = self.next_index.max(self.live_index).max(self.min_switch_index).max(cache.first_index());
+        let can_lower_layer = find_offered_layer(cache.cumulative_rates(), self.layer) > 0;
+        if can_lower_layer || index >= cache.get_end_index() || now < cache.get(index).arrival + max_wait {
+            return 0;
+        }
+        let newest_index = cache.get_end_index() - 1;
+        newest_index - std::mem::replace(&mut self.next_index, newest_index)
+    }
+
     pub fn set_max_rendition(&mut self, rendition: u8) {
         if self.is_selective {
             self.requested_layer = rendition.min(TOP_LAYER);

@@ -88,6 +88,11 @@ impl Fanout {
         self.insert_feed(now, link, Feed::new(now, start, None, &self.cache).with_base_layer());
     }
 
+    /// Like [`subscribe`](Self::subscribe), but each layer above 0 starts at its next keyframe.
+    pub fn subscribe_from_next_keyframe(&mut self, now: Instant, link: LinkId, start: Start) {
+        self.insert_feed(now, link, Feed::new(now, start, None, &self.cache).with_keyframe_wait());
+    }
+
     /// Returns the bytes per second of all layers.
     pub fn get_offered_rate(&self) -> f64 {
         self.cache.cumulative_rates().iter().copied().fold(0.0, f32::max).into()
@@ -204,6 +209,17 @@ impl Fanout {
     pub fn discard_sent(&mut self, now: Instant) {
         let next_indexes = self.feeds.values().map(|feed| feed.next_index);
         self.cache.discard_before(next_indexes.fold(self.cache.find_since(now, RESEND_DURATION), u64::min));
+    }
+
+    /// Restarts each feed at the newest bundle if it has no layer left to drop, and a live bundle has waited for `max_wait`.
+    /// A feed without spare rate would otherwise stay that far behind.
+    pub fn skip_late_bundles(&mut self, now: Instant, max_wait: Duration, endpoint: &mut Endpoint) {
+        for (link, feed) in &mut self.feeds {
+            if let count @ 1.. = feed.skip_late_bundles(now, max_wait, &self.cache) {
+                endpoint.abandon_media(*link);
+                endpoint.counters_mut().add("bundle_expired_unsent", count);
+            }
+        }
     }
 
     /// Returns when [`advance`](Self::advance) has work.

@@ -95,6 +95,7 @@ pub struct RelaySelector {
     links: Vec<ActiveLink>,
     search: Search,
     pinned: Option<LinkId>,
+    pinned_ping_delay: Duration,
     next_check: Instant,
     last_failover: Option<FailoverReason>,
     /// Failovers that the endpoint's counters do not hold yet.
@@ -114,6 +115,7 @@ impl RelaySelector {
             links: Vec::new(),
             search: Search::default(),
             pinned: None,
+            pinned_ping_delay: FAST_PING_DELAY,
             next_check: Instant::ZERO,
             last_failover: None,
             uncounted_failovers: Vec::new(),
@@ -330,6 +332,11 @@ impl RelaySelector {
         }
     }
 
+    /// Declares that the bundles on the pinned link are `added_interval` further apart than usual.
+    pub fn set_added_interval(&mut self, added_interval: Duration) {
+        self.pinned_ping_delay = FAST_PING_DELAY + added_interval;
+    }
+
     /// Closes `link` at once and avoids its relay for a while.
     pub fn reject(&mut self, now: Instant, link: LinkId, reason: FailoverReason, endpoint: &mut Endpoint) {
         if let Some(index) = self.find_index(link) {
@@ -421,7 +428,8 @@ impl RelaySelector {
             let is_pinned = self.pinned == Some(link.id);
             // An idle trial needs the pings to measure its loss.
             let is_idle_trial = link.state == LinkState::Trial && self.policy.stall_timeout.is_none();
-            let ping_delay = if is_unbatched || is_pinned || is_idle_trial { FAST_PING_DELAY } else { SLOW_PING_DELAY };
+            let unpinned_delay = if is_unbatched || is_idle_trial { FAST_PING_DELAY } else { SLOW_PING_DELAY };
+            let ping_delay = if is_pinned { self.pinned_ping_delay } else { unpinned_delay };
             if link.monitor.ping_delay() != ping_delay {
                 link.monitor.set_ping_delay(now, ping_delay);
                 endpoint.set_ping_delay(link.id, ping_delay);

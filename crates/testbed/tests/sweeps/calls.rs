@@ -59,26 +59,21 @@ fn calls_connect_and_resume_when_one_network_blocks_four_of_six_relays() {
 
 /// Gives one relay's links the profile `link_keys` at 3 s, and bounds the calls' second that begins 4 s later.
 #[track_caller]
-fn assert_calls_recover(link_keys: &str, expectation: &str) {
+fn assert_calls_recover(link_keys: &str) {
     let tail = format!(
         "link.sick = {{ {link_keys} }}
         event = [{{ at_s = 3, action = 'set_link', target = 'relay:random', link = 'sick' }}]
-        [expect]\n'calls.audio.timeline.7.delivered_percent' = {{ min = 99 }}\n{expectation}"
+        [expect]\n'calls.audio.timeline.7.delivered_percent' = {{ min = 99 }}
+        'calls.video.timeline.7.frozen_percent' = {{ max = 3 }}"
     );
     assert_sweep_passes(&create_scenario(6, 18, "", &tail), &FaultConfig::default());
 }
 
 #[test]
-fn calls_leave_a_lossy_or_slow_relay_within_4_seconds() {
-    for link_keys in ["loss_percent = 50, rtt_ms = 60", "rtt_ms = 3000"] {
-        assert_calls_recover(link_keys, "'calls.video.timeline.7.frozen_percent' = { max = 3 }");
+fn calls_leave_a_lossy_slow_or_narrow_relay_within_4_seconds() {
+    for link_keys in ["loss_percent = 50, rtt_ms = 60", "rtt_ms = 3000", "rtt_ms = 60, bandwidth_kbps = 400"] {
+        assert_calls_recover(link_keys);
     }
-}
-
-/// The video takes up to 10 s to return.
-#[test]
-fn calls_keep_their_audio_on_a_narrow_relay() {
-    assert_calls_recover("rtt_ms = 60, bandwidth_kbps = 400", "");
 }
 
 #[test]

@@ -215,6 +215,13 @@ impl Endpoint {
         }
     }
 
+    /// Asks the peer at `link` for a packet now, whatever the link's ping delay.
+    pub fn send_ping(&mut self, link: LinkId) {
+        if let Some(Err(reason)) = self.get_link_mut(link).map(Link::push_ping) {
+            self.counters.increment(reason);
+        }
+    }
+
     /// Returns the bytes that wait to be sent on `link`.
     pub fn get_queued_length(&self, link: LinkId) -> usize {
         Flow::ALL.into_iter().map(|flow| self.get_flow_queued_length(link, flow)).sum()

@@ -233,6 +233,10 @@ impl Link {
         self.push_packet(QueuedPacket::Datagram(Bytes::copy_from_slice(payload)))
     }
 
+    pub fn push_ping(&mut self) -> Result<(), DropReason> {
+        self.push_packet(QueuedPacket::Signal(Signal::Ping { copy_count: 2 }, self.address))
+    }
+
     fn push_packet(&mut self, packet: QueuedPacket) -> Result<(), DropReason> {
         if self.queued_packets.len() >= MAX_QUEUED_PACKET_COUNT {
             return Err(DropReason::SendQueueFull);

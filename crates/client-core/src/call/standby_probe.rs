@@ -1,0 +1,174 @@
+//! Tells a narrow relay from a narrow link of either party, without disturbing the call.
+//!
+//! A sender whose path does not carry its media sends a train of datagrams through the standby relay. That shares both
+//! parties' links with the current path, so a train that arrives fast shows that the current relay is the bottleneck.
+
+use std::time::Duration;
+
+use blindrelay_proto::{Instant, codec};
+use blindrelay_transport::{Endpoint, LinkId, MAX_DATAGRAM_PAYLOAD_LENGTH};
+use serde::{Deserialize, Serialize};
+
+/// The shortfall must last this long before the first train.
+const FIRST_DELAY: Duration = Duration::from_millis(300);
+/// Loss can fail a train, so there are several attempts. Further ones are rare: they would pass mostly when a party's own link
+/// has recovered, and the current path then does so too.
+const ATTEMPT_COUNT: u32 = 3;
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(700);
+const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
+/// A shortfall that returns within this time counts as the same one.
+const QUIET_DURATION: Duration = Duration::from_secs(8);
+/// A train passes when half of its datagrams arrive within this time, which allows for the loss and jitter of two hops.
+const ARRIVAL_WINDOW: Duration = Duration::from_millis(20);
+/// A full train holds this much of the media rate, so it passes at about 1.5 times that rate.
+const FULL_TRAIN_DURATION_S: f64 = 0.08;
+/// The first train holds at most this much of the path's rate, which bounds the delay that it causes. Each one that
+/// passes is followed by a longer one, until one is full.
+const FIRST_TRAIN_DURATION_S: f64 = 0.12;
+const TRAIN_GROWTH_FACTOR: usize = 3;
+const MIN_DATAGRAM_COUNT: usize = 8;
+const MAX_DATAGRAM_COUNT: usize = 32;
+const PADDING: [u8; MAX_DATAGRAM_PAYLOAD_LENGTH - 8] = [0; _];
+const MAX_TRAIN_LENGTH: usize = MAX_DATAGRAM_COUNT * PADDING.len();
+const ANSWER_COPY_COUNT: usize = 4;
+/// A result describes its path for this long.
+const RESULT_LIFETIME: Duration = Duration::from_secs(1);
+
+/// What the parties exchange through a bridge, outside the end-to-end session.
+#[derive(Serialize, Deserialize)]
+enum Datagram<'a> {
+    Train { train_id: u8, datagram_count: u8, padding: &'a [u8] },
+    Passed { train_id: u8 },
+}
+
+/// The media bytes per second that a party offers, and the lower rate that its path carries.
+#[derive(Clone, Copy)]
+pub struct Shortfall {
+    pub offered_rate: f64,
+    pub path_rate: f64,
+}
+
+impl Shortfall {
+    fn get_full_length(self) -> usize {
+        ((self.offered_rate * FULL_TRAIN_DURATION_S) as usize).min(MAX_TRAIN_LENGTH)
+    }
+}
+
+struct SentTrain {
+    link: LinkId,
+    length: usize,
+    expiry: Instant,
+}
+
+struct ReceivedTrain {
+    train_id: u8,
+    first_arrival: Instant,
+    arrived_count: u8,
+}
+
+#[derive(Default)]
+pub struct StandbyProbe {
+    shortfall: Option<Shortfall>,
+    last_shortfall: Instant,
+    next_train: Instant,
+    attempt_count: u32,
+    train_id: u8,
+    sent_train: Option<SentTrain>,
+    received_train: Option<ReceivedTrain>,
+}
+
+impl StandbyProbe {
+    /// Records the sender's `shortfall`, and sends a train on `standby` if one is due.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        shortfall: Option<Shortfall>,
+        standby: Option<LinkId>,
+        endpoint: &mut Endpoint,
+    ) {
+        if shortfall.is_some() && self.shortfall.is_none() {
+            if now >= self.last_shortfall + QUIET_DURATION {
+                self.attempt_count = 0;
+                self.next_train = now;
+            }
+            self.next_train = self.next_train.max(now + FIRST_DELAY);
+        }
+        self.shortfall = shortfall;
+        if shortfall.is_some() {
+            self.last_shortfall = now;
+        }
+        if let Some(link) = standby.filter(|_| now >= self.next_train) {
+            self.start_probe(now, link, endpoint);
+        }
+    }
+
+    /// Returns whether either party is short of rate and probes the standby, which explains missing frames.
+    pub fn is_active(&self, now: Instant) -> bool {
+        let is_recent = |train: &ReceivedTrain| now < train.first_arrival + REPEAT_INTERVAL + RESULT_LIFETIME;
+        self.shortfall.is_some() || self.received_train.as_ref().is_some_and(is_recent)
+    }
+
+    /// Processes a datagram from `link`. Returns whether it shows that the path at `link` carries all of this party's media.
+    #[must_use]
+    pub fn handle_datagram(&mut self, now: Instant, link: LinkId, payload: &[u8], endpoint: &mut Endpoint) -> bool {
+        match codec::decode(payload) {
+            Ok(Datagram::Train { train_id, datagram_count, .. }) => {
+                self.handle_train(now, link, train_id, datagram_count, endpoint);
+            }
+            Ok(Datagram::Passed { train_id }) => return self.handle_answer(now, link, train_id, endpoint),
+            Err(_) => endpoint.counters_mut().increment("malformed_probe"),
+        }
+        false
+    }
+
+    fn start_probe(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
+        let Some(shortfall) = self.shortfall else { return };
+        self.attempt_count += 1;
+        self.next_train = now + if self.attempt_count < ATTEMPT_COUNT { ATTEMPT_INTERVAL } else { REPEAT_INTERVAL };
+        let length = (shortfall.path_rate * FIRST_TRAIN_DURATION_S) as usize;
+        self.send_train(now, link, length.min(shortfall.get_full_length()), endpoint);
+    }
+
+    fn send_train(&mut self, now: Instant, link: LinkId, length: usize, endpoint: &mut Endpoint) {
+        self.train_id = self.train_id.wrapping_add(1);
+        let count = length.div_ceil(PADDING.len()).max(MIN_DATAGRAM_COUNT);
+        let padding = &PADDING[..length / count];
+        let datagram =
+            codec::encode(&Datagram::Train { train_id: self.train_id, datagram_count: count as u8, padding });
+        (0..count).for_each(|_| endpoint.send_datagram(link, &datagram));
+        self.sent_train = Some(SentTrain { link, length, expiry: now + RESULT_LIFETIME });
+        endpoint.counters_mut().increment("call_path_probed");
+    }
+
+    fn handle_train(&mut self, now: Instant, link: LinkId, train_id: u8, datagram_count: u8, endpoint: &mut Endpoint) {
+        self.received_train.take_if(|train| train.train_id != train_id);
+        let train = self.received_train.get_or_insert(ReceivedTrain { train_id, first_arrival: now, arrived_count: 0 });
+        train.arrived_count = train.arrived_count.saturating_add(1);
+        if train.arrived_count != datagram_count / 2 || now > train.first_arrival + ARRIVAL_WINDOW {
+            return;
+        }
+        // The peer is about to move, so this party needs its own result too.
+        if self.sent_train.as_ref().is_none_or(|train| now >= train.expiry) {
+            self.start_probe(now, link, endpoint);
+        }
+        let answer = codec::encode(&Datagram::Passed { train_id });
+        (0..ANSWER_COPY_COUNT).for_each(|_| endpoint.send_datagram(link, &answer));
+    }
+
+    fn handle_answer(&mut self, now: Instant, link: LinkId, train_id: u8, endpoint: &mut Endpoint) -> bool {
+        let is_answered = |train: &&SentTrain| train_id == self.train_id && train.link == link && now < train.expiry;
+        let (Some(train), Some(shortfall)) = (self.sent_train.as_ref().filter(is_answered), self.shortfall) else {
+            return false;
+        };
+        let length = train.length * TRAIN_GROWTH_FACTOR;
+        if length < 2 * shortfall.get_full_length() {
+            self.send_train(now, link, length.min(shortfall.get_full_length()), endpoint);
+            return false;
+        }
+        // The other copies of the answer now match no train.
+        self.train_id = self.train_id.wrapping_add(1);
+        // If the shortfall remains, a policer has let the train through.
+        self.next_train = now + REPEAT_INTERVAL;
+        true
+    }
+}
