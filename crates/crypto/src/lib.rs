@@ -14,6 +14,7 @@ mod native;
 mod passphrase;
 #[cfg(any(target_family = "wasm", test))]
 mod portable;
+mod signature_batch;
 
 pub use kem::{DecapsulationKey, encapsulate};
 pub use link_cipher::{LinkCipher, LinkKey};
@@ -23,6 +24,7 @@ pub use native::*;
 pub use passphrase::derive_passphrase_key;
 #[cfg(target_family = "wasm")]
 pub use portable::*;
+pub use signature_batch::{BatchKey, verify_signature_batch};
 
 /// The length of a [`Nonce`].
 pub const NONCE_LENGTH: usize = 12;

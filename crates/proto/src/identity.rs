@@ -3,7 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
-use blindrelay_crypto::{HashAlgorithm, SigningKey, derive_hkdf, verify_signature};
+pub use blindrelay_crypto::BatchKey;
+use blindrelay_crypto::{HashAlgorithm, SigningKey, derive_hkdf, verify_signature, verify_signature_batch};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
@@ -26,7 +27,36 @@ impl VerifyingKey {
     /// Returns whether `signature` is the result of [`Identity::sign`] for this key, `context` and `parts`.
     #[must_use]
     pub fn verify(&self, context: &str, parts: &[&[u8]], signature: &Signature) -> bool {
-        verify_signature(&self.0, &hash_parts(context, parts), signature.0.as_flattened())
+        UnverifiedSignature::new(context, parts, *signature).verify(self)
+    }
+}
+
+/// A signature with the hash of what it covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnverifiedSignature {
+    /// The hash of the context and the signed parts.
+    pub digest: [u8; 32],
+    signature: Signature,
+}
+
+impl UnverifiedSignature {
+    /// Prepares the check that [`VerifyingKey::verify`] makes.
+    pub fn new(context: &str, parts: &[&[u8]], signature: Signature) -> Self {
+        Self { digest: hash_parts(context, parts), signature }
+    }
+
+    /// Returns whether `key` made the signature.
+    #[must_use]
+    pub fn verify(&self, key: &VerifyingKey) -> bool {
+        verify_signature(&key.0, &self.digest, self.signature.0.as_flattened())
+    }
+
+    /// Returns whether every signature of `batch` is valid. See [`verify_signature_batch`].
+    #[must_use]
+    pub fn verify_batch(batch: &[(BatchKey, Self)]) -> bool {
+        verify_signature_batch(
+            batch.iter().map(|(key, item)| (*key, &item.digest[..], item.signature.0.as_flattened())),
+        )
     }
 }
 

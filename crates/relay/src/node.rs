@@ -1,5 +1,6 @@
 //! One relay worker: admits peers and dispatches their messages to the stream of their link.
 
+mod bundle_queue;
 mod pressure;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -109,6 +110,7 @@ pub struct RelayNode {
     timers: BTreeSet<(Instant, StreamKey)>,
     /// The stream of each link to a parent.
     parent_streams: BTreeMap<LinkId, StreamKey>,
+    queued_bundles: Vec<bundle_queue::QueuedBundle>,
     manifest_messages: ManifestMessages,
     manifest_responder: ManifestResponder,
     stored_manifest: ManifestId,
@@ -150,6 +152,7 @@ impl RelayNode {
             streams: BTreeMap::new(),
             timers: BTreeSet::new(),
             parent_streams: BTreeMap::new(),
+            queued_bundles: Vec::new(),
             measured_links: BTreeSet::new(),
             last_redirected: LinkId(u64::MAX),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
@@ -283,6 +286,9 @@ impl RelayNode {
 
     fn process_events(&mut self, now: Now) {
         while let Some(event) = self.endpoint.poll_event() {
+            if !matches!(event, Event::Message { flow: Flow::Media, .. }) {
+                self.process_queued_bundles(now);
+            }
             match event {
                 Event::Connected { .. }
                     if self.capacity.handle_event(
@@ -343,11 +349,11 @@ impl RelayNode {
             None => self.parent_streams.get(&link).map(|stream| (*stream, PeerRole::Parent)),
         };
         if let (Some((stream, _)), Flow::Media) = (membership, flow) {
+            if let StreamKey::Broadcast(_) = stream {
+                return self.queue_bundle(now, stream, link, payload.clone());
+            }
             return self.run_service(now, stream, |service, context| match service {
-                Service::Broadcast(broadcast) => {
-                    broadcast.handle_bundle(context, link, payload);
-                    Some(Instant::ZERO)
-                }
+                Service::Broadcast(_) => None,
                 Service::Line(line) => line.handle_bundle(context, link, payload),
             });
         }
@@ -557,6 +563,7 @@ impl Node for RelayNode {
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.process_queued_bundles(now);
         if now.instant >= self.next_grant_check {
             self.next_grant_check = now.instant + GRANT_CHECK_INTERVAL;
             self.remove_unauthorized_peers(now);
@@ -588,6 +595,7 @@ impl RelayNode {
             self.drain_deadline.map(|deadline| if self.has_dependent_peers() { deadline } else { Instant::ZERO });
         find_earliest([
             self.endpoint.poll_timeout(),
+            (!self.queued_bundles.is_empty()).then_some(Instant::ZERO),
             stream_time,
             self.manifest_responder.has_responses().then_some(Instant::ZERO),
             Some(self.next_grant_check),

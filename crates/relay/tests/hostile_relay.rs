@@ -153,11 +153,15 @@ impl Network {
     }
 
     fn send_bundle(&mut self, link: LinkId, bundle: &Bundle<'_>) {
+        self.queue_bundle(link, bundle);
+        self.run_for(5);
+    }
+
+    fn queue_bundle(&mut self, link: LinkId, bundle: &Bundle<'_>) {
         let mut fanout = Fanout::new(CHANNEL);
         fanout.subscribe(self.now.instant, link, Start::Backfill);
         fanout.append(self.now.instant, bundle.encode().into(), bundle, None);
         fanout.advance(self.now.instant, &mut self.peers);
-        self.run_for(5);
     }
 
     fn send_key_update(&mut self, link: LinkId, identity: &Identity, generation: u64) {
@@ -302,4 +306,27 @@ fn frames_that_a_source_repeats_under_newer_signatures_are_forwarded_once() {
     assert!(bundles.iter().all(|bundle| bundle.verify(&CHANNEL, &incarnation.signing_key)));
     let timestamps_ms = bundles.iter().flat_map(Bundle::frames).map(|(header, _)| header.timestamp_ms);
     assert_eq!(timestamps_ms.collect::<Vec<_>>(), Vec::from_iter(1..=10));
+}
+
+#[test]
+fn forged_bundle_among_those_of_one_turn_is_the_only_one_dropped() {
+    for forged_sequence in 1..=6 {
+        let mut network = Network::new();
+        let (publisher, identity, incarnation) = network.connect_publisher();
+        let viewer = network.connect_viewer();
+        let renditions = Default::default();
+        let subscription =
+            Message::Subscribe { incarnation, start: Start::Backfill, next_generation: None, renditions };
+        network.send_message(viewer, &subscription);
+        for sequence in 1..=5 {
+            let mut bundle = Bundle { incarnation: 1, sequence, ..Bundle::default() };
+            bundle.sign(&CHANNEL, if sequence == forged_sequence { &network.hostile_identity } else { &identity });
+            network.queue_bundle(publisher, &bundle);
+        }
+        network.run_for(300);
+        let is_genuine = |bytes: &Bytes| Bundle::decode(bytes).unwrap().verify(&CHANNEL, &incarnation.signing_key);
+        assert!(network.bundles.iter().all(is_genuine), "forged_sequence = {forged_sequence}");
+        assert_eq!(network.sequences.last(), Some(&(viewer, if forged_sequence == 5 { 4 } else { 5 })));
+        assert_eq!(network.relay.get_stats().counters.get("invalid_bundle"), u64::from(forged_sequence <= 5));
+    }
 }

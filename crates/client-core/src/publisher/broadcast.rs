@@ -1,5 +1,6 @@
 //! One registered incarnation of a publisher: its bundles, key updates and admissions on the links to relays.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_e2ee::{BroadcastSender, OutgoingFrame, SealError, split_hello};
@@ -47,8 +48,8 @@ pub struct Broadcast {
     renditions: RenditionFilter,
     /// The step of `renditions` that the link to the ingest relay carries.
     step: u8,
-    /// The latest request for a longer bundle interval. It applies only while its link leads to the ingest relay.
-    requested_interval: Option<(LinkId, Duration)>,
+    /// The bundle interval that each link has requested. It applies while that link leads to the ingest relay.
+    requested_intervals: BTreeMap<LinkId, Duration>,
     last_counter: Option<u64>,
 }
 
@@ -63,7 +64,7 @@ impl Broadcast {
             requests: SubscriptionRequests::default(),
             renditions: RenditionFilter::default(),
             step: u8::MAX,
-            requested_interval: None,
+            requested_intervals: BTreeMap::new(),
             last_counter: None,
         }
     }
@@ -80,10 +81,7 @@ impl Broadcast {
     pub fn follow_uplink(&mut self, endpoint: &Endpoint, link: LinkId) {
         let Some(status) = endpoint.get_status(link) else { return };
         let interval = Duration::from_secs_f64(BUNDLE_INTERVAL_LENGTH / status.rate);
-        let requested_interval = self
-            .requested_interval
-            .filter(|(requester, _)| *requester == link)
-            .map_or(Duration::ZERO, |(_, interval)| interval);
+        let requested_interval = self.requested_intervals.get(&link).copied().unwrap_or_default();
         self.outgoing.bundle_interval = interval.clamp(MIN_BUNDLE_INTERVAL, BUNDLE_INTERVAL).max(requested_interval);
         self.step = if status.is_congested { status.max_layer as u8 } else { u8::MAX };
     }
@@ -158,7 +156,8 @@ impl Broadcast {
             Message::KeyUpdateStored { generation } => self.sender.handle_update_stored(now, generation),
             Message::SetBundleInterval { interval_ms } => {
                 let interval = Duration::from_millis(interval_ms.into()).min(MAX_REQUESTED_BUNDLE_INTERVAL);
-                self.requested_interval = Some((link, interval));
+                self.requested_intervals.retain(|requester, _| endpoint.get_status(*requester).is_some());
+                self.requested_intervals.insert(link, interval);
             }
             // A hello needs credit, so it arrives as a join.
             Message::Request { mut route, payload } if split_hello(&payload).is_none() => {
@@ -248,6 +247,7 @@ impl Broadcast {
 
     pub fn advance(&mut self, now: Now, connection: &mut RelayConnection) {
         self.sender.advance(now);
+        connection.selector.set_relaxed(self.outgoing.bundle_interval > BUNDLE_INTERVAL);
         if self.get_bundle_time() <= now.instant {
             self.finish_bundle(now);
         }

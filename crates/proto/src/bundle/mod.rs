@@ -14,7 +14,7 @@ pub use self::frame::{FrameHeader, SealedFrame, Track};
 pub use self::layer::{Layer, LayerSet, MAX_LAYER_COUNT};
 use crate::codec::{self, DecodeError};
 use crate::id::{StreamId, hash_parts};
-use crate::identity::{Identity, Signature, VerifyingKey};
+use crate::identity::{Identity, Signature, UnverifiedSignature, VerifyingKey};
 
 /// The largest frame payload that a sender accepts.
 pub const MAX_FRAME_LENGTH: usize = 1024 * 1024;
@@ -69,9 +69,10 @@ impl<'a> Bundle<'a> {
     /// Decodes `bytes` within the size limits. Nothing is authenticated yet.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let (fields, remainder) = codec::decode_prefix(bytes)?;
-        let (incarnation, sequence, merged_count, generation, heartbeat, extensions, signature) = fields;
-        let (layers, remainder) = decode_list(remainder, MAX_LAYER_COUNT)?;
-        let (frames, remainder) = decode_list(remainder, MAX_BUNDLE_FRAME_COUNT)?;
+        let (incarnation, sequence, merged_count, generation, heartbeat, extensions) = fields;
+        let (signature, remainder) = decode_signature(remainder)?;
+        let (layers, remainder) = decode_list(remainder, MAX_LAYER_COUNT, decode_layer)?;
+        let (frames, remainder) = decode_list(remainder, MAX_BUNDLE_FRAME_COUNT, codec::decode_prefix)?;
         if bytes.len() > MAX_BUNDLE_LENGTH || !remainder.is_empty() {
             return Err(DecodeError);
         }
@@ -179,13 +180,15 @@ impl<'a> Bundle<'a> {
     /// Returns whether `key` signed this bundle, and so each of its frames, for `stream`.
     #[must_use]
     pub fn verify(&self, stream: &StreamId, key: &VerifyingKey) -> bool {
-        let Some(signature) = &self.signature else { return false };
-        self.frames.iter().all(|frame| usize::from(frame.header.layer) < self.layers.len())
-            && key.verify(
-                SIGNATURE_CONTEXT,
-                &[&self.encode_signed_fields(stream, &self.compute_final_layers(stream))],
-                signature,
-            )
+        self.prepare_verification(stream).is_some_and(|signature| signature.verify(key))
+    }
+
+    /// Hashes the frames, and returns the rest of [`verify`](Self::verify), unless that has already failed.
+    pub fn prepare_verification(&self, stream: &StreamId) -> Option<UnverifiedSignature> {
+        let has_layers = self.frames.iter().all(|frame| usize::from(frame.header.layer) < self.layers.len());
+        let signature = self.signature.filter(|_| has_layers)?;
+        let signed_fields = self.encode_signed_fields(stream, &self.compute_final_layers(stream));
+        Some(UnverifiedSignature::new(SIGNATURE_CONTEXT, &[&signed_fields], signature))
     }
 
     fn compute_final_layers(&self, stream: &StreamId) -> Vec<Layer> {
@@ -208,15 +211,43 @@ fn extend_chain(layers: &mut [Layer], stream: &StreamId, incarnation: u64, frame
     }
 }
 
-/// Decodes a list of at most `max_count` items, and returns it with the remaining bytes.
-fn decode_list<'a, T: Deserialize<'a>>(bytes: &'a [u8], max_count: usize) -> Result<(Vec<T>, &'a [u8]), DecodeError> {
+/// A decoded value, with the remaining bytes.
+type Decoded<'a, T> = Result<(T, &'a [u8]), DecodeError>;
+
+/// Copies the array at once, where serde would decode each byte by itself.
+fn decode_array(bytes: &[u8]) -> Decoded<'_, [u8; 32]> {
+    bytes.split_first_chunk().map(|(array, remainder)| (*array, remainder)).ok_or(DecodeError)
+}
+
+fn decode_signature(bytes: &[u8]) -> Decoded<'_, Option<Signature>> {
+    let (is_present, remainder): (bool, _) = codec::decode_prefix(bytes)?;
+    if !is_present {
+        return Ok((None, remainder));
+    }
+    let (point, remainder) = decode_array(remainder)?;
+    let (scalar, remainder) = decode_array(remainder)?;
+    Ok((Some(Signature([point, scalar])), remainder))
+}
+
+fn decode_layer(bytes: &[u8]) -> Decoded<'_, Layer> {
+    let ((frame_count, kbps), remainder) = codec::decode_prefix(bytes)?;
+    let (hash, remainder) = decode_array(remainder)?;
+    Ok((Layer { frame_count, kbps, hash }, remainder))
+}
+
+/// Decodes a list of at most `max_count` items.
+fn decode_list<'a, T>(
+    bytes: &'a [u8],
+    max_count: usize,
+    decode_item: impl Fn(&'a [u8]) -> Decoded<'a, T>,
+) -> Decoded<'a, Vec<T>> {
     let (count, mut remainder) = codec::decode_prefix::<usize>(bytes)?;
     if count > max_count {
         return Err(DecodeError);
     }
     let mut items = Vec::with_capacity(count);
     for _ in 0..count {
-        let (item, tail) = codec::decode_prefix(remainder)?;
+        let (item, tail) = decode_item(remainder)?;
         items.push(item);
         remainder = tail;
     }

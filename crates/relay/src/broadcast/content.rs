@@ -1,12 +1,16 @@
 //! What a relay holds of a broadcast's newest incarnation.
 
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
+use blindrelay_proto::identity::{BatchKey, UnverifiedSignature};
 use blindrelay_proto::key_update::KeyUpdate;
 use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader, UpdateCache};
 use blindrelay_session::message::{Message, Start};
 use blindrelay_session::{Fanout, StreamMonitor};
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
+
+use super::Broadcast;
+use crate::Context;
 
 /// Why a neighbor's bundle or key update is discarded.
 pub enum Rejection {
@@ -22,6 +26,9 @@ pub struct Content {
     pub monitor: StreamMonitor,
     /// Whether frames are missing since the newest keyframe, so that a joiner could not play on from it.
     pub is_keyframe_stale: bool,
+    batch_key: Option<BatchKey>,
+    /// The bundle whose signature a batch has just verified.
+    batch_verified_bundle: Option<Bytes>,
     updates: UpdateCache,
     /// The frame counts of the newest cached bundle.
     frame_counts: [u64; MAX_LAYER_COUNT],
@@ -34,9 +41,11 @@ impl Content {
     pub fn new(header: Box<Delegated<StreamHeader>>) -> Self {
         Self {
             fanout: Fanout::new(header.get_unverified().channel),
+            batch_key: BatchKey::decode(&header.get_unverified().incarnation.signing_key.0),
             header,
             monitor: StreamMonitor::new(true),
             is_keyframe_stale: false,
+            batch_verified_bundle: None,
             updates: UpdateCache::default(),
             frame_counts: [0; MAX_LAYER_COUNT],
             last_bundle: None,
@@ -69,7 +78,8 @@ impl Content {
         if bundle.incarnation != header.incarnation.number {
             return Err(Rejection::OtherIncarnation);
         }
-        if !self.fanout.contains(bundle.sequence, bytes)
+        if self.batch_verified_bundle.as_ref() != Some(bytes)
+            && !self.fanout.contains(bundle.sequence, bytes)
             && !bundle.verify(&header.channel, &header.incarnation.signing_key)
         {
             return Err(Rejection::Invalid);
@@ -110,5 +120,26 @@ impl Content {
     /// Iterates over the cached updates from `generation` on.
     pub fn iterate_updates(&self, generation: u64) -> impl Iterator<Item = &KeyUpdate> {
         self.updates.iterate_updates(generation)
+    }
+}
+
+impl Broadcast {
+    /// Returns the signature check that [`handle_bundle`](Self::handle_bundle) would make for `bytes`, if any.
+    pub fn prepare_verification(&self, bytes: &[u8]) -> Option<(BatchKey, UnverifiedSignature)> {
+        let content = self.content.as_ref()?;
+        let header = content.header.get_unverified();
+        let bundle = Bundle::decode(bytes).ok()?;
+        if bundle.incarnation != header.incarnation.number || content.fanout.contains(bundle.sequence, bytes) {
+            return None;
+        }
+        content.batch_key.zip(bundle.prepare_verification(&header.channel))
+    }
+
+    /// Like [`handle_bundle`](Self::handle_bundle), for `bytes` whose [check](Self::prepare_verification) has succeeded
+    /// since the last announcement.
+    pub fn handle_verified_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
+        self.content.iter_mut().for_each(|content| content.batch_verified_bundle = Some(bytes.clone()));
+        self.handle_bundle(context, link, bytes);
+        self.content.iter_mut().for_each(|content| content.batch_verified_bundle = None);
     }
 }

@@ -96,6 +96,7 @@ pub struct RelaySelector {
     search: Search,
     pinned: Option<LinkId>,
     pinned_ping_delay: Duration,
+    is_relaxed: bool,
     next_check: Instant,
     last_failover: Option<FailoverReason>,
     /// Failovers that the endpoint's counters do not hold yet.
@@ -116,6 +117,7 @@ impl RelaySelector {
             search: Search::default(),
             pinned: None,
             pinned_ping_delay: FAST_PING_DELAY,
+            is_relaxed: false,
             next_check: Instant::ZERO,
             last_failover: None,
             uncounted_failovers: Vec::new(),
@@ -417,6 +419,11 @@ impl RelaySelector {
         self.links.iter().filter(|link| link.is_selected())
     }
 
+    /// Sets whether the stream has long bundles, so that its links need no ping sooner than a viewer's.
+    pub fn set_relaxed(&mut self, is_relaxed: bool) {
+        self.is_relaxed = is_relaxed;
+    }
+
     fn trial_links(&self) -> impl Iterator<Item = &ActiveLink> {
         self.links.iter().filter(|link| link.state == LinkState::Trial)
     }
@@ -429,7 +436,11 @@ impl RelaySelector {
             // An idle trial needs the pings to measure its loss.
             let is_idle_trial = link.state == LinkState::Trial && self.policy.stall_timeout.is_none();
             let unpinned_delay = if is_unbatched || is_idle_trial { FAST_PING_DELAY } else { SLOW_PING_DELAY };
-            let ping_delay = if is_pinned { self.pinned_ping_delay } else { unpinned_delay };
+            let ping_delay = match is_pinned {
+                _ if self.is_relaxed && !is_idle_trial => SLOW_PING_DELAY,
+                true => self.pinned_ping_delay,
+                false => unpinned_delay,
+            };
             if link.monitor.ping_delay() != ping_delay {
                 link.monitor.set_ping_delay(now, ping_delay);
                 endpoint.set_ping_delay(link.id, ping_delay);

@@ -58,3 +58,22 @@ fn relay_whose_egress_is_too_small_for_the_audio_protects_the_viewers_that_it_ha
         assert!(second.delivery.delay_ms.p99.is_some_and(|delay_ms| delay_ms <= 500), "{second:?}");
     }
 }
+
+#[test]
+fn small_streams_keep_their_long_bundles_after_the_standby_relay_took_a_copy() {
+    let measure_uplink_kbps = |events: &str| {
+        let text = format!(
+            "name = 'streams'\nseed = 1\nduration_s = 6\ncluster = {{ relay_count = 2, roster_count = 1 }}
+            media.m = {{ audio_kbps = 32 }}\nlink.l = {{ loss_percent = 1, rtt_ms = 20 }}
+            network = {{ backbone = 'l', publisher = 'l' }}
+            broadcast = [{{ name = 'b', media = 'm', viewer_count = 1, stream_count = 360 }}]\nevent = [{events}]"
+        );
+        simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report.publisher.uplink_kbps.unwrap()
+    };
+    let undisturbed_kbps = measure_uplink_kbps("");
+    let disturbed_kbps = measure_uplink_kbps(
+        "{ at_s = 0.5, action = 'partition', target = 'relay:random', peer = 'relay:all', duration_s = 1 }",
+    );
+    // The second copy lasts for about a third of the run.
+    assert!(disturbed_kbps < undisturbed_kbps * 1.4, "{disturbed_kbps} kbit/s against {undisturbed_kbps}");
+}
