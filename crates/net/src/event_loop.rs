@@ -117,6 +117,11 @@ impl EventLoop {
         self.last_received
     }
 
+    /// Returns whether the latest turn has left work undone: after its first half, unread datagrams.
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
     /// Runs one turn, which waits for a datagram, the node's timeout, the waker or `deadline`. Returns the time that
     /// the node saw last.
     pub fn run_once<N: Node + ?Sized>(&mut self, node: &mut N, deadline: Option<Instant>) -> Now {

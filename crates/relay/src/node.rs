@@ -2,6 +2,7 @@
 
 mod bundle_queue;
 mod pressure;
+mod small_streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -122,6 +123,7 @@ pub struct RelayNode {
     last_redirected: LinkId,
     next_grant_check: Instant,
     last_handshake: Instant,
+    small_streams: small_streams::SmallStreams,
     drain_deadline: Option<Instant>,
     is_drained: bool,
 }
@@ -157,6 +159,7 @@ impl RelayNode {
             last_redirected: LinkId(u64::MAX),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
             last_handshake: Instant::ZERO,
+            small_streams: Default::default(),
             drain_deadline: None,
             is_drained: false,
         }
@@ -534,6 +537,7 @@ impl RelayNode {
         let (deadline, is_unused) = match &mut stream.service {
             Service::Line(line) => (line.advance(context), line.is_unused()),
             Service::Broadcast(broadcast) => {
+                broadcast.request_bundle_interval(self.small_streams.bundle_interval(), context.endpoint);
                 let deadline = broadcast.advance(context);
                 let is_unused = broadcast.is_unused(now.instant, self.drain_deadline.is_some());
                 if is_unused {

@@ -231,6 +231,7 @@ fn run_worker<W: Node + AsMut<RelayNode>>(
     event_loop.set_coalescing_quantum(COALESCING_QUANTUM);
     loop {
         let turn_start = event_loop.wait_and_receive(&mut node, None);
+        node.as_mut().record_input(turn_start, event_loop.has_backlog());
         loop {
             match commands.try_recv() {
                 Ok(command) => command(&mut node, get_now(), event_loop.socket()),

@@ -105,13 +105,18 @@ impl Network {
         Signer::issue(&self.organization, Identity::generate(&mut self.entropy), role, EXPIRY)
     }
 
-    /// Returns a link that the relay has welcomed.
-    #[track_caller]
-    fn connect(&mut self, stream: StreamId, admission: Admission, identity: &Identity) -> LinkId {
+    fn request_admission(&mut self, stream: StreamId, admission: Admission, identity: &Identity) -> LinkId {
         let link = self.peers.connect(self.now.instant, self.contact, 0);
         self.run_for(5);
         self.peers.send_hello(link, stream, self.relay.trust(), admission, identity);
         self.run_for(5);
+        link
+    }
+
+    /// Returns a link that the relay has welcomed.
+    #[track_caller]
+    fn connect(&mut self, stream: StreamId, admission: Admission, identity: &Identity) -> LinkId {
+        let link = self.request_admission(stream, admission, identity);
         let welcome = Message::Welcome { manifest: self.relay.trust().manifest_id() };
         assert!(self.messages.contains(&(link, welcome)), "{:?}", self.messages);
         link
@@ -329,4 +334,35 @@ fn forged_bundle_among_those_of_one_turn_is_the_only_one_dropped() {
         assert_eq!(network.sequences.last(), Some(&(viewer, if forged_sequence == 5 { 4 } else { 5 })));
         assert_eq!(network.relay.get_stats().counters.get("invalid_bundle"), u64::from(forged_sequence <= 5));
     }
+}
+
+#[test]
+fn worker_that_stays_behind_its_socket_sheds_and_refuses_the_streams_with_the_fewest_viewers() {
+    let mut network = Network::new();
+    network.connect_publisher();
+    let viewer = network.connect_viewer();
+    for index in 100..250 {
+        network.connect_hostile_relay(StreamId([index; 16]));
+    }
+    let set_backlog = |network: &mut Network, has_unread_input, duration_ms| {
+        network.relay.record_input(network.now.instant, has_unread_input);
+        network.run_for(duration_ms);
+        network.relay.get_stats().counters.get("stream_shed")
+    };
+    assert_eq!(set_backlog(&mut network, true, 1900), 0);
+    assert_eq!(set_backlog(&mut network, false, 600), 0);
+    assert_eq!(set_backlog(&mut network, true, 2499), 15);
+    set_backlog(&mut network, false, 0);
+    assert_eq!(network.relay.get_stats().stream_count, 136);
+    assert!(!network.find_messages(viewer).any(|message| matches!(message, Message::Refusal(_))));
+
+    let identity = network.hostile_identity.clone();
+    let mut is_admitted = |index| {
+        let link =
+            network.request_admission(StreamId([index; 16]), Admission::Relay(identity.public().signing), &identity);
+        network.find_messages(link).any(|message| matches!(message, Message::Welcome { .. }))
+    };
+    assert!((10..20).filter(|index| is_admitted(*index)).count() <= 2);
+    network.run_for(500);
+    network.connect_hostile_relay(StreamId([20; 16]));
 }

@@ -23,10 +23,19 @@ pub fn get_small_stream_interval(broadcast_count: usize) -> Duration {
 }
 
 impl Broadcast {
+    pub fn get_viewer_count(&self) -> usize {
+        self.audience.len()
+    }
+
+    /// Returns whether the stream itself costs the worker more than its peers do.
+    pub fn is_small(&self) -> bool {
+        self.audience.len() + self.neighbors.len() <= MAX_SMALL_PEER_COUNT
+    }
+
     /// Asks a directly connected publisher for `small_stream_interval` if this stream is small, and otherwise for none.
     /// A standby relay asks too, so that a failover starts with the long interval.
     pub fn request_bundle_interval(&mut self, small_stream_interval: Duration, endpoint: &mut Endpoint) {
-        let is_small = self.audience.len() + self.neighbors.len() <= MAX_SMALL_PEER_COUNT;
+        let is_small = self.is_small();
         let interval_ms = if is_small { small_stream_interval.as_millis() as u16 } else { 0 };
         self.parents.set_relaxed(is_small && small_stream_interval > BUNDLE_INTERVAL);
         for (link, neighbor) in self.neighbors.iter_mut().filter(|(_, neighbor)| neighbor.role == PeerRole::Publisher) {

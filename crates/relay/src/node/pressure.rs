@@ -10,7 +10,6 @@ use blindrelay_transport::LinkId;
 
 use super::{Peer, RelayNode, Service, Stream, StreamKey};
 use crate::admission::PeerRole;
-use crate::broadcast::get_small_stream_interval;
 use crate::capacity::{Plan, Pressure};
 
 /// The handshakes that one turn runs, about 0.3 ms of work, before the worker looks for other work again.
@@ -30,7 +29,8 @@ impl RelayNode {
     pub(super) fn accept_handshakes(&mut self, now: Now) {
         let is_free = self.get_work_time().is_none_or(|time| time > now.instant);
         let is_accepting = self.endpoint.has_deferred_handshake()
-            && (is_free || now.instant >= self.last_handshake + MAX_HANDSHAKE_PAUSE);
+            && ((is_free && !self.small_streams.is_behind())
+                || now.instant >= self.last_handshake + MAX_HANDSHAKE_PAUSE);
         self.capacity.load_meter.record_turn(now.instant, is_free, is_accepting);
         if !is_accepting {
             return;
@@ -63,16 +63,10 @@ impl RelayNode {
 
     /// Returns whether the worker has the capacity to start serving the stream `id`.
     pub(super) fn has_capacity_for_stream(&self, id: StreamKey) -> bool {
-        let max_pressure = if matches!(id, StreamKey::Line(_)) { Pressure::Overloaded } else { Pressure::None };
-        self.capacity.get_pressure() <= max_pressure
-    }
-
-    fn request_bundle_intervals(&mut self) {
-        let broadcast_count = self.streams.keys().filter(|key| matches!(key, StreamKey::Broadcast(_))).count();
-        let interval = get_small_stream_interval(broadcast_count);
-        for stream in self.streams.values_mut() {
-            if let Service::Broadcast(broadcast) = &mut stream.service {
-                broadcast.request_bundle_interval(interval, &mut self.endpoint);
+        match id {
+            StreamKey::Line(_) => self.capacity.get_pressure() <= Pressure::Overloaded,
+            StreamKey::Broadcast(_) => {
+                self.capacity.get_pressure() == Pressure::None && self.small_streams.has_room(self.streams.len())
             }
         }
     }
@@ -80,7 +74,7 @@ impl RelayNode {
     /// Sheds and moves peers if that is due, and updates the load that handshakes state.
     pub(super) fn advance_capacity(&mut self, now: Now) {
         if self.capacity.poll_timeout() <= now.instant {
-            self.request_bundle_intervals();
+            self.update_small_streams(now);
         }
         let is_congested = now.instant >= self.capacity.poll_timeout() && self.is_congested();
         let actions =
@@ -109,6 +103,7 @@ impl RelayNode {
     fn shed_peers(&mut self, now: Now, count: usize) {
         let is_sheddable =
             |peer: &Peer| match (peer.grant.role, self.streams.get(&peer.stream).map(|stream| &stream.service)) {
+                (_, Some(Service::Broadcast(broadcast))) if self.small_streams.includes(broadcast) => false,
                 (PeerRole::Publisher, Some(Service::Broadcast(broadcast))) => !broadcast.has_subscribers(),
                 (role, _) => role == PeerRole::Viewer,
             };

@@ -25,7 +25,9 @@ pub struct Slot {
     /// The time of the slot's live entry in the timer heap. Other entries are stale.
     pub deadline: Instant,
     /// When the client's next turn is due. Before that, the slot only sends what has crossed the client's links.
-    pub turn_time: Instant,
+    turn_time: Instant,
+    /// Whether the driver has reported a datagram since the last turn.
+    is_readable: bool,
     /// How far the client's time may differ from the true time. It is at most the delay of its links.
     lookahead: Duration,
     /// The time of the client's last step.
@@ -45,6 +47,7 @@ impl Slot {
             member,
             deadline: Instant::MAX,
             turn_time: now,
+            is_readable: false,
             lookahead: Duration::ZERO,
             time: now,
             next_step_time: now,
@@ -66,9 +69,17 @@ impl Slot {
         Now { instant: now.instant.max(self.time), ..now }
     }
 
-    /// Returns when the client's turn is due for a datagram that has entered its socket by `now`.
-    pub fn get_read_time(&self, now: Instant) -> Instant {
-        self.get_turn_time(now + self.lookahead)
+    /// Records that a datagram has entered the client's socket by `now`, and returns when its turn must read it.
+    pub fn handle_readable(&mut self, now: Instant) -> Instant {
+        let read_time = self.get_turn_time(now + self.lookahead);
+        self.is_readable = true;
+        self.turn_time = self.turn_time.min(read_time);
+        read_time
+    }
+
+    /// Returns whether the turn that begins must read the socket. Looking ahead needs the newest state of that.
+    pub fn take_read_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_readable) || !self.lookahead.is_zero()
     }
 
     /// Leaves half of the lookahead for the lag of the generator.

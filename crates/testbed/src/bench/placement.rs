@@ -14,7 +14,7 @@ use crate::plan::{Member, Plan, StreamPlan};
 use crate::record::ProcessRole;
 
 /// The load at which another generator process pays off, in viewers.
-const VIEWERS_PER_GENERATOR: f64 = 500.0;
+const VIEWERS_PER_GENERATOR: f64 = 300.0;
 /// A viewer whose video has more than this in a keyframe interval counts as several, because a generator's viewers all
 /// receive a keyframe at once.
 const MAX_INTERVAL_KILOBITS: f64 = 5000.0;

@@ -170,8 +170,7 @@ impl Generator {
     /// Schedules the turn that reads the datagrams that have entered `socket` by `now`.
     pub fn handle_readable(&mut self, now: Instant, socket: SocketId) {
         if let Some(slot) = self.slots.get_mut(socket) {
-            let read_time = slot.get_read_time(now);
-            slot.turn_time = slot.turn_time.min(read_time);
+            let read_time = slot.handle_readable(now);
             self.set_timer(socket, read_time);
         }
     }
@@ -267,10 +266,12 @@ impl Generator {
     /// Reads `socket` and gives its client a turn.
     fn run_client(&mut self, mut now: Now, socket: SocketId, network: &mut impl Network) {
         let slot = &mut self.slots[socket];
-        network.receive(socket, |read_time, age, source, datagram| {
-            now = read_time;
-            slot.handle_datagram(&self.shared, now, age, source, datagram);
-        });
+        if slot.take_read_request() {
+            network.receive(socket, |read_time, age, source, datagram| {
+                now = read_time;
+                slot.handle_datagram(&self.shared, now, age, source, datagram);
+            });
+        }
         if !slot.is_paused() {
             slot.run_turn(&mut self.shared, now, &mut self.outbox);
         }
