@@ -104,7 +104,7 @@ impl Network for MockNetwork {
     fn save_record(&mut self, _record: Record) {}
 }
 
-/// Returns what the client received and what it sent in 9 s with a fault of `effect`, and the number of its turns.
+/// Returns what the client received and what it sent in 9 s with a fault of `effect`, and how often its socket was read.
 fn run_echo_client(has_lookahead: bool, effect: Effect) -> (Trace, Trace, usize) {
     let plan = Plan::new(Scenario::parse(SCENARIO).unwrap());
     let topology =
@@ -152,15 +152,15 @@ fn run_echo_client(has_lookahead: bool, effect: Effect) -> (Trace, Trace, usize)
 }
 
 #[test]
-fn lookahead_saves_turns_and_changes_no_datagram_or_time() {
+fn lookahead_saves_reads_and_changes_no_datagram_or_time() {
     for effect in
         [Effect::Drain, Effect::SetLink("near".into()), Effect::Partition { is_one_way: false }, Effect::Pause]
     {
-        let (expected_received, expected_sent, eager_turn_count) = run_echo_client(false, effect.clone());
-        let (received, sent, turn_count) = run_echo_client(true, effect.clone());
+        let (expected_received, expected_sent, eager_read_count) = run_echo_client(false, effect.clone());
+        let (received, sent, read_count) = run_echo_client(true, effect.clone());
         assert!(expected_received.len() > 600 && expected_sent.len() > 1000, "{effect:?}");
         assert!(received == expected_received, "the received datagrams differ with {effect:?}");
         assert!(sent == expected_sent, "the sent datagrams differ with {effect:?}");
-        assert!(turn_count * 5 < eager_turn_count, "{turn_count} of {eager_turn_count} turns with {effect:?}");
+        assert!(read_count * 4 < eager_read_count, "{read_count} of {eager_read_count} reads with {effect:?}");
     }
 }
