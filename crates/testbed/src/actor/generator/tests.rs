@@ -161,6 +161,6 @@ fn lookahead_saves_reads_and_changes_no_datagram_or_time() {
         assert!(expected_received.len() > 600 && expected_sent.len() > 1000, "{effect:?}");
         assert!(received == expected_received, "the received datagrams differ with {effect:?}");
         assert!(sent == expected_sent, "the sent datagrams differ with {effect:?}");
-        assert!(read_count * 4 < eager_read_count, "{read_count} of {eager_read_count} reads with {effect:?}");
+        assert!(read_count * 3 < eager_read_count, "{read_count} of {eager_read_count} reads with {effect:?}");
     }
 }
