@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use blindrelay_proto::bundle::FrameHeader;
-use blindrelay_proto::{Incarnation, Instant};
+use blindrelay_proto::{Bundle, Incarnation, Instant};
 use blindrelay_sframe::{Header, OpeningKey};
 
 use crate::anchor::Anchor;
@@ -86,6 +86,14 @@ impl FrameOpener {
         if self.epochs.len() > MAX_GENERATION_COUNT {
             self.epochs.pop_front();
         }
+    }
+
+    /// Returns whether `bundle` has a new frame whose age only the answer to another challenge can decide.
+    pub fn has_doubtful_frame(&self, now: Instant, bundle: &Bundle<'_>) -> bool {
+        bundle.frames().any(|(header, ciphertext)| {
+            self.anchor.is_doubtful(now, header.timestamp_ms)
+                && Header::decode(ciphertext).is_ok_and(|(header, _)| Some(header.counter) > self.last_counter)
+        })
     }
 
     /// Accepts the frame if it is next in order, authentic and fresh, and erases the epochs before its own.

@@ -5,6 +5,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// P3 and P4 hold while every monotonic clock is this close to the true rate. It is the default limit of chrony's slewing.
+const MAX_CLOCK_RATE_ERROR: f64 = 1.0 / 12.0;
+/// The least seconds that a monotonic clock is assumed to count in a true second.
+pub const MIN_CLOCK_RATE: f64 = 1.0 - MAX_CLOCK_RATE_ERROR;
+/// The most seconds that a monotonic clock is assumed to count in a true second.
+pub const MAX_CLOCK_RATE: f64 = 1.0 + MAX_CLOCK_RATE_ERROR;
+
 /// A reading of a monotonic clock that counts suspend, in microseconds from an arbitrary origin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Instant(u64);

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-
-/// An estimate grows by one part in this many of the elapsed time, so that clock drift never makes it too early.
-const DRIFT_DIVISOR: u32 = 1000;
+use blindrelay_proto::time::{MAX_CLOCK_RATE, MIN_CLOCK_RATE};
 
 /// The accepted frame with the least delay.
 struct Reference {
@@ -33,7 +31,7 @@ impl ArrivalEstimator {
         let reference = self.0.as_ref().filter(|reference| reference.incarnation == incarnation)?;
         let elapsed_ms = u32::try_from(timestamp_ms.checked_sub(reference.timestamp_ms)?).ok()?;
         let elapsed = Duration::from_millis(elapsed_ms.into());
-        Some(reference.accepted_at + elapsed + elapsed / DRIFT_DIVISOR)
+        Some(reference.accepted_at + elapsed.mul_f64(MAX_CLOCK_RATE / MIN_CLOCK_RATE))
     }
 }
 
@@ -48,7 +46,7 @@ mod tests {
         for (timestamp_ms, delay_ms) in [(0, 900), (1000, 100), (2000, 2500)] {
             estimator.record_frame(from_ms(timestamp_ms + delay_ms), 1, timestamp_ms);
         }
-        assert_eq!(estimator.estimate_arrival(1, 3000), Some(from_ms(3102)));
+        assert_eq!(estimator.estimate_arrival(1, 3000), Some(Instant::from_micros(3_463_636)));
         for (incarnation, timestamp_ms) in [(2, 3000), (1, 999), (1, u64::MAX)] {
             assert_eq!(estimator.estimate_arrival(incarnation, timestamp_ms), None);
         }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
+use blindrelay_proto::time::MIN_CLOCK_RATE;
 use blindrelay_proto::{Instant, Track};
 use zeroize::Zeroizing;
 
@@ -15,6 +16,8 @@ use crate::sealer::FrameSealer;
 
 /// A generation is valid for this long after the newest roster view that preceded its freezing.
 const VALIDITY: Duration = Duration::from_millis(2500);
+// The slowest clock still ends a generation within the 3 s of P3.
+const _: () = assert!(VALIDITY.as_secs_f64() / MIN_CLOCK_RATE < 3.0);
 /// From the storing of an update at the ingest relay to its activation, so that viewers have their slices.
 const ACTIVATION_LEAD: Duration = Duration::from_millis(450);
 /// The lead grows by one microsecond for this many bytes of the update.

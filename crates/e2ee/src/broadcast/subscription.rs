@@ -1,5 +1,6 @@
 //! A viewer's state for one incarnation: its handshakes, its session and its waiting frames.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,9 @@ use crate::output::{Output, SignalError};
 
 /// A viewer rejects a frame that may be older than this (I7).
 pub const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
+/// A viewer challenges the publisher when the bound on a frame's age exceeds a value in this range, about every 30 s.
+/// It is drawn at random, so that the challenges of a crowd do not coincide.
+const CHALLENGE_AGE_RANGE_MS: Range<u64> = 4000..6500;
 /// After this long a hello anchors frame ages too loosely, so a retry replaces it.
 const HELLO_LIFETIME: Duration = Duration::from_secs(5);
 /// The most hellos whose replies are awaited.
@@ -82,7 +86,7 @@ struct Membership {
     admitted_at: Instant,
     /// The counters of `channel` follow the time since this instant.
     hello_sent_at: Instant,
-    /// Whether the hello waited so long in a queue that frames must wait for the tighter anchor of a challenge.
+    /// Whether the anchor is so loose that frames must wait for the answer to a challenge.
     awaits_anchor: bool,
 }
 
@@ -217,7 +221,9 @@ impl Subscription {
         };
         let incarnation = self.header.incarnation;
         let mut opener = self.membership.take().map(|membership| membership.opener).unwrap_or_else(|| {
-            let anchor = Anchor::new(now, FRESHNESS_WINDOW, hello.first_sent_at, timestamp_ms);
+            let Range { start, end } = CHALLENGE_AGE_RANGE_MS;
+            let challenge_age = Duration::from_millis(start + context.entropy.generate_u64() % (end - start));
+            let anchor = Anchor::new(now, FRESHNESS_WINDOW, challenge_age, hello.first_sent_at, timestamp_ms);
             let position = context.initial_position.filter(|position| position.incarnation == incarnation);
             let last_counter = position.map(|position| position.counter);
             let mut opener = FrameOpener::new(self.auditor.clone(), anchor, incarnation, last_counter);
@@ -289,6 +295,13 @@ impl Subscription {
         self.has_new_bundle = true;
         if let (Some(heartbeat), Some(schedule)) = (bundle.heartbeat, &mut self.hello_schedule) {
             schedule.handle_admission_delay(now, Duration::from_millis(heartbeat.admission_delay_ms.into()));
+        }
+        if let Some(membership) = &mut self.membership
+            && membership.opener.has_doubtful_frame(now, bundle)
+            && (self.challenge_retry.is_some() || membership.opener.anchor.try_challenge(now))
+        {
+            membership.awaits_anchor = true;
+            self.challenge_retry.get_or_insert_default();
         }
         let keys = self.membership.as_mut().and_then(Membership::get_keys);
         match keys {

@@ -23,6 +23,8 @@ use crate::output::{Output, SignalError};
 use crate::sealer::FrameSealer;
 
 const FRESHNESS_WINDOW: Duration = Duration::from_secs(2);
+/// A party challenges its peer when the bound on a frame's age exceeds this, which takes a few seconds on a short path.
+const CHALLENGE_AGE: Duration = Duration::from_millis(750);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 /// A generation seals frames for this long after its exchange began.
 const VALIDITY: Duration = Duration::from_secs(60);
@@ -123,7 +125,7 @@ impl Session {
         let code_hash = derive_public("blindrelay safety code");
         let code_groups = std::array::from_fn(|index| u64::from_be_bytes(code_hash.as_chunks().0[index]) % 100_000);
         let caller_secret = if is_caller { &secrets.sending } else { &secrets.receiving };
-        let anchor = Anchor::new(now, FRESHNESS_WINDOW, first_sent_at, 0);
+        let anchor = Anchor::new(now, FRESHNESS_WINDOW, CHALLENGE_AGE, first_sent_at, 0);
         let unnumbered = Incarnation { number: 0, signing_key: VerifyingKey([0; 32]) };
         let mut session = Self {
             invite,
@@ -278,7 +280,9 @@ impl Session {
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
         self.confirmed_count = message.received_count;
-        let is_fresh = self.opener.anchor.check_freshness(now, message.timestamp_ms);
+        // After an outage, a signal may have to supply the route on which a challenge can tighten the anchor.
+        let is_fresh = self.opener.anchor.check_freshness(now, message.timestamp_ms)
+            || self.opener.anchor.is_doubtful(now, message.timestamp_ms);
         if is_fresh {
             self.last_heard = now;
         }

@@ -142,6 +142,9 @@ impl CallSlot {
         let Some(call) = &mut self.call else { return };
         let session = &mut call.session;
         session.handle_peer_generation(message.generation);
+        if session.opener.anchor.poll_challenge(now) {
+            session.send_on_route(now, route.clone(), Body::Challenge, context);
+        }
         match message.body {
             Body::Challenge => {
                 let response = Body::Response { challenge_timestamp_ms: message.timestamp_ms };

@@ -101,7 +101,8 @@ fn idle_stream_needs_one_small_update_in_10_seconds() {
     broadcast.run(60_000);
     assert_eq!(broadcast.updates.len(), 7);
     assert!(broadcast.updates.iter().all(|update| update.bytes().len() < 200));
-    assert_eq!(broadcast.viewer_signals.len(), 2);
+    // The hello, its confirmation, and one challenge for the bound on frame ages.
+    assert_eq!(broadcast.viewer_signals.len(), 3);
     broadcast.assert_gapless(0);
 }
 

@@ -68,8 +68,35 @@ fn withheld_frames_are_accepted_only_within_the_window() {
     broadcast.run(15_000);
     broadcast.viewers[0].receives_bundles = true;
     broadcast.run(10);
+    while broadcast.viewers[0].frames.len() == frame_count && broadcast.time_ms < 117_000 {
+        broadcast.run(10);
+    }
     let first_age_ms = broadcast.time_ms - 100_000 - broadcast.viewers[0].frames[frame_count].timestamp_ms;
-    assert!((9800..=10_000).contains(&first_age_ms), "{first_age_ms}");
+    // The slowest permitted clock counts 9,167 ms in the true window.
+    assert!((9000..=9167).contains(&first_age_ms), "{first_age_ms}");
+}
+
+#[test]
+fn delayed_frames_wait_for_a_challenge_instead_of_being_rejected() {
+    for steady_ms in [5000, 20_000, 60_000] {
+        let mut broadcast = Broadcast::with_viewers(1);
+        broadcast.run(steady_ms);
+        broadcast.viewers[0].receives_bundles = false;
+        broadcast.run(8800);
+        broadcast.viewers[0].receives_bundles = true;
+        broadcast.run(200);
+        broadcast.assert_gapless(0);
+        assert_eq!(broadcast.viewers[0].admission_count, 1);
+    }
+}
+
+#[test]
+fn steady_viewer_challenges_about_twice_a_minute() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let signal_count = broadcast.viewer_signals.len();
+    broadcast.run(300_000);
+    broadcast.assert_gapless(0);
+    assert!((7..=13).contains(&(broadcast.viewer_signals.len() - signal_count)));
 }
 
 #[test]
@@ -82,10 +109,10 @@ fn loose_anchor_is_tightened_by_a_challenge() {
     broadcast.signal_loss_percent = 0;
     broadcast.run(2000);
     broadcast.viewers[index].next_bundle_index = broadcast.bundles.len();
-    broadcast.run(9500);
+    broadcast.run(8900);
     broadcast.viewers[index].receives_bundles = true;
-    broadcast.run(10);
-    assert!(broadcast.viewers[index].frames.len() > 470);
+    broadcast.run(100);
+    assert!(broadcast.viewers[index].frames.len() > 445);
     assert_eq!(broadcast.viewers[index].receiver.counters().get("frame_stale"), 0);
 }
 
