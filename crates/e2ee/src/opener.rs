@@ -1,6 +1,7 @@
 //! The only code that accepts frames, for broadcasts and calls alike (I5, I6, I7).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use blindrelay_proto::bundle::FrameHeader;
 use blindrelay_proto::{Bundle, Incarnation, Instant};
@@ -38,6 +39,10 @@ pub struct FrameOpener {
     pub auditor: Auditor,
     pub anchor: Anchor,
     pub gaps: GapCounter,
+    /// In a call, when the own timestamps were 0. The peer's frames echo them.
+    pub echo_origin: Option<Instant>,
+    /// The greatest timestamp of an authentic frame, even a stale one.
+    pub newest_timestamp_ms: Option<u64>,
     incarnation: Incarnation,
     last_counter: Option<u64>,
     /// The header of the last accepted video frame.
@@ -56,6 +61,8 @@ impl FrameOpener {
             last_picture: None,
             anchor,
             gaps: GapCounter::default(),
+            echo_origin: None,
+            newest_timestamp_ms: None,
             incarnation,
             last_counter,
             epochs: VecDeque::new(),
@@ -118,10 +125,16 @@ impl FrameOpener {
             }
             _ => self.open_in_new_epoch(key_id, &metadata, ciphertext)?,
         };
+        let (description, payload, echo_offset_ms) = decode_plaintext(plaintext.into()).ok_or(OpenError::Malformed)?;
+        self.newest_timestamp_ms = self.newest_timestamp_ms.max(Some(header.timestamp_ms));
+        if let Some(origin) = self.echo_origin.filter(|_| echo_offset_ms != 0)
+            && let Some(echoed_ms) = header.timestamp_ms.checked_sub_signed(echo_offset_ms)
+        {
+            self.anchor.tighten(now, origin + Duration::from_millis(echoed_ms), header.timestamp_ms);
+        }
         if !self.anchor.check_freshness(now, header.timestamp_ms) {
             return Err(OpenError::Stale);
         }
-        let (description, payload) = decode_plaintext(plaintext.into()).ok_or(OpenError::Malformed)?;
         self.last_counter = Some(counter);
         if header.layer > 0 {
             self.last_picture = Some(header);

@@ -33,6 +33,8 @@ pub struct FrameSealer {
     pub auditor: Auditor,
     /// Frames are sealed only before this instant.
     pub valid_until: Instant,
+    /// The newest timestamp of a call's peer, which padded frames echo.
+    pub peer_timestamp_ms: Option<u64>,
     origin: Instant,
     active: Option<ActiveEpoch>,
     bundle_count: u64,
@@ -49,6 +51,7 @@ impl FrameSealer {
         Self {
             auditor,
             valid_until: Instant::ZERO,
+            peer_timestamp_ms: None,
             origin,
             active: None,
             bundle_count: 0,
@@ -125,7 +128,10 @@ impl FrameSealer {
         let scope = self.auditor.scope;
         let metadata = header.encode_metadata(&scope.stream, scope.incarnation);
         let start = self.ciphertexts.len();
-        encode_plaintext(frame, &mut self.plaintext);
+        let echo_offset_ms = self.peer_timestamp_ms.and_then(|peer_ms| timestamp_ms.checked_signed_diff(peer_ms));
+        // An offset of 0 would mean no echo, and the echo of an earlier timestamp is true as well.
+        let echo_offset_ms = echo_offset_ms.map_or(0, |offset_ms| if offset_ms == 0 { 1 } else { offset_ms });
+        encode_plaintext(frame, echo_offset_ms, &mut self.plaintext);
         let info = active.key.seal(&metadata, &self.plaintext, &mut self.ciphertexts).map_err(|_| SealError::Paused)?;
         active.first_frame_at.get_or_insert(now);
         self.layers.record_frame(now, header.layer, self.ciphertexts.len() - start);

@@ -23,7 +23,7 @@ use crate::output::{Output, SignalError};
 use crate::sealer::FrameSealer;
 
 const FRESHNESS_WINDOW: Duration = Duration::from_secs(2);
-/// A party challenges its peer when the bound on a frame's age exceeds this, which takes a few seconds on a short path.
+/// A party challenges its peer when the bound on a frame's age exceeds this. Echoes in audio frames usually prevent that.
 const CHALLENGE_AGE: Duration = Duration::from_millis(750);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 /// A generation seals frames for this long after its exchange began.
@@ -151,6 +151,7 @@ impl Session {
             challenge: None,
         };
         session.channel.log_keys(&session.sealer.auditor);
+        session.opener.echo_origin = Some(session.sealer.get_instant(0));
         let epoch = session.start_generation();
         session.sealer.activate(epoch, now + VALIDITY);
         session
@@ -213,6 +214,7 @@ impl Session {
             return Err(SealError::Paused);
         }
         self.sealer.ratchet_if_due(now);
+        self.sealer.peer_timestamp_ms = self.opener.newest_timestamp_ms;
         let counter = self.sealer.seal_frame(now, frame)?;
         self.sent_count = counter + 1;
         self.last_sent = now;

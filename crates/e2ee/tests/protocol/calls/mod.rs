@@ -149,11 +149,11 @@ fn only_an_idle_call_sends_keep_alives_and_a_silent_caller_times_out() {
     let mut line = Line::connect();
     line.history.clear();
     line.run(10_000);
-    // Each party's challenges, about 4 s apart, and their responses.
-    assert_eq!(line.history.iter().filter(|packet| !packet.is_bundle).count(), 8);
+    assert!(line.history.iter().all(|packet| packet.is_bundle));
     line.history.clear();
     line.sends_media = false;
     line.run(9000);
+    // Without audio frames each party also challenges the other, about every 4 s.
     assert!((40..=48).contains(&line.history.len()), "{}", line.history.len());
     assert!(
         line.parties.iter().all(|party| party.session.get_last_heard() >= Some(get_now(line.time_ms - 500).instant))
