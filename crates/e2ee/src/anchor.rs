@@ -47,9 +47,10 @@ impl Anchor {
         age <= self.window.as_secs_f64()
     }
 
-    /// Returns whether `timestamp_ms` is outside the window only by the margin for clock rates that a challenge removes.
-    pub fn is_doubtful(&self, now: Instant, timestamp_ms: u64) -> bool {
-        let nominal_age = (now - self.sent_at).as_secs_f64() - self.get_sender_elapsed(timestamp_ms);
+    /// Returns whether `timestamp_ms` is outside the window only by what a challenge may remove: the margin for clock
+    /// rates, and `request_delay`, for which the anchor's request may have waited.
+    pub fn is_doubtful(&self, now: Instant, timestamp_ms: u64, request_delay: Duration) -> bool {
+        let nominal_age = (now - (self.sent_at + request_delay)).as_secs_f64() - self.get_sender_elapsed(timestamp_ms);
         (nominal_age / MIN_CLOCK_RATE..self.bound_age(now, timestamp_ms)).contains(&self.window.as_secs_f64())
     }
 

@@ -96,9 +96,9 @@ impl FrameOpener {
     }
 
     /// Returns whether `bundle` has a new frame whose age only the answer to another challenge can decide.
-    pub fn has_doubtful_frame(&self, now: Instant, bundle: &Bundle<'_>) -> bool {
+    pub fn has_doubtful_frame(&self, now: Instant, bundle: &Bundle<'_>, request_delay: Duration) -> bool {
         bundle.frames().any(|(header, ciphertext)| {
-            self.anchor.is_doubtful(now, header.timestamp_ms)
+            self.anchor.is_doubtful(now, header.timestamp_ms, request_delay)
                 && Header::decode(ciphertext).is_ok_and(|(header, _)| Some(header.counter) > self.last_counter)
         })
     }

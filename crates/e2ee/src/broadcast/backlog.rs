@@ -90,6 +90,11 @@ impl Backlog {
         self.bundles.front().map(|bundle| bundle.arrived_at)
     }
 
+    /// Returns the newest waiting bundle that has a keyframe.
+    pub fn find_newest_keyframe(&self) -> Option<Bundle<'_>> {
+        self.bundles.iter().filter_map(|waiting| Bundle::decode(&waiting.bytes).ok()).rfind(Bundle::has_keyframe)
+    }
+
     /// Adds `bundle`, whose encoding is `bytes`, unless it is a heartbeat or is already waiting.
     pub fn insert(&mut self, now: Instant, bundle: &Bundle<'_>, bytes: Bytes, next_frame_index: usize) {
         let (sequence, frame_count) = (bundle.sequence, bundle.frames.len());

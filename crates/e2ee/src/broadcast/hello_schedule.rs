@@ -62,10 +62,6 @@ impl HelloSchedule {
         self.queued_until.is_some_and(|queued_until| now < queued_until)
     }
 
-    pub fn was_queued(&self) -> bool {
-        self.queued_until.is_some()
-    }
-
     pub fn get_deadline(&self) -> Instant {
         self.retry.deadline.max(self.queued_until.unwrap_or_default())
     }

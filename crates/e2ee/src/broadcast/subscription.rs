@@ -36,6 +36,8 @@ pub const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
 /// A viewer challenges the publisher when the bound on a frame's age exceeds a value in this range, about every 30 s.
 /// It is drawn at random, so that the challenges of a crowd do not coincide.
 const CHALLENGE_AGE_RANGE_MS: Range<u64> = 4000..6500;
+/// How long frames wait for a tighter anchor. It covers the round trip to the publisher, and delays fresher frames.
+const ANCHOR_TIMEOUT: Duration = Duration::from_millis(800);
 /// After this long a hello anchors frame ages too loosely, so a retry replaces it.
 const HELLO_LIFETIME: Duration = Duration::from_secs(5);
 /// The most hellos whose replies are awaited.
@@ -86,14 +88,16 @@ struct Membership {
     admitted_at: Instant,
     /// The counters of `channel` follow the time since this instant.
     hello_sent_at: Instant,
-    /// Whether the anchor is so loose that frames must wait for the answer to a challenge.
-    awaits_anchor: bool,
+    /// Until when frames wait for the answer to a challenge, because the anchor is too loose for one of them.
+    anchor_deadline: Option<Instant>,
+    /// How long the hello waited for its reply, or zero once a challenge has been answered.
+    hello_delay: Duration,
 }
 
 impl Membership {
     /// Returns the opener and the first generation that it lacks, if frames may be opened.
     fn get_keys(&mut self) -> Option<(&mut FrameOpener, u64)> {
-        (!self.awaits_anchor).then_some((&mut self.opener, self.path.cursor.next_generation))
+        self.anchor_deadline.is_none().then_some((&mut self.opener, self.path.cursor.next_generation))
     }
 }
 
@@ -186,7 +190,8 @@ impl Subscription {
             PublisherMessage::Response { nonce, timestamp_ms } => {
                 let sent_at = membership.admitted_at + Duration::from_millis(nonce);
                 membership.opener.anchor.tighten(now, sent_at, timestamp_ms);
-                membership.awaits_anchor = false;
+                membership.anchor_deadline = None;
+                membership.hello_delay = Duration::ZERO;
                 self.was_confirmed = true;
                 self.challenge_retry = None;
                 self.release_backlog(now, context);
@@ -238,10 +243,14 @@ impl Subscription {
         }
         context.output.push_event(ReceiverEvent::Admitted);
         let path = KeyPath::new(cursor, derive_leaf_key(&secrets.sending), incarnation.signing_key, &self.auditor);
-        let was_queued = self.hello_schedule.take().is_some_and(|schedule| schedule.was_queued());
-        let awaits_anchor = was_queued && now - hello.first_sent_at >= HELLO_LIFETIME;
         let hello_sent_at = hello.first_sent_at;
-        self.membership = Some(Membership { channel, path, opener, admitted_at: now, hello_sent_at, awaits_anchor });
+        let hello_delay = now - hello_sent_at;
+        let anchor_deadline = (self.backlog.find_newest_keyframe())
+            .filter(|bundle| opener.has_doubtful_frame(now, bundle, hello_delay))
+            .map(|_| now + ANCHOR_TIMEOUT);
+        self.hello_schedule = None;
+        self.membership =
+            Some(Membership { channel, path, opener, admitted_at: now, hello_sent_at, anchor_deadline, hello_delay });
         self.hellos = Vec::new();
         self.slice_deadline = None;
         self.challenge_retry = Some(Retry::default());
@@ -296,11 +305,13 @@ impl Subscription {
         if let (Some(heartbeat), Some(schedule)) = (bundle.heartbeat, &mut self.hello_schedule) {
             schedule.handle_admission_delay(now, Duration::from_millis(heartbeat.admission_delay_ms.into()));
         }
+        // Of the frames from before its start, a joiner needs only a keyframe.
         if let Some(membership) = &mut self.membership
-            && membership.opener.has_doubtful_frame(now, bundle)
+            && (membership.opener.has_accepted_frame() || bundle.has_keyframe())
+            && membership.opener.has_doubtful_frame(now, bundle, membership.hello_delay)
             && (self.challenge_retry.is_some() || membership.opener.anchor.try_challenge(now))
         {
-            membership.awaits_anchor = true;
+            membership.anchor_deadline.get_or_insert(now + ANCHOR_TIMEOUT);
             self.challenge_retry.get_or_insert_default();
         }
         let keys = self.membership.as_mut().and_then(Membership::get_keys);
@@ -326,7 +337,12 @@ impl Subscription {
         {
             context.output.push_event(ReceiverEvent::Gap(gap));
         }
-        Ok(())
+        // A relay that withholds the answer must not seem to make progress.
+        if self.get_anchor_deadline().is_some() { Err(BundleError::Stale) } else { Ok(()) }
+    }
+
+    fn get_anchor_deadline(&self) -> Option<Instant> {
+        self.membership.as_ref()?.anchor_deadline
     }
 
     /// Makes the pending request due, or else a challenge, which gives the publisher the new return route.
@@ -376,7 +392,7 @@ impl Subscription {
     /// Returns when missing keys or an unanswered challenge call for a new handshake.
     fn get_rejoin_deadline(&self) -> Option<Instant> {
         let membership = self.membership.as_ref().filter(|_| self.hello_schedule.is_none())?;
-        let first_arrival = self.backlog.get_first_arrival().filter(|_| !membership.awaits_anchor);
+        let first_arrival = self.backlog.get_first_arrival().filter(|_| membership.anchor_deadline.is_none());
         find_earliest([
             self.slice_deadline,
             first_arrival.map(|arrival| arrival.max(membership.admitted_at) + KEY_TIMEOUT),
@@ -385,6 +401,11 @@ impl Subscription {
     }
 
     pub fn advance(&mut self, now: Instant, context: &mut Context) {
+        if let Some(membership) = &mut self.membership
+            && membership.anchor_deadline.take_if(|deadline| *deadline <= now).is_some()
+        {
+            self.release_backlog(now, context);
+        }
         self.backlog.enforce_limits(now, &mut context.output.counters);
         if self.get_rejoin_deadline().is_some_and(|deadline| deadline <= now) {
             context.output.counters.increment("handshake_repeated");
@@ -413,7 +434,13 @@ impl Subscription {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let hello_deadline = self.hello_schedule.as_ref().map(HelloSchedule::get_deadline);
         let challenge_deadline = self.challenge_retry.map(|retry| retry.deadline);
-        let anchor_deadline = self.membership.as_ref().and_then(|member| member.opener.anchor.get_challenge_deadline());
-        find_earliest([hello_deadline, challenge_deadline, anchor_deadline, self.get_rejoin_deadline()])
+        let next_challenge = self.membership.as_ref().and_then(|member| member.opener.anchor.get_challenge_deadline());
+        find_earliest([
+            hello_deadline,
+            challenge_deadline,
+            next_challenge,
+            self.get_anchor_deadline(),
+            self.get_rejoin_deadline(),
+        ])
     }
 }

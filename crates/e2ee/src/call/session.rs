@@ -284,7 +284,7 @@ impl Session {
         self.confirmed_count = message.received_count;
         // After an outage, a signal may have to supply the route on which a challenge can tighten the anchor.
         let is_fresh = self.opener.anchor.check_freshness(now, message.timestamp_ms)
-            || self.opener.anchor.is_doubtful(now, message.timestamp_ms);
+            || self.opener.anchor.is_doubtful(now, message.timestamp_ms, Duration::ZERO);
         if is_fresh {
             self.last_heard = now;
         }

@@ -142,7 +142,8 @@ impl CallSlot {
         let Some(call) = &mut self.call else { return };
         let session = &mut call.session;
         session.handle_peer_generation(message.generation);
-        if session.opener.anchor.is_doubtful(now, message.timestamp_ms) && session.opener.anchor.try_challenge(now) {
+        let anchor = &mut session.opener.anchor;
+        if anchor.is_doubtful(now, message.timestamp_ms, Duration::ZERO) && anchor.try_challenge(now) {
             session.send_on_route(now, route.clone(), Body::Challenge, context);
         }
         match message.body {

@@ -91,6 +91,19 @@ fn delayed_frames_wait_for_a_challenge_instead_of_being_rejected() {
 }
 
 #[test]
+fn unanswered_challenge_delays_fresh_frames_by_less_than_a_second() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.run(15_000);
+    broadcast.viewers[0].receives_bundles = false;
+    broadcast.run(8800);
+    broadcast.signal_loss_percent = 100;
+    broadcast.viewers[0].receives_bundles = true;
+    broadcast.run(900);
+    let last_age_ms = broadcast.time_ms - 100_000 - broadcast.viewers[0].frames.last().unwrap().timestamp_ms;
+    assert!(last_age_ms < 100, "{last_age_ms}");
+}
+
+#[test]
 fn steady_viewer_challenges_about_twice_a_minute() {
     let mut broadcast = Broadcast::with_viewers(1);
     let signal_count = broadcast.viewer_signals.len();
@@ -109,10 +122,10 @@ fn loose_anchor_is_tightened_by_a_challenge() {
     broadcast.signal_loss_percent = 0;
     broadcast.run(2000);
     broadcast.viewers[index].next_bundle_index = broadcast.bundles.len();
-    broadcast.run(8900);
+    broadcast.run(8500);
     broadcast.viewers[index].receives_bundles = true;
-    broadcast.run(100);
-    assert!(broadcast.viewers[index].frames.len() > 445);
+    broadcast.run(10);
+    assert!(broadcast.viewers[index].frames.len() > 420);
     assert_eq!(broadcast.viewers[index].receiver.counters().get("frame_stale"), 0);
 }
 
