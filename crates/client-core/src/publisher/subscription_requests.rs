@@ -69,9 +69,31 @@ impl SubscriptionRequests {
             .extract_if(.., |link, request| *link == ingest_link || now >= request.grant_time + extra_delay)
             .next()?;
         // The relay has probably received much of the stream since it stated its position.
-        if now >= request.requested_at + TRIAL_DURATION {
+        let is_outdated = now >= request.requested_at + TRIAL_DURATION;
+        // The feed would skip all bundles up to a future position, although the relay counts as subscribed.
+        let is_impossible =
+            matches!(request.start, Start::After(sequence) if Some(sequence) > fanout.get_last_sequence());
+        if is_outdated || is_impossible {
             request.start = Start::Recent(TRIAL_DURATION.as_millis() as u16);
         }
         Some((link, request))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindrelay_proto::{Entropy, StreamId};
+    use blindrelay_transport::EndpointConfig;
+
+    use super::*;
+
+    #[test]
+    fn position_after_the_newest_bundle_is_not_granted() {
+        let (now, link) = (Instant::ZERO, LinkId(1));
+        let endpoint = Endpoint::new(EndpointConfig::default(), Entropy::from_seed(1));
+        let mut requests = SubscriptionRequests::default();
+        requests.insert(now, link, Start::After(4472), 0);
+        let (_, request) = requests.poll_grant(now, link, false, &Fanout::new(StreamId([0; 16])), &endpoint).unwrap();
+        assert!(matches!(request.start, Start::Recent(_)));
     }
 }
