@@ -21,7 +21,7 @@ pub struct FrameCounts {
     pub undecoded_count: u64,
     /// The accepted frames that P5 judges.
     pub judged_accepted_count: u64,
-    /// The undecoded frames that P5 judges: those that are not exempt, and that P4 did not forbid accepting.
+    /// The undecoded frames that P5 judges: those outside the exempt periods.
     pub judged_undecoded_count: u64,
     /// Due video frames.
     pub video_count: u64,

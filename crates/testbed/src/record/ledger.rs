@@ -19,9 +19,6 @@ const DEPARTURE_MARGIN: Duration = Duration::from_secs(1);
 /// Bounds the difference between the capture time of a frame and the estimate from its timestamp.
 const ESTIMATE_TOLERANCE: Duration = Duration::from_millis(100);
 
-/// The unit of [`AcceptedFrame::delay_ms`].
-const DELAY_RESOLUTION: Duration = Duration::from_millis(1);
-
 /// A frame that the receiver accepted.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct AcceptedFrame {
@@ -42,8 +39,6 @@ struct PendingFrame {
     /// An estimate.
     capture_time: RunTime,
     arrival_time: RunTime,
-    /// The highest counter of the later frames that had arrived before it, if any had.
-    later_counter: Option<u32>,
 }
 
 fn estimate_capture_time(origin_us: i64, id: FrameId) -> RunTime {
@@ -113,12 +108,7 @@ impl Ledger {
         let time = estimate.unwrap_or(now);
         // P4 forbids accepting a frame that arrives after the freshness window.
         if is_new && now - time < self.info.role.get_freshness_window() && time < self.due_end {
-            self.pending.push_back(PendingFrame {
-                arrival,
-                capture_time: time,
-                arrival_time: now,
-                later_counter: (!is_in_order).then(|| next_counter - 1),
-            });
+            self.pending.push_back(PendingFrame { arrival, capture_time: time, arrival_time: now });
         }
     }
 
@@ -246,20 +236,10 @@ impl Ledger {
         let is_counted = |pending: &&PendingFrame| {
             tracks.contains(&pending.arrival.track) && interval.contains(&pending.capture_time)
         };
-        let get_acceptance_time = |frame: &AcceptedFrame| {
-            grid.get_capture_time(frame.track, frame.index) + Duration::from_millis(frame.delay_ms.into())
-        };
-        let is_reordered = |time: RunTime, later_counter: u32| {
-            recorder.schedule.reordering_intervals.iter().any(|interval| interval.contains(&time))
-                && self.accepted.iter().any(|frame| {
-                    frame.id.counter == later_counter && get_acceptance_time(frame) <= time + DELAY_RESOLUTION
-                })
-        };
         for pending in self.pending.iter().filter(is_counted) {
             let is_exempt =
                 [pending.capture_time, pending.arrival_time].iter().any(|time| self.exemptions.excludes_frame(*time))
-                    || self.readmission_periods.iter().any(|period| period.contains(&pending.capture_time))
-                    || pending.later_counter.is_some_and(|counter| is_reordered(pending.arrival_time, counter));
+                    || self.readmission_periods.iter().any(|period| period.contains(&pending.capture_time));
             let counts = FrameCounts {
                 undecoded_count: 1,
                 judged_undecoded_count: (!is_exempt).into(),

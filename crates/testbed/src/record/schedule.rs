@@ -85,8 +85,6 @@ pub struct Schedule {
     pub ramp_end: RunTime,
     /// The capture times that steady delivery excludes, ordered and disjoint.
     pub unsteady_intervals: Vec<Range<RunTime>>,
-    /// The arrival times at which frames may have been reordered by a relay.
-    pub reordering_intervals: Vec<Range<RunTime>>,
     /// The instants from which resumptions are timed, in order.
     pub interruptions: Vec<(RunTime, Interruption)>,
 }
@@ -100,11 +98,6 @@ impl Schedule {
         for (event_index, event) in (0..).zip(&scenario.events) {
             let start = RunTime::ZERO + event.start;
             let event_end = start + event.duration.unwrap_or_default();
-            if event.is_reordering() {
-                schedule
-                    .reordering_intervals
-                    .push(start..event.duration.map_or(end, |_| event_end + SETTLING_DURATION));
-            }
             match &event.action {
                 Action::Fault { effect, target: Target::Publisher(name), .. } => {
                     let earlier = scenario.broadcasts.iter().take_while(|broadcast| broadcast.name != *name);

@@ -155,53 +155,14 @@ fn delivery_follows_the_definitions() {
 }
 
 #[test]
-fn only_frames_that_arrive_out_of_order_during_a_replay_are_exempt() {
-    // The second field says whether later frames arrive first, and if so whether they are accepted.
-    for (start_ms, is_later_accepted, expected_status) in [
-        (9600, Some(true), Status::Held),
-        (9600, Some(false), Status::Violated),
-        (9600, None, Status::Violated),
-        (6600, Some(true), Status::Violated),
-    ] {
-        let mut fixture = Fixture::with_action("action = 'tamper', mode = 'replay', percent = 50, replace = true");
-        let (undecoded, later) = (start_ms..start_ms + 350, start_ms + 400..start_ms + 500);
-        fixture.deliver_frames(500..start_ms, true);
-        if let Some(is_accepted) = is_later_accepted {
-            fixture.deliver_frames(later, is_accepted);
-        }
-        fixture.deliver_delayed_frames(undecoded, false, Duration::from_millis(600));
-        fixture.deliver_frames(start_ms + 950..23_000, true);
-        let report = fixture.finish();
-        assert!(report.viewers.total.deliveries.steady.decoded_percent.unwrap() < 99.0, "{report}");
-        assert_eq!(report.promises[4].status, expected_status, "{report}");
-    }
-}
-
-#[test]
-fn frames_that_arrive_before_a_later_frame_is_accepted_are_not_exempt() {
-    // The undecoded frames arrive from 10.2 s to 10.55 s, after the later frames.
-    for (acceptance_ms, expected_status) in [(10_190, Status::Held), (10_560, Status::Violated)] {
-        let mut fixture = Fixture::with_action("action = 'tamper', mode = 'replay', percent = 50, replace = true");
-        let accept_later_frames = |fixture: &mut Fixture| {
-            for (received, stamp) in Fixture::list_frames(10_000..10_100) {
-                let now = get_time(acceptance_ms);
-                fixture.viewer.record_frame(&mut fixture.recorder, now, &received, Payload::Genuine(stamp));
-            }
-        };
-        fixture.deliver_frames(500..9600, true);
-        fixture.deliver_frames(10_000..10_100, false);
-        let is_accepted_first = acceptance_ms < 10_200;
-        if is_accepted_first {
-            accept_later_frames(&mut fixture);
-        }
-        fixture.deliver_delayed_frames(9600..9950, false, Duration::from_millis(600));
-        if !is_accepted_first {
-            accept_later_frames(&mut fixture);
-        }
-        fixture.deliver_frames(10_550..23_000, true);
-        let report = fixture.finish();
-        assert_eq!(report.promises[4].status, expected_status, "acceptance_ms = {acceptance_ms}: {report}");
-    }
+fn frames_that_a_replaying_relay_reorders_count_as_undecoded() {
+    let mut fixture = Fixture::with_action("action = 'tamper', mode = 'replay', percent = 50, replace = true");
+    fixture.deliver_frames(500..9600, true);
+    fixture.deliver_frames(10_000..10_100, true);
+    fixture.deliver_delayed_frames(9600..9950, false, Duration::from_millis(600));
+    fixture.deliver_frames(10_550..23_000, true);
+    let report = fixture.finish();
+    assert_eq!(report.promises[4].status, Status::Violated, "{report}");
 }
 
 #[test]

@@ -110,7 +110,7 @@ fn evaluate_decoded_share(scenario: &Scenario, record: &Record, promise: &mut Pr
     let count_excluded = |counts: &FrameCounts| counts.undecoded_count - counts.judged_undecoded_count;
     let excluded_count: u64 = counts_by_link.values().map(count_excluded).sum();
     if excluded_count > 0 {
-        promise.details.push(format!("left out: {excluded_count} undecoded frames that are exempt or that P4 forbids"));
+        promise.details.push(format!("left out: {excluded_count} undecoded frames of the exempt periods"));
     }
 }
 

@@ -176,13 +176,6 @@ impl fmt::Display for Target {
     }
 }
 
-impl Event {
-    /// Returns whether this event makes a relay withhold frames and send them after later ones.
-    pub fn is_reordering(&self) -> bool {
-        matches!(&self.action, Action::Fault { effect: Effect::Tamper(tamper), .. } if tamper.is_replacing && tamper.mode == TamperMode::Replay)
-    }
-}
-
 impl fmt::Display for Event {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let count = self.count;
