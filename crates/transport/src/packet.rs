@@ -125,6 +125,8 @@ pub struct Preamble {
     pub half: BurstHalf,
     /// The sender has found its path overloaded by traffic other than this link's.
     pub is_overloaded: bool,
+    /// The sender's pacer holds more symbols back. That requests reports too.
+    pub is_paced: bool,
 }
 
 impl Preamble {
@@ -137,6 +139,7 @@ impl Preamble {
             ends_block: false,
             half: BurstHalf::Neither,
             is_overloaded: false,
+            is_paced: false,
         }
     }
 
@@ -144,7 +147,8 @@ impl Preamble {
         let [high, low] = self.timestamp.to_be_bytes();
         let flags =
             u8::from(self.has_feedback) << 7 | u8::from(self.requests_report) << 6 | u8::from(self.ends_block) << 5;
-        [high, low, flags | (self.half as u8) << 3 | self.body_type as u8, self.is_overloaded.into()]
+        let more_flags = u8::from(self.is_paced) << 1 | u8::from(self.is_overloaded);
+        [high, low, flags | (self.half as u8) << 3 | self.body_type as u8, more_flags]
     }
 
     /// Splits `plaintext` into the preamble and the rest.
@@ -158,6 +162,7 @@ impl Preamble {
             ends_block: flags & 0x20 != 0,
             half: BurstHalf::from_repr(flags >> 3 & 0x03).ok_or(DecodeError)?,
             is_overloaded: more_flags & 0x01 != 0,
+            is_paced: more_flags & 0x02 != 0,
         };
         Ok((preamble, remainder))
     }
@@ -234,8 +239,8 @@ impl Feedback {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArrivalReport {
     pub totals: ArrivalTotals,
-    /// The one-way delays since the last report, if a packet has arrived.
-    pub delay_range: Option<DelayRange>,
+    /// The one-way delays since the last report, or the same as in that report if no packet has arrived.
+    pub delay_range: DelayRange,
     /// The longest train since the last report, complete or not.
     pub longest_train: Train,
     /// The packets of padding that had the greatest length, modulo 256.

@@ -15,6 +15,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A feed that cannot send checks its link again within these limits.
 const MIN_POLL_INTERVAL_S: f64 = 0.002;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(40);
+const KEYFRAME_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A feed keeps one burst in its link's queue, plus this much of the pacing rate, which outlasts a late poll.
 const QUEUE_MARGIN_S: f64 = 0.02;
 /// A longer delay of a turn is a pause of the process, which says nothing about the next turn.
@@ -29,7 +30,7 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// It then goes on with the bundles of this period, without video.
 const LIVE_DURATION: Duration = Duration::from_millis(200);
 /// A link that is too narrow for the video still gets the keyframe if that takes less than a viewer's stall timeout.
-const MAX_KEYFRAME_DURATION_S: f64 = 0.8;
+const MAX_KEYFRAME_DURATION_S: f64 = 1.2;
 /// 2^64 divided by the golden ratio, which maps consecutive link IDs to evenly spread values.
 const PHASE_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const TOP_LAYER: u8 = MAX_LAYER_COUNT as u8 - 1;
@@ -62,6 +63,8 @@ struct Join {
     deadline: Instant,
     /// Whether the feed skips the backlog after the keyframe.
     is_skipping: bool,
+    /// Whether nothing follows the keyframe yet. It has the path to itself until it is acknowledged, and survives a step down.
+    is_keyframe_pending: bool,
 }
 
 /// What a turn of a feed did.
@@ -109,8 +112,13 @@ impl Feed {
         let has_video = requested_layer > 0 && cache.rendition_rates()[usize::from(lowest_layer)] > 0.0;
         let resumes_without_video = matches!(start, Start::After(_)) && layer == 0 && has_video;
         let create_join = |(keyframe_index, _)| {
-            let end_index = cache.get_end_index();
-            Box::new(Join { keyframe_index, end_index, deadline: now + BACKLOG_TIMEOUT, is_skipping: layer == 0 })
+            Box::new(Join {
+                keyframe_index,
+                end_index: cache.get_end_index(),
+                deadline: now + BACKLOG_TIMEOUT,
+                is_skipping: layer == 0,
+                is_keyframe_pending: request.is_some() && layer > 0,
+            })
         };
         Self {
             next_index,
@@ -188,10 +196,13 @@ impl Feed {
         if is_silent(now, status.last_received, status.rtt) {
             return Turn { has_sent: false, next_time: now + MAX_POLL_INTERVAL };
         }
+        if let Some(turn) = self.send_keyframe(now, link, &status, cache, endpoint) {
+            return turn;
+        }
         let max_layer = status.policy.max_layer as u8;
         let is_lowered = max_layer < std::mem::replace(&mut self.allowed_layer, max_layer) && max_layer < self.layer;
         if is_lowered || status.needs_resend {
-            self.resend_bundles(link, &status, cache, endpoint);
+            self.resend_bundles(link, cache, endpoint);
             status.queued_length = 0;
         }
         let target_layer = self.get_target_layer(&demand.layer_rates);
@@ -216,6 +227,34 @@ impl Feed {
             self.get_next_send(now, due_time, link, status.send_interval)
         };
         Turn { has_sent, next_time }
+    }
+
+    /// Sends a joiner's keyframe and waits for it. Returns `None` once it has arrived, or cannot arrive in time.
+    fn send_keyframe(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        status: &MediaStatus,
+        cache: &mut Cache,
+        endpoint: &mut Endpoint,
+    ) -> Option<Turn> {
+        let layers = self.get_layers();
+        let join = self.join.as_mut().filter(|join| join.is_keyframe_pending)?;
+        let index = join.keyframe_index;
+        let is_sent = self.next_index > index;
+        let has_arrived = is_sent && status.is_acknowledged;
+        join.is_keyframe_pending = !has_arrived && index >= cache.first_index();
+        if join.is_keyframe_pending && status.policy.max_layer < self.layer.into() {
+            let length = cache.get_length(index..index + 1, layers);
+            join.is_keyframe_pending = length as f64 <= status.media_rate * MAX_KEYFRAME_DURATION_S;
+        }
+        if !join.is_keyframe_pending {
+            return None;
+        }
+        if !is_sent {
+            self.send_batch(now, link, self.layer, status, cache, endpoint);
+        }
+        Some(Turn { has_sent: !is_sent, next_time: now + KEYFRAME_POLL_INTERVAL })
     }
 
     /// Keeps the feed's phase, so that feeds that a stall made due together spread out again. When the interval grows,
@@ -278,7 +317,7 @@ impl Feed {
 
     /// Abandons the batches that the peer has not acknowledged, and goes back to their bundles. After a step down they
     /// are sent without the layer, so that their audio does not wait behind video that cannot arrive in time.
-    fn resend_bundles(&mut self, link: LinkId, status: &MediaStatus, cache: &Cache, endpoint: &mut Endpoint) {
+    fn resend_bundles(&mut self, link: LinkId, cache: &Cache, endpoint: &mut Endpoint) {
         let resend_index = endpoint.abandon_media(link).unwrap_or(self.next_index).max(cache.first_index());
         let sent_index = std::mem::replace(&mut self.next_index, resend_index);
         if self.layer <= self.allowed_layer {
@@ -288,17 +327,7 @@ impl Feed {
         self.min_switch_index = self.min_switch_index.max(sent_index);
         if let Some(join) = &mut self.join {
             join.is_skipping = true;
-            let keyframe_length =
-                cache.get_length(resend_index..resend_index + 1, LayerSet::with_rendition(self.layer));
-            let is_affordable = keyframe_length as f64 <= status.media_rate * MAX_KEYFRAME_DURATION_S;
-            if self.is_selective && resend_index == join.keyframe_index && is_affordable {
-                return;
-            }
         }
-        self.lower_layer();
-    }
-
-    fn lower_layer(&mut self) {
         self.layer = if self.is_selective { 0 } else { self.layer.min(self.allowed_layer) };
     }
 
@@ -404,9 +433,6 @@ impl Feed {
         let batch = cache.get_batch(position);
         endpoint.send_media(now, link, batch, start_index, || cache.encode_bundles(key.indexes, layers));
         self.next_index = end_index;
-        if self.layer > self.allowed_layer {
-            self.lower_layer();
-        }
         batch.get_length()
     }
 }

@@ -73,6 +73,14 @@ fn viewers_omit_video_instead_of_falling_behind() {
 }
 
 #[test]
+fn joiners_get_a_keyframe_while_the_budget_withholds_video() {
+    let workload = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30, joins_per_s = 1, leaves_per_s = 1 }]";
+    let text = create_scenario_text(workload, "'viewers.join_ms.max' = { max = 3000 }");
+    let text = text.replace("relay_count = 2", "relay_count = 1, max_egress_mbps_per_relay = 12");
+    assert_sweep_passes(&text, &FaultConfig::default());
+}
+
+#[test]
 fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
     let workload = "calls = { count = 6, media = 'audio', ramp_s = 2, mean_duration_s = 1000 }
         broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 80, joins_per_s = 1, removals_per_s = 1 }]

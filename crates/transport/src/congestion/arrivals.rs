@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use super::TARGET_DELAY_S;
+use super::delay::QueueOnset;
 use super::windowed::WindowedMinimum;
+use super::{MAX_SHARED_QUEUE_SHARE, OVERLOAD_DURATION, TARGET_DELAY_S};
 use crate::packet::{
     ArrivalReport, ArrivalTotals, BASE_DATAGRAM_LENGTH, BurstHalf, DelayRange, Train, subtract_timestamps, to_timestamp,
 };
@@ -24,6 +25,8 @@ const INITIAL_HOLD_DURATION: Duration = Duration::from_millis(20);
 const MIN_RATE_TRAIN_LENGTH: u32 = 2400;
 const RATE_JITTER_S: f32 = 0.01;
 const MIN_BURST_TIMEOUT: Duration = Duration::from_millis(12);
+/// The reordering window and the rate bound are maxima over one to two of these periods.
+const MAXIMUM_PERIOD_S: u64 = 5;
 /// The time constant of `get_loss`.
 const LOSS_WINDOW_S: f32 = 2.0;
 
@@ -91,6 +94,10 @@ pub struct Arrivals {
     train: OpenTrain,
     longest_train: Train,
     delay_range: Option<DelayRange>,
+    /// The range of the last report. It is repeated until a packet arrives, because that report may be lost.
+    reported_range: DelayRange,
+    queue_onset: QueueOnset,
+    overload_end: Instant,
     size_probe_count: u8,
     long_count: u8,
     /// The time between two packets of a train, smoothed.
@@ -100,8 +107,8 @@ pub struct Arrivals {
     /// When the latest gap that counts as lost was first seen.
     gap_time: Instant,
     /// The seconds by which packets were overtaken, negated.
-    overtaken_s: WindowedMinimum,
-    negated_rate: WindowedMinimum,
+    overtaken_s: WindowedMinimum<MAXIMUM_PERIOD_S>,
+    negated_rate: WindowedMinimum<MAXIMUM_PERIOD_S>,
     /// Exponentially decayed packet counts.
     expected_weight: f32,
     lost_weight: f32,
@@ -129,6 +136,10 @@ impl Arrivals {
 
     pub fn record_size_probe(&mut self) {
         self.size_probe_count = self.size_probe_count.wrapping_add(1);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.end_counter == 0
     }
 
     pub fn totals(&self) -> &ArrivalTotals {
@@ -160,20 +171,29 @@ impl Arrivals {
         self.delay_range.is_some_and(|range| f64::from(range.spread_ms) > TARGET_DELAY_S * 1000.0)
     }
 
+    /// Returns whether other traffic has recently filled a queue on the path from the peer.
+    pub fn is_path_overloaded(&self) -> bool {
+        self.last_arrival < self.overload_end
+    }
+
     pub fn take_report(&mut self, now: Instant) -> ArrivalReport {
         self.release_packets(now);
+        self.reported_range = self.delay_range.take().unwrap_or(self.reported_range);
         ArrivalReport {
             totals: self.totals,
-            delay_range: self.delay_range.take(),
+            delay_range: self.reported_range,
             longest_train: std::mem::take(&mut self.longest_train),
             size_probe_count: self.size_probe_count,
             long_count: self.long_count,
         }
     }
 
+    fn is_new(&self) -> bool {
+        self.totals.received_count < INITIAL_PACKET_COUNT
+    }
+
     fn get_hold_duration(&self) -> Duration {
-        let is_new = self.totals.received_count < INITIAL_PACKET_COUNT;
-        self.get_reordering_window().max(if is_new { INITIAL_HOLD_DURATION } else { Duration::ZERO })
+        self.get_reordering_window().max(if self.is_new() { INITIAL_HOLD_DURATION } else { Duration::ZERO })
     }
 
     fn measure_overtaking(&self, packet: &ArrivedPacket) -> f32 {
@@ -200,7 +220,8 @@ impl Arrivals {
     fn measure_packet(&mut self, packet: ArrivedPacket) {
         self.totals.received_count = self.totals.received_count.saturating_add(1);
         self.totals.received_length = self.totals.received_length.wrapping_add(packet.length.into());
-        self.record_delay(to_timestamp(packet.arrival).wrapping_sub(packet.timestamp));
+        let delay = to_timestamp(packet.arrival).wrapping_sub(packet.timestamp);
+        self.record_delay(delay);
         let Some(skipped_count) = packet.counter.checked_sub(self.totals.expected_count) else {
             // The packet missed the reordering window, so it cancels a loss and belongs to no train.
             self.totals.tail_loss_count = self.totals.tail_loss_count.wrapping_add(packet.half.get_sign());
@@ -219,6 +240,12 @@ impl Arrivals {
             self.totals.train_duration_us = self.totals.train_duration_us.wrapping_add(added_us);
         } else {
             self.complete_train(arrival);
+            // The link's own queue delivers its packets without pauses between the bursts.
+            let own_duration_us = f64::from(self.packet_gap_us) * (f64::from(skipped_count) + 1.0);
+            let is_shared = own_duration_us < gap_us as f64 * MAX_SHARED_QUEUE_SHARE;
+            if self.queue_onset.record_delay(arrival, delay) && is_shared && !self.is_new() {
+                self.overload_end = arrival + OVERLOAD_DURATION;
+            }
             self.train = OpenTrain { start: arrival, first_length: packet.length, ..OpenTrain::default() };
         }
         self.train.half_sum = self.train.half_sum.wrapping_add(packet.half.get_sign());

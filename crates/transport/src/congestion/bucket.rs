@@ -83,15 +83,6 @@ pub struct Input<'a> {
 }
 
 impl Input<'_> {
-    /// Returns whether most packets were lost, and the others arrived at a small share of the demand.
-    fn has_starved_start(&self) -> bool {
-        let sample = self.sample;
-        sample.lost_count >= MIN_TRUNCATED_COUNT
-            && sample.has_heavy_loss()
-            && sample.train_rate > 0.0
-            && sample.get_link_rate() < self.demand * MAX_TRUNCATED_SHARE
-    }
-
     /// Returns whether a delay or an overflow shows that the sample's trains have met a bottleneck, and not jitter.
     fn has_queue_sign(&self) -> bool {
         self.sample.train_rate > 0.0 && (self.sample.max_delay_s > TARGET_DELAY_S || self.passed_share.is_some())
@@ -196,17 +187,22 @@ impl BucketFit {
         self.rate = self.rate.max(floor).clamp(MIN_RATE, MAX_RATE);
     }
 
-    /// Takes a sample that began before the last decrease. Its trains can still show that a new feed does not fit.
+    /// Takes a sample that began before the last decrease. Its trains can still show that the path is far narrower.
     pub fn handle_old_sample(&mut self, input: &Input<'_>) -> Change {
         let sample = input.sample;
-        if input.probe_demand.is_some() || sample.train_rate == 0.0 || !self.detect_narrow_path(input) {
+        let link_rate = sample.get_link_rate();
+        let change = if input.probe_demand.is_none() && self.detect_narrow_path(input) {
+            Change::NarrowRate
+        } else if sample.max_train_duration_s > MAX_BURST_DURATION_S && self.rate > link_rate * NARROW_RATIO {
+            Change::Rate
+        } else {
             return Change::None;
-        }
-        self.last_train_rate = sample.train_rate;
-        self.rate = self.rate.min(sample.get_link_rate() * DECREASE_FACTOR).max(MIN_RATE);
+        };
+        self.last_train_rate = link_rate;
+        self.rate = self.rate.min(link_rate * DECREASE_FACTOR).max(MIN_RATE);
         self.decrease_time = sample.now;
         self.bottleneck_rate = self.rate;
-        Change::NarrowRate
+        change
     }
 
     pub fn handle_sample(&mut self, input: &Input<'_>) -> Change {
@@ -217,7 +213,7 @@ impl BucketFit {
             self.last_train_rate = sample.train_rate;
         }
         // Without a train, the delivery rate may be far below the bottleneck's.
-        let link_rate = match sample.train_rate > 0.0 {
+        let link_rate = match sample.train_rate > 0.0 || self.has_starved_start(input) {
             true => sample.get_link_rate(),
             false => sample.delivery_rate.max(self.last_train_rate.min(self.rate / 2.0)),
         };
@@ -256,9 +252,12 @@ impl BucketFit {
         change
     }
 
-    /// Returns whether `sample` has a train that jitter does not make much faster than the path.
+    /// Returns whether `sample` has a train that jitter does not make much faster than the path. Near a
+    /// bottleneck, the head of a train that a report has cut short does not count.
     pub fn has_usable_train(&self, sample: &Sample) -> bool {
-        sample.max_train_length >= (self.get_burst_length() / 3.0).min(MIN_USABLE_TRAIN_LENGTH)
+        let min_length = self.get_burst_length() / 3.0;
+        sample.max_train_length
+            >= if self.is_rate_measured() { min_length } else { min_length.min(MIN_USABLE_TRAIN_LENGTH) }
     }
 
     /// Returns the share of packets that passed if bursts lost all but their heads. The counts of a report understate
@@ -274,6 +273,18 @@ impl BucketFit {
 
     fn has_no_limit(&self) -> bool {
         self.bottleneck_rate == 0.0
+    }
+
+    /// Returns whether most packets of a new feed were lost, and the others arrived at a small share of the demand.
+    /// A full queue may admit too few packets of a burst for any train.
+    fn has_starved_start(&self, input: &Input<'_>) -> bool {
+        let sample = input.sample;
+        let has_rate = sample.train_rate > 0.0 || (self.link_rate == MAX_RATE && sample.min_delay_s > TARGET_DELAY_S);
+        sample.start < self.start_end
+            && sample.lost_count >= MIN_TRUNCATED_COUNT
+            && sample.has_heavy_loss()
+            && has_rate
+            && sample.get_link_rate() < input.demand * MAX_TRUNCATED_SHARE
     }
 
     /// Returns whether the trains of a probe or of a new feed show that its layer does not fit.
@@ -294,7 +305,7 @@ impl BucketFit {
                 get_probe_target(demand) > self.link_rate * MAX_LINK_SHARE
             }
             Some(demand) => has_delay && demand > link_rate * NARROW_RATIO,
-            None if sample.start < self.start_end && input.has_starved_start() => true,
+            None if self.has_starved_start(input) => true,
             None => has_delay && sample.start < self.start_end && input.demand > link_rate * NARROW_RATIO,
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 
 use super::sample::Sample;
-use super::{Controller, Pacer, TARGET_DELAY_S};
+use super::{Controller, MIN_SHARED_QUEUE_DELAY_S, Pacer, TARGET_DELAY_S};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Votes lose this share of their weight in each update.
@@ -21,14 +21,22 @@ const MIN_DEVIATION_COUNT: f64 = 4.0;
 /// A link votes only if it has recently been free of decreases for this long, or since its start for that.
 const VOTE_WINDOW: Duration = Duration::from_secs(5);
 const MIN_VOTER_AGE: Duration = Duration::from_millis(1500);
-/// A queue of this length counts even while it shrinks, as it does between two keyframes.
-const LONG_QUEUE_DELAY_S: f64 = 0.2;
-/// The time between two decreases is `UPDATE_INTERVAL` plus this share of the queue delay, which holds up the reports.
-const DECREASE_DELAY_SHARE: f64 = 0.5;
+/// Runs of losses on a link within P5's limits rarely take this share of a sample.
+const OVERFLOW_LOSS: f64 = 0.5;
+/// The weight of a vote on such a loss or on a shared queue, which are no chance.
+const CERTAIN_WEIGHT: i8 = 2;
+/// A queue does not vote while its delay falls by this much each second.
+const MIN_DRAIN_RATE: f64 = 0.1;
+/// The first votes for an overload lower the budget only if the mean queue delay exceeds this.
+const MAX_TRIAL_DELAY_S: f64 = 0.3;
+/// A decrease leaves room to drain the queue in this time.
+const DRAIN_DURATION_S: f64 = 2.0;
 /// The duration of an overload that `record_overload` reports.
 const BRIEF_OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 /// The endpoint counts as overloaded for this long after the last votes for that.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(15);
+const OVERLOAD_DURATION: Duration = Duration::from_secs(10);
+/// Its links then return to their usual load one by one in this time, so that a bottleneck fills again only slowly.
+const RECOVERY_DURATION: Duration = Duration::from_secs(16);
 /// The budget's share of a bottleneck. The rest is for keyframes, which all links send at once.
 const BOTTLENECK_SHARE: f64 = 0.8;
 /// At `t` after its decrease, a budget that is in use grows by the share `t / GROWTH_S²` each second.
@@ -38,9 +46,14 @@ const MAX_SPARE_RATIO: f64 = 1.5;
 /// The bucket of a configured limit holds this much of its rate.
 const LIMIT_BURST_S: f64 = 0.02;
 
-/// One link's evidence of a shared bottleneck: 1 for it, -1 against it, or 0.
+/// One link's evidence of a shared bottleneck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Vote(i8);
+pub struct Vote {
+    /// Positive for it, negative against it, or 0.
+    weight: i8,
+    /// The evidence is about the packets that were sent from this time on.
+    start: Instant,
+}
 
 /// The part of a link's controller that votes.
 pub struct Voter {
@@ -57,8 +70,7 @@ impl Voter {
     }
 
     /// A new link, and one that overflows a bottleneck of its own again and again, vote only on queues.
-    /// Random loss, jitter and a
-    /// longer route give as many votes against as for.
+    /// Random loss, jitter and a longer route give as many votes against as for.
     pub fn cast_vote(&mut self, sample: &Sample, decrease_time: Instant) -> Option<Vote> {
         self.delivery_rate += (sample.delivery_rate - self.delivery_rate) * sample.duration_s.min(1.0);
         let min_age = if decrease_time == self.start { MIN_VOTER_AGE } else { VOTE_WINDOW };
@@ -70,15 +82,20 @@ impl Voter {
         }
         self.next_vote = sample.now + UPDATE_INTERVAL.mul_f32(0.75);
         let last_delay_s = std::mem::replace(&mut self.last_delay_s, sample.min_delay_s);
-        let has_queue = last_delay_s.min(sample.min_delay_s) > TARGET_DELAY_S;
-        let evidence = match sample.tail_loss_count {
-            _ if sample.has_heavy_loss() || last_delay_s.min(sample.min_delay_s) > LONG_QUEUE_DELAY_S => 1.0,
-            0.0 if has_queue => sample.min_delay_s - last_delay_s,
-            _ if has_queue && sample.min_delay_s > last_delay_s + TARGET_DELAY_S / 4.0 => 1.0,
-            tail_loss_count => tail_loss_count,
+        let standing_delay_s = last_delay_s.min(sample.min_delay_s);
+        let growth_s = sample.min_delay_s - last_delay_s;
+        let weight = if standing_delay_s > MIN_SHARED_QUEUE_DELAY_S {
+            CERTAIN_WEIGHT * i8::from(growth_s > -MIN_DRAIN_RATE * sample.duration_s)
+        } else if sample.lost_count > sample.expected_count * OVERFLOW_LOSS {
+            CERTAIN_WEIGHT
+        } else {
+            let has_queue = standing_delay_s > TARGET_DELAY_S;
+            let is_queue_decisive = has_queue && (sample.tail_loss_count == 0.0 || growth_s > TARGET_DELAY_S / 4.0);
+            let evidence = if is_queue_decisive { growth_s } else { sample.tail_loss_count };
+            i8::from(evidence > 0.0) - i8::from(evidence < 0.0)
         };
-        let sign = i8::from(evidence > 0.0) - i8::from(evidence < 0.0);
-        Some(Vote(if sample.now < self.vote_end || sample.has_shared_queue() { sign } else { 0 }))
+        let may_vote = sample.now < self.vote_end || sample.has_shared_queue();
+        Some(Vote { weight: if may_vote { weight } else { 0 }, start: sample.start })
     }
 }
 
@@ -103,6 +120,7 @@ pub struct EgressBudget {
     next_update: Instant,
     decrease_time: Instant,
     overload_end: Instant,
+    recovery_end: Instant,
     is_congested: bool,
     /// The share of the granted rate that the links need without video.
     base_share: f64,
@@ -120,6 +138,7 @@ impl EgressBudget {
             next_update: Instant::ZERO,
             decrease_time: Instant::ZERO,
             overload_end: Instant::ZERO,
+            recovery_end: Instant::ZERO,
             is_congested: false,
             base_share: 0.0,
         }
@@ -135,6 +154,17 @@ impl EgressBudget {
         self.is_congested || now < self.overload_end
     }
 
+    /// Returns whether the link with this random `phase` should.
+    pub fn is_link_overloaded(&self, now: Instant, phase: u8) -> bool {
+        self.is_overloaded(now)
+            || (now < self.recovery_end && self.recovery_end - now > RECOVERY_DURATION / 256 * phase.into())
+    }
+
+    /// Returns whether any link does.
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        self.is_link_overloaded(now, 0)
+    }
+
     pub fn base_share(&self) -> f64 {
         self.base_share
     }
@@ -144,10 +174,14 @@ impl EgressBudget {
         self.overload_end = self.overload_end.max(now + BRIEF_OVERLOAD_DURATION);
     }
 
+    /// Ignores a vote on packets that were sent before the last decrease.
     pub fn record_vote(&mut self, vote: Vote) {
+        if vote.start < self.decrease_time {
+            return;
+        }
         self.tally.count += 1.0;
-        self.tally.sum += f64::from(vote.0);
-        self.tally.variance += f64::from(vote.0.abs());
+        self.tally.sum += f64::from(vote.weight);
+        self.tally.variance += f64::from(vote.weight != 0);
     }
 
     pub fn record_send(&mut self, now: Instant, length: usize) {
@@ -182,15 +216,15 @@ impl EgressBudget {
         let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
         if links.len() >= MIN_LINK_COUNT && self.has_overload_votes {
             let delay_s = links.iter().map(|link| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
-            let decrease_interval = UPDATE_INTERVAL + Duration::from_secs_f64(DECREASE_DELAY_SHARE * delay_s.max(0.0));
-            if !self.is_overloaded(now) {
-                self.decrease_time = now;
-            } else if now > self.decrease_time + decrease_interval {
+            // Fewer datagrams may suffice. Behind a long queue the links have tried that by themselves.
+            if self.is_overloaded(now) || delay_s > MAX_TRIAL_DELAY_S {
                 self.link_count = links.len();
-                self.learned_rate = delivery_rate.min(demand) * BOTTLENECK_SHARE;
-                self.decrease_time = now;
+                let bottleneck_rate = delivery_rate.min(demand).min(self.learned_rate);
+                self.learned_rate = bottleneck_rate * BOTTLENECK_SHARE / (1.0 + delay_s.max(0.0) / DRAIN_DURATION_S);
             }
+            self.decrease_time = now;
             self.overload_end = now + OVERLOAD_DURATION;
+            self.recovery_end = self.overload_end + RECOVERY_DURATION;
         } else if self.learned_rate > demand * MAX_SPARE_RATIO {
             self.learned_rate = f64::INFINITY;
         } else {

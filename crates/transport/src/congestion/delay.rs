@@ -1,9 +1,10 @@
-//! The sender's estimates of the round trip and of the queue on the path to the peer.
+//! Estimates of the round trip and of the queues on a path.
 
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
+use super::MIN_SHARED_QUEUE_DELAY_S;
 use super::windowed::WindowedMinimum;
 use crate::packet::{ArrivalTotals, subtract_timestamps, to_timestamp};
 
@@ -12,6 +13,13 @@ const MAX_RTT_US: u32 = 3_000_000;
 const BASE_RTT_STEP_US: u32 = 2_000;
 /// One measurement counts as at most twice the estimate plus this, so a stalled peer does not stretch every timer.
 const OUTLIER_MARGIN_US: u32 = 100_000;
+
+/// A queue that stands for longer than one to two of these periods counts as a longer route.
+const BASE_PERIOD_S: u64 = 7;
+/// The rise of the one-way delay per second that is no queue. It exceeds the drift of a clock that is being slewed.
+const MAX_DRIFT: f64 = 0.1;
+/// A queue stands once it has delayed every burst for this long. The bursts that a stall has held arrive at once.
+const MIN_STANDING_DURATION: Duration = Duration::from_millis(60);
 
 pub struct RoundTrip {
     smoothed_us: u32,
@@ -54,8 +62,8 @@ pub struct QueueDelay {
     /// The latest one-way delay, which includes the offset between the clocks.
     last_forward: u16,
     /// Relative to `last_forward`, so that the wrapping offset cancels.
-    forward_ms: WindowedMinimum,
-    round_trip_ms: WindowedMinimum,
+    forward_ms: WindowedMinimum<BASE_PERIOD_S>,
+    round_trip_ms: WindowedMinimum<BASE_PERIOD_S>,
 }
 
 impl QueueDelay {
@@ -69,6 +77,29 @@ impl QueueDelay {
         self.round_trip_ms.add_value(now, round_trip_ms);
         let forward_rise_ms = -self.forward_ms.get_minimum();
         f64::from(forward_rise_ms.min(round_trip_ms - self.round_trip_ms.get_minimum())) / 1000.0
+    }
+}
+
+/// Finds a growing queue at the receiver. The sender would learn of it only from reports that wait in the same queue.
+#[derive(Default)]
+pub struct QueueOnset {
+    /// The one-way delay from which rises are measured, and when it was seen.
+    base: Option<(u16, Instant)>,
+    /// The first of the consecutive bursts that the queue has delayed.
+    start: Option<Instant>,
+}
+
+impl QueueOnset {
+    /// Records the one-way `delay` of a burst's first packet, and returns whether a queue stands.
+    pub fn record_delay(&mut self, now: Instant, delay: u16) -> bool {
+        let (base_delay, base_time) = *self.base.get_or_insert((delay, now));
+        let drift_s = (now - base_time).as_secs_f64() * MAX_DRIFT;
+        let rise_s = f64::from(subtract_timestamps(delay, base_delay)) / 1000.0 - drift_s;
+        if rise_s <= 0.0 {
+            self.base = Some((delay, now));
+        }
+        self.start = (rise_s > MIN_SHARED_QUEUE_DELAY_S).then(|| self.start.unwrap_or(now));
+        self.start.is_some_and(|start| now >= start + MIN_STANDING_DURATION)
     }
 }
 
@@ -88,6 +119,23 @@ mod tests {
             delay_s = delay.update_delay(Instant::from_micros(u64::from(index) * 200_000), forward, reverse);
         }
         (delay_s * 1000.0).round() as u32
+    }
+
+    /// Returns when bursts at intervals of 40 ms with the delays `get_delay_ms` first show a queue, within 20 s.
+    fn find_onset_ms(get_delay_ms: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut onset = QueueOnset::default();
+        (0..20_000).step_by(40).find(|send_ms| {
+            let delay_ms = get_delay_ms(*send_ms);
+            onset.record_delay(Instant::from_micros((send_ms + delay_ms) * 1000), (delay_ms as u16).wrapping_sub(50))
+        })
+    }
+
+    #[test]
+    fn receiver_finds_a_growing_queue_but_no_drift_stall_or_jitter() {
+        assert!(matches!(find_onset_ms(|send_ms| send_ms.saturating_sub(1000) / 2), Some(1280..1500)));
+        assert_eq!(find_onset_ms(|send_ms| send_ms * 7 / 100), None);
+        assert_eq!(find_onset_ms(|send_ms| if (1000..1600).contains(&send_ms) { 1600 - send_ms } else { 0 }), None);
+        assert_eq!(find_onset_ms(|send_ms| send_ms * send_ms % 101), None);
     }
 
     #[test]

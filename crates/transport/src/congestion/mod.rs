@@ -39,6 +39,9 @@ use crate::packet::ArrivalReport;
 /// A one-way delay this far above the path's minimum shows a queue. It lies above the jitter of a mobile link and below
 /// the length of a common drop-tail queue.
 const TARGET_DELAY_S: f64 = 0.1;
+/// A shared queue is longer than most changes of route, and the link takes at most this share of its rate.
+const MIN_SHARED_QUEUE_DELAY_S: f64 = 0.14;
+const MAX_SHARED_QUEUE_SHARE: f64 = 0.33;
 /// Below this rate a link sends no long datagrams, because two of them would fill its queue.
 pub(crate) const MIN_LONG_DATAGRAM_RATE: f64 = 30_000.0;
 /// A path counts as overloaded for this long after the last evidence.
@@ -119,6 +122,11 @@ impl Controller {
         }
     }
 
+    /// Replaces the round trip that stands until the first report.
+    pub fn set_initial_rtt(&mut self, rtt: Duration) {
+        self.round_trip = RoundTrip::new(rtt);
+    }
+
     pub fn policy(&self) -> &SendPolicy {
         &self.policy
     }
@@ -184,6 +192,12 @@ impl Controller {
         self.update_policy(now);
     }
 
+    /// Lowers the feed to layer 0 until the endpoint's budget has room for more.
+    pub fn withhold_layers(&mut self, now: Instant) {
+        self.layers.apply_budget(now, now, 0.0);
+        self.update_policy(now);
+    }
+
     /// Records what the link's feed has to send.
     pub fn set_demand(&mut self, now: Instant, demand: &MediaDemand) {
         if self.layers.set_demand(demand) {
@@ -240,6 +254,8 @@ impl Controller {
             true => self.loss.detect_overflow(sample).or_else(|| self.bucket.detect_truncation(sample)),
             false => None,
         };
+        // A few messages that never emptied the bucket did not overflow the path, however many of them were lost.
+        let passed_share = passed_share.filter(|_| is_limited || self.get_source_rate() > 0.0);
         let input = bucket::Input {
             sample,
             passed_share,

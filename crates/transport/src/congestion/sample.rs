@@ -4,21 +4,20 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use super::TARGET_DELAY_S;
 use super::delay::QueueDelay;
 use super::pacer::TIMER_TICK_S;
+use super::{MAX_SHARED_QUEUE_SHARE, MIN_SHARED_QUEUE_DELAY_S, TARGET_DELAY_S};
 use crate::packet::{ArrivalReport, ArrivalTotals, Train, subtract_timestamps, to_timestamp};
 
 /// Shorter samples give noisy train rates.
 const MIN_DURATION_S: f64 = 0.1;
-/// A shared queue is longer than most changes of route, and the link takes at most this share of its rate.
-const MIN_SHARED_QUEUE_DELAY_S: f64 = 0.14;
-const MAX_SHARED_QUEUE_SHARE: f64 = 0.33;
 /// Trains of fewer bytes in all, such as a message and a report, say nothing about a rate.
 const MIN_TRAIN_LENGTH: f64 = 600.0;
 const MIN_DECISIVE_TRAIN_MS: u16 = 50;
 /// A path of a few times this rate is filled by one audio stream, however little the sample delivered.
 const MIN_OWN_RATE: f64 = 12_000.0;
+/// A greater rise of the delay is a stall of either end, unless the next report confirms it.
+const MAX_DELAY_STEP_S: f64 = 1.0;
 const HEAVY_LOSS: f64 = 0.4;
 
 /// What the peer received between two reports.
@@ -81,6 +80,8 @@ pub struct Sampler {
     totals: ArrivalTotals,
     send_time: Instant,
     queue_delay: QueueDelay,
+    /// The least queue delay of the latest report, even if a stall caused it.
+    last_delay_s: f64,
     min_delay_s: f64,
     /// The maxima that were reported since the last sample.
     max_delay_s: f64,
@@ -94,6 +95,7 @@ impl Sampler {
             totals: ArrivalTotals::default(),
             send_time: now,
             queue_delay: QueueDelay::default(),
+            last_delay_s: 0.0,
             min_delay_s: 0.0,
             max_delay_s: 0.0,
             longest_train: Train::default(),
@@ -114,11 +116,14 @@ impl Sampler {
     ) -> Option<Sample> {
         self.last_report = *report;
         self.longest_train.keep_longer(report.longest_train);
-        if let Some(range) = report.delay_range {
-            let reverse_delay = to_timestamp(now).wrapping_sub(report_timestamp);
-            self.min_delay_s = self.queue_delay.update_delay(now, range.least, reverse_delay);
-            self.max_delay_s = self.max_delay_s.max(self.min_delay_s + f64::from(range.spread_ms) / 1000.0);
+        let range = report.delay_range;
+        let reverse_delay = to_timestamp(now).wrapping_sub(report_timestamp);
+        let delay_s = self.queue_delay.update_delay(now, range.least, reverse_delay);
+        if delay_s < self.last_delay_s + MAX_DELAY_STEP_S {
+            self.min_delay_s = delay_s;
         }
+        self.last_delay_s = delay_s;
+        self.max_delay_s = self.max_delay_s.max(self.min_delay_s + f64::from(range.spread_ms) / 1000.0);
         let (old, new) = (&self.totals, &report.totals);
         let age_ms = subtract_timestamps(to_timestamp(now), new.send_timestamp).max(0);
         let send_time = now - Duration::from_millis(age_ms as u64);

@@ -1,7 +1,7 @@
 //! The time between two batches on a batched link. A worker's cost is mostly per send, so spare CPU buys low delay.
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
+use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_PING_ALLOWANCE, MAX_SEND_INTERVAL};
 
 use super::Controller;
 
@@ -21,7 +21,7 @@ const MIN_SCALE_S: f64 = 0.01;
 /// A link with more loss than this pays for a short batch with redundancy and repair requests.
 const MIN_LOSSY_LOSS: f64 = 0.02;
 /// Its interval is this, plus the factor times that of a clean link.
-const MIN_LOSSY_INTERVAL_S: f64 = 0.025;
+const MIN_LOSSY_INTERVAL_S: f64 = 0.03;
 const LOSSY_FACTOR: f64 = 2.5;
 /// It also waits, up to a limit, until a batch has several symbols, because redundancy comes in whole symbols.
 const MIN_LOSSY_BATCH_LENGTH: f64 = 3500.0;
@@ -59,11 +59,12 @@ impl SendInterval {
         self.interval_s
     }
 
-    /// Returns the interval in seconds for `link`. An overloaded path gets the longest, because many networks are
-    /// limited in datagrams rather than bytes.
+    /// Returns the interval in seconds for `link`. An overloaded path gets the longest, plus its queue delay,
+    /// because many networks are limited in datagrams rather than bytes.
     pub fn get_interval_s(&self, link: &Controller, is_overloaded: bool) -> f64 {
         if is_overloaded {
-            return MAX_INTERVAL_S.max(self.interval_s);
+            let queue_delay_s = link.rtt().saturating_sub(link.base_rtt()).as_secs_f64() / 2.0;
+            return (MAX_INTERVAL_S + queue_delay_s.min(MAX_PING_ALLOWANCE.as_secs_f64())).max(self.interval_s);
         }
         let rate_interval_s = BATCH_OVERHEAD_LENGTH / MAX_OVERHEAD_SHARE / link.policy.pacing_rate;
         let mut interval_s = self.interval_s;

@@ -4,27 +4,24 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-/// A value counts for one to two of these periods.
-const PERIOD: Duration = Duration::from_secs(5);
-
-/// The minimum of the values of the current and the previous period. Negated values give a maximum.
+/// The minimum of the values of the current and the previous period of `PERIOD_S`. Negated values give a maximum.
 #[derive(Clone, Copy, Debug)]
-pub struct WindowedMinimum {
+pub struct WindowedMinimum<const PERIOD_S: u64> {
     minima: [f32; 2],
     period_end: Instant,
 }
 
-impl Default for WindowedMinimum {
+impl<const PERIOD_S: u64> Default for WindowedMinimum<PERIOD_S> {
     fn default() -> Self {
         Self { minima: [f32::INFINITY; 2], period_end: Instant::ZERO }
     }
 }
 
-impl WindowedMinimum {
+impl<const PERIOD_S: u64> WindowedMinimum<PERIOD_S> {
     pub fn add_value(&mut self, now: Instant, value: f32) {
         if now >= self.period_end {
             self.minima = [value, self.minima[0]];
-            self.period_end = now + PERIOD;
+            self.period_end = now + Duration::from_secs(PERIOD_S);
         }
         self.minima[0] = self.minima[0].min(value);
     }

@@ -8,18 +8,20 @@ use crate::{Batch, Flow, MediaDemand, MediaStatus};
 
 impl Endpoint {
     /// Starts a feed on `link`, with `layer` as its highest until the controller changes that. While the endpoint's
-    /// budget is congested, the feed starts with layer 0.
+    /// budget is congested, that of a batched link is lowered to layer 0 at once.
     pub fn start_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand, layer: usize) {
-        let layer = if self.budget.is_congested() { 0 } else { layer };
         if let Some(link) = find_link_mut(&mut self.slots, link) {
             link.start_media(now, demand, layer);
+            if self.budget.is_congested() && link.config.is_batched {
+                link.controller.withhold_layers(now);
+            }
         }
     }
 
     /// Records the `demand` of the feed of `link`, and returns what it may send, or `None` if `link` is not established.
     pub fn update_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand) -> Option<MediaStatus> {
         let link = find_link_mut(&mut self.slots, link)?;
-        link.is_egress_overloaded = self.budget.is_overloaded(now);
+        link.update_egress_overload(now, &self.budget);
         let interval_s = match link.config.is_batched {
             true => self.send_interval.get_interval_s(&link.controller, link.is_overloaded()),
             false => 0.0,
@@ -69,7 +71,7 @@ impl Endpoint {
 
     /// Returns whether the egress is congested, or its links have recently shown a shared bottleneck.
     pub fn is_egress_overloaded(&self, now: Instant) -> bool {
-        self.budget.is_overloaded(now)
+        self.budget.is_recovering(now)
     }
 
     /// Returns the share of a limited egress's media that is not video, and so cannot be left out.

@@ -73,6 +73,8 @@ pub struct Endpoint {
     send_interval: SendInterval,
     /// The established links whose configuration [`is_batched`](LinkConfig::is_batched).
     batched_count: usize,
+    /// The links in `State::Connecting`.
+    connecting_count: usize,
     /// The UDP payload bytes sent so far, by [`LinkConfig::traffic_class`].
     sent_lengths: [u64; TRAFFIC_CLASS_COUNT],
 }
@@ -96,6 +98,7 @@ impl Endpoint {
             counters: Counters::default(),
             send_interval: SendInterval::default(),
             batched_count: 0,
+            connecting_count: 0,
             sent_lengths: [0; TRAFFIC_CLASS_COUNT],
         }
     }
@@ -111,6 +114,7 @@ impl Endpoint {
     pub fn connect_with_request(&mut self, now: Instant, contact: Contact, steering: u8, request: &[u8]) -> LinkId {
         let local_id = self.get_vacant_connection_id();
         let initiator = Initiator::new(now, contact, steering, local_id, request, &mut self.entropy);
+        self.connecting_count += 1;
         self.insert_link(State::Connecting(Box::new(initiator)))
     }
 
@@ -327,10 +331,13 @@ impl Endpoint {
     }
 
     fn remove_link(&mut self, id: LinkId) {
-        if self.slots.get(id.index()).is_some_and(|slot| slot.id == id)
-            && let State::Established(link) = self.slots.remove(id.index()).state
-        {
-            self.batched_count -= usize::from(link.config.is_batched);
+        if self.slots.get(id.index()).is_none_or(|slot| slot.id != id) {
+            return;
+        }
+        match self.slots.remove(id.index()).state {
+            State::Connecting(_) => self.connecting_count -= 1,
+            State::Responded(_) => {}
+            State::Established(link) => self.batched_count -= usize::from(link.config.is_batched),
         }
     }
 
@@ -353,7 +360,7 @@ impl Endpoint {
         let is_overloaded = self.budget.is_overloaded(now);
         let deadline = match &mut slot.state {
             State::Connecting(initiator) => {
-                initiator.advance(now, is_overloaded, outbox).then(|| initiator.poll_timeout())
+                initiator.advance(now, self.connecting_count, is_overloaded, outbox).then(|| initiator.poll_timeout())
             }
             State::Responded(link) => Some(link.get_end_time()).filter(|end_time| *end_time > now),
             State::Established(link) => {
@@ -367,7 +374,7 @@ impl Endpoint {
                 if self.responder.is_none() && link.has_overload_evidence() {
                     self.budget.record_overload(now);
                 }
-                link.is_egress_overloaded = is_overloaded;
+                link.update_egress_overload(now, &self.budget);
                 let previous_length = link.sent_length();
                 let is_open = link.advance(now, outbox, &mut self.counters, &mut deliver);
                 let sent_length = link.sent_length() - previous_length;

@@ -94,6 +94,7 @@ impl Endpoint {
             (State::Connecting(initiator), PacketType::Response) => {
                 let (link, answer) = initiator.handle_response(now, &datagram[PREFIX_LENGTH..])?;
                 slot.state = State::Established(Box::new(link));
+                self.connecting_count -= 1;
                 self.peer_versions = None;
                 self.output.events.push_back(Event::Connected { link: id });
                 if !answer.is_empty() {

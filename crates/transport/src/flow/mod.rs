@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use block::{Batch, BatchShape};
 pub(crate) use receiver::{FlowReceiver, ReceiveLimits, RequestTiming};
 pub(crate) use redundancy::get_symbol_count;
-pub(crate) use sender::{FlowSender, Urgency};
+pub(crate) use sender::{FlowSender, RepairPolicy, Urgency};
 
 /// The most blocks between a flow's oldest undelivered block and its newest.
 pub(crate) const WINDOW_BLOCK_COUNT: usize = 256;

@@ -44,6 +44,8 @@ pub struct RequestTiming {
     pub block: Instant,
     /// For earlier blocks that the symbol reveals as incomplete.
     pub gap: Instant,
+    /// Whether the sender's pacer holds more symbols back.
+    pub is_paced: bool,
 }
 
 /// A block of which at least one symbol has arrived.
@@ -124,6 +126,17 @@ impl Slot {
     fn is_complete(&self) -> bool {
         self.block.as_ref().is_some_and(|block| block.missing_mask == 0)
     }
+
+    /// Schedules the request that follows the one at `now`.
+    fn schedule_request(&mut self, now: Instant, rtt: Duration, may_repeat: bool) {
+        if now >= self.round_end {
+            self.round_end = now + rtt + ROUND_MARGIN;
+            self.copy_count = 0;
+        }
+        self.copy_count = self.copy_count.saturating_add(1);
+        let interval = if self.copy_count < REQUEST_COPY_COUNT { REQUEST_COPY_INTERVAL } else { LATE_COPY_INTERVAL };
+        self.next_request = if may_repeat { (now + interval).min(self.round_end) } else { self.round_end };
+    }
 }
 
 #[derive(Default)]
@@ -132,8 +145,8 @@ pub struct FlowReceiver {
     slots: VecDeque<Slot>,
     next_sequence: u16,
     buffered_length: usize,
-    /// When the oldest block last got a new symbol.
-    last_progress: Instant,
+    /// When the oldest block last got a new symbol from a pacer that held more back.
+    last_paced_symbol: Instant,
     /// The delivered blocks of an unfinished batch. `None` after a skip, until the next batch starts.
     partial_batch: Option<Vec<u8>>,
 }
@@ -210,8 +223,8 @@ impl FlowReceiver {
         if is_new && is_newest {
             slot.wait_start = now;
         }
-        if is_new && offset == 0 {
-            self.last_progress = now;
+        if is_new && offset == 0 && timing.is_paced {
+            self.last_paced_symbol = now;
         }
         Ok(())
     }
@@ -263,10 +276,10 @@ impl FlowReceiver {
     }
 
     /// Returns when the next block has been missing for `deadline`. It gets up to `burst_allowance` more while a pacer
-    /// may be holding it back: while it delays no other block, or symbols for the oldest block keep arriving.
+    /// may be holding it back: while it delays no other block, or the pacer keeps releasing symbols of the oldest.
     pub fn get_skip_time(&self, deadline: Duration, burst_allowance: Duration) -> Option<Instant> {
         let wait_start = self.slots.front()?.wait_start;
-        let progress_time = if self.slots.len() > 1 { self.last_progress } else { Instant::MAX };
+        let progress_time = if self.slots.len() > 1 { self.last_paced_symbol } else { Instant::MAX };
         Some(progress_time.clamp(wait_start, wait_start + burst_allowance) + deadline)
     }
 
@@ -274,7 +287,7 @@ impl FlowReceiver {
         self.slots.iter().filter(|slot| !slot.is_complete()).map(|slot| slot.next_request).min()
     }
 
-    /// Adds the requests that are due to `feedback`. The sender ignores those that crossed its answer.
+    /// Adds the requests that are due or unanswered to `feedback`. The sender ignores those that crossed its answer.
     /// Without `may_repeat`, a round has one request.
     pub fn take_requests(
         &mut self,
@@ -284,17 +297,12 @@ impl FlowReceiver {
         may_repeat: bool,
         feedback: &mut Feedback,
     ) {
-        let due_slots =
-            self.slots.iter_mut().enumerate().filter(|(_, slot)| !slot.is_complete() && slot.next_request <= now);
-        for (offset, slot) in due_slots.take(MAX_REQUEST_COUNT - feedback.requests.len()) {
-            if now >= slot.round_end {
-                slot.round_end = now + rtt + ROUND_MARGIN;
-                slot.copy_count = 0;
+        let is_requested = |slot: &Slot| !slot.is_complete() && (slot.next_request <= now || slot.copy_count > 0);
+        let slots = self.slots.iter_mut().enumerate().filter(|(_, slot)| is_requested(slot));
+        for (offset, slot) in slots.take(MAX_REQUEST_COUNT - feedback.requests.len()) {
+            if slot.next_request <= now {
+                slot.schedule_request(now, rtt, may_repeat);
             }
-            slot.copy_count = slot.copy_count.saturating_add(1);
-            let interval =
-                if slot.copy_count < REQUEST_COPY_COUNT { REQUEST_COPY_INTERVAL } else { LATE_COPY_INTERVAL };
-            slot.next_request = if may_repeat { (now + interval).min(slot.round_end) } else { slot.round_end };
             feedback.requests.push(RepairRequest {
                 flow,
                 block: self.next_sequence.wrapping_add(offset as u16),

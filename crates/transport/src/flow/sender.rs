@@ -17,6 +17,8 @@ const REPAIR_FAILURE_TARGET: f64 = 0.045;
 const LEAN_REPAIR_FAILURE_TARGET: f64 = 0.25;
 /// Each further answer has this many more symbols, because repeated failures point to runs of losses.
 const ESCALATION_COUNT: usize = 2;
+/// A run of losses with a mean of three outlasts this many more symbols once in a hundred times.
+const MAX_SPARE_COUNT: usize = 12;
 /// After this many answers for one block, further ones are `LATE_REPAIR_INTERVAL` apart. The peer controls the
 /// estimates of round trip and rate, so they do not limit what its requests cost.
 const MAX_PROMPT_ANSWER_COUNT: u8 = 6;
@@ -29,9 +31,10 @@ const MAX_OUTSTANDING_LENGTH: usize = 3_000_000;
 /// Added to the round trip before an unacknowledged block is probed. It covers the receiver's acknowledgement delay.
 const PROBE_MARGIN: Duration = Duration::from_millis(30);
 /// A run of losses can outlast many datagrams, so on a lossy link an urgent flow does not wait for a round trip. It
-/// repeats its oldest blocks at this interval, this many times.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(40);
-const MAX_REPEAT_COUNT: u16 = 16;
+/// repeats its oldest blocks this many times in each round trip, with a least interval, up to a total.
+const REPEATS_PER_RTT: u32 = 5;
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_REPEAT_COUNT: u16 = 12;
 const MAX_REPEATED_BLOCK_COUNT: usize = 3;
 /// Repeats take at most this many bytes per second, which is half of a link that just carries audio.
 const MAX_REPEAT_RATE: usize = 10_000;
@@ -47,10 +50,21 @@ pub enum Urgency {
     Deferred,
 }
 
+/// How many symbols answer a repair request.
+pub struct RepairPolicy {
+    /// The share of them that will be lost.
+    pub loss: f64,
+    /// Without a margin they only replace the missing symbols and their loss.
+    pub has_margin: bool,
+    /// Further bytes, which outlast a run of losses.
+    pub spare_length: usize,
+}
+
 struct SentBlock {
     block: Block,
     /// What the owner needs to make the block's batch again.
     position: u64,
+    /// When the first burst or the latest answer ended.
     last_sent: Instant,
     /// When the first burst ended, or when it counts as ended if it is still held back then.
     repair_start: Instant,
@@ -60,6 +74,8 @@ struct SentBlock {
     answer_count: u8,
     /// Whether the peer has reported a part of the block.
     has_arrived: bool,
+    /// Whether the latest planned symbols are a probe, which is too short to stand for an answer.
+    is_probed: bool,
 }
 
 impl SentBlock {
@@ -124,11 +140,17 @@ impl FlowSender {
                 sent_count: 0,
                 answer_count: 0,
                 has_arrived: false,
+                is_probed: false,
             };
             self.due_length += block.get_due_length();
             self.block_length += block.block.get_length();
             self.blocks.push_back(block);
         }
+    }
+
+    /// Sets whether the blocks of a media flow are repeated like urgent messages.
+    pub fn set_urgent(&mut self, is_urgent: bool) {
+        self.is_urgent = is_urgent;
     }
 
     /// Turns queued messages into blocks while the window has room and fewer than `max_due_length` bytes are due.
@@ -264,14 +286,13 @@ impl FlowSender {
     }
 
     /// Plans more symbols for `request`, which knows of everything that was sent until `covered_time`, if
-    /// `is_affordable` accepts their bytes. Without `has_margin` they only replace the missing symbols and their loss.
+    /// `is_affordable` accepts their bytes.
     pub fn handle_request(
         &mut self,
         now: Instant,
         request: &RepairRequest,
         covered_time: Instant,
-        loss: f64,
-        has_margin: bool,
+        policy: &RepairPolicy,
         is_affordable: impl FnOnce(usize) -> bool,
     ) {
         let offset = self.get_offset(request);
@@ -280,7 +301,7 @@ impl FlowSender {
         let is_too_frequent =
             block.answer_count >= MAX_PROMPT_ANSWER_COUNT && now < block.last_sent + LATE_REPAIR_INTERVAL;
         // A request that crossed the block's last symbols on the wire overstates what is missing.
-        if block.get_due_count() > 0 || covered_time < block.last_sent || is_too_frequent {
+        if (block.get_due_count() > 0 && !block.is_probed) || covered_time < block.last_sent || is_too_frequent {
             return;
         }
         let source_count = block.block.source_count();
@@ -289,12 +310,17 @@ impl FlowSender {
             missing_count => missing_count.min(source_count),
         };
         let extra_count = if block.answer_count < MAX_PROMPT_ANSWER_COUNT { block.answer_count.into() } else { 0 };
-        let count = match has_margin {
-            true => get_symbol_count(missing_count, loss, REPAIR_FAILURE_TARGET) + ESCALATION_COUNT * extra_count,
-            false => get_symbol_count(missing_count, loss, LEAN_REPAIR_FAILURE_TARGET),
+        let spare_count = (policy.spare_length / block.block.get_datagram_length()).min(MAX_SPARE_COUNT);
+        let count = match policy.has_margin {
+            true => {
+                get_symbol_count(missing_count, policy.loss, REPAIR_FAILURE_TARGET)
+                    + spare_count.max(ESCALATION_COUNT * extra_count)
+            }
+            false => get_symbol_count(missing_count, policy.loss, LEAN_REPAIR_FAILURE_TARGET),
         };
         if is_affordable(count * block.block.get_datagram_length()) {
             block.answer_count = block.answer_count.saturating_add(1);
+            block.is_probed = false;
             self.plan_symbols(offset, count);
         }
     }
@@ -320,7 +346,8 @@ impl FlowSender {
         }
         let offsets = self.iterate_probed_offsets(may_repeat);
         let length: usize = offsets.map(|offset| 2 * self.blocks[offset].block.get_datagram_length()).sum();
-        let interval = REPEAT_INTERVAL.max(Duration::from_millis((length * 1000 / MAX_REPEAT_RATE) as u64));
+        let rate_interval = Duration::from_millis((length * 1000 / MAX_REPEAT_RATE) as u64);
+        let interval = MIN_REPEAT_INTERVAL.max(rtt / REPEATS_PER_RTT).max(rate_interval);
         Some(self.last_sent + interval.min(rtt + PROBE_MARGIN))
     }
 
@@ -334,6 +361,7 @@ impl FlowSender {
     /// Plans one more symbol of each probed block, or two if the flow is urgent.
     pub fn plan_probe(&mut self, may_repeat: bool) {
         for offset in self.iterate_probed_offsets(may_repeat) {
+            self.blocks[offset].is_probed = true;
             self.plan_symbols(offset, 1 + usize::from(self.is_urgent));
         }
         self.probe_count = self.probe_count.saturating_add(1);
@@ -368,7 +396,9 @@ impl FlowSender {
                     send(header, symbol, position + 1 == end);
                 });
                 block.sent_count += sent_count as u32;
-                block.last_sent = now;
+                if !block.is_probed {
+                    block.last_sent = now;
+                }
                 self.due_length -= sent_count * block.block.get_datagram_length();
                 self.last_sent = now;
                 count -= sent_count;

@@ -1,10 +1,10 @@
 //! The connecting side of the link handshake.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_crypto::LinkCipher;
 use blindrelay_proto::noise::{Handshake, Pattern};
+use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
 use super::{
@@ -21,12 +21,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// cause of an early silence, and a queue that of a long one.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(70);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(350);
-/// The first attempt has two copies. More would fill a narrow or overloaded path with responses, so only the
-/// attempts of this period have them, in which a run of losses is the likely cause of the silence.
-const DENSE_PERIOD: Range<Duration> = Duration::from_millis(250)..Duration::from_millis(2000);
-const DENSE_COPY_COUNT: usize = 5;
-/// The first round trip includes any retries, so it is capped until the link has measured one.
-const MAX_INITIAL_RTT: Duration = Duration::from_millis(600);
+/// The handshakes of an endpoint share this many copies in each attempt, which outlast a run of losses on its access
+/// link. More would fill a narrow or overloaded path with responses.
+const TOTAL_COPY_COUNT: usize = 4;
+/// Each of them has this many in its first attempt, so that most of a race's responses arrive together.
+const MIN_FIRST_COPY_COUNT: usize = 2;
 
 pub(crate) struct Initiator {
     handshake: Handshake,
@@ -71,8 +70,9 @@ impl Initiator {
         self.next_send
     }
 
-    /// Sends the initiation if it is due. Returns false once the attempt has timed out.
-    pub fn advance(&mut self, now: Instant, is_overloaded: bool, outbox: &mut Outbox) -> bool {
+    /// Sends the initiation if it is due, as one of the endpoint's `connecting_count` handshakes. Returns false once
+    /// the attempt has timed out.
+    pub fn advance(&mut self, now: Instant, connecting_count: usize, is_overloaded: bool, outbox: &mut Outbox) -> bool {
         let elapsed = now - self.started;
         if now >= self.next_send && elapsed < CONNECT_TIMEOUT {
             let mut datagram =
@@ -84,12 +84,9 @@ impl Initiator {
                 noise_message: &self.noise_message,
             }));
             datagram.resize(datagram.len().max(self.min_length), 0);
-            let copy_count = match elapsed {
-                _ if is_overloaded => 1,
-                elapsed if DENSE_PERIOD.contains(&elapsed) => DENSE_COPY_COUNT,
-                elapsed if elapsed < MIN_RETRY_INTERVAL || elapsed >= DENSE_PERIOD.end => 2,
-                _ => 1,
-            };
+            let min_count = if elapsed < MIN_RETRY_INTERVAL { MIN_FIRST_COPY_COUNT } else { 1 };
+            let copy_count =
+                if is_overloaded { min_count } else { (TOTAL_COPY_COUNT / connecting_count).max(min_count) };
             (0..copy_count).for_each(|_| outbox.push(self.contact.address, &datagram));
             let min_interval = if is_overloaded { MAX_RETRY_INTERVAL } else { MIN_RETRY_INTERVAL };
             self.next_send = now + (elapsed / 4).clamp(min_interval, MAX_RETRY_INTERVAL);
@@ -117,7 +114,8 @@ impl Initiator {
             .filter(|cipher| select_cipher(get_features(LinkCipher::detect_fastest()), *cipher) == *cipher)
             .ok_or(DropReason::MalformedDatagram)?;
         let secrets = LinkSecrets::new(cipher, self.handshake.split());
-        let rtt = (now - self.started).min(MAX_INITIAL_RTT);
+        // The first round trip includes any retries, so it is capped until the link has measured one.
+        let rtt = (now - self.started).min(MAX_ROUND_TRIP);
         let mut link = Link::new(now, &secrets, self.contact.address, payload.responder_id, rtt, true);
         link.peer_load = payload.load;
         Ok((link, payload.answer.to_vec()))

@@ -14,7 +14,7 @@ fn start_handshake(request: &[u8]) -> (Initiator, Responder, Vec<u8>) {
     let contact = Contact { address: SOURCE, key: identity.public().exchange };
     let mut initiator = Initiator::new(Instant::ZERO, contact, 0, ConnectionId::default(), request, &mut entropy);
     let mut outbox = Outbox::default();
-    initiator.advance(Instant::ZERO, false, &mut outbox);
+    initiator.advance(Instant::ZERO, 1, false, &mut outbox);
     let initiation = outbox.iter().flat_map(|transmit| transmit.datagrams()).next().unwrap().to_vec();
     (initiator, Responder::new(identity, &mut entropy), initiation)
 }

@@ -48,7 +48,7 @@ impl Link {
         let policy = *self.controller.policy();
         self.pacer.refill_tokens(now, policy.pacing_rate, policy.burst_length + CONTROL_OVERDRAFT_LENGTH);
         self.media.is_padding_due &= policy.padding_rate > 0.0;
-        for flow in [Flow::Bulk, Flow::Background] {
+        for flow in PACED_FLOWS {
             self.plan_probe(now, flow);
         }
         let mut burst = Burst::default();
@@ -83,7 +83,7 @@ impl Link {
         if self.sending_flows.contains(Flow::Control) {
             time = time.min(self.get_control_time());
         }
-        [Flow::Bulk, Flow::Background].into_iter().filter_map(|flow| self.get_probe_time(flow)).fold(time, Instant::min)
+        PACED_FLOWS.into_iter().filter_map(|flow| self.get_probe_time(flow)).fold(time, Instant::min)
     }
 
     /// Returns the bytes that it has allotted.
@@ -133,7 +133,7 @@ impl Link {
     }
 
     fn get_probe_time(&self, flow: Flow) -> Option<Instant> {
-        if !self.sending_flows.contains(flow) {
+        if !self.sending_flows.contains(flow) || (flow == Flow::Media && !self.senders[flow as usize].is_urgent()) {
             return None;
         }
         let rtt = self.controller.rtt() + if self.is_overloaded() { OVERLOAD_PROBE_DELAY } else { Duration::ZERO };
@@ -141,7 +141,7 @@ impl Link {
     }
 
     fn may_repeat(&self, flow: Flow) -> bool {
-        flow == Flow::Control
+        matches!(flow, Flow::Control | Flow::Media)
             && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
             && !self.is_overloaded()
             && self.get_queue_delay() < MAX_REPEAT_QUEUE_DELAY

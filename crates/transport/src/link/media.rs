@@ -5,17 +5,15 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 
 use super::datagram_size::DatagramSize;
-use super::{BURST_ALLOWANCE, Link};
+use super::{BURST_ALLOWANCE, LONG_RTT, Link};
 use crate::congestion::MIN_LONG_DATAGRAM_RATE;
 use crate::flow::get_symbol_count;
-use crate::{Batch, BatchShape, Flow, MediaDemand, SendPolicy};
+use crate::{Batch, BatchShape, Flow, MediaDemand, RateLimit, SendPolicy};
 
 /// From this send interval on, the worker is short of CPU or the link of rate.
 const LONG_INTERVAL_S: f32 = 0.1;
 /// With a long interval and more loss than this, batches are split. Five lost batches in a row would be a stall.
 const MIN_SPLIT_LOSS: f64 = 0.05;
-/// From this round trip on, a repair request costs so much delay that bytes matter less.
-const LONG_RTT: Duration = Duration::from_millis(150);
 /// Everything waits for a feed's first batches, so they get this failure target.
 const START_DURATION: Duration = Duration::from_millis(250);
 const START_FAILURE_TARGET: f64 = 0.005;
@@ -23,16 +21,20 @@ const START_FAILURE_TARGET: f64 = 0.005;
 const MEDIAN_FAILURE_TARGET: f64 = 0.5;
 /// The wire bytes of a batched link per byte of its batches: a base, a slope per unit of loss, and two limits for
 /// short and long round trips.
-const BASE_WIRE_RATIO: f64 = 1.05;
+const BASE_WIRE_RATIO: f64 = 1.04;
 const WIRE_RATIO_SLOPE: f64 = 2.4;
 const MAX_WIRE_RATIO: f64 = 1.4;
 const MAX_LONG_RTT_WIRE_RATIO: f64 = 1.8;
 /// A batched link may use this rate beyond that ratio, which protects a stream of low rate.
 const SPARE_RATE: f64 = 3000.0;
+/// An idle worker's short batches need more redundancy, so below this interval the ratio is higher by this factor.
+const SHORT_INTERVAL_S: f32 = 0.035;
+const SHORT_INTERVAL_FACTOR: f64 = 1.035;
 /// Media and its redundancy fill at most this share of a measured bottleneck.
 const MAX_BOTTLENECK_SHARE: f64 = 0.75;
-/// The credit for redundancy stays within this many bytes of zero.
+/// The limits of the credit for redundancy. The debt covers the repair of several runs of losses, so little is forgiven.
 const MAX_CREDIT_LENGTH: f32 = 12_000.0;
+const MAX_DEBT_LENGTH: f32 = 48_000.0;
 /// A probe's trains hold this much of its rate, and at least two datagrams.
 const PADDING_TRAIN_DURATION_S: f64 = 0.1;
 /// Below this source rate, few batches fill a long datagram.
@@ -55,6 +57,8 @@ pub struct MediaStatus {
     pub shape: BatchShape,
     /// The bytes of media that the pacer holds back.
     pub queued_length: usize,
+    /// Whether the peer has acknowledged every batch, or its repair has timed out.
+    pub is_acknowledged: bool,
     /// When the last authentic packet arrived.
     pub last_received: Instant,
     /// The smoothed round trip.
@@ -67,6 +71,8 @@ pub struct MediaStatus {
 pub struct MediaState {
     pub size: DatagramSize,
     start_end: Instant,
+    /// A feed's first batch is repeated by a timer until it is acknowledged or another one follows.
+    is_first_batch: bool,
     last_batch: Instant,
     interval_s: f32,
     /// The bytes that redundancy may still take. Requested repair counts too.
@@ -85,7 +91,7 @@ impl MediaState {
     }
 
     pub fn record_repair(&mut self, length: usize) {
-        self.repair_credit = (self.repair_credit - length as f32).max(-MAX_CREDIT_LENGTH);
+        self.repair_credit = (self.repair_credit - length as f32).max(-MAX_DEBT_LENGTH);
     }
 }
 
@@ -93,6 +99,7 @@ impl Link {
     pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
         self.controller.start_media(now, demand, layer);
         self.media.start_end = now + START_DURATION;
+        self.media.is_first_batch = true;
         self.media.last_batch = now;
         self.media.repair_credit = MAX_CREDIT_LENGTH;
     }
@@ -103,6 +110,9 @@ impl Link {
 
     pub fn update_media(&mut self, now: Instant, demand: &MediaDemand, interval_s: f64) -> MediaStatus {
         self.controller.set_demand(now, demand);
+        // Longer blocks need less repair for each byte.
+        let is_in_debt = self.config.is_batched && self.media.repair_credit < -MAX_DEBT_LENGTH / 2.0;
+        let interval_s = if is_in_debt { interval_s.max(LONG_INTERVAL_S.into()) } else { interval_s };
         self.media.interval_s = interval_s as f32;
         MediaStatus {
             policy: *self.controller.policy(),
@@ -111,6 +121,7 @@ impl Link {
             send_interval: Duration::from_micros((interval_s * 1e6) as u64),
             shape: self.get_batch_shape(),
             queued_length: self.get_queued_length(Flow::Media),
+            is_acknowledged: !self.sending_flows.contains(Flow::Media),
             last_received: self.last_received,
             rtt: self.controller.rtt(),
             needs_resend: self.media.needs_resend,
@@ -151,12 +162,14 @@ impl Link {
             wire_length += count as f32 * datagram_length;
             count
         };
-        self.senders[Flow::Media as usize].push_batch(batch, position, now + BURST_ALLOWANCE, get_count);
+        let sender = &mut self.senders[Flow::Media as usize];
+        sender.push_batch(batch, position, now + BURST_ALLOWANCE, get_count);
+        sender.set_urgent(std::mem::take(&mut self.media.is_first_batch));
         self.sending_flows.set_flow(Flow::Media, true);
 
         let min_train_length = 2.0 * self.get_batch_shape().get_max_datagram_length() as f64;
         let media = &mut self.media;
-        media.repair_credit = credit.clamp(-MAX_CREDIT_LENGTH, MAX_CREDIT_LENGTH);
+        media.repair_credit = credit.clamp(-MAX_DEBT_LENGTH, MAX_CREDIT_LENGTH);
         let elapsed = now - std::mem::replace(&mut media.last_batch, now);
         let train_length = (policy.padding_rate * PADDING_TRAIN_DURATION_S).max(min_train_length) as f32;
         let max_padding_length = if policy.padding_rate > 0.0 { 3.0 * train_length } else { 0.0 };
@@ -172,6 +185,7 @@ impl Link {
         self.media.needs_resend = false;
         // The debt of the abandoned blocks must not block the repair of what replaces them.
         self.media.repair_credit = self.media.repair_credit.max(0.0);
+        self.retry_limit = RateLimit::default();
         let position = self.senders[Flow::Media as usize].abandon_blocks()?;
         // The feedback's `oldest_media_block` tells the peer to stop waiting.
         self.schedule_feedback(Instant::ZERO);
@@ -203,6 +217,9 @@ impl Link {
                 false => (BASE_WIRE_RATIO + WIRE_RATIO_SLOPE * policy.repair_loss).min(MAX_WIRE_RATIO),
             };
             ratio += SPARE_RATE / source_rate;
+            if self.media.interval_s < SHORT_INTERVAL_S && self.config.is_batched {
+                ratio *= SHORT_INTERVAL_FACTOR;
+            }
         }
         if self.controller.is_rate_measured() {
             ratio = ratio.min(MAX_BOTTLENECK_SHARE * policy.pacing_rate / source_rate);

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::SLOW_PING_DELAY;
+use blindrelay_proto::timeouts::{MAX_PING_ALLOWANCE, SLOW_PING_DELAY};
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
 
@@ -23,7 +23,7 @@ pub use status::{LinkStatus, PacketCounts};
 use self::media::MediaState;
 use self::ping_allowance::PingAllowance;
 use crate::cipher::{LinkSecrets, PacketOpener, PacketSealer};
-use crate::congestion::{Arrivals, Controller, Pacer};
+use crate::congestion::{Arrivals, Controller, EgressBudget, Pacer};
 use crate::flow::{Flow, FlowReceiver, FlowSender, FlowSet, ReceiveLimits, Urgency};
 use crate::packet::{ConnectionId, Signal};
 use crate::{DropReason, LinkConfig, MAX_MESSAGE_LENGTH, RateLimit};
@@ -40,6 +40,8 @@ const MAX_REQUEST_CREDIT: f32 = 24.0;
 /// On an overloaded path, redundancy covers at most this loss, and failure targets are this many times higher.
 const MAX_OVERLOAD_LOSS: f64 = 0.1;
 const OVERLOAD_FAILURE_FACTOR: f64 = 15.0;
+/// From this round trip on, a repair request costs so much delay that bytes matter less.
+const LONG_RTT: Duration = Duration::from_millis(150);
 /// How long the pacer or a stall may delay a media block's first burst without shortening its time for repair.
 const BURST_ALLOWANCE: Duration = Duration::from_secs(2);
 
@@ -74,8 +76,10 @@ pub(crate) struct Link {
     receiving_flows: FlowSet,
     is_initiator: bool,
     /// What the endpoint's budget and the peer's newest packet state.
-    pub is_egress_overloaded: bool,
+    is_egress_overloaded: bool,
     is_peer_overloaded: bool,
+    /// A random value, which spreads the links of an endpoint in time.
+    phase: u8,
     /// The packets that carry the next feedback.
     feedback_copy_count: u8,
     ping_delay_ms: u16,
@@ -130,6 +134,7 @@ impl Link {
             is_initiator,
             is_egress_overloaded: false,
             is_peer_overloaded: false,
+            phase: secrets.transcript_hash[0],
             feedback_copy_count: 1,
             ping_delay_ms: SLOW_PING_DELAY.as_millis() as u16,
             queued_packets: Vec::new(),
@@ -169,14 +174,18 @@ impl Link {
         self.has_overload_evidence() || self.is_egress_overloaded
     }
 
+    pub fn update_egress_overload(&mut self, now: Instant, budget: &EgressBudget) {
+        self.is_egress_overloaded = budget.is_link_overloaded(now, self.phase);
+    }
+
     /// Returns whether this link itself or its peer has found the overload.
     pub fn has_overload_evidence(&self) -> bool {
-        self.controller.is_path_overloaded() || self.is_peer_overloaded
+        self.controller.is_path_overloaded() || self.arrivals.is_path_overloaded() || self.is_peer_overloaded
     }
 
     /// Only this is stated to the peer. If it included the peer's own statement, neither would ever end.
     fn has_found_overload(&self) -> bool {
-        self.controller.is_path_overloaded() || self.is_egress_overloaded
+        self.controller.is_path_overloaded() || self.arrivals.is_path_overloaded() || self.is_egress_overloaded
     }
 
     pub fn get_queued_length(&self, flow: Flow) -> usize {
@@ -247,6 +256,11 @@ impl Link {
 
     fn schedule_feedback(&mut self, deadline: Instant) {
         self.feedback_deadline = self.feedback_deadline.min(deadline);
+    }
+
+    /// Returns what is added to the delay of the first ping.
+    fn get_ping_allowance(&self) -> Duration {
+        if self.is_overloaded() { MAX_PING_ALLOWANCE } else { self.ping_allowance.get_duration() }
     }
 
     fn get_queue_delay(&self) -> Duration {

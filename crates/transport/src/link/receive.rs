@@ -4,15 +4,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-use blindrelay_proto::timeouts::REPORT_INTERVAL;
+use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, REPORT_INTERVAL};
 use blindrelay_proto::{Counters, Entropy, Instant, codec};
 use bytes::Bytes;
 
 use super::transmit::MAX_FEEDBACK_COPY_COUNT;
-use super::{Link, MAX_REQUEST_CREDIT, QueuedPacket};
+use super::{LONG_RTT, Link, MAX_REQUEST_CREDIT, QueuedPacket};
 use crate::DropReason;
 use crate::congestion::{ArrivedPacket, Vote};
-use crate::flow::{Flow, ReceiveLimits, RequestTiming, WINDOW_BLOCK_COUNT};
+use crate::flow::{Flow, ReceiveLimits, RepairPolicy, RequestTiming, WINDOW_BLOCK_COUNT};
 use crate::packet::{BodyType, Feedback, Preamble, Signal, SymbolHeader, subtract_timestamps, to_timestamp};
 
 /// How long an acknowledgement waits for the rest of the burst, or for a packet that can carry it.
@@ -25,6 +25,8 @@ const PACING_TIMEOUT: Duration = Duration::from_millis(120);
 const JITTER_MARGIN_MS: i32 = 15;
 /// The most that answers to repair requests take of the pacing rate, so that trouble never multiplies the load.
 const RETRY_SHARE: f64 = 0.5;
+/// On a long round trip, an answer also has as many bytes as the feed sends in this share of the round trip.
+const SPARE_RTT_SHARE: f64 = 0.2;
 /// Requests are repeated only while they are fewer than this share of the arriving packets.
 const REQUEST_SHARE: f32 = 0.35;
 /// Long datagrams have stopped arriving when none has since a block of them, but a packet this much later has.
@@ -52,14 +54,22 @@ impl Link {
         let (counter, plaintext) = self.opener.open(datagram)?;
         let (preamble, mut body) = Preamble::decode(plaintext).map_err(|_| DropReason::MalformedDatagram)?;
         let Preamble { timestamp, half, .. } = preamble;
+        if !self.is_initiator && self.arrivals.is_empty() {
+            // This packet answers the handshake response.
+            self.controller.set_initial_rtt((now - self.last_received).min(MAX_ROUND_TRIP));
+        }
         self.last_received = now;
         let packet = ArrivedPacket { arrival: now, counter, timestamp, length: length as u16, half };
+        let was_overloaded = self.is_overloaded();
         let is_newest = self.arrivals.record_packet(packet);
+        if self.is_overloaded() && !was_overloaded {
+            self.schedule_feedback(now);
+        }
         self.request_credit = (self.request_credit + REQUEST_SHARE).min(MAX_REQUEST_CREDIT);
         if is_newest {
             self.is_peer_overloaded = preamble.is_overloaded;
         }
-        if preamble.requests_report || self.arrivals.is_delay_spread() {
+        if preamble.requests_report || preamble.is_paced || self.arrivals.is_delay_spread() {
             self.schedule_report(now, SHORT_REPORT_INTERVAL * (1 + u32::from(self.is_overloaded())));
         }
         if preamble.has_feedback {
@@ -128,18 +138,20 @@ impl Link {
             }
             self.schedule_report(now, REPORT_INTERVAL);
             self.skip_media_before(header.block.wrapping_sub(WINDOW_BLOCK_COUNT as u16 - 1), counters, deliver);
-        } else {
+        }
+        // A joiner's feed waits for the acknowledgement of its first batch.
+        if flow != Flow::Media || header.block == 0 {
             self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY);
         }
         let gap = now + self.arrivals.get_reordering_window();
-        let block = match (preamble.ends_block, preamble.requests_report) {
+        let block = match (preamble.ends_block, preamble.is_paced) {
             (true, _) => gap,
             (false, true) => gap + self.arrivals.get_burst_timeout() + PACING_TIMEOUT,
             (false, false) => gap + self.arrivals.get_burst_timeout(),
         };
         let receiver = &mut self.receivers[flow as usize];
         let result = receiver
-            .handle_symbol(now, header, symbol, RequestTiming { block, gap }, self.limits)
+            .handle_symbol(now, header, symbol, RequestTiming { block, gap, is_paced: preamble.is_paced }, self.limits)
             .and_then(|()| receiver.deliver_messages(self.limits, |message| deliver(Delivery::Message(flow, message))));
         self.receiving_flows.set_flow(flow, !receiver.is_idle());
         result
@@ -217,11 +229,19 @@ impl Link {
         self.skip_media_before(feedback.oldest_media_block, counters, deliver);
     }
 
-    fn handle_requests(&mut self, now: Instant, feedback: &Feedback, covered_time: Instant, counters: &mut Counters) {
-        let retry_rate = RETRY_SHARE * self.controller.policy().pacing_rate;
+    fn get_repair_policy(&self) -> RepairPolicy {
         let loss = self.get_repair_loss();
         // Behind a queue, another round of repair costs too much delay to save the margin.
         let has_margin = !self.is_overloaded() || self.controller.has_queue();
+        let is_distant = self.controller.base_rtt() >= LONG_RTT && !self.is_overloaded();
+        let spare_duration_s =
+            if is_distant { self.controller.base_rtt().as_secs_f64() * SPARE_RTT_SHARE } else { 0.0 };
+        RepairPolicy { loss, has_margin, spare_length: (spare_duration_s * self.controller.get_source_rate()) as usize }
+    }
+
+    fn handle_requests(&mut self, now: Instant, feedback: &Feedback, covered_time: Instant, counters: &mut Counters) {
+        let retry_rate = RETRY_SHARE * self.controller.policy().pacing_rate;
+        let policy = self.get_repair_policy();
         for request in &feedback.requests {
             let sender = &mut self.senders[request.flow as usize];
             if request.flow == Flow::Media && !sender.holds_block(request) {
@@ -229,7 +249,7 @@ impl Link {
                 self.schedule_feedback(now);
                 continue;
             }
-            sender.handle_request(now, request, covered_time, loss, has_margin, |length| {
+            sender.handle_request(now, request, covered_time, &policy, |length| {
                 let is_affordable = match request.flow {
                     Flow::Control => true,
                     // The pacing rate may be far above this link's share of an overloaded egress.

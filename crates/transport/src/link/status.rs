@@ -89,7 +89,7 @@ impl Link {
             base_rtt: controller.base_rtt(),
             queue_delay: self.get_queue_delay(),
             last_received: self.last_received,
-            ping_allowance: self.ping_allowance.get_duration(),
+            ping_allowance: self.get_ping_allowance(),
             unanswered_since: Some(self.unanswered_since).filter(|time| *time != Instant::MAX),
             loss: controller.policy().repair_loss,
             rate: controller.policy().pacing_rate,

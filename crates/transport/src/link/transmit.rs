@@ -21,6 +21,8 @@ const RESPONDER_PING_DELAY: Duration = Duration::from_millis(700);
 /// The least times between two packets of feedback and between two pings on an overloaded path.
 const OVERLOAD_FEEDBACK_INTERVAL: Duration = Duration::from_millis(120);
 const OVERLOAD_PING_INTERVAL: Duration = Duration::from_millis(150);
+/// The first grows with the queue, up to this.
+const MAX_OVERLOAD_FEEDBACK_INTERVAL: Duration = Duration::from_millis(400);
 /// A ping asks for one more copy of its answer for each such period of silence, which outlasts a run of losses.
 const PING_COPY_PERIOD: Duration = Duration::from_millis(400);
 pub(super) const MAX_FEEDBACK_COPY_COUNT: u8 = 4;
@@ -44,6 +46,7 @@ struct PacketWriter<'a> {
     burst_count: usize,
     burst_index: usize,
     requests_report: bool,
+    is_paced: bool,
     is_overloaded: bool,
 }
 
@@ -75,6 +78,7 @@ impl PacketWriter<'_> {
     fn write_burst_packet(&mut self, body_type: BodyType, ends_block: bool, body: [&[u8]; 2]) {
         let preamble = Preamble {
             requests_report: self.requests_report,
+            is_paced: self.is_paced,
             ends_block,
             half: BurstHalf::from_index(self.burst_index, self.burst_count),
             ..Preamble::new(self.timestamp, body_type)
@@ -120,6 +124,9 @@ impl Link {
             let copy_count = 1 + (now - self.last_received).as_micros() / PING_COPY_PERIOD.as_micros();
             let max_count = if self.is_overloaded() { 1 } else { MAX_FEEDBACK_COPY_COUNT };
             signals[0] = Some(Signal::Ping { copy_count: copy_count.min(max_count.into()) as u8 });
+        }
+        // The peer acknowledges a control symbol at once, so that serves as a ping.
+        if is_ping_due || (has_control && self.senders[Flow::Control as usize].is_urgent()) {
             self.last_ping = now;
         }
         if is_sending || is_ping_due {
@@ -154,8 +161,7 @@ impl Link {
         outbox: &mut Outbox,
     ) {
         let padding_length = self.get_batch_shape().get_max_datagram_length();
-        let requests_report = burst.is_limited
-            || self.controller.policy().padding_rate > 0.0
+        let requests_report = self.controller.policy().padding_rate > 0.0
             || self.controller.has_queue()
             || self.senders[Flow::Media as usize].get_block_count() > WINDOW_BLOCK_COUNT / 4;
         let is_overloaded = self.has_found_overload();
@@ -170,6 +176,7 @@ impl Link {
             burst_count: burst.get_packet_count(),
             burst_index: 0,
             requests_report,
+            is_paced: burst.is_limited,
         };
         // A full queue drops the end of a burst, so urgent control goes first. A deferred message goes last, where its
         // short packet can end the segmented send of a batch.
@@ -214,7 +221,11 @@ impl Link {
         let request_times =
             self.receiving_flows.iter().filter_map(|flow| self.receivers[flow as usize].get_request_time());
         let time = request_times.fold(self.feedback_deadline, Instant::min);
-        if self.is_overloaded() { time.max(self.last_feedback + OVERLOAD_FEEDBACK_INTERVAL) } else { time }
+        if !self.is_overloaded() {
+            return time;
+        }
+        let interval = (OVERLOAD_FEEDBACK_INTERVAL + self.get_queue_delay() / 4).min(MAX_OVERLOAD_FEEDBACK_INTERVAL);
+        time.max(self.last_feedback + interval)
     }
 
     fn get_skip_time(&self) -> Instant {
@@ -233,7 +244,7 @@ impl Link {
             return if is_sending { time } else { Instant::MAX };
         }
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
-        let delay = Duration::from_millis(self.ping_delay_ms.into()) + self.ping_allowance.get_duration();
+        let delay = Duration::from_millis(self.ping_delay_ms.into()) + self.get_ping_allowance();
         let interval = (min_interval + self.get_queue_delay() / 2)
             .max((self.last_ping - self.last_received).saturating_sub(delay) / 3);
         let report_time = self.unanswered_since + REPORT_TIMEOUT + self.controller.rtt();

@@ -1,6 +1,6 @@
 //! Which frames a feed gives one viewer: at a join, across changes of layer, and on paths with a small MTU.
 
-use blindrelay_net::impairment::LinkProfile;
+use blindrelay_net::impairment::{LinkProfile, QueueKind};
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, StreamId, Track};
 use blindrelay_session::message::Start;
@@ -120,6 +120,23 @@ fn joiner_gets_the_keyframe_alone_if_its_backlog_cannot_arrive_in_2_s() {
     assert!(accepted[live_index].sequence < (6000 + 1000) / BUNDLE_INTERVAL_MS);
     assert_continuous(&accepted[live_index..], 1);
     assert_eq!(get_layer(accepted.last().unwrap()), 1);
+}
+
+#[test]
+fn joiner_on_a_narrow_or_distant_link_gets_its_first_bundle_in_time() {
+    let throttled = LinkProfile { bandwidth_kbps: 160.0, mean_burst_length: 2.0, ..create_profile(15.0, 120.0) };
+    let policer = LinkProfile { queue: QueueKind::Policer, bucket_bytes: 20_000.0, ..create_profile(0.0, 40.0) };
+    let policed = LinkProfile { bandwidth_kbps: 700.0, ..policer };
+    let satellite = LinkProfile { mean_burst_length: 3.0, ..create_profile(10.0, 600.0) };
+    for (profile, timeout_ms, expects_keyframe) in
+        [(throttled, 1800, false), (policed, 1000, false), (satellite, 1900, true)]
+    {
+        for seed in 0..200 {
+            let accepted = Broadcast::join(profile, seed, &LADDER[2..], 2000, 100 + seed * 9).play(timeout_ms);
+            let first_bundle = accepted.first().unwrap_or_else(|| panic!("no bundle on seed {seed} of {profile:?}"));
+            assert!(!expects_keyframe || first_bundle.video.is_some_and(|header| header.is_keyframe), "seed {seed}");
+        }
+    }
 }
 
 #[test]
