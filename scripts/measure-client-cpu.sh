@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Prints the CPU time and the wakeups of publish, watch and call on a local cluster, for each thread.
 #
-# usage: scripts/measure-client-cpu.sh BINARY [VIDEO_KBPS...]
+# usage: [INPUT=synthetic|udp|stdin] scripts/measure-client-cpu.sh BINARY [VIDEO_KBPS...]
+#
+# With udp or stdin, ffmpeg feeds each sender MPEG-TS, and the parties of the call write what they receive.
 set -euo pipefail
 shopt -s nullglob
 
@@ -9,6 +11,8 @@ binary=$(realpath "$1")
 shift
 (($#)) || set -- 300 1200 8000
 duration_s=${DURATION_S:-10}
+input=${INPUT:-synthetic}
+next_port=$((20000 + RANDOM % 9000))
 directory=$(mktemp -d)
 process_ids=()
 trap 'kill "${process_ids[@]}" 2> /dev/null; wait; rm -rf "$directory"' EXIT
@@ -21,9 +25,23 @@ cd blindrelay-*
 
 # start_client NAME ARGUMENT...
 start_client() {
-    "$binary" "${@:2}" > /dev/null 2> "$1.log" &
+    "$binary" "${@:2}" <&0 > /dev/null 2> "$1.log" &
     clients[$1]=$!
     process_ids+=($!)
+}
+
+# start_sender NAME ARGUMENT...
+start_sender() {
+    local encoder=(ffmpeg -nostdin -loglevel quiet -re -i source.ts -c copy -pes_payload_size 0 -muxdelay 0 -f mpegts)
+    case $input in
+        synthetic) start_client "$@" --video-kbps "$video_kbps" ;;
+        stdin) start_client "$@" --input - < <("${encoder[@]}" -) ;;
+        udp)
+            start_client "$@" --input "udp://127.0.0.1:$((++next_port))"
+            "${encoder[@]}" "udp://127.0.0.1:$next_port?pkt_size=1316" &
+            process_ids+=($!)
+            ;;
+    esac
 }
 
 # Prints the name of the client and the thread, the CPU time in nanoseconds, and the number of time slices.
@@ -37,12 +55,19 @@ read_threads() {
 
 for video_kbps in "$@"; do
     declare -A clients=()
-    start_client publish publish --video-kbps "$video_kbps"
+    call_output=none
+    if [[ $input != synthetic ]]; then
+        call_output=-
+        ffmpeg -nostdin -loglevel error -y -f lavfi -i testsrc2=size=640x360:rate=30 -f lavfi -i sine=sample_rate=48000 \
+            -t $((duration_s + 6)) -c:v libx264 -preset ultrafast -g 60 -x264-params nal-hrd=cbr -b:v "${video_kbps}k" \
+            -maxrate "${video_kbps}k" -bufsize "$((video_kbps / 2))k" -c:a libopus -b:a 32k source.ts
+    fi
+    start_sender publish publish
     start_client watch watch viewer.ticket
     start_client watch-stdout watch viewer.ticket --output -
     start_client watch-udp watch viewer.ticket --output udp://127.0.0.1:9
-    start_client listen call listen --video-kbps "$video_kbps"
-    start_client dial call dial source.invite --video-kbps "$video_kbps"
+    start_sender listen call listen --output "$call_output"
+    start_sender dial call dial source.invite --output "$call_output"
     sleep 4
     read_threads > before.txt
     sleep "$duration_s"
