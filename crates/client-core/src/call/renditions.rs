@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{LayerTable, OutgoingFrame, SealError};
 use blindrelay_proto::Instant;
-use blindrelay_proto::bundle::MAX_LAYER_COUNT;
+use blindrelay_proto::bundle::{MAX_FRAME_LENGTH, MAX_LAYER_COUNT};
 
 /// A higher rendition is chosen only if the path's rate exceeds it by this factor.
 const UPGRADE_HEADROOM: f64 = 1.2;
@@ -13,6 +13,11 @@ const FIRST_UPGRADE_DELAY: Duration = Duration::from_secs(1);
 /// No higher rendition is chosen for this long after a step down.
 const UPGRADE_DELAY: Duration = Duration::from_secs(4);
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// A link raises its rate only after a burst that its pacer had to hold back. Below the highest rendition, keyframes are
+/// therefore padded to this much of the path's rate.
+const PROBE_DURATION_S: f64 = 0.12;
+/// The padding delays the audio, so it is repeated only after this time, or once the rate has grown by `UPGRADE_HEADROOM`.
+const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct RenditionSelector {
@@ -22,6 +27,8 @@ pub struct RenditionSelector {
     next_upgrade: Instant,
     next_keyframe_request: Instant,
     needs_keyframe: bool,
+    /// The time of the last padded keyframe, and the path's rate then.
+    last_probe: Option<(Instant, f64)>,
 }
 
 impl RenditionSelector {
@@ -59,12 +66,27 @@ impl RenditionSelector {
                 self.needs_keyframe = true;
             }
         }
+        let is_highest = frames.iter().all(|frame| frame.rendition <= target);
         let mut selected_frame = frames.into_iter().find(|frame| Some(frame.rendition) == self.current);
         if let Some(frame) = &mut selected_frame {
             // Links see one video layer, whose rate changes.
             frame.rendition = 1;
+            if frame.frame.is_keyframe && !is_highest {
+                self.add_probe(now, frame, path_rate.unwrap_or(0.0));
+            }
         }
         Ok(selected_frame)
+    }
+
+    fn add_probe(&mut self, now: Instant, keyframe: &mut OutgoingFrame, path_rate: f64) {
+        if self
+            .last_probe
+            .is_none_or(|(time, rate)| now >= time + PROBE_INTERVAL || path_rate > rate * UPGRADE_HEADROOM)
+        {
+            self.last_probe = Some((now, path_rate));
+            let probe_length = ((path_rate * PROBE_DURATION_S) as usize).min(MAX_FRAME_LENGTH);
+            keyframe.padded_length = keyframe.padded_length.max(probe_length);
+        }
     }
 
     /// Returns the highest supplied rendition that fits `path_rate`, or else the lowest.

@@ -40,8 +40,12 @@ fn is_cut_off(record: &Record, resumption: &Resumption) -> bool {
 }
 
 /// Returns the most renditions of any media profile.
-fn count_renditions(scenario: &Scenario) -> usize {
-    scenario.media.values().map(|profile| profile.list_renditions().len()).max().unwrap_or(0)
+fn summarize_renditions(scenario: &Scenario, group: &Group) -> BTreeMap<usize, f64> {
+    let rendition_count = scenario.media.values().map(|profile| profile.list_renditions().len()).max().unwrap_or(0);
+    (1..=rendition_count)
+        .zip(group.rendition_counts)
+        .filter_map(|(number, count)| Some((number, compute_percent(count, group.steady.counts.video_count)?)))
+        .collect()
 }
 
 fn summarize_audience(
@@ -61,14 +65,11 @@ fn summarize_audience(
     let restart_joins_ms =
         joins.filter_map(|wait| Some(round_up_to_ms(wait.end - readmissions.find_restart(wait)?.max(wait.start))));
     let picture_count = group.steady.counts.video_count;
-    let rendition_counts = (1..=count_renditions(scenario)).zip(group.rendition_counts);
     AudienceReport {
         deliveries: summarize_deliveries(&group),
         audio: summarize_deliveries(&audio),
         competing_kbps: divide(group.competing_bytes as f64 * 8e3, group.competing_us as f64),
-        rendition_percent: rendition_counts
-            .filter_map(|(number, count)| Some((number, compute_percent(count, picture_count)?)))
-            .collect(),
+        rendition_percent: summarize_renditions(scenario, &group),
         rendition_switches_per_minute: divide(group.switch_count as f64, picture_count as f64 / PICTURES_PER_MINUTE),
         false_gap_count: group.false_gap_count,
         join_ms: Distribution::from(&group.join_ms),
@@ -164,6 +165,7 @@ fn summarize_parties(scenario: &Scenario, record: &Record, is_selected: impl Fn(
         setup_ms: parties.join_ms,
         resume_ms: parties.resume_ms,
         wire_ratio: parties.wire_ratio,
+        rendition_percent: summarize_renditions(scenario, &video),
         by_link: BTreeMap::new(),
     }
 }

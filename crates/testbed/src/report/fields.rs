@@ -170,6 +170,8 @@ pub struct CallsReport {
     pub resume_ms: Distribution,
     /// As for viewers.
     pub wire_ratio: Option<f64>,
+    /// As for viewers.
+    pub rendition_percent: BTreeMap<usize, f64>,
     /// By the name of the receiving party's link profile.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub by_link: BTreeMap<String, CallsReport>,

@@ -1,6 +1,6 @@
-//! One viewer of `scenarios/layers.toml` whose link drops to 300 kbit/s and recovers.
+//! One viewer or call party, with the media and the links of `scenarios/layers.toml`, whose link drops to 300 kbit/s and recovers.
 
-use blindrelay_testbed::report::ViewersReport;
+use blindrelay_testbed::report::{Report, TimelineEntry};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate};
 use rayon::prelude::*;
@@ -10,38 +10,67 @@ use crate::SEED_COUNT;
 const LAYERS: &str = include_str!("../../../../scenarios/layers.toml");
 /// Steady time starts this long after the end of an event.
 const STEADY_DELAY_S: f64 = 3.0;
-const FRAMES_PER_S: f64 = 80.0;
+const PICTURES_PER_S: f64 = 30.0;
+const FRAMES_PER_S: f64 = PICTURES_PER_S + 50.0;
 
-/// The seed also sets the link, the length of the drop, and its start within the keyframe interval.
-fn simulate_drop(seed: usize) -> ViewersReport {
+/// The seed also sets the length of the drop, and its start within the keyframe interval.
+fn simulate_drops(workload: &str, target: &str, links: &[&str]) -> Vec<Report> {
     let (media_and_links, _) = LAYERS.split_once("[network]").unwrap();
-    let text = format!(
-        "{media_and_links}\n[network]\nbackbone = 'core'\npublisher = 'core'\nclients = {{ {} = 1 }}\n\
-         [[broadcast]]\nname = 'briefing'\nmedia = 'ladder'\nviewer_count = 1\n\
-         [[event]]\nat_s = {}\naction = 'set_link'\ntarget = 'viewer:random'\nlink = 'thin'\nduration_s = {}",
-        ["cable", "dsl"][seed % 2],
-        12.0 + 0.1 * seed as f64,
-        3 + seed,
-    );
-    let scenario = Scenario { seed: seed as u64, ..Scenario::parse(&text).unwrap() };
-    let report = simulate(&scenario, &FaultConfig::default()).report;
-    assert!(report.is_passed, "seed {seed}: {:?}", report.list_violations());
-    report.viewers
+    let simulate_seed = |seed: usize| {
+        let text = format!(
+            "{media_and_links}\n[network]\nbackbone = 'core'\npublisher = 'core'\nclients = {{ {} = 1 }}\n{workload}\n\
+             [[event]]\nat_s = {}\naction = 'set_link'\ntarget = '{target}'\nlink = 'thin'\nduration_s = {}",
+            links[seed % links.len()],
+            12.0 + 0.1 * seed as f64,
+            3 + seed,
+        );
+        let scenario = Scenario { seed: seed as u64, ..Scenario::parse(&text).unwrap() };
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert!(report.is_passed, "seed {seed}: {:?}", report.list_violations());
+        report
+    };
+    (0..SEED_COUNT).into_par_iter().map(simulate_seed).collect()
+}
+
+/// Returns the seconds from the end of the drop to the top rendition, plus any that it took after the start.
+fn compute_return_s(steady_s: f64, top_percent: f64) -> f64 {
+    STEADY_DELAY_S + steady_s * (1.0 - top_percent / 100.0)
+}
+
+fn sum_missing_s(timeline: &[TimelineEntry], get_percent: impl Fn(&TimelineEntry) -> Option<f64>) -> f64 {
+    timeline.iter().filter_map(get_percent).sum::<f64>() / 100.0
+}
+
+/// Asserts that each limit holds on nine seeds of ten.
+#[track_caller]
+fn assert_within_limits(results: &[[f64; 2]], limits: [f64; 2]) {
+    for (index, limit) in limits.into_iter().enumerate() {
+        let failure_count = results.iter().filter(|result| result[index] > limit).count();
+        assert!(failure_count <= SEED_COUNT / 10, "the limits are {limits:?}, and the results by seed {results:.1?}");
+    }
 }
 
 #[test]
-fn drop_to_300_kbps_freezes_for_2_s_and_the_top_rendition_returns_within_8_s() {
-    let reports: Vec<_> = (0..SEED_COUNT).into_par_iter().map(simulate_drop).collect();
-    let mut failures = Vec::new();
-    for (seed, ViewersReport { total, timeline, .. }) in reports.iter().enumerate() {
-        assert_eq!(total.false_gap_count, 0, "seed {seed}");
-        let frozen_s = timeline.iter().filter_map(|second| second.delivery.frozen_percent).sum::<f64>() / 100.0;
-        // This also counts any time below the top rendition that follows the join.
-        let steady_s = total.deliveries.steady.frame_count as f64 / FRAMES_PER_S;
-        let return_s = STEADY_DELAY_S + steady_s * (1.0 - total.rendition_percent[&3] / 100.0);
-        if frozen_s > 2.0 || return_s > 8.0 {
-            failures.push(format!("seed {seed}: frozen_s {frozen_s:.1}, return_s {return_s:.1}"));
-        }
-    }
-    assert!(failures.len() <= SEED_COUNT / 10, "{failures:#?}");
+fn viewer_freezes_for_2_s_and_gets_the_top_rendition_back_within_8_s() {
+    let workload = "[[broadcast]]\nname = 'briefing'\nmedia = 'ladder'\nviewer_count = 1";
+    let measure_viewer = |Report { viewers, .. }: &Report| {
+        assert_eq!(viewers.total.false_gap_count, 0);
+        let steady_s = viewers.total.deliveries.steady.frame_count as f64 / FRAMES_PER_S;
+        let frozen_s = sum_missing_s(&viewers.timeline, |second| second.delivery.frozen_percent);
+        [frozen_s, compute_return_s(steady_s, viewers.total.rendition_percent[&3])]
+    };
+    let reports = simulate_drops(workload, "viewer:random", &["cable", "dsl"]);
+    assert_within_limits(&reports.iter().map(measure_viewer).collect::<Vec<_>>(), [2.0, 8.0]);
+}
+
+#[test]
+fn call_resumes_its_video_during_the_drop_and_returns_to_the_top_rendition() {
+    let workload = "[calls]\ncount = 1\nmedia = 'ladder'\nvideo_share = 1";
+    let measure_call = |Report { calls, .. }: &Report| {
+        let steady_s = calls.video.deliveries.steady.frame_count as f64 / (2.0 * PICTURES_PER_S);
+        let missing_s = sum_missing_s(&calls.video.timeline, |second| Some(100.0 - second.delivery.delivered_percent?));
+        [missing_s, compute_return_s(steady_s, calls.rendition_percent[&3])]
+    };
+    let reports = simulate_drops(workload, "caller:random", &["cable"]);
+    assert_within_limits(&reports.iter().map(measure_call).collect::<Vec<_>>(), [10.0, 12.0]);
 }
