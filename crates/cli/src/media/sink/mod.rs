@@ -8,7 +8,7 @@ use std::io::{self, IsTerminal};
 
 use anyhow::Result;
 use blindrelay_client::ReceivedFrame;
-use blindrelay_mpegts::{Multiplexer, PACKET_LENGTH};
+use blindrelay_mpegts::Multiplexer;
 use clap::Args;
 
 use self::standard_output::StandardOutput;
@@ -21,8 +21,6 @@ use crate::failure::failure;
 
 /// Buffered output is flushed at this length, even if more frames are ready.
 const MAX_BUFFER_LENGTH: usize = 256 << 10;
-/// The usual length of a transport stream's datagrams, which fits any MTU.
-const DATAGRAM_LENGTH: usize = 7 * PACKET_LENGTH;
 
 #[derive(Args)]
 pub struct SinkOptions {
@@ -108,12 +106,9 @@ impl Sink {
         match &mut self.destination {
             Destination::Stdout(output) if !buffer.is_empty() => output.write_chunk(buffer).await?,
             Destination::Udp(output) => {
-                for datagram in buffer.chunks(DATAGRAM_LENGTH) {
-                    if let Err(error) = output.send_datagram(datagram).await {
-                        totals.borrow_mut().record_unwritten_frames(frame_count, error);
-                        self.multiplexer = Multiplexer::default();
-                        break;
-                    }
+                if let Err(error) = output.send_packets(&buffer).await {
+                    totals.borrow_mut().record_unwritten_frames(frame_count, error);
+                    self.multiplexer = Multiplexer::default();
                 }
             }
             _ => {}
