@@ -22,6 +22,8 @@ use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, MAX_SEND_INTERVAL, REPORT_INTE
 use futures_util::{SinkExt, StreamExt};
 use rustls::{ClientConfig, RootCertStore};
 use tokio_tungstenite::tungstenite::Message;
+use wtransport::Endpoint;
+use wtransport::endpoint::endpoint_side::Client;
 
 const DURATION: Duration = Duration::from_secs(6);
 const REPORT: [u8; 64] = [0; 64];
@@ -29,6 +31,8 @@ const REPORT: [u8; 64] = [0; 64];
 const BASE_DATAGRAM_LENGTH: usize = 952;
 /// The clients cost more than the gateway, and must not be the limit.
 const CLIENT_THREADS_PER_GATEWAY_THREAD: usize = 6;
+/// WebTransport clients share this many sockets, since each endpoint takes megabytes for its receive buffer.
+const CLIENT_ENDPOINT_COUNT: usize = 100;
 const DELAY_BUCKET_COUNT: usize = 2000;
 
 /// The allocator of the `blindrelay` binary.
@@ -118,10 +122,12 @@ fn measure_workload(workload: Workload) {
         tokio::runtime::Builder::new_multi_thread().worker_threads(client_thread_count).enable_all().build().unwrap();
     let lengths = (0..DELAY_BUCKET_COUNT).map(|_| AtomicU64::new(0)).collect();
     let deliveries = Arc::new(Deliveries { origin: Instant::now(), lengths });
-    for _ in 0..viewer_count {
+    let endpoints: Vec<_> =
+        clients.block_on(async { (0..CLIENT_ENDPOINT_COUNT).map(|_| create_endpoint(tls.clone())).collect() });
+    for endpoint in endpoints.iter().cycle().take(viewer_count) {
         let (address, tls, deliveries) = (gateway.local_address(), tls.clone(), deliveries.clone());
         match carrier {
-            Carrier::WebTransport => clients.spawn(run_web_transport_client(address, tls, deliveries)),
+            Carrier::WebTransport => clients.spawn(run_web_transport_client(address, endpoint.clone(), deliveries)),
             Carrier::WebSocket => clients.spawn(run_web_socket_client(address, tls, deliveries)),
         };
         std::thread::sleep(Duration::from_millis(1));
@@ -175,10 +181,13 @@ fn read_gateway_cpu_time() -> Duration {
     std::fs::read_dir("/proc/self/task").unwrap().flatten().filter_map(read_thread_time).sum()
 }
 
-async fn run_web_transport_client(address: SocketAddr, mut tls: ClientConfig, deliveries: Arc<Deliveries>) {
+fn create_endpoint(mut tls: ClientConfig) -> Arc<Endpoint<Client>> {
     tls.alpn_protocols = vec![wtransport::tls::WEBTRANSPORT_ALPN.to_vec()];
     let builder = wtransport::ClientConfig::builder().with_bind_address((Ipv4Addr::LOCALHOST, 0).into());
-    let endpoint = wtransport::Endpoint::client(builder.with_custom_tls(tls).build()).unwrap();
+    Arc::new(Endpoint::client(builder.with_custom_tls(tls).build()).unwrap())
+}
+
+async fn run_web_transport_client(address: SocketAddr, endpoint: Arc<Endpoint<Client>>, deliveries: Arc<Deliveries>) {
     let connection = endpoint.connect(format!("https://{address}/")).await.unwrap();
     let mut reports = tokio::time::interval(REPORT_INTERVAL);
     loop {
