@@ -63,6 +63,8 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | --- | --- |
 | [mpeg-ts](mpeg-ts.md) | MPEG-TS as audio and video frames |
 | [browser](browser.md) | The gateway, the web player and the TCP fallback |
+| [gateway-speed](gateway-speed.md) | The gateway's cost, and its own event loop for WebTransport |
+| [call-renditions](call-renditions.md) | How a call finds its way back to a higher rendition |
 | [udp-input](udp-input.md) | Bursts of UDP input |
 | [reply-addresses](reply-addresses.md) | Replies on hosts with several addresses |
 

@@ -38,9 +38,10 @@ is audible. The viewer runs in a worker, whose messages drive playback while a h
 The ten-minute run before the last change had one of 480 flashes 493 ms from a beep, and the rest within 38 ms. A short run
 had one of 460 ms. I did not trace them; a skip to the live position is the likely cause. The run after it had none.
 
-Headless Chromium never hides a tab, so the measurement overrides `document.hidden` and withholds animation frames. A real
-background tab, a real sleep, Safari and phones are untested. Firefox 153 played 720p over WebTransport for 20 s with no
-missing frame and no decoder error. It decoded the audio, but its output stayed blocked for lack of a user's action.
+I first believed that headless Chromium never hides a tab, and simulated it. It does; Playwright's focus emulation keeps every page
+visible. With that off, a hidden tab's timers fire once a second, and the worker's messages kept the sound playing for two minutes. A real
+sleep, Safari and phones are untested. Firefox 153 played 720p over WebTransport at 15% loss for 35 s, through the loss of its gateway,
+with no missing frame and no decoder error. A recording of 8 s of its output had the tone and no silence.
 
 ## Measuring TCP
 
@@ -51,9 +52,3 @@ measured. In the same setup, a call bound to an interface without a route opened
 
 I expected TCP to fail at 5% loss, as in the trial. With BBR it delivered every frame up to 15%, but joins took over 3 s from
 10%. The links' timeouts were not changed for TCP.
-
-## The gateway's cost
-
-The same benchmark cost less on a heavily loaded machine than on an idle one: 1,261 against 2,255 µs per viewer-second for
-WebTransport at 40 ms. Waking idle virtual CPUs for the clients on loopback is the likely cause. The documentation has the idle
-machine's figures. The gateway has not been profiled, and its scaling over several threads has not been measured.

@@ -37,3 +37,21 @@ is likewise used up by the wakeups that the protocol has gained since the releas
 **Not built.** Running the node on the command's own thread would remove about a quarter of a viewer's time, but a stalled
 disk or output would then delay repairs. At 200 ms, two timers for each batch wake the viewer without sending anything. A
 viewer that asks its relay for a longer send interval would cost about 5 ms/s again; a phone may want that.
+
+## With MPEG-TS
+
+`INPUT=udp` or `INPUT=stdin` feeds the senders from ffmpeg. One run of a release build at a load of 20 to 30, in ms a second:
+
+| Command | UDP input, 300 kbit/s | 8 Mbit/s | Standard input, 300 kbit/s | 8 Mbit/s |
+| --- | --- | --- | --- | --- |
+| `publish` | 24 | 27 | 26 | 26 |
+| `call dial --output -` | 24 | 25 | 23 | 24 |
+| `watch` | 11 | 13 | 10 | 11 |
+| `watch --output -` | 12 | 16 | 12 | 15 |
+| `watch --output udp://` | 13 | 23 | 12 | 21 |
+
+MPEG-TS costs no more than synthetic frames. Under callgrind at 8 Mbit/s, the demultiplexer has about 3% of a publisher's instructions,
+and the multiplexer adds 10% to a viewer's. Over half of each is SHA-256, which valgrind runs without the SHA instructions.
+
+The one cost that grew with the bitrate was a system call for each output datagram. With segmentation offload, `--output udp://` adds
+4.5 to 6.9 ms a second to a `watch` of 8 Mbit/s, where it added 9.8 to 15.8 in the same three runs. Nothing listened on the port.
