@@ -4,7 +4,7 @@
 //! proves that the frame was sealed after that, which makes each such frame the answer to a challenge (I7).
 
 use blindrelay_proto::codec;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use crate::frame::{FrameDescription, OutgoingFrame};
 
@@ -24,12 +24,17 @@ pub fn encode_plaintext(frame: &OutgoingFrame, echo_offset_ms: i64, plaintext: &
 }
 
 /// Returns the description, the payload and the echo's offset in `plaintext`.
-pub fn decode_plaintext(plaintext: Bytes) -> Option<(FrameDescription, Bytes, i64)> {
-    let ((presentation_time_us, codec_parameters, payload), padding) = codec::decode_prefix(&plaintext).ok()?;
+pub fn decode_plaintext(mut plaintext: Bytes) -> Option<(FrameDescription, Bytes, i64)> {
+    let ((presentation_time_us, codec_parameters, payload), padding): ((_, _, &[u8]), _) =
+        codec::decode_prefix(&plaintext).ok()?;
     let description =
         FrameDescription { presentation_time_us, codec_parameters: plaintext.slice_ref(codec_parameters) };
     let echo_offset_ms = codec::decode_prefix(padding).map_or(0, |(offset_ms, _)| offset_ms);
-    Some((description, plaintext.slice_ref(payload), echo_offset_ms))
+    // Unlike a slice, this allocates no reference count for a frame without padding and parameters.
+    let payload_length = payload.len();
+    plaintext.advance(plaintext.len() - padding.len() - payload_length);
+    plaintext.truncate(payload_length);
+    Some((description, plaintext, echo_offset_ms))
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindrelay_proto::identity::UnverifiedSignature;
 use blindrelay_proto::key_update::KeySlice;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::time::find_earliest;
@@ -281,11 +282,15 @@ impl Subscription {
     /// Returns whether this incarnation signed `bundle`, whose encoding is `bytes`.
     pub fn verify_bundle(&self, bundle: &Bundle<'_>, bytes: &[u8], context: &Context) -> bool {
         let (stream, key) = (self.header.channel, self.header.incarnation.signing_key);
-        bundle.signature.is_some_and(|signature| {
-            let verify = || bundle.verify(&stream, &key);
+        let Some(signature) = bundle.signature else { return false };
+        let verify_once = |kind, bytes: &[u8], verify: &dyn Fn() -> bool| {
             let cache = context.signature_cache.as_deref();
-            cache.map_or_else(verify, |cache| cache.verify(("bundle", stream, key), signature, bytes, &verify))
-        })
+            cache.map_or_else(verify, |cache| cache.verify((kind, stream, key), signature, bytes, verify))
+        };
+        // Relays merge the bundles before a signature differently for each viewer, but all have the same digest.
+        let verify_digest =
+            |signed: UnverifiedSignature| verify_once("digest", &signed.digest, &|| signed.verify(&key));
+        verify_once("bundle", bytes, &|| bundle.prepare_verification(&stream).is_some_and(verify_digest))
     }
 
     /// Releases the frames of the authentic `bundle`, or keeps it until their keys arrive.

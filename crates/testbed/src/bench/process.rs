@@ -16,10 +16,6 @@ use super::pipe::{Instruction, Job, Status, WorkerConfig, read_messages, write_m
 use crate::plan::Member;
 use crate::record::{ProcessRole, ProcessSample, RunTime};
 
-/// A generator's time goes to cache and TLB misses over its many clients. Huge pages and a larger cache of freed blocks
-/// reduce both (`journal/honest-verdict.md`). The product's processes keep the default allocator settings.
-const GENERATOR_MALLOC_TUNABLES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=4096";
-
 /// How long SIGSTOP gets to reach all threads before a disk is copied.
 const STOP_DELAY: Duration = Duration::from_millis(3);
 const MAX_LOG_EXCERPT_LENGTH: usize = 400;
@@ -96,9 +92,6 @@ impl Process {
         let mut command = Command::new(executable);
         // In its own process group, a worker does not get the terminal's SIGINT before the supervisor does.
         command.args([WORKER_COMMAND, &self.name]).current_dir(&self.config.directory).process_group(0);
-        if self.role == ProcessRole::Generator {
-            command.env("GLIBC_TUNABLES", GENERATOR_MALLOC_TUNABLES);
-        }
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command.stderr(File::options().create(true).append(true).open(self.get_log_path())?);
         let mut child =
