@@ -24,8 +24,10 @@ pub struct Slot {
     pub member: Member,
     /// The time of the slot's live entry in the timer heap. Other entries are stale.
     pub deadline: Instant,
-    /// When the client's next turn is due. Before that, the slot only sends what has crossed the client's links.
+    /// When the client's next turn is due.
     turn_time: Instant,
+    /// When a client that looks ahead has its next datagram to send, which needs no turn.
+    pub release_time: Option<Instant>,
     /// Whether the driver has reported a datagram since the last turn.
     is_readable: bool,
     /// How far the client's time may differ from the true time. It is at most the delay of its links.
@@ -47,6 +49,7 @@ impl Slot {
             member,
             deadline: Instant::MAX,
             turn_time: now,
+            release_time: None,
             is_readable: false,
             lookahead: Duration::ZERO,
             time: now,
@@ -150,20 +153,16 @@ impl Slot {
         self.client.finish(shared, now, exit);
     }
 
-    /// Returns whether the client needs a turn at `now`, and not only [`release_outbound`](Self::release_outbound).
-    pub fn is_turn_due(&self, now: Instant) -> bool {
-        self.lookahead.is_zero() || self.turn_time <= now
-    }
-
-    /// Appends the datagrams that have crossed the client's links to `outbox`. Returns when the slot must run next, or
+    /// Appends the datagrams that have crossed the client's links to `outbox`. Returns when the next turn is due, or
     /// `None` if the client is done.
     pub fn release_outbound(&mut self, now: Instant, outbox: &mut Outbox) -> Option<Instant> {
         let release_time = self.client.links_mut().release_outbound(now, outbox);
+        self.release_time = release_time.filter(|_| !self.lookahead.is_zero());
         match self.activity {
             Activity::Stopped => None,
             Activity::Finished if release_time.is_none() => None,
             _ => {
-                let times = [Some(self.turn_time), release_time, outbox.is_full().then_some(now)];
+                let times = [Some(self.turn_time), release_time.filter(|_| self.lookahead.is_zero()), outbox.is_full().then_some(now)];
                 find_earliest(times).map(|time| time.max(now + MIN_STEP_INTERVAL))
             }
         }

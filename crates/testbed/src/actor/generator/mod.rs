@@ -68,6 +68,8 @@ pub struct Generator {
     slots: Slab<Slot>,
     sockets: BTreeMap<Member, SocketId>,
     timers: BinaryHeap<Reverse<(Instant, u32)>>,
+    /// When the clients that look ahead have datagrams to send. These go first, since a turn can wait and they cannot.
+    releases: BinaryHeap<Reverse<(Instant, u32)>>,
     max_lookahead: Duration,
     outbox: Outbox,
     administrator: Option<Member>,
@@ -129,6 +131,7 @@ impl Generator {
             slots: Slab::new(),
             sockets: BTreeMap::new(),
             timers: BinaryHeap::new(),
+            releases: BinaryHeap::new(),
             max_lookahead: Duration::ZERO,
             outbox: Outbox::default(),
             administrator,
@@ -201,7 +204,8 @@ impl Generator {
     /// Returns when [`advance`](Self::advance) must run next.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let task_time = self.shared.tasks.first_key_value().map(|((time, _), _)| *time);
-        find_earliest([self.shared.faults.poll_timeout(), task_time, self.timers.peek().map(|timer| timer.0.0)])
+        let [timer_time, release_time] = [&self.timers, &self.releases].map(|heap| heap.peek().map(|entry| entry.0.0));
+        find_earliest([self.shared.faults.poll_timeout(), task_time, timer_time, release_time])
     }
 
     /// Runs some of the faults, tasks and clients that are due, earliest first.
@@ -212,6 +216,12 @@ impl Generator {
                 self.apply_fault(now, &fault, edge, network);
             }
             self.synchronize_clients(now, network);
+        }
+        while let Some(&Reverse((time, socket))) = self.releases.peek().filter(|entry| entry.0.0 <= now.instant) {
+            self.releases.pop();
+            if self.slots.get_mut(socket as usize).and_then(|slot| slot.release_time.take_if(|due| *due == time)).is_some() {
+                self.send_datagrams(now, socket as usize, network);
+            }
         }
         for _ in 0..MAX_STEP_COUNT {
             let timer = self.timers.peek().map(|timer| timer.0).filter(|(time, _)| *time <= now.instant);
@@ -225,11 +235,7 @@ impl Generator {
             self.timers.pop();
             if let Some(slot) = self.slots.get_mut(socket as usize).filter(|slot| slot.deadline == time) {
                 slot.deadline = Instant::MAX;
-                if slot.is_turn_due(now.instant) {
-                    self.run_client(now, socket as usize, network);
-                } else {
-                    self.send_datagrams(now, socket as usize, network);
-                }
+                self.run_client(now, socket as usize, network);
             }
         }
     }
@@ -284,7 +290,11 @@ impl Generator {
         if slot.is_paused() {
             return;
         }
+        let previous_release_time = slot.release_time;
         let timeout = slot.release_outbound(now.instant, &mut self.outbox);
+        if let Some(time) = slot.release_time.filter(|time| Some(*time) != previous_release_time) {
+            self.releases.push(Reverse((time, socket as u32)));
+        }
         if !self.outbox.is_empty() {
             if std::mem::take(&mut self.shared.has_unsaved_seals) {
                 network.save_record(self.shared.recorder.take_record());
