@@ -162,7 +162,11 @@ impl Slot {
             Activity::Stopped => None,
             Activity::Finished if release_time.is_none() => None,
             _ => {
-                let times = [Some(self.turn_time), release_time.filter(|_| self.lookahead.is_zero()), outbox.is_full().then_some(now)];
+                let times = [
+                    Some(self.turn_time),
+                    release_time.filter(|_| self.lookahead.is_zero()),
+                    outbox.is_full().then_some(now),
+                ];
                 find_earliest(times).map(|time| time.max(now + MIN_STEP_INTERVAL))
             }
         }

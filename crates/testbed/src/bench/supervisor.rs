@@ -262,6 +262,7 @@ impl Supervisor<'_> {
             let record = File::open(path).and_then(|file| Record::read_from(BufReader::new(file)));
             self.record.merge(record.with_context(|| format!("cannot read {path:?}"))?);
         }
+        self.record.keys.coalesce_runs();
         Ok(())
     }
 }

@@ -181,7 +181,8 @@ impl KeyRecord {
         self.nonce_runs.push(run);
     }
 
-    pub(super) fn coalesce_runs(&mut self) {
+    /// Sorts the runs and joins those that continue each other.
+    pub(crate) fn coalesce_runs(&mut self) {
         self.nonce_runs.sort();
         self.nonce_runs.dedup_by(|next, previous| previous.try_extend(next));
     }

@@ -219,7 +219,12 @@ impl Generator {
         }
         while let Some(&Reverse((time, socket))) = self.releases.peek().filter(|entry| entry.0.0 <= now.instant) {
             self.releases.pop();
-            if self.slots.get_mut(socket as usize).and_then(|slot| slot.release_time.take_if(|due| *due == time)).is_some() {
+            if self
+                .slots
+                .get_mut(socket as usize)
+                .and_then(|slot| slot.release_time.take_if(|due| *due == time))
+                .is_some()
+            {
                 self.send_datagrams(now, socket as usize, network);
             }
         }
