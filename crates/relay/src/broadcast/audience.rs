@@ -4,15 +4,14 @@ use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_session::message::Message;
 use blindrelay_session::{LinkRole, MessageEndpoint};
 use blindrelay_transport::{Endpoint, Flow, LinkId};
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::FxHashMap;
 
 use super::content::Content;
 
 #[derive(Default)]
 pub struct Audience {
     /// Each viewer's cursor, once the publisher has admitted it.
-    viewers: IndexMap<LinkId, Option<KeyCursor>, FxBuildHasher>,
+    viewers: FxHashMap<LinkId, Option<KeyCursor>>,
 }
 
 impl Audience {
@@ -31,7 +30,7 @@ impl Audience {
     }
 
     pub fn remove_viewer(&mut self, link: LinkId) {
-        self.viewers.swap_remove(&link);
+        self.viewers.remove(&link);
     }
 
     pub fn send_to_all(&self, endpoint: &mut Endpoint, message: &Message) {

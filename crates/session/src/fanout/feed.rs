@@ -277,7 +277,7 @@ impl Feed {
 
     /// Returns the cache index before which the current turn stops.
     fn get_turn_end(&self, status: &MediaStatus, cache: &Cache) -> u64 {
-        let is_aligned = self.join.is_none() && status.send_interval >= MIN_ALIGNED_INTERVAL;
+        let is_aligned = status.send_interval >= MIN_ALIGNED_INTERVAL;
         let boundary = cache.batches.get_last_boundary().filter(|boundary| is_aligned && *boundary > self.next_index);
         boundary.unwrap_or(cache.get_end_index())
     }

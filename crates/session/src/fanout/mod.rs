@@ -2,6 +2,7 @@
 
 mod feed;
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::LayerSet;
@@ -23,12 +24,23 @@ const EARLY_MARGIN: Duration = Duration::from_millis(5);
 /// The first must be well below the batches that fill an outbox, or repairs would queue behind ever more batches.
 const MIN_TURN_COUNT: usize = 1;
 const MAX_READY_COUNT: usize = 4;
+/// Feeds that are due within one such period count as equally urgent.
+const ORDER_RESOLUTION: Duration = Duration::from_millis(30);
 /// [`Fanout::discard_sent`] keeps the bundles of this period, which a feed may have to resend.
 const RESEND_DURATION: Duration = Duration::from_secs(1);
 /// The backlog of a link that has not subscribed yet consists of the bundles of this period.
 const UNSUBSCRIBED_BACKLOG_MS: u16 = 500;
 /// Two copies of a stream need this multiple of its mean rate.
 const COPY_HEADROOM: f64 = 2.5;
+
+#[derive(Clone, Copy)]
+struct DueFeed {
+    link: LinkId,
+    /// The feed's index in `Fanout::feeds` at the time of the scan.
+    feed_index: usize,
+    /// The multiple of `ORDER_RESOLUTION` at which it was due, and its position in the cache.
+    order: (u64, u64),
+}
 
 /// Caches one incarnation of a stream and sends it to subscribed links, each at its own position and rate.
 ///
@@ -40,8 +52,8 @@ pub struct Fanout {
     due_times: Vec<Instant>,
     /// When the feeds are examined next, or `Instant::MAX`.
     next_scan: Instant,
-    /// The next feed of the scan that is in progress.
-    scan_index: Option<usize>,
+    /// The feeds that the latest scan found due and that have not had their turn, the next one last.
+    due_feeds: Vec<DueFeed>,
 }
 
 impl Fanout {
@@ -52,7 +64,7 @@ impl Fanout {
             feeds: IndexMap::default(),
             due_times: Vec::new(),
             next_scan: Instant::MAX,
-            scan_index: None,
+            due_feeds: Vec::new(),
         }
     }
 
@@ -115,8 +127,8 @@ impl Fanout {
     pub fn unsubscribe(&mut self, link: LinkId) {
         if let Some((index, ..)) = self.feeds.swap_remove_full(&link) {
             self.due_times.swap_remove(index);
-            // The feed that fills the gap may be one that the current scan has yet to reach.
-            if self.scan_index.is_some() {
+            // The feed that fills the gap loses its entry in `due_feeds`.
+            if !self.due_feeds.is_empty() {
                 self.next_scan = Instant::ZERO;
             }
         }
@@ -178,22 +190,18 @@ impl Fanout {
     /// When the owner falls behind, the remaining feeds get larger batches instead of more, which costs less.
     pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) -> SmallVec<[LinkId; MAX_READY_COUNT]> {
         let mut served_links = SmallVec::new();
-        if self.scan_index.is_none() && self.next_scan <= now {
-            self.scan_index = Some(0);
-            self.next_scan = Instant::MAX;
+        if self.due_feeds.is_empty() && self.next_scan <= now {
+            self.scan_feeds(now);
         }
-        while let Some(start_index) = self.scan_index
-            && (served_links.len() < MIN_TURN_COUNT || endpoint.get_ready_count() < MAX_READY_COUNT)
+        while (served_links.len() < MIN_TURN_COUNT || endpoint.get_ready_count() < MAX_READY_COUNT)
+            && let Some(DueFeed { link, feed_index, .. }) = self.due_feeds.pop()
         {
-            let due_index = self.find_due_feed(now, start_index);
-            self.scan_index = due_index.map(|index| index + 1);
-            if let Some(next_index) = self.scan_index.and_then(|index| self.find_due_feed(now, index))
-                && let Some((next_link, _)) = self.feeds.get_index(next_index)
-            {
-                endpoint.prefetch_link(*next_link);
-                self.scan_index = Some(next_index);
+            if let Some(next) = self.due_feeds.last() {
+                endpoint.prefetch_link(next.link);
             }
-            served_links.extend(due_index.and_then(|index| self.serve_feed(now, index, endpoint)));
+            if self.feeds.get_index(feed_index).is_some_and(|(feed_link, _)| *feed_link == link) {
+                served_links.extend(self.serve_feed(now, feed_index, endpoint));
+            }
         }
         served_links
     }
@@ -224,7 +232,8 @@ impl Fanout {
 
     /// Returns when [`advance`](Self::advance) has work.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.scan_index.map(|_| Instant::ZERO).or(Some(self.next_scan).filter(|time| *time != Instant::MAX))
+        let time = if self.due_feeds.is_empty() { self.next_scan } else { Instant::ZERO };
+        Some(time).filter(|time| *time != Instant::MAX)
     }
 
     fn insert_feed(&mut self, now: Instant, link: LinkId, feed: Feed) {
@@ -234,16 +243,24 @@ impl Fanout {
         self.next_scan = now;
     }
 
-    /// Returns the first feed from `start_index` on that is due, and schedules a scan for those before it.
-    fn find_due_feed(&mut self, now: Instant, start_index: usize) -> Option<usize> {
-        let due_times = self.due_times.get(start_index..)?;
-        let max_time = now + EARLY_MARGIN;
-        let offset = due_times.iter().position(|time| *time <= max_time);
-        if let Some(&earliest_time) = due_times[..offset.unwrap_or(due_times.len())].iter().min() {
-            // The next bundle normally triggers the feed first. The timer covers a stream that stops.
-            self.next_scan = self.next_scan.min(earliest_time + EARLY_MARGIN);
+    /// Queues the feeds that are due, and schedules a scan for the others.
+    ///
+    /// The earliest go first. Among those, feeds at one position follow each other, so their batch stays in the CPU cache.
+    fn scan_feeds(&mut self, now: Instant) {
+        self.next_scan = Instant::MAX;
+        let end_index = self.cache.get_end_index();
+        for (feed_index, &due_time) in self.due_times.iter().enumerate() {
+            if due_time > now + EARLY_MARGIN {
+                // The next bundle normally triggers the feed first. The timer covers a stream that stops.
+                self.next_scan = self.next_scan.min(due_time + EARLY_MARGIN);
+            } else if let Some((&link, feed)) = self.feeds.get_index(feed_index)
+                && feed.next_index < end_index
+            {
+                let order = (due_time.as_micros() / ORDER_RESOLUTION.as_micros() as u64, feed.next_index);
+                self.due_feeds.push(DueFeed { link, feed_index, order });
+            }
         }
-        offset.map(|offset| start_index + offset)
+        self.due_feeds.sort_unstable_by_key(|feed| Reverse((feed.order, feed.feed_index)));
     }
 
     /// Returns the link of the feed at `index` if it got a batch.
