@@ -27,7 +27,7 @@ pub const SLOW_PING_DELAY: Duration = Duration::from_millis(MAX_SEND_INTERVAL_MS
 pub const MAX_REQUESTED_BUNDLE_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS - BUNDLE_INTERVAL_MS);
 /// A worker that is still too busy at `MAX_SEND_INTERVAL` lengthens the interval by up to this much.
 pub const MAX_INTERVAL_STRETCH: Duration = Duration::from_millis(MAX_SEND_INTERVAL_MS / 2);
-/// A viewer adds up to this much to `SLOW_PING_DELAY` while its relay's batches are that far apart.
+/// A viewer adds up to this much to `SLOW_PING_DELAY` while its path is overloaded.
 pub const MAX_PING_ALLOWANCE: Duration = MAX_INTERVAL_STRETCH.saturating_mul(2);
 /// A link is silent once its first ping is this old, which allows for a second one.
 pub const PING_TIMEOUT: Duration = Duration::from_millis(PING_INTERVAL_MS * 5 / 4);

@@ -127,6 +127,8 @@ pub struct Preamble {
     pub is_overloaded: bool,
     /// The sender's pacer holds more symbols back. That requests reports too.
     pub is_paced: bool,
+    /// The symbol belongs to a deferred message, whose acknowledgement can wait for the next report.
+    pub is_deferred: bool,
 }
 
 impl Preamble {
@@ -140,6 +142,7 @@ impl Preamble {
             half: BurstHalf::Neither,
             is_overloaded: false,
             is_paced: false,
+            is_deferred: false,
         }
     }
 
@@ -147,7 +150,7 @@ impl Preamble {
         let [high, low] = self.timestamp.to_be_bytes();
         let flags =
             u8::from(self.has_feedback) << 7 | u8::from(self.requests_report) << 6 | u8::from(self.ends_block) << 5;
-        let more_flags = u8::from(self.is_paced) << 1 | u8::from(self.is_overloaded);
+        let more_flags = u8::from(self.is_deferred) << 2 | u8::from(self.is_paced) << 1 | u8::from(self.is_overloaded);
         [high, low, flags | (self.half as u8) << 3 | self.body_type as u8, more_flags]
     }
 
@@ -163,6 +166,7 @@ impl Preamble {
             half: BurstHalf::from_repr(flags >> 3 & 0x03).ok_or(DecodeError)?,
             is_overloaded: more_flags & 0x01 != 0,
             is_paced: more_flags & 0x02 != 0,
+            is_deferred: more_flags & 0x04 != 0,
         };
         Ok((preamble, remainder))
     }

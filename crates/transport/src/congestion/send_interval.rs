@@ -13,9 +13,10 @@ const TARGET_UTILIZATION: f64 = 0.75;
 /// It grows beyond `MAX_INTERVAL_S` only while the worker is busier than this. Late batches would cost more.
 const STRETCH_UTILIZATION: f64 = 0.82;
 const MAX_STRETCHED_INTERVAL_S: f64 = MAX_INTERVAL_S + MAX_INTERVAL_STRETCH.as_secs_f64();
-/// The relative change of the interval per second and unit of utilization. With a utilization that is averaged over
+/// The relative change of the interval per second and unit of error. With a utilization that is averaged over
 /// 250 ms, the loop's damping ratio stays above 0.6.
-const GAIN_PER_S: f64 = 4.0;
+const GAIN_PER_S: f64 = 1.0;
+const MIN_IDLE_SHARE: f64 = 0.01;
 /// An interval of zero grows as fast as one of this length.
 const MIN_SCALE_S: f64 = 0.01;
 /// A link with more loss than this pays for a short batch with redundancy and repair requests.
@@ -49,7 +50,9 @@ impl SendInterval {
         let elapsed_s = (now - self.last_update).as_secs_f64().min(MAX_INTERVAL_S);
         self.last_update = now;
         let target = if self.interval_s > MAX_INTERVAL_S { STRETCH_UTILIZATION } else { TARGET_UTILIZATION };
-        let change_s = GAIN_PER_S * (utilization - target) * elapsed_s * self.interval_s.max(MIN_SCALE_S);
+        // Utilization cannot exceed 1 however far behind the worker is, so the error is the ratio of the idle shares.
+        let error = ((1.0 - target) / (1.0 - utilization).max(MIN_IDLE_SHARE)).ln();
+        let change_s = GAIN_PER_S * error * elapsed_s * self.interval_s.max(MIN_SCALE_S);
         self.interval_s =
             (self.interval_s + change_s).max(link_count as f64 / MAX_BATCH_RATE).min(MAX_STRETCHED_INTERVAL_S);
     }

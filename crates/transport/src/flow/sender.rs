@@ -190,6 +190,10 @@ impl FlowSender {
         self.is_urgent
     }
 
+    pub fn has_due_symbols(&self) -> bool {
+        self.due_length > 0
+    }
+
     pub fn last_sent(&self) -> Instant {
         self.last_sent
     }

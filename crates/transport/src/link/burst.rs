@@ -18,8 +18,8 @@ const GUARANTEED_SHARES: [f32; Flow::ALL.len()] = [0.0, 0.0, 0.5, 0.15];
 const FAILURE_TARGETS: [f64; Flow::ALL.len()] = [0.0, 0.01, 0.01, 0.2];
 /// The control flow does not wait for a full bucket, and may overdraw an empty one by this much.
 const CONTROL_OVERDRAFT_LENGTH: f64 = 4.0 * BASE_DATAGRAM_LENGTH as f64;
-/// A deferred message goes out by itself if no media batch takes it along within this time.
-const MAX_DEFERRAL: Duration = Duration::from_millis(240);
+/// A deferred message goes out by itself if no media batch takes it along within this time after the send interval.
+const DEFERRAL_MARGIN: Duration = Duration::from_millis(140);
 /// The control flow repeats by a timer on a link with more loss than this, unless a queue may be the cause.
 const MIN_REPEAT_LOSS: f64 = 0.02;
 const MAX_REPEAT_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -162,7 +162,8 @@ impl Link {
                 self.get_token_time((length as f64).min(overdraft) + BASE_DATAGRAM_LENGTH as f64 - overdraft)
             }
         };
-        if sender.is_urgent() { due_time } else { due_time.max(sender.last_sent() + MAX_DEFERRAL) }
+        // Only a request makes symbols of a deferred message due between two batches.
+        if sender.is_urgent() || sender.has_due_symbols() { due_time } else { due_time.max(sender.last_sent() + self.media.get_interval() + DEFERRAL_MARGIN) }
     }
 
     fn get_paced_length(&self) -> usize {

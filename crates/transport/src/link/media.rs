@@ -86,6 +86,10 @@ pub struct MediaState {
 }
 
 impl MediaState {
+    pub fn get_interval(&self) -> Duration {
+        Duration::from_micros((self.interval_s * 1e6) as u64)
+    }
+
     pub fn has_repair_credit(&self) -> bool {
         self.repair_credit > -MAX_CREDIT_LENGTH / 2.0
     }
@@ -118,7 +122,7 @@ impl Link {
             policy: *self.controller.policy(),
             media_rate: self.controller.get_media_rate(),
             is_rate_measured: self.controller.is_rate_measured(),
-            send_interval: Duration::from_micros((interval_s * 1e6) as u64),
+            send_interval: self.media.get_interval(),
             shape: self.get_batch_shape(),
             queued_length: self.get_queued_length(Flow::Media),
             is_acknowledged: !self.sending_flows.contains(Flow::Media),

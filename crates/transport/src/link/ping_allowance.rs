@@ -5,14 +5,16 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, MAX_PING_ALLOWANCE, MAX_SEND_INTERVAL, SLOW_PING_DELAY};
+use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, MAX_SEND_INTERVAL, SLOW_PING_DELAY, VIEWER_STALL_TIMEOUT};
 
 /// A gap counts for this long, which covers the next two batches.
 const MEMORY_DURATION: Duration = Duration::from_millis(700);
+/// A later ping would find a dead relay no sooner than the stall timeout.
+const MAX_ALLOWANCE: Duration = VIEWER_STALL_TIMEOUT.saturating_sub(SLOW_PING_DELAY);
 
 #[derive(Default)]
 pub struct PingAllowance {
-    last_media: Instant,
+    last_media: Option<Instant>,
     allowance: Duration,
     expiry: Instant,
 }
@@ -20,13 +22,14 @@ pub struct PingAllowance {
 impl PingAllowance {
     /// Records the arrival of a media packet.
     pub fn record_media(&mut self, now: Instant) {
-        let gap = now - std::mem::replace(&mut self.last_media, now);
+        let gap = self.last_media.replace(now).map_or(Duration::ZERO, |last_media| now - last_media);
         if now >= self.expiry {
             self.allowance = Duration::ZERO;
         }
-        if gap >= MAX_SEND_INTERVAL - BUNDLE_INTERVAL / 2 && gap < SLOW_PING_DELAY + 2 * MAX_PING_ALLOWANCE {
-            let allowance = (gap + 2 * BUNDLE_INTERVAL).saturating_sub(SLOW_PING_DELAY);
-            self.allowance = allowance.min(MAX_PING_ALLOWANCE);
+        if gap >= MAX_SEND_INTERVAL - BUNDLE_INTERVAL / 2 {
+            let allowance = 2 * (gap + BUNDLE_INTERVAL - MAX_SEND_INTERVAL);
+            // It decays slowly, because a repair splits one gap into two shorter ones.
+            self.allowance = allowance.clamp(self.allowance * 7 / 8, MAX_ALLOWANCE);
             self.expiry = now + MEMORY_DURATION;
         }
     }
@@ -38,7 +41,7 @@ impl PingAllowance {
 
 #[test]
 fn allowance_follows_long_gaps_only() {
-    for (gap_ms, expected_ms) in [(100, 0), (200, 60), (300, 160), (500, 200), (2000, 0)] {
+    for (gap_ms, expected_ms) in [(100, 0), (200, 80), (250, 180), (300, 280), (2000, 420)] {
         let mut allowance = PingAllowance::default();
         (1..5).for_each(|index| allowance.record_media(Instant::from_micros(index * gap_ms * 1000)));
         assert_eq!(allowance.get_duration(), Duration::from_millis(expected_ms), "gap_ms = {gap_ms}");

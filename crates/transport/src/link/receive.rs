@@ -139,8 +139,10 @@ impl Link {
             self.schedule_report(now, REPORT_INTERVAL);
             self.skip_media_before(header.block.wrapping_sub(WINDOW_BLOCK_COUNT as u16 - 1), counters, deliver);
         }
-        // A joiner's feed waits for the acknowledgement of its first batch.
-        if flow != Flow::Media || header.block == 0 {
+        if preamble.is_deferred {
+            self.schedule_report(now, REPORT_INTERVAL);
+        } else if flow != Flow::Media || header.block == 0 {
+            // A joiner's feed waits for the acknowledgement of its first batch.
             self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY);
         }
         let gap = now + self.arrivals.get_reordering_window();

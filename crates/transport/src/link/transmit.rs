@@ -4,8 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-use blindrelay_proto::timeouts::PING_INTERVAL;
-use blindrelay_proto::timeouts::REPORT_TIMEOUT;
+use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, PING_INTERVAL, REPORT_TIMEOUT};
 use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
 use super::burst::Burst;
@@ -48,6 +47,7 @@ struct PacketWriter<'a> {
     requests_report: bool,
     is_paced: bool,
     is_overloaded: bool,
+    has_urgent_control: bool,
 }
 
 impl PacketWriter<'_> {
@@ -80,6 +80,7 @@ impl PacketWriter<'_> {
             requests_report: self.requests_report,
             is_paced: self.is_paced,
             ends_block,
+            is_deferred: body_type == BodyType::ControlSymbol && !self.has_urgent_control,
             half: BurstHalf::from_index(self.burst_index, self.burst_count),
             ..Preamble::new(self.timestamp, body_type)
         };
@@ -165,7 +166,10 @@ impl Link {
             || self.controller.has_queue()
             || self.senders[Flow::Media as usize].get_block_count() > WINDOW_BLOCK_COUNT / 4;
         let is_overloaded = self.has_found_overload();
+        let has_urgent_control =
+            self.sending_flows.contains(Flow::Control) && self.senders[Flow::Control as usize].is_urgent();
         let mut writer = PacketWriter {
+            has_urgent_control,
             is_overloaded,
             sealer: &mut self.sealer,
             outbox,
@@ -180,8 +184,6 @@ impl Link {
         };
         // A full queue drops the end of a burst, so urgent control goes first. A deferred message goes last, where its
         // short packet can end the segmented send of a batch.
-        let has_urgent_control =
-            self.sending_flows.contains(Flow::Control) && self.senders[Flow::Control as usize].is_urgent();
         let flows = match has_urgent_control {
             true => [Flow::Control, Flow::Bulk, Flow::Media, Flow::Background],
             false => [Flow::Bulk, Flow::Media, Flow::Background, Flow::Control],
@@ -221,7 +223,8 @@ impl Link {
         let request_times =
             self.receiving_flows.iter().filter_map(|flow| self.receivers[flow as usize].get_request_time());
         let time = request_times.fold(self.feedback_deadline, Instant::min);
-        if !self.is_overloaded() {
+        // A thread that is short of CPU would spend it on the pings that its late batches cause.
+        if !self.is_overloaded() && self.media.get_interval() <= MAX_SEND_INTERVAL {
             return time;
         }
         let interval = (OVERLOAD_FEEDBACK_INTERVAL + self.get_queue_delay() / 4).min(MAX_OVERLOAD_FEEDBACK_INTERVAL);

@@ -1,5 +1,7 @@
 //! Reliable flows and the lifecycle of a link.
 
+use std::time::Duration;
+
 use blindrelay_net::impairment::LinkProfile;
 use blindrelay_transport::{Event, Flow, MAX_MESSAGE_LENGTH};
 use bytes::Bytes;
@@ -62,6 +64,21 @@ fn deferred_message_arrives_without_media() {
         pair.server.send_deferred_message(pair.server_link, create_payload(0, 300));
         assert_eq!(collect_payloads(&pair.run_for(2000), Flow::Control), [create_payload(0, 300)], "seed {seed}");
     }
+}
+
+#[test]
+fn deferred_messages_share_their_acknowledgements() {
+    let mut pair = Pair::connect(create_profile(0.0, 20.0), 0);
+    pair.client.node_mut().set_ping_delay(pair.client_link, Duration::from_secs(2));
+    pair.run_for(100);
+    pair.client_datagrams.clear();
+    let mut message_count = 0;
+    for index in 0..40 {
+        pair.server.send_deferred_message(pair.server_link, create_payload(index, 200));
+        message_count += collect_payloads(&pair.run_for(150), Flow::Control).len();
+    }
+    assert!(message_count >= 39, "message_count = {message_count}");
+    assert!(pair.client_datagrams.len() <= 14, "{} datagrams in 6 s", pair.client_datagrams.len());
 }
 
 #[test]
