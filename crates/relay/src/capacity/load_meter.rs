@@ -6,10 +6,10 @@ use blindrelay_proto::Instant;
 
 /// Long enough to average over the peak that a keyframe causes, or the arrival of a failed relay's viewers.
 const TIME_CONSTANT_S: f64 = 1.0;
-/// A worker is overloaded if it works for more than this share of the time, not counting joins.
-const MAX_UTILIZATION: f64 = 0.92;
+/// A worker is overloaded if it works for more than this share of the time, not counting joins. Keyframes need the rest.
+const MAX_UTILIZATION: f64 = 0.88;
 /// A join costs about this many times its handshake. The rest is its hello and the video since the last keyframe.
-const JOIN_COST_FACTOR: f64 = 4.0;
+const JOIN_COST_FACTOR: f64 = 6.0;
 /// A worker is saturated if it also has had work left over at the end of every turn for this long.
 const SATURATION_DURATION: Duration = Duration::from_secs(1);
 const SHORT_TIME_CONSTANT_S: f64 = 0.25;

@@ -12,6 +12,7 @@ mod survey;
 
 use std::time::Duration;
 
+use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
 use blindrelay_proto::{Entropy, Instant};
 use blindrelay_session::message::FULL_LOAD;
 use blindrelay_transport::{Endpoint, Event};
@@ -28,8 +29,9 @@ const USABLE_EGRESS_SHARE: f64 = 0.8;
 /// A worker is overloaded, or saturated, when its links need this share of it without any video.
 const OVERLOADED_EGRESS_SHARE: f64 = 0.6;
 const SATURATED_EGRESS_SHARE: f64 = 0.95;
-/// The share of its viewers that a saturated worker sheds in one update.
-const SHED_SHARE: f64 = 0.1;
+/// The share of its viewers that a saturated worker sheds in one update. It stays saturated for a few more, until it has
+/// caught up.
+const SHED_SHARE: f64 = 0.05;
 /// A limit that overload has shown grows by this factor, and by one viewer, in each update without overload.
 const LIMIT_GROWTH: f64 = 1.01;
 /// A worker with fewer viewers probes other relays only in every `IDLE_PROBE_PERIOD`th update.
@@ -61,6 +63,7 @@ pub struct Capacity {
     was_overloaded: bool,
     /// The viewer count at which the thread or the network was last overloaded, with its growth since.
     learned_limit: f64,
+    is_cpu_bound: bool,
 }
 
 impl Capacity {
@@ -77,6 +80,7 @@ impl Capacity {
             egress_viewer_limit: f64::INFINITY,
             was_overloaded: false,
             learned_limit: f64::INFINITY,
+            is_cpu_bound: false,
         }
     }
 
@@ -86,7 +90,9 @@ impl Capacity {
 
     /// Returns the number of viewers at which the worker refuses more.
     pub fn get_viewer_limit(&self, config: &RelayConfig) -> usize {
-        config.max_viewer_count.min(self.egress_viewer_limit.ceil() as usize)
+        // A waiting crowd would otherwise overload the thread again before its utilization shows that.
+        let thread_limit = if self.is_cpu_bound { self.learned_limit } else { f64::INFINITY };
+        config.max_viewer_count.min(self.egress_viewer_limit.min(thread_limit).ceil() as usize)
     }
 
     /// Returns the share of the nearest configured limit that is in use, in millionths.
@@ -150,6 +156,7 @@ impl Capacity {
             self.learned_limit * LIMIT_GROWTH + 1.0
         };
         self.was_overloaded = is_overloaded;
+        self.is_cpu_bound = is_cpu_bound(endpoint);
 
         let load = self.get_load(config, viewer_count);
         let configured_load = self.get_configured_load(config, viewer_count);
@@ -213,7 +220,48 @@ impl Capacity {
     }
 }
 
+/// Returns whether the thread of `endpoint` needs more than the longest regular send interval.
+pub fn is_cpu_bound(endpoint: &Endpoint) -> bool {
+    endpoint.get_send_interval() > MAX_SEND_INTERVAL
+}
+
 /// Returns `share` in millionths, but less than `FULL_LOAD`.
 fn convert_to_load(share: f64) -> u32 {
     ((share * f64::from(FULL_LOAD)) as u32).min(FULL_LOAD - 1)
+}
+
+#[test]
+fn thread_that_was_overloaded_admits_viewers_back_slowly() {
+    use blindrelay_proto::{Identity, Trust};
+    use blindrelay_transport::EndpointConfig;
+
+    let mut entropy = Entropy::from_seed(1);
+    let identity = Identity::generate(&mut entropy);
+    let config = RelayConfig {
+        trust: Trust::new(identity.public().signing),
+        identity,
+        worker_index: 0,
+        worker_count: 1,
+        local_address: ([127, 0, 0, 1], 1).into(),
+        max_viewer_count: 50_000,
+        max_egress_rate: None,
+    };
+    let mut capacity = Capacity::new(Instant::ZERO, entropy.fork());
+    let mut endpoint = Endpoint::new(EndpointConfig::default(), entropy);
+    let mut now = Instant::ZERO;
+    // Each turn lasts 1 ms, of which the thread works for `work_us`.
+    let mut get_limit_after = |turn_count: u64, work_us: u64| {
+        for _ in 0..turn_count {
+            now += Duration::from_millis(1);
+            capacity.load_meter.record_turn(now, true, false);
+            capacity.load_meter.record_work(now, now + Duration::from_micros(work_us));
+            endpoint.record_utilization(now, capacity.load_meter.recent_utilization());
+            capacity.advance(now, &config, 5000, false, &mut endpoint);
+        }
+        capacity.get_viewer_limit(&config)
+    };
+    assert_eq!(get_limit_after(10_000, 850), 50_000);
+    assert_eq!(get_limit_after(5000, 980), 5000);
+    assert!((5001..5500).contains(&get_limit_after(4000, 850)));
+    assert_eq!(get_limit_after(3000, 300), 50_000);
 }

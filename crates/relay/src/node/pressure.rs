@@ -10,12 +10,14 @@ use blindrelay_transport::LinkId;
 
 use super::{Peer, RelayNode, Service, Stream, StreamKey};
 use crate::admission::PeerRole;
-use crate::capacity::{Plan, Pressure};
+use crate::capacity::{Plan, Pressure, is_cpu_bound};
 
 /// The handshakes that one turn runs, about 0.3 ms of work, before the worker looks for other work again.
 const TURN_HANDSHAKE_COUNT: usize = 4;
-/// A worker that is never free runs one turn of handshakes in this period, so that servers and calls can still connect.
-const MAX_HANDSHAKE_PAUSE: Duration = Duration::from_millis(20);
+/// A worker that is never free runs one handshake in this period. It makes room by lengthening its send interval.
+const HANDSHAKE_INTERVAL: Duration = Duration::from_micros(500);
+/// The same for a worker that cannot make room, so that servers and calls can still connect.
+const FULL_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Congestion is judged by this many of the newest viewers. Less than half of them, or a single one, point to their own
 /// networks instead.
@@ -28,9 +30,11 @@ impl RelayNode {
     /// not delay the media of those who are already there.
     pub(super) fn accept_handshakes(&mut self, now: Now) {
         let is_free = self.get_work_time().is_none_or(|time| time > now.instant);
-        let is_accepting = self.endpoint.has_deferred_handshake()
-            && ((is_free && !self.small_streams.is_behind())
-                || now.instant >= self.last_handshake + MAX_HANDSHAKE_PAUSE);
+        let has_spare_time = is_free && !self.small_streams.is_behind();
+        let is_full = is_cpu_bound(&self.endpoint) || self.small_streams.is_behind();
+        let interval = if is_full { FULL_HANDSHAKE_INTERVAL } else { HANDSHAKE_INTERVAL };
+        let is_accepting =
+            self.endpoint.has_deferred_handshake() && (has_spare_time || now.instant >= self.last_handshake + interval);
         self.capacity.load_meter.record_turn(now.instant, is_free, is_accepting);
         if !is_accepting {
             return;
@@ -45,7 +49,8 @@ impl RelayNode {
                 _ => Vec::new(),
             }
         };
-        for _ in 0..TURN_HANDSHAKE_COUNT {
+        let handshake_count = if has_spare_time { TURN_HANDSHAKE_COUNT } else { 1 };
+        for _ in 0..handshake_count {
             self.endpoint.accept_handshake(now.instant, &mut create_greeting);
         }
     }
