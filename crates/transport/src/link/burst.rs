@@ -163,7 +163,11 @@ impl Link {
             }
         };
         // Only a request makes symbols of a deferred message due between two batches.
-        if sender.is_urgent() || sender.has_due_symbols() { due_time } else { due_time.max(sender.last_sent() + self.media.get_interval() + DEFERRAL_MARGIN) }
+        if sender.is_urgent() || sender.has_due_symbols() {
+            due_time
+        } else {
+            due_time.max(sender.last_sent() + self.media.get_interval() + DEFERRAL_MARGIN)
+        }
     }
 
     fn get_paced_length(&self) -> usize {
