@@ -53,6 +53,8 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [send-path](send-path.md) | `sendmmsg` with GSO against io_uring |
 | [udp-io](udp-io.md) | The socket layer and the event loop |
 | [client-cpu](client-cpu.md) | The CPU time of `publish`, `watch` and `call` |
+| [generator-lookahead](generator-lookahead.md) | What the load generator costs, and clients that run ahead of the clock |
+| [small-streams](small-streams.md) | Why 1,000 small streams collapsed, and batch verification |
 | [scale](scale.md) | The runs across machines, and each bottleneck |
 | [release-figures](release-figures.md) | The figures of 0.1.0 that were not measured again |
 | [floods](floods.md) | Which floods viewers survive |
