@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
+use rayon::prelude::*;
 
 const SEED_COUNT: u32 = 4;
 const THIN_WORKLOAD: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 4, viewer_count = 200, joins_per_s = 2, leaves_per_s = 2 }]\n\
@@ -12,6 +13,16 @@ const VIDEO_WORKLOAD: &str =
     "broadcast = [{ name = 'b', media = 'video', ramp_s = 4, viewer_count = 120, joins_per_s = 2, leaves_per_s = 2 }]";
 /// The seconds of a run in which the limit holds.
 const LIMITED_SECONDS: std::ops::Range<u64> = 12..32;
+/// The unit of the limit, the demand in percent of it, and the queue in milliseconds.
+const CASES: [(Unit, f64, u64); 7] = [
+    (Unit::Datagrams, 110.0, 3000),
+    (Unit::Datagrams, 130.0, 3000),
+    (Unit::Datagrams, 130.0, 200),
+    (Unit::Datagrams, 130.0, 30),
+    (Unit::Datagrams, 160.0, 1000),
+    (Unit::Datagrams, 200.0, 1000),
+    (Unit::Bytes, 120.0, 1000),
+];
 
 #[derive(Clone, Copy, Debug)]
 enum Unit {
@@ -54,18 +65,21 @@ fn measure_overload(unit: Unit, demand_percent: f64, max_queue_delay: Duration, 
     (max_join_ms as f64 / 1000.0, viewers.deliveries.all.delivered_percent.expect("frames are sent"))
 }
 
+/// Returns one row of the table.
+fn measure_row(unit: Unit, demand_percent: f64, queue_ms: u64) -> String {
+    let measure_seed = |seed| measure_overload(unit, demand_percent, Duration::from_millis(queue_ms), seed);
+    let (joins_s, delivered_percents): (Vec<f64>, Vec<f64>) =
+        (1..=SEED_COUNT).into_par_iter().map(measure_seed).unzip();
+    let get_mean = |values: Vec<f64>| values.iter().sum::<f64>() / f64::from(SEED_COUNT);
+    format!(
+        "{unit:?} at {demand_percent}%, queue {queue_ms} ms: slowest join {:.1} s, {:.1}% delivered",
+        get_mean(joins_s),
+        get_mean(delivered_percents)
+    )
+}
+
 fn main() {
-    let datagram_cases = [(110.0, 3000), (130.0, 3000), (130.0, 200), (130.0, 30), (160.0, 1000), (200.0, 1000)];
-    let cases = datagram_cases.map(|case| (Unit::Datagrams, case)).into_iter().chain([(Unit::Bytes, (120.0, 1000))]);
-    for (unit, (demand_percent, queue_ms)) in cases {
-        let (mut join_s, mut delivered_percent) = (0.0, 0.0);
-        for seed in 1..=SEED_COUNT {
-            let result = measure_overload(unit, demand_percent, Duration::from_millis(queue_ms), seed);
-            join_s += result.0 / f64::from(SEED_COUNT);
-            delivered_percent += result.1 / f64::from(SEED_COUNT);
-        }
-        println!(
-            "{unit:?} at {demand_percent}%, queue {queue_ms} ms: slowest join {join_s:.1} s, {delivered_percent:.1}% delivered"
-        );
-    }
+    let rows: Vec<_> =
+        CASES.into_par_iter().map(|(unit, percent, queue_ms)| measure_row(unit, percent, queue_ms)).collect();
+    println!("{}", rows.join("\n"));
 }

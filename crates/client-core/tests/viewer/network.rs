@@ -68,6 +68,11 @@ impl Network {
     /// Returns a network whose publisher has no roster view yet, once the viewer has chosen a relay.
     /// No signal has reached the publisher by then.
     pub fn start() -> Self {
+        Self::start_with_egress_limit(None)
+    }
+
+    /// Like `start`, with relays that send at most `max_egress_rate` bytes per second.
+    pub fn start_with_egress_limit(max_egress_rate: Option<f64>) -> Self {
         let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
         let [organization, administrator, publisher, identity] = [(); 4].map(|()| Identity::generate(&mut entropy));
         let sender = BroadcastSender::new(now, CHANNEL, 1, publisher.clone(), entropy.fork());
@@ -75,7 +80,7 @@ impl Network {
         let create_relay = |port| {
             let (identity, address) = (Identity::generate(&mut entropy), ([127, 0, 0, 1], port).into());
             let contact = Contact { address, key: identity.public().exchange };
-            let config = EndpointConfig { identity: Some(identity), ..Default::default() };
+            let config = EndpointConfig { identity: Some(identity), max_egress_rate, ..Default::default() };
             let relay = Relay {
                 address,
                 endpoint: Endpoint::new(config, entropy.fork()),

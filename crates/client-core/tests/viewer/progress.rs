@@ -55,13 +55,27 @@ fn viewer_keeps_an_honest_relay_while_the_publisher_is_paused_or_idle() {
 
 #[test]
 fn viewer_resumes_within_3_s_from_a_relay_that_stalls_and_reports_source_loss() {
+    assert_resumption_after_stall(None);
+}
+
+#[test]
+fn viewer_resumes_within_3_s_from_a_relay_that_also_states_an_overload() {
+    assert_resumption_after_stall(Some(1e6));
+}
+
+fn assert_resumption_after_stall(max_egress_rate: Option<f64>) {
     for report_time_ms in (0..2000).step_by(100) {
-        let mut network = Network::start();
+        let mut network = Network::start_with_egress_limit(max_egress_rate);
+        // A demand as high as the limit congests the relay's budget.
+        let offered_rates =
+            max_egress_rate.map(|rate| std::array::from_fn(|layer| if layer == 0 { rate as f32 } else { 0.0 }));
+        network.get_first_relay().fanout.set_offered_rates(offered_rates);
         (network.has_roster, network.has_frames) = (true, true);
         network.run_for(2);
 
         let relay = network.get_first_relay();
         let link = relay.viewer_link.unwrap();
+        assert_eq!(relay.endpoint.get_status(link).unwrap().is_path_overloaded, max_egress_rate.is_some());
         relay.forwarding_interval_ms = 1_000_000;
 
         let (mut frame_count, mut last_frame_ms, mut max_gap_ms) = (network.frame_counters.len(), 0, 0);

@@ -6,7 +6,7 @@ use blindrelay_testbed::report::ExpectationReport;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, Sweep, simulate};
 
-use crate::{SEED_COUNT, assert_sweep_passes};
+use crate::{SEED_COUNT, assert_sweep_passes, simulate_judged};
 
 const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";
 const MANY_VIEWERS: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 200 }]";
@@ -43,6 +43,10 @@ fn measure_demand(text: &str, scope: BottleneckScope) -> Bottleneck {
         bytes_per_s: loads.iter().map(|load| load.byte_count as f64).sum::<f64>() / 10.0,
         ..unlimited
     }
+}
+
+fn create_upper_bound(field: &str, value: f64, max: f64) -> ExpectationReport {
+    ExpectationReport { field: field.to_owned(), min: None, max: Some(max), value: Some(value), is_met: value <= max }
 }
 
 fn create_config(bottleneck: Bottleneck) -> FaultConfig {
@@ -100,13 +104,11 @@ fn repair_does_not_multiply_the_load_on_a_short_queue() {
         let mut simulation = simulate(scenario, &fault_config);
         let offered_count: u64 = simulation.offered_loads[10..20].iter().map(|load| load.datagram_count).sum();
         let load_ratio = offered_count as f64 / 10.0 / demand.datagrams_per_s;
-        simulation.report.expectations.push(ExpectationReport {
-            field: "offered datagrams / demand".to_owned(),
-            min: None,
-            max: Some(MAX_LOAD_RATIO),
-            value: Some(load_ratio),
-            is_met: load_ratio <= MAX_LOAD_RATIO,
-        });
+        simulation.report.expectations.push(create_upper_bound(
+            "offered datagrams / demand",
+            load_ratio,
+            MAX_LOAD_RATIO,
+        ));
         simulation.report
     });
     assert!(sweep.is_passed, "{sweep}");
@@ -158,10 +160,9 @@ fn a_longer_route_is_no_congestion() {
     assert_unlimited_links_pass(100, "rtt_ms = 40, jitter_ms = 10", event, expectations);
 }
 
-/// Sweeps 120 viewers whose links all change to `link_fields` at 10 s. A relay is killed 3 s later.
-#[track_caller]
-fn assert_link_change_passes(link_fields: &str, expectations: &str) {
-    let text = format!(
+/// Returns a scenario of 120 viewers whose links all change to `link_fields` at 10 s. A relay is killed 3 s later.
+fn create_link_change_text(link_fields: &str, expectations: &str) -> String {
+    format!(
         "name = 'change'\nseed = 1\nduration_s = 22\ncluster = {{ relay_count = 3, roster_count = 1 }}
         media.m = {{ audio_kbps = 32, video_kbps = 300 }}\nlink.server = {{ rtt_ms = 20 }}
         link.l = {{ rtt_ms = 40, loss_percent = 5 }}\nlink.worse = {{ {link_fields} }}
@@ -172,14 +173,14 @@ fn assert_link_change_passes(link_fields: &str, expectations: &str) {
             {{ at_s = 13, action = 'kill', target = 'relay:busiest' }},
         ]
         [expect]\n{expectations}"
-    );
-    assert_sweep_passes(&text, &FaultConfig::default());
+    )
 }
 
 #[test]
 fn a_longer_route_with_jitter_delays_no_failover() {
     let expectations = "'viewers.all.delivered_percent' = { min = 99.5 }";
-    assert_link_change_passes("rtt_ms = 200, loss_percent = 20, jitter_ms = 30", expectations);
+    let text = create_link_change_text("rtt_ms = 200, loss_percent = 20, jitter_ms = 30", expectations);
+    assert_sweep_passes(&text, &FaultConfig::default());
 }
 
 #[test]
@@ -187,7 +188,14 @@ fn loss_of_20_percent_on_all_links_is_no_overflow() {
     // `steady` leaves out the seconds after the change, in which a wrong reaction to the loss is most likely.
     let format_bound = |second| format!("\n'viewers.timeline.{second}.frozen_percent' = {{ max = 1 }}");
     let expectations = QUALITY_BOUNDS.to_owned() + &[10, 11].map(format_bound).concat();
-    assert_link_change_passes("rtt_ms = 40, loss_percent = 20", &expectations);
+    let text = create_link_change_text("rtt_ms = 40, loss_percent = 20", &expectations);
+    let sweep = Sweep::run(&Scenario::parse(&text).unwrap(), SEED_COUNT, |scenario| {
+        let mut report = simulate_judged(scenario, &FaultConfig::default());
+        let count = report.counters["relay"].get("batch_backed_off").copied().unwrap_or(0);
+        report.expectations.push(create_upper_bound("batch_backed_off", count as f64, 0.0));
+        report
+    });
+    assert!(sweep.is_passed, "{sweep}");
 }
 
 #[test]

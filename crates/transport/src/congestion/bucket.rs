@@ -183,6 +183,11 @@ impl BucketFit {
         if grows_freely { self.rate.max(self.link_rate.min(self.last_train_rate) * DECREASE_FACTOR) } else { self.rate }
     }
 
+    /// Makes room for the keyframe with which a layer with `demand` starts, as far as trains show that the path has it.
+    pub fn add_headroom(&mut self, demand: f64) {
+        self.apply_floor(self.get_reachable_rate().min(demand * MAX_HEADROOM));
+    }
+
     pub fn apply_floor(&mut self, floor: f64) {
         self.rate = self.rate.max(floor).clamp(MIN_RATE, MAX_RATE);
     }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::REPORT_INTERVAL;
 
 use super::sample::Sample;
 use super::{Controller, MIN_SHARED_QUEUE_DELAY_S, Pacer, TARGET_DELAY_S};
@@ -47,10 +48,12 @@ const MAX_SPARE_RATIO: f64 = 1.5;
 const LIMIT_BURST_S: f64 = 0.02;
 
 /// One link's evidence of a shared bottleneck.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct Vote {
     /// Positive for it, negative against it, or 0.
     weight: i8,
+    /// The time since the link's last vote. A link in trouble reports more often, and must not count more for that.
+    duration_s: f32,
     /// The evidence is about the packets that were sent from this time on.
     start: Instant,
 }
@@ -58,7 +61,7 @@ pub struct Vote {
 /// The part of a link's controller that votes.
 pub struct Voter {
     start: Instant,
-    next_vote: Instant,
+    last_vote: Instant,
     vote_end: Instant,
     last_delay_s: f64,
     delivery_rate: f64,
@@ -66,7 +69,7 @@ pub struct Voter {
 
 impl Voter {
     pub fn new(now: Instant) -> Self {
-        Self { start: now, next_vote: now, vote_end: now, last_delay_s: 0.0, delivery_rate: 0.0 }
+        Self { start: now, last_vote: now, vote_end: now, last_delay_s: 0.0, delivery_rate: 0.0 }
     }
 
     /// A new link, and one that overflows a bottleneck of its own again and again, vote only on queues.
@@ -77,10 +80,11 @@ impl Voter {
         if sample.now > decrease_time + min_age {
             self.vote_end = sample.now + VOTE_WINDOW;
         }
-        if sample.now < self.next_vote {
+        let duration = (sample.now - self.last_vote).min(REPORT_INTERVAL);
+        if duration < UPDATE_INTERVAL.mul_f32(0.75) {
             return None;
         }
-        self.next_vote = sample.now + UPDATE_INTERVAL.mul_f32(0.75);
+        self.last_vote = sample.now;
         let last_delay_s = std::mem::replace(&mut self.last_delay_s, sample.min_delay_s);
         let standing_delay_s = last_delay_s.min(sample.min_delay_s);
         let growth_s = sample.min_delay_s - last_delay_s;
@@ -95,11 +99,15 @@ impl Voter {
             i8::from(evidence > 0.0) - i8::from(evidence < 0.0)
         };
         let may_vote = sample.now < self.vote_end || sample.has_shared_queue();
-        Some(Vote { weight: if may_vote { weight } else { 0 }, start: sample.start })
+        Some(Vote {
+            weight: if may_vote { weight } else { 0 },
+            duration_s: duration.as_secs_f32(),
+            start: sample.start,
+        })
     }
 }
 
-/// Exponentially decayed sums over votes.
+/// Exponentially decayed sums over votes, each multiplied by its duration.
 #[derive(Default)]
 struct Tally {
     count: f64,
@@ -179,9 +187,10 @@ impl EgressBudget {
         if vote.start < self.decrease_time {
             return;
         }
-        self.tally.count += 1.0;
-        self.tally.sum += f64::from(vote.weight);
-        self.tally.variance += f64::from(vote.weight != 0);
+        let duration_s = f64::from(vote.duration_s);
+        self.tally.count += duration_s;
+        self.tally.sum += duration_s * f64::from(vote.weight);
+        self.tally.variance += (duration_s * f64::from(vote.weight.signum())).powi(2);
     }
 
     pub fn record_send(&mut self, now: Instant, length: usize) {
@@ -203,7 +212,7 @@ impl EgressBudget {
         }
         self.next_update = now + UPDATE_INTERVAL;
         let Tally { count, sum, variance } = self.tally;
-        self.has_overload_votes = sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt()).max(1.0);
+        self.has_overload_votes = sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt());
         let weight = if self.has_overload_votes { 0.0 } else { 1.0 - VOTE_DECAY };
         self.tally = Tally { count: count * weight, sum: sum * weight, variance: variance * weight * weight };
         self.max_rate.is_some() || self.learned_rate.is_finite() || self.has_overload_votes

@@ -243,6 +243,9 @@ impl Controller {
             backlog_length,
         };
         self.layers.select_layer(&input, config);
+        if self.layers.max_layer() > self.policy.max_layer {
+            self.bucket.add_headroom(self.get_source_rate() / self.media_share);
+        }
         self.update_policy(now);
         vote
     }

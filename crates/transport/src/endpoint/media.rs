@@ -1,6 +1,7 @@
 //! The interface through which feeds send media, and the endpoint's load and budget.
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
 use bytes::Bytes;
 
 use super::{Endpoint, LinkId, State, find_link_mut};
@@ -22,6 +23,9 @@ impl Endpoint {
     pub fn update_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand) -> Option<MediaStatus> {
         let link = find_link_mut(&mut self.slots, link)?;
         link.update_egress_overload(now, &self.budget);
+        if link.is_overloaded() {
+            self.counters.increment("batch_backed_off");
+        }
         let interval_s = match link.config.is_batched {
             true => self.send_interval.get_interval_s(&link.controller, link.is_overloaded()),
             false => 0.0,
@@ -69,9 +73,10 @@ impl Endpoint {
         self.budget.is_congested()
     }
 
-    /// Returns whether the egress is congested, or its links have recently shown a shared bottleneck.
+    /// Returns whether the egress is congested, its links have recently shown a shared bottleneck, or
+    /// the thread is short of CPU even at the longest send interval.
     pub fn is_egress_overloaded(&self, now: Instant) -> bool {
-        self.budget.is_recovering(now)
+        self.budget.is_recovering(now) || self.get_send_interval() > MAX_SEND_INTERVAL
     }
 
     /// Returns the share of a limited egress's media that is not video, and so cannot be left out.

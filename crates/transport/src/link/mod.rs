@@ -260,7 +260,8 @@ impl Link {
 
     /// Returns what is added to the delay of the first ping.
     fn get_ping_allowance(&self) -> Duration {
-        if self.is_overloaded() { MAX_PING_ALLOWANCE } else { self.ping_allowance.get_duration() }
+        let allowance = self.ping_allowance.get_duration();
+        if self.is_overloaded() { allowance.max(MAX_PING_ALLOWANCE) } else { allowance }
     }
 
     fn get_queue_delay(&self) -> Duration {

@@ -252,12 +252,8 @@ impl Link {
                 continue;
             }
             sender.handle_request(now, request, covered_time, &policy, |length| {
-                let is_affordable = match request.flow {
-                    Flow::Control => true,
-                    // The pacing rate may be far above this link's share of an overloaded egress.
-                    Flow::Media if self.is_egress_overloaded && !self.media.has_repair_credit() => false,
-                    _ => self.retry_limit.consume_token(now, retry_rate / length as f64),
-                };
+                let is_affordable =
+                    request.flow == Flow::Control || self.retry_limit.consume_token(now, retry_rate / length as f64);
                 if !is_affordable {
                     counters.increment(DropReason::RetryBudgetExhausted);
                 } else if request.flow == Flow::Media {

@@ -140,6 +140,25 @@ fn joiner_on_a_narrow_or_distant_link_gets_its_first_bundle_in_time() {
 }
 
 #[test]
+fn viewer_that_resumes_at_a_saturated_worker_gets_audio_at_once_and_video_at_a_later_keyframe() {
+    for (utilization, expects_video) in [(0.5, true), (1.0, false)] {
+        let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER[2..], 2000, 500);
+        for _ in 0..60 {
+            broadcast.pair.server.record_utilization(broadcast.pair.now.instant, utilization);
+            broadcast.play(100);
+        }
+        let Broadcast { pair, fanout, last_accepted, .. } = &mut broadcast;
+        let request = RenditionRequest { current: 1, ..RenditionRequest::default() };
+        fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::After(*last_accepted), request);
+        let mut accepted = broadcast.play(400);
+        assert_eq!(accepted.last().unwrap().video.is_some(), expects_video);
+        accepted.extend(broadcast.play(6000));
+        assert!(accepted.last().unwrap().video.is_some());
+        assert_continuous(&accepted, 1);
+    }
+}
+
+#[test]
 fn joiner_gets_no_delta_frames_while_no_keyframe_is_cached() {
     let accepted = Broadcast::join(create_profile(0.0, 40.0), 1, &LADDER[2..], 12_000, 10_000).play(3000);
     assert!(accepted[0].video.is_none() && accepted[0].delay_ms < 200 && get_layer(accepted.last().unwrap()) == 1);
