@@ -29,6 +29,8 @@ const MIN_ALIGNED_INTERVAL: Duration = Duration::from_millis(150);
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// It then goes on with the bundles of this period, without video.
 const LIVE_DURATION: Duration = Duration::from_millis(200);
+/// A keyframe's bundle starts the joiner's audio. Up to this age the rest of that audio is sent, so that it has no gap.
+const MAX_CONTINUED_AGE: Duration = Duration::from_secs(4);
 /// A link that is too narrow for the video still gets the keyframe if that takes less than a viewer's stall timeout.
 const MAX_KEYFRAME_DURATION_S: f64 = 1.2;
 /// 2^64 divided by the golden ratio, which maps consecutive link IDs to evenly spread values.
@@ -373,7 +375,11 @@ impl Feed {
         let is_too_long = backlog_length > status.media_rate * (join.deadline - now).as_secs_f64();
         join.is_skipping |= is_too_long && (status.is_rate_measured || now >= join.deadline);
         if join.is_skipping && (self.next_index > join.keyframe_index || self.layer == 0) {
-            self.next_index = self.next_index.max(cache.find_since(now, LIVE_DURATION).min(cache.get_end_index() - 1));
+            let has_started = self.next_index > join.keyframe_index;
+            if !has_started || self.next_index < cache.find_since(now, MAX_CONTINUED_AGE) {
+                let live_index = cache.find_since(now, LIVE_DURATION).min(cache.get_end_index() - 1);
+                self.next_index = self.next_index.max(live_index);
+            }
             self.layer = 0;
             self.join = None;
             endpoint.counters_mut().increment("join_backlog_skipped");

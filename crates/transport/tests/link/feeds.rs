@@ -215,3 +215,13 @@ fn datagrams_follow_the_mtu_without_losing_a_bundle() {
         assert!(accepted.iter().all(|bundle| bundle.video.is_some()), "mtu {mtu}");
     }
 }
+
+#[test]
+fn joiner_whose_link_is_too_narrow_for_the_video_loses_no_audio() {
+    for seed in 0..40 {
+        let profile = LinkProfile { bandwidth_kbps: 600.0, ..create_profile(0.0, [2.0, 40.0][seed as usize % 2]) };
+        let accepted = Broadcast::join(profile, seed, &LADDER[2..], 2000, 2020 + seed * 50).play(4000);
+        assert_continuous(&accepted, seed);
+        assert!(accepted.last().unwrap().delay_ms < 500, "seed {seed}: {:?}", accepted.last());
+    }
+}
