@@ -45,6 +45,7 @@ struct PacketWriter<'a> {
     burst_count: usize,
     burst_index: usize,
     requests_report: bool,
+    last_body_length: usize,
     is_paced: bool,
     is_overloaded: bool,
     has_urgent_control: bool,
@@ -85,8 +86,11 @@ impl PacketWriter<'_> {
             ..Preamble::new(self.timestamp, body_type)
         };
         self.burst_index += 1;
-        // A longer packet would end the segmented send, so only the last may carry feedback.
-        self.write_packet(preamble, self.burst_index == self.burst_count, body);
+        // A packet that is longer than its predecessor costs another send, and a shorter one of feedback alone does not.
+        let length = body[0].len() + body[1].len();
+        let is_repeated_length = std::mem::replace(&mut self.last_body_length, length) == length;
+        let saves_send = is_repeated_length && self.feedback.len() <= length && !self.is_overloaded;
+        self.write_packet(preamble, self.burst_index == self.burst_count && !saves_send, body);
     }
 }
 
@@ -179,6 +183,7 @@ impl Link {
             feedback,
             burst_count: burst.get_packet_count(),
             burst_index: 0,
+            last_body_length: 0,
             requests_report,
             is_paced: burst.is_limited,
         };
