@@ -26,17 +26,46 @@ delivered) and 7,000 on a quiet 32-vCPU one (26 to 52%). The limit was how the w
 The boundaries add about 12 ms to the mean delay (computed), and only at intervals of 150 ms or more. The stretch and the
 later ping slow a failover from such a relay by up to 200 ms.
 
-## What is left
+## Where a viewer's time goes
 
-A profile at 6,000 viewers: 53% kernel, 21% AEGIS and the copy before it, 26% spread over everything else with no
-function above 2%. A viewer causes about 8.8 sends and 5.7 received messages a second, joins included. Over loopback
-the relay also pays for finding and waking each receiver's socket.
+Counters of each kind of send and receive, beside profiles, at the longest interval. The same binary cost 110 to 210 µs for each
+viewer-second on one afternoon's hosts, so the shares say more than the totals. For 140 µs:
 
-Not tried: encrypting out of place (the library's safe interface copies first, 5.6%), key slices inside the media
-batch instead of a reliable message of their own with its acknowledgement, and fat LTO.
+| Part | µs | Depends on |
+| --- | --- | --- |
+| 5.4 sends: 3.9 batches, 0.5 second parts of keyframes, 0.6 repairs, 0.4 key slices | 60 | 8 µs each in the kernel, over half of that loopback delivery |
+| 200 kB: AEGIS 16, its copy 9, the kernel's copy and page zeroing 19, packet headers 5 | 49 | Bytes |
+| 4.3 received messages | 15 | |
+| Making batches, checking bundles, churn | 15 | |
 
-Beyond its capacity a worker still does not protect those who were there first. At 7,000 on a host that held fewer, it
-delivered 92 to 99% of frames with a delay p99 of 2 to 3 s, while it shed viewers.
+A batch of 300 ms just fills one segmented send of 64 kB, so a longer interval saves nothing. **A join costs 700 to 900 µs**, as
+much as six viewer-seconds: a quarter is public-key operations, a quarter its 20 sends, and the rest its backlog. At 700 joins a second
+that is half of the thread, and it is the end of the ramp, not the steady state, that decides whether `capacity-lossy` passes.
+
+| Change | By itself | Kept |
+| --- | --- | --- |
+| A joiner's batches end at the common boundaries | Batches made during a ramp: 0.51 to 0.24 a viewer-second | Yes |
+| Due feeds are served by due time and position | 0.08 to 0.05 batches made in the steady state; CPU not separable from the noise | Yes |
+| Key slices wait for the next batch, and their acknowledgement for the next report | Sends of their own 0.43 to 0.15, received messages 4.3 to 3.7 | Yes |
+| Feedback follows a burst instead of lengthening its last packet | About 3 sends less in a join (from traces) | Yes |
+| The interval's error is the ratio of idle shares | It reaches 300 ms in about 2 s instead of 4 | Yes |
+| Freed memory stays for 10 s | Page faults were 7% of a ramp's profile, and about 1% with the first row too | Yes |
+| Lower failure targets | Repairs 0.57 to 0.35, but 2.5% more bytes and 0.14 more oversized batches: about 1% (computed) | No |
+| Prefetching the next symbol and the outbox | −3 to +3% in alternating half seconds of one run | No |
+| A send after each link instead of each four | 1.5% slower | No |
+| The library's incremental encryption, which needs no copy | 325 ns a datagram against 128 with the copy | No |
+| Fat LTO | 1% | No |
+
+## A late thread
+
+Once batches were 420 ms apart, each viewer pinged up to five times a second. Pings and answers added 40% to the load, so a thread that
+was 5% over its capacity stayed late until it had shed 40%. Viewers now wait for up to 640 ms while their batches are that far apart, and
+a thread at its longest interval answers a link at most every 120 ms. Pings in the same state fell to about 1 a second, and a quiet host then
+carried 7,800 viewers for a few seconds.
+
+We also built admission by the measured lateness of feeds, and dropped it. The work that follows a handshake arrives a round trip later, so
+a ramp alone made feeds 220 ms late, and the thread refused at 4,900 viewers where it held 6,500. Instead the thread remembers the count at
+which it was overloaded, and admits 2% a second beyond it.
 
 ## Small streams
 
