@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
-use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, Reachable, StreamId, Trust, TrustError};
+use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, StreamId, Trust, TrustError};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal, get_home_steering};
 use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, SelectorEvent, SelectorPolicy};
@@ -116,18 +116,20 @@ impl RelayConnection {
     /// Takes the stream's best-ranked relays as candidates, or `bootstrap` without a manifest.
     pub fn select_ranked_relays(&mut self, bootstrap: &[Contact]) {
         let stream = self.stream();
-        let contacts = match self.trust.manifest() {
-            Some(manifest) => manifest
-                .rank_relays_from_zone(&stream, self.first_zone.as_deref())
-                .into_iter()
-                .take(RANKED_CANDIDATE_COUNT)
-                .flat_map(Reachable::list_contacts)
-                .collect(),
-            None => bootstrap.to_vec(),
+        let steering = get_home_steering(&stream);
+        let Some(manifest) = self.trust.manifest() else {
+            let candidates = bootstrap.iter().map(|contact| Candidate { contact: *contact, steering, zone: None });
+            return self.selector.set_candidates(candidates);
         };
-        self.selector.set_candidates(
-            contacts.into_iter().map(|contact| Candidate { contact, steering: get_home_steering(&stream) }),
-        );
+        let mut relays = manifest.rank_relays_from_zone(&stream, self.first_zone.as_deref());
+        relays.truncate(RANKED_CANDIDATE_COUNT);
+        // A fault of a whole zone must not hit a publisher's ingest relay and its standby together.
+        if self.membership.profile == LinkRole::Backbone
+            && let Some(index) = relays.iter().position(|relay| relay.zone != relays[0].zone)
+        {
+            relays[1..=index].rotate_right(1);
+        }
+        self.selector.set_candidates(relays.into_iter().flat_map(|relay| Candidate::from_relay(relay, steering)));
     }
 
     pub fn get_address(&self, link: Option<LinkId>) -> Option<SocketAddr> {

@@ -30,6 +30,7 @@ use crate::{Context, RelayStats};
 /// Limits of one worker.
 const MAX_STREAM_COUNT: usize = 16_384;
 const MAX_NON_VIEWER_LINK_COUNT: usize = 32_768;
+const MAX_ANONYMOUS_LINK_COUNT: usize = 4096;
 /// Links of one ticket or pass.
 const MAX_LINK_COUNT_PER_KEY: usize = 16;
 /// Messages per second from a viewer or source.
@@ -117,8 +118,8 @@ pub struct RelayNode {
     stored_manifest: ManifestId,
     capacity: Capacity,
     call_load: CallLoad,
-    /// The links that have had their train and are not admitted yet.
-    measured_links: BTreeSet<LinkId>,
+    /// The links that are not admitted yet, and have had their train or are kept open.
+    anonymous_links: BTreeSet<LinkId>,
     /// The viewer that was last asked to move.
     last_redirected: LinkId,
     next_grant_check: Instant,
@@ -155,7 +156,7 @@ impl RelayNode {
             timers: BTreeSet::new(),
             parent_streams: BTreeMap::new(),
             queued_bundles: Vec::new(),
-            measured_links: BTreeSet::new(),
+            anonymous_links: BTreeSet::new(),
             last_redirected: LinkId(u64::MAX),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
             last_handshake: Instant::ZERO,
@@ -302,8 +303,8 @@ impl RelayNode {
                         &mut self.endpoint,
                     ) => {}
                 Event::Message { link, flow, payload } => self.handle_payload(now, link, flow, &payload),
-                Event::Closed { link } if self.measured_links.contains(&link) => {
-                    self.measured_links.remove(&link);
+                Event::Closed { link } if self.anonymous_links.contains(&link) => {
+                    self.anonymous_links.remove(&link);
                 }
                 Event::Closed { link } if self.peers.contains_key(&link) => self.remove_peer(now, link),
                 Event::Datagram { link, payload } if !self.parent_streams.contains_key(&link) => {
@@ -362,14 +363,18 @@ impl RelayNode {
         }
         match (membership, self.endpoint.decode_message(payload)) {
             (None, Some(Message::Hello(hello))) => {
-                self.measured_links.remove(&link);
+                self.anonymous_links.remove(&link);
                 if let Err(refusal) = self.admit_peer(now, link, &hello) {
                     self.refuse_link(link, refusal);
                 }
             }
-            (None, Some(Message::TrainRequest)) if !self.measured_links.contains(&link) => {
-                self.measured_links.insert(link);
+            (None, Some(Message::TrainRequest)) if !self.anonymous_links.contains(&link) => {
+                self.anonymous_links.insert(link);
                 send_train(&mut self.endpoint, link);
+            }
+            (None, Some(Message::KeepOpen)) if self.anonymous_links.len() < MAX_ANONYMOUS_LINK_COUNT => {
+                self.anonymous_links.insert(link);
+                self.endpoint.set_authorized_for_small_messages(link);
             }
             (None, _) => self.refuse_link(link, TrustError::Unauthorized.into()),
             (Some(_), None) => {}
@@ -453,7 +458,7 @@ impl RelayNode {
     }
 
     fn refuse_link(&mut self, link: LinkId, refusal: Refusal) {
-        self.measured_links.remove(&link);
+        self.anonymous_links.remove(&link);
         self.endpoint.counters_mut().increment(match refusal {
             Refusal::Full => "refused_full",
             Refusal::Draining => "refused_draining",

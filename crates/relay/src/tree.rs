@@ -3,7 +3,7 @@
 //! Every parent ranks above its child in the stream's rendezvous order, so there are no loops even when manifests
 //! differ. A stream enters a zone once, at the zone's best-ranked relay.
 
-use blindrelay_proto::{Contact, ExchangeKey, Manifest, Reachable, RelayEntry, StreamId};
+use blindrelay_proto::{ExchangeKey, Manifest, RelayEntry, StreamId};
 
 const FAN_OUT: usize = 32;
 /// The number of fallback parents from the relay's own zone, and again from all zones.
@@ -11,8 +11,8 @@ const FALLBACK_COUNT: usize = 4;
 /// The publisher attaches to the best relays that it reaches, which may be this far down after many failures.
 const MAX_PARENT_COUNT: usize = 16;
 
-/// Returns the addresses of the parents of the relay with `own_key`, best first. The root has none.
-pub fn list_parents(manifest: &Manifest, stream: &StreamId, own_key: &ExchangeKey) -> Vec<Contact> {
+/// Returns the parents of the relay with `own_key`, best first. The root has none.
+pub fn list_parents<'a>(manifest: &'a Manifest, stream: &StreamId, own_key: &ExchangeKey) -> Vec<&'a RelayEntry> {
     let ranking = manifest.rank_relays(stream);
     let own_rank = ranking.iter().position(|relay| relay.contact.key == *own_key).unwrap_or(ranking.len());
     let above = &ranking[..own_rank];
@@ -34,8 +34,8 @@ pub fn list_parents(manifest: &Manifest, stream: &StreamId, own_key: &ExchangeKe
         .chain(zone_above.iter().copied().take(FALLBACK_COUNT))
         .chain(above.iter().take(MAX_PARENT_COUNT))
     {
-        if !parents.contains(&relay.contact) {
-            parents.extend(relay.list_contacts());
+        if !parents.contains(relay) {
+            parents.push(*relay);
         }
     }
     parents
@@ -46,7 +46,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use blindrelay_proto::id::hash_parts;
-    use blindrelay_proto::{UnixTime, VerifyingKey};
+    use blindrelay_proto::{Contact, UnixTime, VerifyingKey};
 
     use super::*;
 
@@ -64,7 +64,7 @@ mod tests {
         let relays = (0..relay_count).map(create_relay).collect();
         let manifest = Manifest { version: 1, expiry: UnixTime(0), relays, ..Manifest::default() };
         let find_edge = |relay: &RelayEntry| {
-            Some((relay.contact, *list_parents(&manifest, &StreamId([1; 16]), &relay.contact.key).first()?))
+            Some((relay.contact, list_parents(&manifest, &StreamId([1; 16]), &relay.contact.key).first()?.contact))
         };
         let edges = manifest.relays.iter().filter_map(find_edge).collect();
         (manifest, edges)

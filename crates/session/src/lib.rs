@@ -21,6 +21,6 @@ pub use fanout::{Fanout, RenditionRequest};
 pub use link_monitor::{FailoverReason, HEAVY_LOSS};
 pub use link_role::LinkRole;
 pub use message::MessageEndpoint;
-pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy};
-pub use stream_monitor::{Delivery, StreamMonitor};
+pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy, ZoneId};
+pub use stream_monitor::{Delivery, StreamMonitor, VideoNeed};
 pub use train::send_train;

@@ -96,6 +96,8 @@ pub enum Message {
     ManifestChunk { id: ManifestId, total_length: u32, offset: u32, bytes: Bytes },
     /// A relay with many streams asks a publisher for bundles of at least this duration. 0 withdraws the request.
     SetBundleInterval { interval_ms: u16 },
+    /// Asks the relay to keep this link open without a hello, so that a failover needs no handshake.
+    KeepOpen,
 }
 
 /// The start of a hello, or its index in the table that both ends of a link keep.

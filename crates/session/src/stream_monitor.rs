@@ -29,6 +29,17 @@ pub struct Delivery {
     pub has_gap: bool,
 }
 
+/// The video without which a delivery is incomplete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VideoNeed {
+    /// That of a viewer that has stopped its video.
+    None,
+    /// That of any other viewer.
+    OneRendition,
+    /// That of a relay.
+    AllRenditions,
+}
+
 /// The newest bundle of one link.
 struct LinkPosition {
     link: LinkId,
@@ -39,8 +50,8 @@ struct LinkPosition {
 
 /// Follows the authentic bundles of one incarnation, from all links.
 pub struct StreamMonitor {
-    /// A relay needs every rendition, and a viewer needs one.
-    needs_all_layers: bool,
+    /// What the receiver needs beside the audio and data.
+    pub video_need: VideoNeed,
     /// The sequence numbers of the recent bundles, each with its first arrival.
     arrivals: VecDeque<(u64, Instant)>,
     links: Vec<LinkPosition>,
@@ -51,14 +62,8 @@ pub struct StreamMonitor {
 
 impl StreamMonitor {
     /// Returns a monitor that has seen no bundle.
-    pub fn new(needs_all_layers: bool) -> Self {
-        Self {
-            needs_all_layers,
-            arrivals: VecDeque::new(),
-            links: Vec::new(),
-            last_timestamp: None,
-            lag: Duration::ZERO,
-        }
+    pub fn new(video_need: VideoNeed) -> Self {
+        Self { video_need, arrivals: VecDeque::new(), links: Vec::new(), last_timestamp: None, lag: Duration::ZERO }
     }
 
     /// Returns the sequence number of the newest bundle.
@@ -69,6 +74,13 @@ impl StreamMonitor {
     /// Forgets the position of `link`, whose subscription has ended.
     pub fn remove_link(&mut self, link: LinkId) {
         self.links.retain(|position| position.link != link);
+    }
+
+    /// Records that `link` delivered a bundle that was not verified, so its next one shows no omission.
+    pub fn skip_bundle(&mut self, link: LinkId) {
+        if let Some(position) = self.links.iter_mut().find(|position| position.link == link) {
+            position.frame_counts = [u64::MAX; MAX_LAYER_COUNT];
+        }
     }
 
     /// Records that the bundle with `sequence` number is here. Returns when it or a later one first arrived, or `None`
@@ -134,8 +146,13 @@ impl StreamMonitor {
         };
         let preceding_counts = bundle.get_preceding_counts();
         let lacks_frames = |layer: usize| preceding_counts[layer] > position.frame_counts[layer];
-        let has_video = (1..MAX_LAYER_COUNT).any(|layer| counts[layer] > preceding_counts[layer]);
-        let lacks_video = (1..MAX_LAYER_COUNT).any(lacks_frames) && (self.needs_all_layers || !has_video);
+        let has_video = bundle.has_video();
+        let has_enough_video = match self.video_need {
+            VideoNeed::None => true,
+            VideoNeed::OneRendition => has_video,
+            VideoNeed::AllRenditions => false,
+        };
+        let lacks_video = !has_enough_video && (1..MAX_LAYER_COUNT).any(lacks_frames);
         let lacks_base = lacks_frames(0);
         let omission = if lacks_base {
             Some(FailoverReason::WithheldFrames)
@@ -144,8 +161,7 @@ impl StreamMonitor {
         };
         // A bundle between two pictures shows nothing about the video.
         let was_complete = position.delivery.is_none_or(|delivery| delivery.is_complete || delivery.has_gap);
-        let offers_video = bundle.layers.iter().skip(1).any(|layer| layer.kbps > 0);
-        let is_complete = omission.is_none() && (has_video || was_complete || !offers_video);
+        let is_complete = omission.is_none() && (has_video || was_complete || !bundle.offers_video());
         position.frame_counts = counts;
         position.delivery =
             first_arrival.map(|first_arrival| Delivery { first_arrival, is_complete, has_gap: lacks_base });
@@ -160,7 +176,8 @@ impl StreamMonitor {
         if let Some((last_timestamp_ms, last_arrival)) = self.last_timestamp {
             let elapsed_ms = timestamp_ms.saturating_sub(last_timestamp_ms).min(u32::MAX.into());
             let allowance = Duration::from_millis(elapsed_ms).mul_f64(MAX_CLOCK_RATIO);
-            self.lag = (self.lag + (now - last_arrival)).saturating_sub(allowance);
+            // A longer interruption is a matter for the stall timeout, and its backlog follows.
+            self.lag = (self.lag + (now - last_arrival).min(SOURCE_TIMEOUT)).saturating_sub(allowance);
         }
         self.last_timestamp = Some((timestamp_ms, now));
     }

@@ -25,7 +25,7 @@ use blindrelay_transport::{LinkId, Tap};
 
 pub use self::event::{ViewerEnd, ViewerEvent, ViewerState};
 use self::relay_candidates::select_candidates;
-use self::relay_monitor::{RelayMonitor, VIEWER_POLICY};
+use self::relay_monitor::{INITIAL_TRIAL_RATE, RelayMonitor, VIEWER_POLICY};
 pub use self::renditions::Rendition;
 use self::renditions::RenditionTracker;
 use self::reorder_buffer::ReorderBuffer;
@@ -85,7 +85,7 @@ impl ViewerNode {
             entropy,
             zone: config.zone,
             needs_gateway: false,
-            relay_monitor: RelayMonitor::new(),
+            relay_monitor: RelayMonitor::new(now.instant),
             media_link: None,
             relay: None,
             first_admission: None,
@@ -98,6 +98,7 @@ impl ViewerNode {
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
         viewer.connection.selector.set_stream(stream);
+        viewer.connection.selector.set_trial_rate(INITIAL_TRIAL_RATE);
         viewer.select_relays(&bootstrap);
         if now.wall >= expiry {
             viewer.end(ViewerEnd::Expired);
@@ -135,6 +136,7 @@ impl ViewerNode {
     pub fn set_max_rendition(&mut self, rendition: Option<u8>) {
         let rendition = rendition.unwrap_or(u8::MAX);
         self.renditions.set_max_rendition(rendition);
+        self.relay_monitor.set_video_needed(rendition > 0);
         for link in self.connection.selector.active_links() {
             self.connection.endpoint.send(link, &Message::SetMaxRendition(rendition));
         }
@@ -194,7 +196,7 @@ impl ViewerNode {
                 ConnectionEvent::Activated(link) => {
                     if let Some(status) =
                         self.media_link.and_then(|previous| self.connection.endpoint.get_status(previous))
-                        && !self.connection.selector.is_comparing()
+                        && !self.connection.selector.is_comparison(link)
                     {
                         self.connection.endpoint.send(link, &Message::ReceiveRate(status.receive_rate as u32));
                     }
@@ -216,7 +218,7 @@ impl ViewerNode {
         let previous_incarnation = self.receiver.get_incarnation();
         self.receiver.set_trust(now, self.connection.trust.clone());
         if self.receiver.get_incarnation() != previous_incarnation {
-            self.relay_monitor.reset(&mut self.connection);
+            self.relay_monitor.reset(now.instant, &mut self.connection);
             self.send_subscriptions();
         }
     }
@@ -241,8 +243,8 @@ impl ViewerNode {
         match self.receiver.handle_announcement(now, header) {
             Ok(Announcement::New) => {
                 // Any stall was the publisher's.
-                self.connection.report_progress(now.instant, link);
-                self.relay_monitor.reset(&mut self.connection);
+                self.connection.selector.restart_stall_timeout(now.instant, link);
+                self.relay_monitor.reset(now.instant, &mut self.connection);
             }
             Ok(Announcement::Current) => {}
             Ok(Announcement::Obsolete) => return,
@@ -263,9 +265,11 @@ impl ViewerNode {
 
     fn send_subscription(&mut self, link: LinkId) {
         let Some(incarnation) = self.receiver.get_incarnation() else { return };
-        let start = self.relay_monitor.last_sequence().map_or(Start::Keyframe, Start::After);
+        // The keyframe that a joiner has received may be too old for the keys that it will get.
+        let last_sequence = self.relay_monitor.last_sequence().filter(|_| self.last_frame.is_some());
+        let start = last_sequence.map_or(Start::Keyframe, Start::After);
         let mut renditions = self.renditions.request();
-        if self.connection.selector.is_comparing() && !self.connection.selector.is_selected(link) {
+        if self.connection.selector.is_comparison(link) {
             // The trial must show that it delivers video, without waiting for a keyframe.
             renditions.current = renditions.current.max(1).min(renditions.max);
         }
@@ -330,6 +334,7 @@ impl Node for ViewerNode {
             for bytes in self.reorder_buffer.take_due_bundles(now.instant) {
                 self.use_held_bundle(now, bytes);
             }
+            self.relay_monitor.check_shortages(now.instant, &mut self.connection);
             self.connection.advance_selector(now.instant);
             self.process_events(now);
             self.receiver.advance(now);

@@ -1,7 +1,7 @@
 //! The relays that a viewer may use: a random sample, with its own zone first.
 
 use blindrelay_proto::{Bootstrap, Contact, Entropy, Reachable};
-use blindrelay_session::Candidate;
+use blindrelay_session::{Candidate, ZoneId};
 
 use crate::relay_connection::RelayConnection;
 
@@ -28,17 +28,18 @@ pub fn select_candidates(
     let selector = &connection.selector;
     let used_contacts: Vec<_> = selector.active_links().filter_map(|link| selector.get_contact(link)).collect();
     relays.sort_by_key(|(_, contacts)| !contacts.iter().any(|contact| used_contacts.contains(contact)));
-    let list_contacts = |is_local: bool| -> Vec<Contact> {
+    let [steering] = entropy.generate_array();
+    let list_candidates = |is_local: bool| -> Vec<Candidate> {
         (relays.iter().filter(|(relay_zone, _)| zone.is_none_or(|zone| zone == *relay_zone) == is_local))
             .take(MAX_CANDIDATE_COUNT)
-            .flat_map(|(_, contacts)| contacts.iter().copied())
+            .flat_map(|(relay_zone, contacts)| {
+                let zone = Some(ZoneId::new(relay_zone));
+                contacts.iter().map(move |contact| Candidate { contact: *contact, steering, zone })
+            })
             .collect()
     };
-    let local_contacts = list_contacts(true);
-    let remote_contacts = list_contacts(false);
-    let local_count = local_contacts.len();
-    let [steering] = entropy.generate_array();
-    let candidates = local_contacts.into_iter().chain(remote_contacts).map(|contact| Candidate { contact, steering });
-    connection.selector.set_candidates(candidates);
+    let local_candidates = list_candidates(true);
+    let local_count = local_candidates.len();
+    connection.selector.set_candidates(local_candidates.into_iter().chain(list_candidates(false)));
     connection.selector.set_local_count(local_count);
 }

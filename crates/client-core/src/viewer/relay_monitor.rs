@@ -8,7 +8,7 @@ use blindrelay_proto::timeouts::{
     MAX_SEND_INTERVAL, VIEWER_KEY_TIMEOUT, VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT,
 };
 use blindrelay_proto::{Bundle, Instant};
-use blindrelay_session::{FailoverReason, SelectorPolicy, StreamMonitor};
+use blindrelay_session::{FailoverReason, RelaySelector, SelectorPolicy, StreamMonitor, VideoNeed};
 use blindrelay_transport::LinkId;
 
 use crate::relay_connection::RelayConnection;
@@ -25,9 +25,15 @@ const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// Repair, headers and the copy from the suspect link need this much beside a trial's audio and lowest rendition.
 const TRIAL_HEADROOM: f64 = 1.3;
 const MIN_TRIAL_KBPS: f64 = 400.0;
+/// The bytes per second that a trial needs until a bundle has stated the stream's rate.
+pub const INITIAL_TRIAL_RATE: f64 = 200_000.0;
+/// A joiner starts with the audio alone only after this time, unless it knows that no other relay can send it a
+/// keyframe. The first accepted frame excludes every keyframe before it (I6), and the next one may be seconds away.
+const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A link whose bundles the viewer cannot open.
 struct Shortage {
+    reason: FailoverReason,
     since: Instant,
     is_reported: bool,
 }
@@ -35,6 +41,8 @@ struct Shortage {
 pub struct RelayMonitor {
     stream: StreamMonitor,
     shortages: BTreeMap<LinkId, Shortage>,
+    /// When no relay last owed the viewer anything.
+    last_clearance: Instant,
     /// The links that were suspected since the viewer last had its keys.
     suspicion_count: u32,
     is_in_crowd: bool,
@@ -45,19 +53,23 @@ pub struct RelayMonitor {
     /// The oldest deferred bundle that the other link has not overtaken in time, and when it arrived.
     oldest_deferred: Option<(u64, Instant)>,
     signal_link: Option<LinkId>,
+    /// Until when a joiner waits for a keyframe, or `None` after its first bundle.
+    keyframe_deadline: Option<Instant>,
 }
 
 impl RelayMonitor {
-    pub fn new() -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
-            stream: StreamMonitor::new(false),
+            stream: StreamMonitor::new(VideoNeed::OneRendition),
             shortages: BTreeMap::new(),
+            last_clearance: now,
             suspicion_count: 0,
             is_in_crowd: false,
             source_lost_since: None,
             last_supplier: None,
             oldest_deferred: None,
             signal_link: None,
+            keyframe_deadline: Some(now + KEYFRAME_TIMEOUT),
         }
     }
 
@@ -75,11 +87,16 @@ impl RelayMonitor {
         self.signal_link
     }
 
+    pub fn set_video_needed(&mut self, is_needed: bool) {
+        self.stream.video_need = if is_needed { VideoNeed::OneRendition } else { VideoNeed::None };
+    }
+
     /// Starts over for another incarnation.
-    pub fn reset(&mut self, connection: &mut RelayConnection) {
+    pub fn reset(&mut self, now: Instant, connection: &mut RelayConnection) {
         self.is_in_crowd = self.last_sequence().is_some() || self.source_lost_since.is_some();
-        self.stream = StreamMonitor::new(false);
+        self.stream = StreamMonitor::new(self.stream.video_need);
         self.shortages.clear();
+        self.last_clearance = now;
         self.suspicion_count = 0;
         for link in connection.selector.active_links().collect::<Vec<_>>() {
             connection.selector.clear_suspicion(link);
@@ -91,20 +108,42 @@ impl RelayMonitor {
         self.shortages.remove(&link);
     }
 
-    /// Gives the relay at `link` one more stall timeout to find another source. Only progress renews that allowance.
+    /// Gives the relay at `link` time to find another source.
     pub fn handle_source_lost(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
-        if self.source_lost_since.is_none() {
-            self.source_lost_since = Some(now);
-            if connection.get_healthy_links(now).contains(&link) {
-                connection.selector.handle_source_fault(now, link);
-            }
-        }
+        self.source_lost_since.get_or_insert(now);
+        connection.selector.handle_source_fault(now, link);
     }
 
-    /// Returns whether the unverified bundle `bytes` from `link` must wait, because another link delivers more layers. It then
-    /// counts as deficient progress. A link that does not overtake such a bundle in time lags, and delays no more until it has caught up.
+    /// Returns whether the unverified bundle `bytes` from `link` must wait for a copy with more layers from another
+    /// link. It then counts as deficient progress.
     pub fn defer_bundle(&mut self, now: Instant, link: LinkId, bytes: &[u8], connection: &mut RelayConnection) -> bool {
         let selector = &mut connection.selector;
+        let is_deferred = self.awaits_keyframe(now, bytes, selector) || self.awaits_copy(now, link, bytes, selector);
+        if is_deferred {
+            self.stream.skip_bundle(link);
+            selector.report_progress(now, link);
+            selector.report_defect(now, link, FailoverReason::MissingLayer);
+        }
+        is_deferred
+    }
+
+    /// Returns whether a join would start without video at the bundle `bytes`, while another relay may have a keyframe.
+    fn awaits_keyframe(&self, now: Instant, bytes: &[u8], selector: &mut RelaySelector) -> bool {
+        if Some(now) >= self.keyframe_deadline || !selector.can_compare(now) {
+            return false;
+        }
+        let Ok(bundle) = Bundle::decode(bytes) else { return false };
+        selector.set_trial_rate(get_trial_rate(&bundle));
+        self.lacks_keyframe(&bundle)
+    }
+
+    fn lacks_keyframe(&self, first_bundle: &Bundle<'_>) -> bool {
+        self.stream.video_need != VideoNeed::None && first_bundle.offers_video() && !first_bundle.has_keyframe()
+    }
+
+    /// Returns whether another link delivers more layers than `link`. One that does not overtake the bundle `bytes` in
+    /// time lags, and delays no more until it has caught up.
+    fn awaits_copy(&mut self, now: Instant, link: LinkId, bytes: &[u8], selector: &RelaySelector) -> bool {
         if selector.active_links().count() < 2 {
             self.oldest_deferred = None;
             return false;
@@ -112,17 +151,16 @@ impl RelayMonitor {
         if !selector.active_links().any(|other_link| self.stream.is_outdone(now, link, other_link)) {
             return false;
         }
-        let Some(bundle) = Bundle::decode(bytes).ok().filter(|bundle| !bundle.has_keyframe()) else { return false };
+        let Ok(bundle) = Bundle::decode(bytes) else { return false };
         let last_sequence = self.stream.last_sequence();
+        let follows_gap = last_sequence.is_none_or(|sequence| bundle.get_first_sequence() > sequence.saturating_add(1));
+        if bundle.has_keyframe() || (bundle.has_video() && !follows_gap) {
+            return false;
+        }
         let is_overdue = |time: Instant| now >= time + MAX_SEND_INTERVAL;
         self.oldest_deferred.take_if(|(sequence, time)| Some(*sequence) <= last_sequence && !is_overdue(*time));
         let (_, deferred_at) = *self.oldest_deferred.get_or_insert((bundle.sequence, now));
-        if is_overdue(deferred_at) {
-            return false;
-        }
-        selector.report_progress(now, link);
-        selector.report_defect(now, link, FailoverReason::MissingLayer);
-        true
+        !is_overdue(deferred_at)
     }
 
     /// Records an authentic bundle from the reorder buffer. A joiner still needs its keyframe, so it ignores them.
@@ -149,14 +187,31 @@ impl RelayMonitor {
             connection.selector.set_trial_rate(get_trial_rate(bundle));
         }
         let delivery = self.stream.record_bundle(now, link, bundle, &mut connection.selector);
+        if self.keyframe_deadline.take().is_some() {
+            if self.lacks_keyframe(bundle) {
+                connection.selector.report_defect(now, link, FailoverReason::MissingLayer);
+            } else {
+                self.finish_join(now, connection);
+            }
+        }
         if delivery.is_some_and(|delivery| delivery.is_complete && now < delivery.first_arrival + MAX_SEND_INTERVAL / 2)
         {
             // A link that lagged has caught up.
             self.oldest_deferred.take_if(|(_, time)| now >= *time + MAX_SEND_INTERVAL * 2);
         }
         match self.find_shortage(now, bundle, receiver) {
-            Some(reason) => self.check_shortage(now, link, reason, connection),
-            None => self.shortages.clear(),
+            Some(reason) => {
+                // An admission is due from the hello on, and a key from the first bundle that needs it.
+                let hello_time =
+                    connection.selector.get_activation_time(link).map(|time| time.max(self.last_clearance));
+                let since = hello_time.filter(|_| reason == FailoverReason::WithheldSignals);
+                let shortage = Shortage { reason, since: since.unwrap_or(now), is_reported: false };
+                self.shortages.entry(link).or_insert(shortage).reason = reason;
+            }
+            None => {
+                self.shortages.clear();
+                self.last_clearance = now;
+            }
         }
         is_new
     }
@@ -185,32 +240,35 @@ impl RelayMonitor {
         }
     }
 
-    fn check_shortage(&mut self, now: Instant, link: LinkId, reason: FailoverReason, connection: &mut RelayConnection) {
-        let shortage = self.shortages.entry(link).or_insert(Shortage { since: now, is_reported: false });
-        let rtt = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
-        let base_timeout = match reason {
-            FailoverReason::WithheldKeys => VIEWER_KEY_TIMEOUT,
-            _ if self.is_in_crowd => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR,
-            _ => VIEWER_WITHHOLDING_TIMEOUT,
-        };
-        let timeout = base_timeout * (1 << (self.suspicion_count / 2).min(MAX_TIMEOUT_EXPONENT)) + rtt;
-        if !shortage.is_reported && now >= shortage.since + timeout {
-            shortage.is_reported = true;
-            self.suspicion_count += 1;
-            connection.selector.suspect(link, reason);
+    /// Suspects the links that have owed the admission or a key for too long.
+    pub fn check_shortages(&mut self, now: Instant, connection: &mut RelayConnection) {
+        for (link, shortage) in self.shortages.iter_mut().filter(|(_, shortage)| !shortage.is_reported) {
+            let rtt = connection.endpoint.get_status(*link).map_or(Duration::ZERO, |status| status.rtt);
+            let base_timeout = match shortage.reason {
+                FailoverReason::WithheldKeys => VIEWER_KEY_TIMEOUT,
+                _ if self.is_in_crowd => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR,
+                _ => VIEWER_WITHHOLDING_TIMEOUT,
+            };
+            let timeout = base_timeout * (1 << (self.suspicion_count / 2).min(MAX_TIMEOUT_EXPONENT)) + rtt;
+            if now >= shortage.since + timeout {
+                shortage.is_reported = true;
+                self.suspicion_count += 1;
+                connection.selector.suspect(*link, shortage.reason);
+            }
         }
     }
 
     /// Records that a message on `link` brought the admission or the next key. Any other link stays suspect.
     pub fn record_key(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
         self.last_supplier = Some(link);
+        self.shortages.retain(|_, shortage| shortage.is_reported);
         connection.selector.clear_suspicion(link);
         if !connection.selector.is_proven(link) {
-            connection.report_progress(now, link);
+            connection.selector.restart_stall_timeout(now, link);
         }
     }
 
-    /// Ends the trials of a join in favour of the link that completed the first frame.
+    /// Ends the trials of a join in favour of the link that brought the keyframe or completed the first frame.
     pub fn finish_join(&mut self, now: Instant, connection: &mut RelayConnection) {
         let selector = &connection.selector;
         let is_on_trial = |link: &LinkId| selector.is_proven(*link) && !selector.is_selected(*link);

@@ -28,7 +28,7 @@ impl RenditionTracker {
     pub fn record_bundle(&mut self, bundle: &Bundle<'_>) {
         let video_layers = bundle.layers.iter().skip(1);
         let video_frame_count = video_layers.clone().fold(0u64, |sum, layer| sum.saturating_add(layer.frame_count));
-        if bundle.frames.iter().any(|frame| frame.header.layer > 0) || video_frame_count == 0 {
+        if bundle.has_video() || video_frame_count == 0 {
             self.is_video_omitted = false;
         } else if bundle.get_first_sequence().saturating_sub(1) <= self.sequence {
             // After a lost bundle, a higher count would not show that this one lacks anything.

@@ -101,6 +101,16 @@ impl<'a> Bundle<'a> {
         headers.filter(|header| header.is_keyframe && header.layer > 0).map(|header| header.layer).collect()
     }
 
+    /// Returns whether the sender currently sends video, whether or not this bundle has any.
+    pub fn offers_video(&self) -> bool {
+        self.layers.iter().skip(1).any(|layer| layer.kbps > 0)
+    }
+
+    /// Returns whether a frame of any rendition is present.
+    pub fn has_video(&self) -> bool {
+        self.frames.iter().any(|frame| frame.header.layer > 0)
+    }
+
     /// Returns whether a video decoder can start in this bundle.
     pub fn has_keyframe(&self) -> bool {
         !self.get_keyframe_layers().is_empty()

@@ -1,11 +1,13 @@
 //! What a relay holds of a broadcast's newest incarnation.
 
+use std::ops::Range;
+
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 use blindrelay_proto::identity::{BatchKey, UnverifiedSignature};
 use blindrelay_proto::key_update::KeyUpdate;
 use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader, UpdateCache};
 use blindrelay_session::message::{Message, Start};
-use blindrelay_session::{Fanout, StreamMonitor};
+use blindrelay_session::{Fanout, StreamMonitor, VideoNeed};
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
@@ -24,11 +26,13 @@ pub struct Content {
     pub header: Box<Delegated<StreamHeader>>,
     pub fanout: Fanout,
     pub monitor: StreamMonitor,
-    /// Whether frames are missing since the newest keyframe, so that a joiner could not play on from it.
-    pub is_keyframe_stale: bool,
     batch_key: Option<BatchKey>,
     /// The bundle whose signature a batch has just verified.
     batch_verified_bundle: Option<Bytes>,
+    /// The arrival of the newest keyframe, and when the next one is due by the interval before it.
+    keyframe_period: Range<Instant>,
+    /// Whether frames are missing since the newest keyframe.
+    has_gap: bool,
     updates: UpdateCache,
     /// The frame counts of the newest cached bundle.
     frame_counts: [u64; MAX_LAYER_COUNT],
@@ -43,9 +47,10 @@ impl Content {
             fanout: Fanout::new(header.get_unverified().channel),
             batch_key: BatchKey::decode(&header.get_unverified().incarnation.signing_key.0),
             header,
-            monitor: StreamMonitor::new(true),
-            is_keyframe_stale: false,
             batch_verified_bundle: None,
+            monitor: StreamMonitor::new(VideoNeed::AllRenditions),
+            keyframe_period: Instant::MAX..Instant::ZERO,
+            has_gap: false,
             updates: UpdateCache::default(),
             frame_counts: [0; MAX_LAYER_COUNT],
             last_bundle: None,
@@ -98,10 +103,20 @@ impl Content {
         bundle.remove_earlier_frames(&self.header.get_unverified().channel, &self.frame_counts);
         let bytes = if bundle.frames.len() == frame_count { bytes.clone() } else { bundle.encode().into() };
         self.fanout.append(now, bytes, bundle, Some(origin));
+        self.has_gap |= bundle.get_preceding_counts() != self.frame_counts;
+        if bundle.has_keyframe() {
+            self.keyframe_period = now..now + (now - self.keyframe_period.start);
+            self.has_gap = false;
+        }
         self.frame_counts = bundle.get_frame_counts();
         self.last_bundle = Some(now);
         self.last_frame = self.last_frame.max((!bundle.frames.is_empty()).then_some(now));
         true
+    }
+
+    /// Returns whether a keyframe after the cached one has probably been missed. A joiner gets no key for the older one.
+    pub fn is_keyframe_superseded(&self, now: Instant) -> bool {
+        self.has_gap && now >= self.keyframe_period.end
     }
 
     /// Returns the generation after that of the newest key update.

@@ -16,7 +16,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::RELAY_STALL_TIMEOUT;
 use blindrelay_proto::{Contact, Delegated, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::message::{Admission, Message, RelayStatus, Start, get_home_steering};
+use blindrelay_session::message::{Admission, Message, RelayStatus, Start, Supply, get_home_steering};
 use blindrelay_session::{Candidate, FailoverReason, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Event, Flow, LinkId};
 use bytes::Bytes;
@@ -56,6 +56,8 @@ pub struct Broadcast {
     /// Whether a source has ever withheld a key update.
     were_keys_withheld: bool,
     unused_since: Option<Instant>,
+    /// When the unused stream last arrived incomplete.
+    last_incomplete: Instant,
 }
 
 impl Broadcast {
@@ -76,16 +78,19 @@ impl Broadcast {
             is_stalled: false,
             were_keys_withheld: false,
             unused_since: None,
+            last_incomplete: Instant::ZERO,
         }
     }
 
-    fn get_linger_duration(&self) -> Duration {
-        if self.is_fault_reported && !self.is_stalled { INCOMPLETE_LINGER_DURATION } else { LINGER_DURATION }
+    /// Returns when the stream is dropped unless somebody needs it.
+    fn get_linger_end(&self) -> Option<Instant> {
+        let since = self.unused_since?;
+        Some((since.max(self.last_incomplete) + LINGER_DURATION).min(since + INCOMPLETE_LINGER_DURATION))
     }
 
     /// A draining relay admits no next viewer, so its streams do not linger.
     pub fn is_unused(&self, now: Instant, is_draining: bool) -> bool {
-        self.unused_since.is_some_and(|since| is_draining || now >= since + self.get_linger_duration())
+        self.get_linger_end().is_some_and(|end| is_draining || now >= end)
     }
 
     /// Returns whether a viewer or another relay takes the stream from this worker.
@@ -167,10 +172,12 @@ impl Broadcast {
             (Viewer, Message::FollowKeys(cursor)) => {
                 self.audience.set_cursor(context.endpoint, self.content.as_mut(), link, cursor)
             }
-            (Viewer, Message::Subscribe { incarnation, start, renditions, .. }) => {
+            (Viewer, Message::Subscribe { incarnation, mut start, renditions, .. }) => {
                 if let Some(content) = self.find_unsubscribed_content(link, incarnation) {
-                    let start =
-                        if start == Start::Keyframe && content.is_keyframe_stale { Start::Recent(0) } else { start };
+                    if start == Start::Keyframe && content.is_keyframe_superseded(context.now.instant) {
+                        start = Start::Recent(0);
+                        context.endpoint.send(link, &Message::SourceLost);
+                    }
                     content.fanout.subscribe_viewer(context.now.instant, link, start, renditions);
                     content.fanout.serve_link(context.now.instant, link, context.endpoint);
                 }
@@ -341,13 +348,15 @@ impl Broadcast {
             content.fanout.poll_timeout()
         });
         let standby_time = self.get_subscription_time().filter(|time| *time > now);
-        let unused_time = self.unused_since.map(|since| since + self.get_linger_duration());
+        if !is_needed && self.get_supply(now) == Supply::Incomplete {
+            self.last_incomplete = now;
+        }
         find_earliest([
             fanout_time,
             self.forward_joins(context),
             self.parents.poll_timeout(),
             standby_time,
-            unused_time,
+            self.get_linger_end(),
             loss_time,
         ])
     }
@@ -384,5 +393,6 @@ fn list_candidates(config: &RelayConfig, stream: &StreamId) -> Vec<Candidate> {
         .then_some(Contact { address: config.local_address, key });
     let parents =
         config.trust.manifest().map(|manifest| tree::list_parents(manifest, stream, &key)).unwrap_or_default();
-    sibling.into_iter().chain(parents).map(|contact| Candidate { contact, steering }).collect()
+    let parents = parents.into_iter().flat_map(|relay| Candidate::from_relay(relay, steering));
+    sibling.map(|contact| Candidate { contact, steering, zone: None }).into_iter().chain(parents).collect()
 }

@@ -182,7 +182,6 @@ impl Broadcast {
         if !content.insert_bundle(now, link, bytes, &mut bundle) {
             return;
         }
-        content.is_keyframe_stale = !bundle.has_keyframe() && (content.is_keyframe_stale || !is_complete);
         // Other relays go first, so that a backlog of viewers here does not delay theirs.
         self.neighbors.keys().for_each(|neighbor| content.fanout.serve_link(now, *neighbor, context.endpoint));
         if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.role != PeerRole::Parent) {
@@ -237,9 +236,9 @@ impl Broadcast {
         (!has_fault).then_some(fault_time)
     }
 
-    pub fn create_greeting(&self, now: Instant) -> Greeting {
+    pub(super) fn get_supply(&self, now: Instant) -> Supply {
         let is_starting = self.content.as_ref().is_none_or(|content| content.last_bundle.is_none());
-        let supply = if now >= self.last_progress + SOURCE_TIMEOUT {
+        if now >= self.last_progress + SOURCE_TIMEOUT {
             Supply::Stalled
         } else if is_starting
             || self
@@ -250,8 +249,11 @@ impl Broadcast {
             Supply::Complete
         } else {
             Supply::Incomplete
-        };
-        Greeting { supply, header: self.content.as_ref().map(|content| content.header.clone()) }
+        }
+    }
+
+    pub fn create_greeting(&self, now: Instant) -> Greeting {
+        Greeting { supply: self.get_supply(now), header: self.content.as_ref().map(|content| content.header.clone()) }
     }
 
     /// Returns the link on which requests reach the publisher. A standby link is used too, so that no other relay can

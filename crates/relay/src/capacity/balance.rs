@@ -17,6 +17,9 @@ const MIN_EXCESS_COUNT: f64 = 10.0;
 const MIN_DEVIATION_COUNT: f64 = 2.0;
 /// The share of a worker's viewers that is asked to move in one update. An overloaded worker asks twice as many.
 const MAX_MOVED_SHARE: f64 = 0.06;
+/// The share that leaves the zone in one update of overload below the configured limits. The link between the zones may be
+/// the cause, and it must be able to show that before it is full.
+const MAX_REMOTE_SHARE: f64 = 0.005;
 /// The share of `moved_load` that is forgotten in one update, which gives a time constant of half an hour.
 const MOVED_LOAD_DECAY: f64 = 1.0 / 3600.0;
 
@@ -55,7 +58,7 @@ impl Balancer {
             *moved_load *= 1.0 - MOVED_LOAD_DECAY;
             *moved_load >= 1.0
         });
-        plan_relief(viewer_count, load, is_overloaded, samples)
+        plan_relief(viewer_count, load, configured_load, is_overloaded, samples)
             .or_else(|| self.plan_balance(viewer_count, configured_load, samples))
     }
 
@@ -94,6 +97,7 @@ impl Balancer {
 fn plan_relief(
     viewer_count: usize,
     load: u32,
+    configured_load: u32,
     is_overloaded: bool,
     samples: &BTreeMap<ExchangeKey, Sample>,
 ) -> Option<Plan> {
@@ -104,7 +108,13 @@ fn plan_relief(
     let spare_relays = || samples.iter().filter(|(_, sample)| sample.load.is_some_and(|load| load < SPARE_LOAD));
     let is_local = spare_relays().map(|(_, sample)| sample.is_local).max()?;
     let targets = spare_relays().filter(|(_, sample)| sample.is_local == is_local).map(|(key, _)| *key).collect();
-    let max_share = if is_overloaded { MAX_MOVED_SHARE * 2.0 } else { MAX_MOVED_SHARE };
+    let max_share = if is_local || configured_load > CRITICAL_LOAD {
+        MAX_MOVED_SHARE * if is_overloaded { 2.0 } else { 1.0 }
+    } else if is_overloaded {
+        MAX_REMOTE_SHARE
+    } else {
+        return None;
+    };
     let moved_count = (viewer_count as f64 * excess_share.min(max_share)).ceil() as usize;
     Some(Plan { viewer_count: moved_count, targets, max_load: SPARE_LOAD })
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, Reachable, StreamId};
+use blindrelay_proto::{Instant, StreamId};
 use blindrelay_session::message::{Admission, Message, Presence, get_home_steering};
 use blindrelay_session::{Candidate, LinkRole, MessageEndpoint, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Event, LinkId};
@@ -35,7 +35,7 @@ impl Transit {
         let relays = context.config.trust.manifest().map(|manifest| manifest.rank_relays(&stream)).unwrap_or_default();
         let other_relays = relays.into_iter().filter(|relay| relay.signing_key != own_key).take(CANDIDATE_COUNT);
         let steering = get_home_steering(&stream);
-        let candidates = other_relays.flat_map(Reachable::list_contacts).map(|contact| Candidate { contact, steering });
+        let candidates = other_relays.flat_map(|relay| Candidate::from_relay(relay, steering));
         Self {
             stream,
             selector: RelaySelector::new(POLICY, candidates),

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::{
-    MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_INTERVAL, PING_TIMEOUT, REPORT_TIMEOUT,
-    SLOW_PING_DELAY, TRIAL_DURATION, VIEWER_STALL_TIMEOUT,
+    MAX_RESUME_DURATION, MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_INTERVAL, PING_TIMEOUT,
+    REPORT_TIMEOUT, SLOW_PING_DELAY, SOURCE_TIMEOUT, TRIAL_DURATION, VIEWER_STALL_TIMEOUT,
 };
 use blindrelay_transport::{LinkStatus, PacketCounts};
 
@@ -18,12 +18,18 @@ pub use self::reason::FailoverReason;
 
 /// A longer round trip is suspect.
 const MAX_RTT: Duration = MAX_ROUND_TRIP.saturating_add(MAX_SEND_INTERVAL);
+/// The measured loss of a link within the bounds of P5 seldom exceeds this.
+const MAX_TOLERATED_LOSS: f64 = 0.25;
+/// A round trip that exceeds its minimum by more than this has a queue.
+const MAX_JITTER: Duration = Duration::from_millis(30);
 /// A link is better if it loses at most this share of what the other loses.
 const MAX_LOSS_RATIO: f64 = 0.65;
 /// The least stall timeout while media is arriving in part. On a thin link, a second copy would only delay the repair.
 const REPAIR_STALL_TIMEOUT: Duration = Duration::from_millis(1600);
-/// A reported defect lasts this long, which covers the time to the next bundle.
+/// A defect ends once the link has delivered for this long without it.
 const DEFECT_DURATION: Duration = VIEWER_STALL_TIMEOUT;
+/// A defect degrades a link once it has lasted this long. By then the greetings of other relays show whether they share it.
+const MIN_DEFECT_DURATION: Duration = SOURCE_TIMEOUT;
 
 /// An idle link sends pings until the chance that all of them were lost is below this, within the limit.
 const FALSE_SILENCE_PROBABILITY: f64 = 1e-4;
@@ -41,6 +47,7 @@ pub(crate) struct LinkSample {
     pub base_rtt: Duration,
     pub unanswered_since: Option<Instant>,
     pub has_incomplete_media: bool,
+    pub receive_loss: f64,
     pub is_path_overloaded: bool,
     /// The packets from the relay, and those to it.
     pub packet_counts: [PacketCounts; 2],
@@ -55,6 +62,7 @@ impl From<LinkStatus> for LinkSample {
             base_rtt: status.base_rtt,
             unanswered_since: status.unanswered_since,
             has_incomplete_media: status.has_incomplete_media,
+            receive_loss: status.receive_loss,
             is_path_overloaded: status.is_path_overloaded,
             packet_counts: [status.received, status.delivered],
         }
@@ -65,6 +73,16 @@ impl From<LinkStatus> for LinkSample {
 /// add to the overload.
 fn get_overload_allowance(sample: &LinkSample) -> Duration {
     if sample.is_path_overloaded { OVERLOAD_ALLOWANCE } else { Duration::ZERO }
+}
+
+/// A period of deficient or overdue deliveries.
+#[derive(Clone, Copy)]
+struct Defect {
+    /// The reason of the latest one.
+    reason: FailoverReason,
+    start: Instant,
+    /// The latest time at which it applied. A missing layer does so until the next delivery.
+    latest: Instant,
 }
 
 /// Follows one activated link, and finds the reason to suspect it.
@@ -83,10 +101,12 @@ pub(crate) struct LinkMonitor {
     pub activated_at: Instant,
     proven_at: Option<Instant>,
     last_progress: Instant,
+    /// The stall timeout counts from here.
+    stall_start: Instant,
     /// A failure that the owner suspects.
     declared_failure: Option<FailoverReason>,
-    /// A lesser suspicion of the owner, with its expiry if it has one.
-    defect: Option<(FailoverReason, Option<Instant>)>,
+    defect: Option<Defect>,
+    last_source_fault: Option<Instant>,
     /// The current failure and degradation, each with the start of the period in which there has been one.
     failure: Option<(FailoverReason, Instant)>,
     degradation: Option<(FailoverReason, Instant)>,
@@ -96,7 +116,7 @@ impl LinkMonitor {
     pub fn new(now: Instant, stall_timeout: Option<Duration>, sample: LinkSample) -> Self {
         Self {
             ping_delay: SLOW_PING_DELAY,
-            ping_delay_changed_at: Instant::ZERO,
+            ping_delay_changed_at: now,
             stall_timeout,
             is_idle: false,
             sample,
@@ -104,8 +124,10 @@ impl LinkMonitor {
             activated_at: now,
             proven_at: None,
             last_progress: now,
+            stall_start: now,
             declared_failure: None,
             defect: None,
+            last_source_fault: None,
             failure: None,
             degradation: None,
         }
@@ -130,6 +152,11 @@ impl LinkMonitor {
         self.sample.is_path_overloaded
     }
 
+    /// Returns whether the route takes at least `min_rtt`. On an overloaded path, that may be a queue.
+    pub fn is_distant(&self, min_rtt: Duration) -> bool {
+        self.sample.base_rtt >= min_rtt && !self.sample.is_path_overloaded
+    }
+
     pub fn base_rtt(&self) -> Duration {
         self.sample.base_rtt
     }
@@ -151,9 +178,21 @@ impl LinkMonitor {
         self.declared_failure.is_some()
     }
 
-    /// Returns whether the link has omitted a layer in more than one batch.
-    pub fn keeps_omitting(&self) -> bool {
-        matches!((self.degradation, self.defect), (Some((_, since)), Some((FailoverReason::MissingLayer, Some(expiry)))) if expiry >= since + DEFECT_DURATION + MAX_SEND_INTERVAL / 2)
+    /// Returns whether the link delivers badly, or did so before its current failure.
+    pub fn is_degraded(&self) -> bool {
+        self.degradation.is_some()
+    }
+
+    /// Returns whether the link is degraded, and a fault of the relay's source does not explain that.
+    pub fn has_bad_path(&self) -> bool {
+        self.is_degraded() && (self.has_heavy_loss() || self.sample.rtt > MAX_RTT || !self.is_defect_upstream())
+    }
+
+    /// Returns whether the link is degraded, and its congestion controller has had the time to adapt: to the start of
+    /// the link, and to heavy loss. An overflow of the own link has ended by then, and a trial would have prolonged it.
+    pub fn is_lastingly_degraded(&self, now: Instant) -> bool {
+        let is_lasting = |since| self.find_lasting_defect().is_some() || now >= since + MIN_DEFECT_DURATION;
+        now >= self.activated_at + TRIAL_DURATION && self.degradation.is_some_and(|(_, since)| is_lasting(since))
     }
 
     pub fn is_silent(&self) -> bool {
@@ -163,31 +202,69 @@ impl LinkMonitor {
     /// Records that the link has delivered something that was new at `time`.
     pub fn record_progress(&mut self, time: Instant) {
         self.last_progress = self.last_progress.max(time);
+        self.stall_start = self.stall_start.max(time);
         self.proven_at.get_or_insert(self.last_progress);
     }
 
-    /// Lets the current stall last one more timeout, counted from `now` at the latest.
-    pub fn extend_stall_timeout(&mut self, now: Instant) {
-        self.last_progress = now.min(self.last_progress + self.stall_timeout.unwrap_or_default());
+    /// Records the relay's report of a fault of its source. A defect may then last `MAX_RESUME_DURATION`, and a stall
+    /// that the link itself does not explain one more timeout, counted from `now` at the latest.
+    /// Only progress renews that allowance.
+    pub fn record_source_fault(&mut self, now: Instant) {
+        let is_renewed = self.last_source_fault.is_none_or(|time| time < self.last_progress);
+        if is_renewed && self.is_proven() && !self.has_failed() && !self.is_repairing(&self.sample) {
+            self.stall_start = now.min(self.stall_start + self.stall_timeout.unwrap_or_default());
+        }
+        self.last_source_fault = Some(now);
     }
 
-    /// Suspects the link until [`clear_suspicion`](Self::clear_suspicion).
+    /// Counts the stall timeout from `now`, although nothing has been delivered.
+    pub fn restart_stall_timeout(&mut self, now: Instant) {
+        self.stall_start = now;
+    }
+
+    /// Returns whether the relay has reported a fault of its source that explains the link's defect.
+    pub fn is_defect_upstream(&self) -> bool {
+        self.defect.zip(self.last_source_fault).is_some_and(|(defect, time)| time + DEFECT_DURATION >= defect.start)
+    }
+
+    /// Treats the link as failed until [`clear_suspicion`](Self::clear_suspicion).
     pub fn suspect(&mut self, reason: FailoverReason) {
-        if reason.is_failure() {
-            self.declared_failure = Some(reason);
-        } else {
-            self.defect = Some((reason, None));
-        }
+        self.declared_failure = Some(reason);
     }
 
     pub fn clear_suspicion(&mut self) {
         self.declared_failure = None;
-        self.defect.take_if(|(_, expiry)| expiry.is_none());
     }
 
-    /// Suspects the link for `DEFECT_DURATION`.
+    /// Records a deficient delivery.
     pub fn record_defect(&mut self, now: Instant, reason: FailoverReason) {
-        self.defect = Some((reason, Some(now + DEFECT_DURATION)));
+        let start = self.defect.map_or(now, |defect| defect.start);
+        self.defect = Some(Defect { reason, start, latest: now });
+    }
+
+    /// Returns whether a defect has begun or is about to end, so that the passing of time alone can change the suspicion.
+    pub fn has_defect(&self) -> bool {
+        self.defect.is_some()
+    }
+
+    fn update_defect(&mut self, now: Instant) {
+        if self.stall_timeout.is_none() {
+            self.defect.take_if(|defect| now >= defect.latest + DEFECT_DURATION);
+            return;
+        }
+        match &mut self.defect {
+            Some(defect) if self.last_progress <= defect.latest && defect.reason == FailoverReason::MissingLayer => {
+                defect.latest = now;
+            }
+            Some(defect) if self.last_progress >= defect.latest + DEFECT_DURATION => self.defect = None,
+            _ => {}
+        }
+        // Media arrives in part. That takes long on a slow link too, but on a lossy one it may never become whole.
+        let is_overdue =
+            self.get_progress_timeout(&self.sample).is_some_and(|timeout| now >= self.last_progress + timeout);
+        if is_overdue && self.failure.is_none() && self.sample.receive_loss > MAX_TOLERATED_LOSS {
+            self.record_defect(now, FailoverReason::Lag);
+        }
     }
 
     /// Returns the time for the further pings that make a false silence of an idle link rare at its loss.
@@ -220,16 +297,28 @@ impl LinkMonitor {
         report_time.map_or(silence_time, |report_time| report_time.min(silence_time))
     }
 
-    fn get_stall_time(&self, sample: &LinkSample) -> Option<Instant> {
+    /// Returns the time after which the next progress is overdue.
+    fn get_progress_timeout(&self, sample: &LinkSample) -> Option<Duration> {
         let timeout = self.stall_timeout.or((!self.is_proven()).then_some(TRIAL_DURATION))?;
-        let timeout = timeout + get_overload_allowance(sample) + sample.rtt.min(MAX_ROUND_TRIP) * 2;
-        Some(self.last_progress + if sample.has_incomplete_media { timeout.max(REPAIR_STALL_TIMEOUT) } else { timeout })
+        Some(timeout + get_overload_allowance(sample) + sample.rtt.min(MAX_ROUND_TRIP) * 2)
     }
 
-    /// Returns when the link fails unless it shows more life or progress.
+    fn get_stall_time(&self, sample: &LinkSample) -> Option<Instant> {
+        let timeout = self.get_progress_timeout(sample)?;
+        Some(self.stall_start + if self.is_repairing(sample) { timeout.max(REPAIR_STALL_TIMEOUT) } else { timeout })
+    }
+
+    /// Returns whether the link itself explains a stall.
+    fn is_repairing(&self, sample: &LinkSample) -> bool {
+        let is_lossy = sample.is_path_overloaded && sample.receive_loss > MAX_TOLERATED_LOSS;
+        sample.has_incomplete_media || is_lossy || self.has_heavy_loss()
+    }
+
+    /// Returns when the link becomes suspect unless it shows more life or progress.
     pub fn get_failure_time(&self) -> Instant {
         let silence_time = self.get_silence_time(&self.sample);
-        self.get_stall_time(&self.sample).map_or(silence_time, |stall_time| stall_time.min(silence_time))
+        self.get_progress_timeout(&self.sample)
+            .map_or(silence_time, |timeout| silence_time.min(self.last_progress + timeout))
     }
 
     /// Returns why the link, whose current state is `sample`, is useless.
@@ -243,12 +332,22 @@ impl LinkMonitor {
         }
     }
 
-    fn find_degradation(&self, now: Instant) -> Option<FailoverReason> {
-        if self.losses.iter().any(LossDetector::is_heavy) {
-            return Some(FailoverReason::Loss);
+    fn has_heavy_loss(&self) -> bool {
+        self.losses.iter().any(LossDetector::is_heavy)
+    }
+
+    fn find_lasting_defect(&self) -> Option<Defect> {
+        self.defect.filter(|defect| defect.latest >= defect.start + MIN_DEFECT_DURATION)
+    }
+
+    fn find_degradation(&self) -> Option<FailoverReason> {
+        if self.has_heavy_loss() {
+            Some(FailoverReason::Loss)
+        } else if self.sample.rtt > MAX_RTT {
+            Some(FailoverReason::Delay)
+        } else {
+            self.find_lasting_defect().map(|defect| defect.reason)
         }
-        let defect = self.defect.filter(|(_, expiry)| expiry.is_none_or(|expiry| now < expiry));
-        (self.sample.rtt > MAX_RTT).then_some(FailoverReason::Delay).or(defect.map(|(reason, _)| reason))
     }
 
     /// Brings [`suspicion`](Self::suspicion) up to date with `sample`.
@@ -260,9 +359,10 @@ impl LinkMonitor {
         let continue_period =
             |previous: Option<(FailoverReason, Instant)>, reason| (reason, previous.map_or(now, |(_, since)| since));
         self.failure = self.find_failure(now, &sample).map(|reason| continue_period(self.failure, reason));
-        // A failed link delivers nothing that could show its defect.
+        self.update_defect(now);
+        // A failed link delivers nothing that could show its loss or its delay.
         if self.failure.is_none() {
-            self.degradation = self.find_degradation(now).map(|reason| continue_period(self.degradation, reason));
+            self.degradation = self.find_degradation().map(|reason| continue_period(self.degradation, reason));
         }
     }
 
@@ -276,10 +376,12 @@ impl LinkMonitor {
         self.suspicion().is_none() && self.estimate_loss().is_some_and(|loss| loss < HEAVY_LOSS)
     }
 
-    /// Returns whether the link has delivered for `TRIAL_DURATION`, without a defect in that time.
+    /// Returns whether the link has delivered for `TRIAL_DURATION`, without a defect in that time or heavy loss.
     pub fn is_flawless(&self, now: Instant) -> bool {
-        let start = self.defect.and_then(|(_, expiry)| expiry).max(self.proven_at);
-        self.is_proven() && self.suspicion().is_none() && start.is_some_and(|start| now >= start + TRIAL_DURATION)
+        let start = self.proven_at.map(|time| self.defect.map_or(time, |defect| time.max(defect.latest)));
+        self.suspicion().is_none()
+            && self.estimate_loss().is_none_or(|loss| loss < HEAVY_LOSS)
+            && start.is_some_and(|start| now >= start + TRIAL_DURATION)
     }
 
     /// Returns whether a link with the round trip `other_rtt` is clearly faster.
@@ -296,22 +398,39 @@ impl LinkMonitor {
     /// Returns why this link should be closed in favour of `other`, if `other` has shown that it is better.
     pub fn find_disadvantage(&self, now: Instant, other: &Self) -> Option<FailoverReason> {
         let (reason, since) = self.suspicion()?;
-        let is_trial_over = other.proven_at.is_some_and(|proven_at| now >= proven_at + TRIAL_DURATION);
-        let is_other_better = match reason {
-            _ if !self.is_proven() && other.has_caught_up_with(self) => true,
+        if reason == FailoverReason::Silence {
             // After an outage of the own link, this relay answers within a round trip of the other.
-            FailoverReason::Silence => {
-                let recovery_time = other.activated_at + other.sample.rtt + MAX_SEND_INTERVAL;
-                !other.is_silent() && now >= recovery_time.max(since + TRIAL_DURATION)
-            }
-            _ if !is_trial_over || !other.has_caught_up_with(self) => false,
-            _ if reason.is_failure() => now >= since + TRIAL_DURATION / 2,
-            _ if other.suspicion().is_some() => false,
-            FailoverReason::Loss => (self.estimate_loss().zip(other.estimate_loss()))
-                .is_some_and(|(loss, other_loss)| loss > HEAVY_LOSS && other_loss < loss * MAX_LOSS_RATIO),
-            FailoverReason::Delay => self.is_slower_than(other.sample.rtt),
-            _ => now >= since + TRIAL_DURATION / 2,
-        };
-        is_other_better.then_some(reason)
+            let recovery_time = other.activated_at + other.sample.rtt + MAX_SEND_INTERVAL;
+            return (!other.is_silent() && now >= recovery_time.max(since + TRIAL_DURATION)).then_some(reason);
+        }
+        let since = self.degradation.map_or(since, |(_, start)| start.min(since));
+        let trial_end = (other.proven_at? + TRIAL_DURATION).max(since + TRIAL_DURATION / 2);
+        if now < trial_end || !other.has_caught_up_with(self) {
+            return None;
+        }
+        if self.has_failed() {
+            return Some(reason);
+        }
+        if other.is_degraded() {
+            return None;
+        }
+        let is_lossier = |(loss, other_loss)| loss > HEAVY_LOSS && other_loss < loss * MAX_LOSS_RATIO;
+        // An idle link with a queue shares it with this link, whose loss is then the own link's overflow.
+        let shares_queue = self.stall_timeout.is_none() && other.sample.rtt > other.sample.base_rtt + MAX_JITTER;
+        if self.has_heavy_loss()
+            && !shares_queue
+            && self.estimate_loss().zip(other.estimate_loss()).is_some_and(is_lossier)
+        {
+            return Some(FailoverReason::Loss);
+        }
+        if self.sample.rtt > MAX_RTT && self.is_slower_than(other.sample.rtt) {
+            return Some(FailoverReason::Delay);
+        }
+        let defect = self.find_lasting_defect()?;
+        // A relay that repairs its source in time keeps its viewers, which the trial serves meanwhile.
+        let repair_end = defect.start + if self.is_defect_upstream() { MAX_RESUME_DURATION } else { Duration::ZERO };
+        // A policer, or a link that is almost wide enough, carries a trial for a second.
+        let trial_end = trial_end.max(other.activated_at + TRIAL_DURATION * 2);
+        (defect.latest >= trial_end.max(repair_end)).then_some(defect.reason)
     }
 }

@@ -1,14 +1,27 @@
 //! The relays that may be selected, with their ranks and their retry times.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use blindrelay_proto::{Contact, Instant};
+use blindrelay_proto::{Contact, Instant, Reachable, RelayEntry};
+use rustc_hash::FxBuildHasher;
 
 /// A candidate that failed is not tried for this long. Each further failure doubles the delay.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_EXPONENT: u32 = 5;
 /// For this long after a relay has sent invalid data, its greeting is not believed.
 const DISTRUST_DURATION: Duration = Duration::from_secs(4);
+
+/// The hash of a zone's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ZoneId(u64);
+
+impl ZoneId {
+    /// Returns the ID of the zone called `name`.
+    pub fn new(name: &str) -> Self {
+        Self(FxBuildHasher.hash_one(name))
+    }
+}
 
 /// One address of a relay that may be selected. Candidates with the same key are the same relay, and are adjacent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,13 +30,21 @@ pub struct Candidate {
     pub contact: Contact,
     /// The steering byte of the worker to reach.
     pub steering: u8,
+    /// Candidates with the same zone share a network, and therefore some faults.
+    pub zone: Option<ZoneId>,
+}
+
+impl Candidate {
+    /// Iterates over the addresses of `relay`.
+    pub fn from_relay(relay: &RelayEntry, steering: u8) -> impl Iterator<Item = Self> {
+        let zone = Some(ZoneId::new(&relay.zone));
+        relay.list_contacts().map(move |contact| Self { contact, steering, zone })
+    }
 }
 
 /// How much a failure lengthens the retry delay, as an exponent of two.
 #[derive(Clone, Copy)]
 pub(super) enum Penalty {
-    /// The relay was of no use for the moment.
-    None = 0,
     /// The relay did not answer, or had no room.
     Light = 1,
     /// The relay answered, but served badly or sent invalid data.
@@ -100,15 +121,29 @@ impl CandidateList {
         self.find_index(contact).map(|index| self.get_rank(index))
     }
 
-    pub fn has_failed(&self, contact: &Contact) -> bool {
-        self.find_index(contact).is_some_and(|index| self.entries[index].penalty_sum > 0)
+    /// Returns whether `contact` has failed, or a relay of its zone has served badly.
+    pub fn is_doubtful(&self, contact: &Contact) -> bool {
+        self.entries.iter().any(|entry| {
+            let other = &entry.candidate.contact;
+            (entry.penalty_sum > 0 && other == contact) || (entry.has_served_badly && self.is_colocated(other, contact))
+        })
     }
 
-    /// Returns the candidates that have served badly, and have failed in any way within `duration`.
-    pub fn list_suspects(&self, now: Instant, duration: Duration) -> Vec<Contact> {
-        let is_suspect =
-            |entry: &&Entry| entry.has_served_badly && entry.last_failure.is_some_and(|time| now < time + duration);
-        self.entries.iter().filter(is_suspect).map(|entry| entry.candidate.contact).collect()
+    /// Iterates over the candidates that have served badly, and have failed in any way within `duration`.
+    pub fn iterate_suspects(&self, now: Instant, duration: Duration) -> impl Iterator<Item = Contact> {
+        let is_suspect = move |entry: &&Entry| {
+            entry.has_served_badly && entry.last_failure.is_some_and(|time| now < time + duration)
+        };
+        self.entries.iter().filter(is_suspect).map(|entry| entry.candidate.contact)
+    }
+
+    fn find_zone(&self, contact: &Contact) -> Option<ZoneId> {
+        self.entries[self.find_index(contact)?].candidate.zone
+    }
+
+    /// Returns whether `first` and `second` are the same address, or are in the same zone.
+    pub fn is_colocated(&self, first: &Contact, second: &Contact) -> bool {
+        first == second || self.find_zone(first).is_some_and(|zone| self.find_zone(second) == Some(zone))
     }
 
     pub fn has_served_badly(&self, contact: &Contact) -> bool {
@@ -145,12 +180,26 @@ impl CandidateList {
         }
     }
 
+    pub fn record_attempt(&mut self, now: Instant, contact: &Contact) {
+        if let Some(index) = self.find_index(contact) {
+            self.entries[index].last_attempt = Some(now);
+        }
+    }
+
+    /// Returns whether `contact` is in the zone of `degraded_contact`.
+    pub fn shares_fault(&self, contact: &Contact, degraded_contact: Option<Contact>) -> bool {
+        degraded_contact.is_some_and(|degraded_contact| self.is_colocated(&degraded_contact, contact))
+    }
+
     /// Returns the next candidate to try, with its rank: of those that `is_allowed`, the best whose retry time has
-    /// come. If there is none and `is_urgent`, it is the one that failed longest ago, after `RETRY_DELAY`.
-    pub fn take_next(
-        &mut self,
+    /// come. Those in the zone of `degraded_contact`, and those that were tried since `search_start`, come last. If
+    /// there is none and `is_urgent`, it is the one that failed longest ago, after `RETRY_DELAY`.
+    pub fn find_next(
+        &self,
         now: Instant,
+        search_start: Instant,
         is_urgent: bool,
+        degraded_contact: Option<Contact>,
         is_allowed: impl Fn(&Contact, usize) -> bool,
     ) -> Option<(Candidate, usize)> {
         let allowed = || {
@@ -159,15 +208,18 @@ impl CandidateList {
                 .enumerate()
                 .filter(|(index, entry)| is_allowed(&entry.candidate.contact, self.get_rank(*index)))
         };
-        let (index, _) = allowed()
+        let (index, entry) = allowed()
             .filter(|(_, entry)| entry.get_retry_time() <= now)
-            .min_by_key(|(index, entry)| (self.get_rank(*index), entry.last_attempt))
+            .min_by_key(|(index, entry)| {
+                let recent_attempt = entry.last_attempt.filter(|time| *time >= search_start);
+                let shares_fault = self.shares_fault(&entry.candidate.contact, degraded_contact);
+                (recent_attempt, shares_fault, self.get_rank(*index), entry.last_attempt)
+            })
             .or_else(|| {
                 allowed()
                     .filter(|(_, entry)| is_urgent && entry.last_failure.is_some_and(|time| time + RETRY_DELAY <= now))
                     .min_by_key(|(_, entry)| entry.last_failure)
             })?;
-        self.entries[index].last_attempt = Some(now);
-        Some((self.entries[index].candidate, self.get_rank(index)))
+        Some((entry.candidate, self.get_rank(index)))
     }
 }

@@ -2,30 +2,38 @@
 //!
 //! A suspicion about a selected link opens a second one, the trial. Both deliver until one has shown that it is
 //! better, so a fault of the own link, or of the stream's source, moves nobody.
+//!
+//! Each check decides what to look for (`goal`), runs the handshakes for that (`rounds`, `search`), and decides which links stay
+//! (`verdict`).
 
+mod backoff;
 mod candidates;
+mod goal;
+mod rounds;
 mod search;
+mod verdict;
+mod zone;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{FAST_PING_DELAY, MAX_RESUME_DURATION, SLOW_PING_DELAY, TRIAL_DURATION};
+use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY};
 use blindrelay_proto::{Contact, Delegated, ExchangeKey, Instant, StreamHeader, StreamId};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
-pub use self::candidates::Candidate;
-use self::candidates::{CandidateList, Penalty};
+use self::backoff::Backoff;
+use self::candidates::CandidateList;
+pub use self::candidates::{Candidate, ZoneId};
+use self::goal::Redirect;
 use self::search::Search;
 use crate::link_monitor::{FailoverReason, LinkMonitor};
 use crate::message::Refusal;
 
 /// The interval between checks while a link is suspect or on trial.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A trial that has not won after this long is closed, unless the selected link has failed. The time suffices to
-/// measure the loss from pings alone.
-const MAX_TRIAL_DURATION: Duration = Duration::from_secs(5);
-/// A relay that has served for this long starts over with the shortest retry delay.
-const STABLE_DURATION: Duration = Duration::from_secs(30);
+/// The longest pause of a backoff. A relay's is short, because its whole audience waits for it.
+const MAX_PAUSE: Duration = Duration::from_secs(120);
+const MAX_RELAY_PAUSE: Duration = Duration::from_secs(2);
 
 /// What a [`RelaySelector`] maintains.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +47,12 @@ pub struct SelectorPolicy {
     /// A link has stalled when the owner has reported no progress on it for this long plus two round trips.
     /// With `None`, one report suffices for the link's lifetime.
     pub stall_timeout: Option<Duration>,
+}
+
+impl SelectorPolicy {
+    fn is_child_relay(&self) -> bool {
+        self.prefers_earlier && self.stall_timeout.is_some()
+    }
 }
 
 /// A change that the owner must act on.
@@ -65,6 +79,8 @@ struct ActiveLink {
     rank: usize,
     state: LinkState,
     monitor: LinkMonitor,
+    /// Whether it was activated for a comparison with a degraded link.
+    is_comparison: bool,
     /// Why and since when the link must be replaced although it works.
     departure: Option<(FailoverReason, Instant)>,
     /// The header of the relay's greeting, until the owner takes it.
@@ -94,6 +110,10 @@ pub struct RelaySelector {
     /// In the order of their activation.
     links: Vec<ActiveLink>,
     search: Search,
+    /// Spaces the comparisons, because the cause of a degradation may be the own link.
+    comparison_backoff: Backoff,
+    remote_backoff: Backoff,
+    redirect: Option<Redirect>,
     pinned: Option<LinkId>,
     pinned_ping_delay: Duration,
     is_relaxed: bool,
@@ -115,6 +135,9 @@ impl RelaySelector {
             candidates: CandidateList::new(policy.prefers_earlier),
             links: Vec::new(),
             search: Search::default(),
+            comparison_backoff: Backoff::new(if policy.is_child_relay() { MAX_RELAY_PAUSE } else { MAX_PAUSE }),
+            remote_backoff: Backoff::new(MAX_PAUSE),
+            redirect: None,
             pinned: None,
             pinned_ping_delay: FAST_PING_DELAY,
             is_relaxed: false,
@@ -185,6 +208,11 @@ impl RelaySelector {
         self.find_link(link).is_some_and(|link| link.monitor.is_proven())
     }
 
+    /// Returns when `link` was activated.
+    pub fn get_activation_time(&self, link: LinkId) -> Option<Instant> {
+        self.find_link(link).map(|link| link.monitor.activated_at)
+    }
+
     /// Returns the relay of the activated `link`.
     pub fn get_contact(&self, link: LinkId) -> Option<Contact> {
         self.find_link(link).map(|link| link.contact)
@@ -228,11 +256,15 @@ impl RelaySelector {
         healthy.iter().map(|link| link.id).collect()
     }
 
-    /// Returns whether the selector is comparing a degraded link with others. The own link then has room for more than
-    /// the degraded link delivers.
-    pub fn is_comparing(&self) -> bool {
-        self.search.is_optional()
-            && self.selected_links().any(|link| link.monitor.suspicion().is_some() && !link.monitor.has_failed())
+    /// Returns whether `link` was activated for a comparison with a degraded link. The own link then has room for more
+    /// than the degraded link delivers.
+    pub fn is_comparison(&self, link: LinkId) -> bool {
+        self.find_link(link).is_some_and(|link| link.is_comparison)
+    }
+
+    /// Returns whether a degraded link is, or would be, compared with one to another relay.
+    pub fn can_compare(&self, now: Instant) -> bool {
+        self.candidates.get_relay_count() > 1 && self.comparison_backoff.is_due(now)
     }
 
     /// Returns the reason of the latest failover, once.
@@ -268,16 +300,22 @@ impl RelaySelector {
         }
     }
 
-    /// Gives the relay at `link`, which reports a fault of its own source, time to repair it: one more stall timeout,
-    /// counted from `now` at the latest, and a later comparison.
-    pub fn handle_source_fault(&mut self, now: Instant, link: LinkId) {
+    /// Counts the stall timeout of `link` from `now`, because the owner has come one step closer to progress.
+    pub fn restart_stall_timeout(&mut self, now: Instant, link: LinkId) {
         if let Some(index) = self.find_index(link) {
-            self.search.defer_comparison(now);
-            self.links[index].monitor.extend_stall_timeout(now);
+            self.links[index].monitor.restart_stall_timeout(now);
         }
     }
 
-    /// Suspects `link` until [`clear_suspicion`](Self::clear_suspicion). It stays unless another link does better.
+    /// Gives the relay at `link`, which reports a fault of its own source, time to repair it: one more stall timeout,
+    /// counted from `now` at the latest, and a longer comparison.
+    pub fn handle_source_fault(&mut self, now: Instant, link: LinkId) {
+        if let Some(index) = self.find_index(link) {
+            self.links[index].monitor.record_source_fault(now);
+        }
+    }
+
+    /// Treats `link` as failed until [`clear_suspicion`](Self::clear_suspicion). It stays unless another link does better.
     pub fn suspect(&mut self, link: LinkId, reason: FailoverReason) {
         if let Some(index) = self.find_index(link) {
             self.links[index].monitor.suspect(reason);
@@ -295,7 +333,11 @@ impl RelaySelector {
     /// Records that a delivery on `link` was deficient. The link is suspect while such reports continue.
     pub fn report_defect(&mut self, now: Instant, link: LinkId, reason: FailoverReason) {
         if let Some(index) = self.find_index(link) {
-            self.links[index].monitor.record_defect(now, reason);
+            let monitor = &mut self.links[index].monitor;
+            if !monitor.has_defect() {
+                self.next_check = now;
+            }
+            monitor.record_defect(now, reason);
         }
     }
 
@@ -320,7 +362,7 @@ impl RelaySelector {
             .find_link(link)
             .is_some_and(|link| link.is_selected() && (link.monitor.is_flawless(now) || lacks_layer(link)))
         {
-            self.search.start_redirect(now, link, target, max_load);
+            self.redirect.get_or_insert(Redirect { link, target, max_load });
             self.next_check = now;
         }
     }
@@ -345,7 +387,7 @@ impl RelaySelector {
             self.record_departure(now, index, reason);
             self.close_link(index, endpoint);
             self.fill_vacancies();
-            self.search.restart(now);
+            self.search.make_round_due(now);
             self.next_check = now;
         }
     }
@@ -380,13 +422,18 @@ impl RelaySelector {
             self.links[index].state = LinkState::Replaced;
             self.fill_vacancies();
         }
-        let goal = self.find_goal(now);
+        let goal = self.update_goal(now);
         self.close_surplus_links(now, goal, endpoint);
+        // The end of a trial may have started a pause.
+        let goal = self.update_goal(now);
         let search_time = self.advance_search(now, goal, endpoint);
         self.uncounted_failovers.drain(..).for_each(|reason| endpoint.counters_mut().increment(reason));
 
         let get_check_time = |link: &ActiveLink| {
-            let is_settled = link.is_selected() && link.monitor.suspicion().is_none() && link.departure.is_none();
+            let is_settled = link.is_selected()
+                && link.monitor.suspicion().is_none()
+                && !link.monitor.has_defect()
+                && link.departure.is_none();
             let failure_time = Some(link.monitor.get_failure_time()).filter(|time| *time > now);
             failure_time.filter(|time| is_settled || *time < now + CHECK_INTERVAL).unwrap_or(now + CHECK_INTERVAL)
         };
@@ -400,19 +447,6 @@ impl RelaySelector {
 
     fn find_link(&self, id: LinkId) -> Option<&ActiveLink> {
         self.links.iter().find(|link| link.id == id)
-    }
-
-    /// Returns whether a link to the relay of `contact` exists that a second one could not improve on. A relay that
-    /// restarted, or that withheld one message, serves a new link although the old one is useless.
-    fn has_link_to(&self, now: Instant, contact: &Contact) -> bool {
-        let has_alternative = self.candidates.get_relay_count() > self.policy.link_count;
-        self.links.iter().filter(|link| link.contact.key == contact.key).any(|link| match link.monitor.suspicion() {
-            Some((reason, since)) if reason.is_failure() => {
-                let prefers_others = has_alternative && reason != FailoverReason::Silence;
-                now < since + if prefers_others { TRIAL_DURATION * 2 } else { TRIAL_DURATION / 2 }
-            }
-            _ => true,
-        })
     }
 
     fn selected_links(&self) -> impl Iterator<Item = &ActiveLink> {
@@ -429,8 +463,8 @@ impl RelaySelector {
     }
 
     fn update_monitors(&mut self, now: Instant, endpoint: &mut Endpoint) {
-        // A ranked stream comes from a parent relay, which sends every bundle at once.
-        let is_unbatched = self.policy.prefers_earlier && self.policy.stall_timeout.is_some();
+        // A parent relay sends every bundle at once.
+        let is_unbatched = self.policy.is_child_relay();
         for link in &mut self.links {
             let is_pinned = self.pinned == Some(link.id);
             // An idle trial needs the pings to measure its loss.
@@ -449,148 +483,6 @@ impl RelaySelector {
             if let Some(status) = endpoint.get_status(link.id) {
                 link.monitor.update(now, status.into());
             }
-        }
-    }
-
-    /// Selects the best trials while fewer than `link_count` links are selected. No relay is selected twice.
-    fn fill_vacancies(&mut self) {
-        while self.selected_links().count() < self.policy.link_count {
-            let is_eligible =
-                |link: &&ActiveLink| self.selected_links().all(|other| other.contact.key != link.contact.key);
-            let best_trial = (self.trial_links().filter(is_eligible)).min_by_key(|link| {
-                (link.monitor.is_silent(), link.needs_replacement(), !link.monitor.is_proven(), link.rank)
-            });
-            let Some(index) = best_trial.and_then(|link| self.find_index(link.id)) else { return };
-            self.links[index].state = LinkState::Selected;
-        }
-    }
-
-    /// Returns a selected link that another link has outperformed, with the reason.
-    fn find_replaced_link(&self, now: Instant) -> Option<(usize, FailoverReason)> {
-        let is_oversized = self.selected_links().count() > self.policy.link_count;
-        let worst_link = self.selected_links().max_by_key(|link| (link.needs_replacement(), link.rank))?;
-        let find_reason = |link: &ActiveLink| {
-            let is_worst = link.id == worst_link.id;
-            (self.links.iter().filter(|other| other.id != link.id && other.state != LinkState::Replaced))
-                .find_map(|other| self.compare_links(now, link, other, is_worst))
-                .or((is_worst && is_oversized).then_some(FailoverReason::Preference))
-        };
-        self.selected_links().find_map(|link| Some((self.find_index(link.id)?, find_reason(link)?)))
-    }
-
-    /// Returns why the selected `link` should give way to `other`. `is_worst` says that it is the last in rank.
-    fn compare_links(
-        &self,
-        now: Instant,
-        link: &ActiveLink,
-        other: &ActiveLink,
-        is_worst: bool,
-    ) -> Option<FailoverReason> {
-        if other.departure.is_some() {
-            return None;
-        }
-        if other.is_selected() {
-            // A failed link may recover, so it stays until a trial takes its slot. A draining relay waits for its
-            // peers, so its link does not.
-            return match link.departure {
-                Some((reason, since)) => (now >= since + TRIAL_DURATION
-                    && reason == FailoverReason::Draining
-                    && other.monitor.has_caught_up_with(&link.monitor))
-                .then_some(reason),
-                None if link.monitor.has_failed() || !self.search.is_comparing() => None,
-                None => link.monitor.find_disadvantage(now, &other.monitor),
-            };
-        }
-        // A second link to a relay can replace only the first one.
-        if other.contact.key != link.contact.key
-            && self.selected_links().any(|selected| selected.contact.key == other.contact.key)
-        {
-            return None;
-        }
-        if let Some(reason) = link.monitor.find_disadvantage(now, &other.monitor) {
-            return Some(link.departure.map_or(reason, |(planned_reason, _)| planned_reason));
-        }
-        let is_level = other.monitor.has_caught_up_with(&link.monitor);
-        let is_reliable = || {
-            !self.list_suspects(now).contains(&other.contact)
-                && (!self.candidates.has_failed(&other.contact) || other.monitor.is_measured_as_good())
-        };
-        match link.departure {
-            Some((reason, _)) => is_level.then_some(reason),
-            None if !is_level || other.monitor.suspicion().is_some() || link.monitor.has_failed() => None,
-            // A viewer's move is optional, so it waits until the trial has shown that no frame is lost.
-            None if !self.policy.prefers_earlier && !other.monitor.is_flawless(now) => None,
-            None if self.search.is_redirected(link.id) => Some(FailoverReason::Rebalance),
-            None => (is_worst && other.rank < link.rank && is_reliable()).then_some(FailoverReason::Preference),
-        }
-    }
-
-    /// Closes the replaced links, and the trials that have lost or that `goal` no longer needs.
-    fn close_surplus_links(&mut self, now: Instant, goal: Option<search::Goal>, endpoint: &mut Endpoint) {
-        for index in (0..self.links.len()).rev() {
-            let link = &self.links[index];
-            if link.is_selected() || self.pinned == Some(link.id) {
-                continue;
-            }
-            let is_needed = link.state == LinkState::Trial && goal.is_some_and(|goal| link.rank < goal.rank_limit);
-            if !is_needed {
-                self.close_link(index, endpoint);
-            } else if let Some(penalty) = self.find_trial_penalty(now, link, goal) {
-                self.candidates.record_failure(now, &link.contact, penalty);
-                if self.trial_rate.is_some() && link.monitor.suspicion().is_some() {
-                    self.search.blame_own_link();
-                }
-                self.search.end_optional_search(now);
-                self.close_link(index, endpoint);
-            }
-        }
-    }
-
-    /// Returns the penalty of the trial `link` if it has lost.
-    fn find_trial_penalty(&self, now: Instant, link: &ActiveLink, goal: Option<search::Goal>) -> Option<Penalty> {
-        let is_urgent = goal.is_some_and(|goal| goal.is_urgent());
-        match link.monitor.suspicion() {
-            _ if link.departure.is_some() => Some(Penalty::Light),
-            // The link may deliver once its relay has found a source.
-            Some((reason, since)) if reason.is_failure() => {
-                let timeout = if is_urgent { MAX_RESUME_DURATION } else { TRIAL_DURATION };
-                (now >= since + timeout).then_some(Penalty::Light)
-            }
-            _ if is_urgent => None,
-            // Its copies could exclude the keyframe with which the selected link resumes.
-            _ if !self.policy.prefers_earlier && link.monitor.keeps_omitting() => Some(Penalty::Light),
-            // A new link needs a moment to catch up.
-            Some((_, since)) if now >= since + TRIAL_DURATION => Some(Penalty::Light),
-            _ => (now >= link.monitor.activated_at + MAX_TRIAL_DURATION).then_some(Penalty::Light),
-        }
-    }
-
-    /// Records that the link at `index` is left for `reason`.
-    fn record_departure(&mut self, now: Instant, index: usize, reason: FailoverReason) {
-        let link = &self.links[index];
-        if now >= link.monitor.activated_at + STABLE_DURATION {
-            self.candidates.forget_failures(&link.contact);
-        }
-        if reason == FailoverReason::InvalidData {
-            self.candidates.record_invalid_data(now, &link.contact);
-        }
-        let penalty = match reason {
-            _ if link.monitor.is_withholding() => Some(Penalty::Heavy),
-            FailoverReason::Preference | FailoverReason::Rebalance | FailoverReason::Unlisted => None,
-            FailoverReason::Silence | FailoverReason::Closed | FailoverReason::Stall => Some(Penalty::Light),
-            FailoverReason::Refused | FailoverReason::Draining => Some(Penalty::Light),
-            _ => Some(Penalty::Heavy),
-        };
-        if let Some(penalty) = penalty {
-            self.candidates.record_failure(now, &link.contact, penalty);
-        }
-        if link.is_selected() {
-            self.search.end_optional_search(now);
-        }
-        if link.is_selected() && link.monitor.is_proven() {
-            let reason = link.departure.map_or(reason, |(planned_reason, _)| planned_reason);
-            self.last_failover = Some(reason);
-            self.uncounted_failovers.push(reason);
         }
     }
 

@@ -208,7 +208,9 @@ fn viewer_leaves_a_dead_zone_and_returns_to_it() {
         let mut network = Network::new(VIEWER_POLICY, 4, seed);
         network.selector.set_local_count(1);
         network.relays[0].is_running = false;
-        network.run_for_ms(400);
+        network.run_for_ms(300);
+        assert!(network.relays.iter().all(|relay| relay.initiation_count == 0));
+        network.run_for_ms(200);
         assert!(matches!(network.get_healthy_relays()[..], [index] if index > 0));
         network.run_for_ms(5000);
         network.relays[0].is_running = true;
@@ -217,6 +219,35 @@ fn viewer_leaves_a_dead_zone_and_returns_to_it() {
             (network.get_healthy_relays(), &network.failovers[..]),
             (vec![0], &[FailoverReason::Preference][..])
         );
+    }
+}
+
+#[test]
+fn viewer_waits_for_a_busy_relay_of_its_zone() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        network.selector.set_local_count(1);
+        network.relays[0].is_accepting = false;
+        network.run_for_ms(1500);
+        network.relays[0].is_accepting = true;
+        network.run_for_ms(500);
+        assert_eq!(network.get_healthy_relays(), [0]);
+        assert!(network.relays[1..].iter().all(|relay| relay.initiation_count == 0));
+    }
+}
+
+#[test]
+fn viewer_backs_off_while_remote_relays_answer_slowly() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 12, seed);
+        network.selector.set_local_count(1);
+        network.run_for_ms(2000);
+        (1..12).for_each(|index| network.set_relay_link(index, create_profile(0.0, 600.0)));
+        network.relays[0].supply = Supply::Stalled;
+        network.relays[0].stated_supply = Supply::Stalled;
+        network.run_for_ms(30_000);
+        let attempt_count: usize = network.relays[1..].iter().map(|relay| relay.initiation_count).sum();
+        assert!((1..=5).contains(&attempt_count) && network.activation_count == 1, "{attempt_count}");
     }
 }
 
@@ -301,17 +332,17 @@ fn joiner_waits_briefly_for_a_relay_with_the_whole_stream() {
 }
 
 #[test]
-fn relay_that_reports_a_fault_of_its_source_gets_one_second_once() {
+fn relay_that_reports_a_fault_of_its_source_keeps_a_viewer_for_3_s_while_a_trial_serves_it() {
     check_viewers(|network, index| {
         network.relays[index].supply = Supply::Incomplete;
         let link = network.get_healthy_links()[0];
-        for _ in 0..9 {
+        for step in 1..=29 {
             network.selector.handle_source_fault(network.now.instant, link);
             network.run_for_ms(100);
+            assert!(network.failovers.is_empty() && (step < 5 || network.activation_count == 1), "step {step}");
         }
-        assert_eq!(network.activation_count, 0);
         network.selector.handle_source_fault(network.now.instant, link);
-        assert_failover(network, index, 1600, FailoverReason::MissingLayer);
+        assert_failover(network, index, 200, FailoverReason::MissingLayer);
     });
 }
 
@@ -326,16 +357,35 @@ fn defect_that_every_relay_shows_causes_three_trials_in_two_minutes() {
 }
 
 #[test]
-fn distant_viewer_replaces_a_dead_relay_with_two_trials_at_once() {
+fn distant_viewer_joins_at_two_relays_and_fails_over_without_a_handshake() {
     for seed in SEEDS {
         let mut network = Network::new(VIEWER_POLICY, 4, seed);
         network.set_own_link(create_profile(0.0, 600.0));
-        network.run_for_ms(5000);
+        network.run_for_ms(20_000);
+        assert_eq!((network.activation_count, network.selector.active_links().count()), (2, 1));
+        assert_eq!(network.selector.links().count(), 2);
         let index = network.get_healthy_relays()[0];
         network.relays[index].is_running = false;
         network.max_gap = Duration::ZERO;
         assert_failover(&mut network, index, 3000, FailoverReason::Silence);
-        assert_eq!((network.activation_count, network.selector.links().count()), (3, 1));
-        assert!(network.max_gap <= Duration::from_millis(1800), "{:?}", network.max_gap);
+        assert_eq!(network.selector.active_links().count(), 1);
+        assert!(network.max_gap <= Duration::from_millis(1200), "{:?}", network.max_gap);
+    }
+}
+
+#[test]
+fn viewer_leaves_a_degraded_zone_with_one_trial_and_stays_away() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 6, seed);
+        network.set_zones(3);
+        network.selector.set_trial_rate(200_000.0);
+        network.run_for_ms(2000);
+        let index = network.get_healthy_relays()[0];
+        network.activation_count = 0;
+        network.relays[..3].iter_mut().for_each(|relay| relay.supply = Supply::Incomplete);
+        assert_failover(&mut network, index, 3000, FailoverReason::MissingLayer);
+        network.run_for_ms(30_000);
+        assert!(index < 3 && network.get_healthy_relays()[0] >= 3);
+        assert_eq!(network.activation_count, 1);
     }
 }

@@ -8,7 +8,7 @@ use blindrelay_proto::timeouts::VIEWER_STALL_TIMEOUT;
 use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, Outbox, StreamId, codec};
 use blindrelay_session::message::{Greeting, Message, Refusal, Supply};
 use blindrelay_session::{
-    Candidate, FailoverReason, MessageEndpoint, RelaySelector, SelectorEvent, SelectorPolicy, send_train,
+    Candidate, FailoverReason, MessageEndpoint, RelaySelector, SelectorEvent, SelectorPolicy, ZoneId, send_train,
 };
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
@@ -30,6 +30,8 @@ pub struct Relay {
     pub is_running: bool,
     /// Whether the client's packets reach it.
     pub is_hearing: bool,
+    /// Whether it answers the initiations that it has queued.
+    pub is_accepting: bool,
     /// What it delivers, and what its greeting states.
     pub supply: Supply,
     pub stated_supply: Supply,
@@ -66,6 +68,7 @@ impl Network {
                 ),
                 is_running: true,
                 is_hearing: true,
+                is_accepting: true,
                 supply: Supply::Complete,
                 stated_supply: Supply::Complete,
                 refusal: None,
@@ -74,8 +77,10 @@ impl Network {
             }
         };
         let relays: Vec<_> = (0..relay_count).map(create_relay).collect();
-        let mut selector =
-            RelaySelector::new(policy, relays.iter().map(|relay| Candidate { contact: relay.contact, steering: 0 }));
+        let mut selector = RelaySelector::new(
+            policy,
+            relays.iter().map(|relay| Candidate { contact: relay.contact, steering: 0, zone: None }),
+        );
         selector.set_stream(StreamId([1; 16]));
         let mut network = Self {
             now: Now { instant: Instant::from_micros(1_000_000_000), ..Now::default() },
@@ -100,6 +105,16 @@ impl Network {
         network.max_gap = Duration::ZERO;
         network.relays.iter_mut().for_each(|relay| relay.initiation_count = 0);
         network
+    }
+
+    /// Puts each `relay_count` consecutive relays into one zone, and the client into the first.
+    pub fn set_zones(&mut self, relay_count: usize) {
+        let create_candidate = |(index, relay): (usize, &Relay)| {
+            let zone = Some(ZoneId::new(&(index / relay_count).to_string()));
+            Candidate { contact: relay.contact, steering: 0, zone }
+        };
+        self.selector.set_candidates(self.relays.iter().enumerate().map(create_candidate));
+        self.selector.set_local_count(relay_count);
     }
 
     pub fn set_own_link(&mut self, profile: LinkProfile) {
@@ -174,6 +189,9 @@ impl Network {
             for datagram in transmit.datagrams().filter(|_| relay.is_running && relay.is_hearing) {
                 relay.endpoint.defer_handshakes();
                 relay.endpoint.handle_datagram(self.now, client_address, &mut datagram.to_vec());
+                if !relay.is_accepting {
+                    continue;
+                }
                 relay.endpoint.accept_handshake(now, &mut |_| {
                     relay.initiation_count += 1;
                     codec::encode(&Greeting { supply: relay.stated_supply, header: None })
@@ -191,6 +209,7 @@ impl Network {
             let Event::Message { link, payload, .. } = event else { continue };
             match (relay.endpoint.decode_message(&payload), relay.refusal) {
                 (Some(Message::TrainRequest), _) => send_train(&mut relay.endpoint, link),
+                (Some(Message::KeepOpen), _) => relay.endpoint.set_authorized_for_small_messages(link),
                 (_, Some(refusal)) => relay.endpoint.send(link, &Message::Refusal(refusal)),
                 (_, None) => {
                     relay.endpoint.set_authorized(link);

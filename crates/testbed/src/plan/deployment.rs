@@ -144,7 +144,7 @@ impl Deployment {
     pub fn list_parent_relays(&self, stream: u32) -> BTreeSet<Member> {
         let (manifest, channel) = (self.get_manifest(), self.get_channel(stream));
         let find_parent = |relay: &RelayEntry| {
-            let parent = *list_parents(manifest, &channel, &relay.contact.key).first()?;
+            let parent = list_parents(manifest, &channel, &relay.contact.key).first()?.contact;
             self.topology.find_relay(parent.address).map(|index| Member::Relay(index.into()))
         };
         manifest.relays.iter().filter_map(find_parent).collect()

@@ -273,6 +273,10 @@ impl Resolver<'_> {
                 Member::Relay(index) => Reverse(self.viewer_counts.get(*index as usize)),
                 _ => Reverse(None),
             }),
+            Selector::Zone => relays.sort_by_key(|relay| match relay {
+                Member::Relay(index) => index.checked_rem(self.plan.scenario.cluster.zone_count),
+                _ => None,
+            }),
             Selector::Ingest => {
                 let mut streams: Vec<_> = (0..self.plan.streams.len() as u32).collect();
                 streams.sort_by_key(|stream| self.plan.streams[*stream as usize].rank);

@@ -119,6 +119,8 @@ pub enum Selector {
     Ingest,
     /// Those that feed other relays.
     Interior,
+    /// Those of the first zone, then those of the second, and so on.
+    Zone,
     /// Every relay.
     All,
 }
@@ -156,7 +158,7 @@ impl TryFrom<String> for Target {
         };
         target.ok_or_else(|| {
             format!(
-                "unknown target `{text}`, expected relay:random, relay:busiest, relay:ingest, relay:interior, \
+                "unknown target `{text}`, expected relay:random, relay:busiest, relay:ingest, relay:interior, relay:zone, \
                  relay:all, roster:random, roster:all, publisher:NAME, viewer:random or caller:random"
             )
         })

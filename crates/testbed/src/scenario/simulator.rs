@@ -24,6 +24,20 @@ pub struct Simulator {
     pub control_faults: Vec<ControlFaultPeriod>,
     /// Whether the run fails unless every client plays 5 s before its end.
     pub requires_recovery: bool,
+    /// The one link that connects a zone's relays and clients to everything else.
+    pub zone_link: Option<ZoneLink>,
+}
+
+/// The limits of each direction of a zone's link.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ZoneLink {
+    /// The limit on UDP payload.
+    pub bandwidth_kbps: f64,
+    /// The limit on datagrams.
+    pub datagrams_per_s: f64,
+    /// A datagram that would wait longer is dropped.
+    pub queue_ms: f64,
 }
 
 /// A period in which a relay manipulates the control messages and key updates that it sends.
@@ -72,6 +86,11 @@ impl ControlFaultPeriod {
 impl Simulator {
     pub(super) fn validate(&self, relay_count: u32) -> Result<(), String> {
         check_range("max_drift_ppm", self.max_drift_ppm, 0.0, 500_000.0)?;
+        if let Some(link) = &self.zone_link {
+            check_range("zone_link.bandwidth_kbps", link.bandwidth_kbps, 1.0, f64::MAX)?;
+            check_range("zone_link.datagrams_per_s", link.datagrams_per_s, 1.0, f64::MAX)?;
+            check_range("zone_link.queue_ms", link.queue_ms, 0.0, MAX_DURATION_S)?;
+        }
         for fault in &self.control_faults {
             check_range("relay", fault.relay, 0.0, f64::from(relay_count - 1))?;
             check_range("at_s", fault.at_s, 0.0, MAX_DURATION_S)?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 
 use crate::plan::Member;
+use crate::scenario::ZoneLink;
 
 /// Whose datagrams pass a [`Bottleneck`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,5 +78,43 @@ impl SharedQueue {
             self.idle_time_us += 1e6 * bottleneck.datagrams_per_s.recip().max(length as f64 / bottleneck.bytes_per_s);
         }
         Some(Instant::from_micros(self.idle_time_us as u64))
+    }
+}
+
+/// The links of all zones. Relays and clients are inside their zones, and every other member is outside all of them.
+pub(super) struct ZoneQueues {
+    /// For each zone, the queue of what leaves it and that of what enters it.
+    queues: Vec<[SharedQueue; 2]>,
+}
+
+impl ZoneQueues {
+    pub fn new(link: &ZoneLink, zone_count: u32, origin: Instant) -> Self {
+        let bottleneck = Bottleneck {
+            scope: BottleneckScope::Clients,
+            period: Duration::ZERO..Duration::MAX,
+            datagrams_per_s: link.datagrams_per_s,
+            bytes_per_s: link.bandwidth_kbps * 1000.0 / 8.0,
+            max_queue_delay: Duration::from_secs_f64(link.queue_ms / 1000.0),
+        };
+        let create_pair = |_| std::array::from_fn(|_| SharedQueue::new(bottleneck.clone(), origin));
+        Self { queues: (0..zone_count.max(1)).map(create_pair).collect() }
+    }
+
+    fn find_zone(&self, member: Member) -> Option<usize> {
+        match member {
+            Member::Relay(index) | Member::Viewer(index) | Member::Caller(index) | Member::Listener(index) => {
+                Some(index as usize % self.queues.len())
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the queues between `sender` and `receiver`.
+    pub fn find_queues(&mut self, sender: Member, receiver: Member) -> impl Iterator<Item = &mut SharedQueue> {
+        let zones = [self.find_zone(sender), self.find_zone(receiver)];
+        self.queues.iter_mut().enumerate().filter_map(move |(zone, pair)| {
+            let direction = zones.iter().position(|other| *other == Some(zone)).filter(|_| zones[0] != zones[1])?;
+            Some(&mut pair[direction])
+        })
     }
 }

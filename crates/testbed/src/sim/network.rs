@@ -1,6 +1,6 @@
-//! The simulated wire. Apart from a shared bottleneck it neither loses nor reorders, because the actors impair their own links.
+//! The simulated wire. Apart from shared bottlenecks it neither loses nor reorders, because the actors impair their own links.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::{Hash, Hasher};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Outbox};
 use rustc_hash::{FxHashMap, FxHasher};
 
-use super::bottleneck::SharedQueue;
+use super::bottleneck::{SharedQueue, ZoneQueues};
 use crate::actor::{Network, SocketId};
 use crate::plan::Member;
 use crate::record::Record;
@@ -39,9 +39,13 @@ pub(super) struct Batch {
 
 #[derive(Default)]
 pub(super) struct Wire {
-    /// Those that bypass `shared_queue` and those that pass it, each in the order of arrival.
-    batches: [VecDeque<Batch>; 2],
+    /// The batches that pass no queue, in the order of arrival.
+    direct_batches: VecDeque<Batch>,
+    /// The others, by their arrival and then in the order in which they were sent.
+    queued_batches: BTreeMap<(Instant, u64), Batch>,
+    queued_count: u64,
     pub shared_queue: Option<SharedQueue>,
+    pub zone_queues: Option<ZoneQueues>,
     /// What processes have stored or handed over.
     pub record: Record,
     /// Covers the time, addresses and bytes of every datagram.
@@ -58,11 +62,15 @@ impl Wire {
     }
 
     pub fn get_next_arrival(&self) -> Option<Instant> {
-        find_earliest(self.batches.iter().map(|batches| Some(batches.front()?.arrival)))
+        let queued_batch = self.queued_batches.values().next();
+        find_earliest([self.direct_batches.front(), queued_batch].map(|batch| Some(batch?.arrival)))
     }
 
     pub fn pop_batch(&mut self, now: Instant) -> Option<Batch> {
-        self.batches.iter_mut().find_map(|batches| batches.pop_front_if(|batch| batch.arrival == now))
+        self.direct_batches.pop_front_if(|batch| batch.arrival == now).or_else(|| {
+            let entry = self.queued_batches.first_entry().filter(|entry| entry.get().arrival == now)?;
+            Some(entry.remove())
+        })
     }
 
     pub fn find_owner(&self, address: SocketAddr) -> Option<(ProcessId, SocketId)> {
@@ -111,17 +119,30 @@ impl Network for Port<'_> {
                 segment_length: transmit.segment_length,
                 contents: contents.to_vec(),
             };
-            let Wire { shared_queue, members, batches: [direct_batches, queued_batches], .. } = &mut *self.wire;
-            match shared_queue
-                .as_mut()
-                .filter(|queue| queue.is_on_path(members[&source], members.get(&destination).copied()))
-            {
-                Some(queue) => queued_batches.extend(
-                    transmit
-                        .datagrams()
-                        .filter_map(|datagram| Some(create_batch(queue.enqueue(self.now, datagram.len())?, datagram))),
-                ),
-                None => direct_batches.push_back(create_batch(self.now, transmit.contents)),
+            let wire = &mut *self.wire;
+            let mut queues = Vec::new();
+            if wire.shared_queue.is_some() || wire.zone_queues.is_some() {
+                let sender = wire.members[&source];
+                let receiver = wire.members.get(&destination).copied();
+                queues.extend(wire.shared_queue.as_mut().filter(|queue| queue.is_on_path(sender, receiver)));
+                if let (Some(zone_queues), Some(receiver)) = (&mut wire.zone_queues, receiver) {
+                    queues.extend(zone_queues.find_queues(sender, receiver));
+                }
+            }
+            if queues.is_empty() {
+                wire.direct_batches.push_back(create_batch(self.now, transmit.contents));
+                continue;
+            }
+            for datagram in transmit.datagrams() {
+                // A datagram enters all of its queues at once, and their delays add up.
+                let add_delay = |departure: Instant, queue: &mut &mut SharedQueue| {
+                    Some(departure + (queue.enqueue(self.now, datagram.len())? - self.now))
+                };
+                if let Some(departure) = queues.iter_mut().try_fold(self.now, add_delay) {
+                    let batch = create_batch(departure, datagram);
+                    wire.queued_count += 1;
+                    wire.queued_batches.insert((batch.arrival, wire.queued_count), batch);
+                }
             }
         }
         outbox.clear();

@@ -12,7 +12,7 @@ use blindrelay_proto::{Entropy, Instant, Now, Outbox, UnixTime};
 use blindrelay_roster::MemoryStorage;
 
 use super::FaultConfig;
-use super::bottleneck::SharedQueue;
+use super::bottleneck::{SharedQueue, ZoneQueues};
 use super::clocks::SkewedClocks;
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
 use super::process::{Process, Relay, Roster, Traffic};
@@ -89,6 +89,8 @@ impl<'a> World<'a> {
         let mut wire = Wire::default();
         wire.shared_queue =
             fault_config.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
+        wire.zone_queues =
+            simulator.zone_link.as_ref().map(|link| ZoneQueues::new(link, cluster.zone_count, START + WARM_UP));
         let deployment = Deployment::new(topology, seed);
         let disk = MemoryStorage::from(deployment.create_roster_history(&plan));
         Self {

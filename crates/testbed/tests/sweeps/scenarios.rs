@@ -58,6 +58,11 @@ fn fixed_keyframes_passes() {
 }
 
 #[test]
+fn zone_links_passes() {
+    assert_scenario_passes("zone-links", 1);
+}
+
+#[test]
 fn standby_passes() {
     assert_scenario_passes("standby", 1);
 }

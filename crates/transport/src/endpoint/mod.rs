@@ -241,6 +241,14 @@ impl Endpoint {
         self.get_link(link).map(|link| link.channel_binding)
     }
 
+    /// Returns whether the handshake of `link` is unfinished, and its responder has shown that it is alive but busy.
+    pub fn is_responder_busy(&self, link: LinkId) -> bool {
+        matches!(
+            self.slots.get(link.index()),
+            Some(Slot { id, state: State::Connecting(initiator), .. }) if *id == link && initiator.has_cookie()
+        )
+    }
+
     /// Returns the estimates of the established `link`.
     pub fn get_status(&self, link: LinkId) -> Option<LinkStatus> {
         self.get_link(link).map(Link::get_status)

@@ -35,6 +35,8 @@ pub(crate) struct Initiator {
     steering: u8,
     local_id: ConnectionId,
     cookie: Cookie,
+    /// When the first cookie arrived. Unlike the response, it has not waited in the responder's queue.
+    cookie_time: Option<Instant>,
     started: Instant,
     next_send: Instant,
 }
@@ -61,6 +63,7 @@ impl Initiator {
             steering,
             local_id,
             cookie: Cookie::default(),
+            cookie_time: None,
             started: now,
             next_send: now,
         }
@@ -94,9 +97,14 @@ impl Initiator {
         elapsed < CONNECT_TIMEOUT
     }
 
+    pub fn has_cookie(&self) -> bool {
+        self.cookie_time.is_some()
+    }
+
     pub fn handle_cookie(&mut self, now: Instant, body: &[u8]) -> Result<(), DropReason> {
-        let cookie = body.try_into().map_err(|_| DropReason::MalformedDatagram)?;
-        if std::mem::replace(&mut self.cookie, cookie) == Cookie::default() {
+        self.cookie = body.try_into().map_err(|_| DropReason::MalformedDatagram)?;
+        if self.cookie_time.is_none() {
+            self.cookie_time = Some(now);
             self.next_send = now;
         }
         Ok(())
@@ -115,7 +123,7 @@ impl Initiator {
             .ok_or(DropReason::MalformedDatagram)?;
         let secrets = LinkSecrets::new(cipher, self.handshake.split());
         // The first round trip includes any retries, so it is capped until the link has measured one.
-        let rtt = (now - self.started).min(MAX_ROUND_TRIP);
+        let rtt = (self.cookie_time.unwrap_or(now) - self.started).min(MAX_ROUND_TRIP);
         let mut link = Link::new(now, &secrets, self.contact.address, payload.responder_id, rtt, true);
         link.peer_load = payload.load;
         Ok((link, payload.answer.to_vec()))

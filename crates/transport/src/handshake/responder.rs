@@ -33,6 +33,8 @@ const RESPONSE_LIFETIME: Duration = Duration::from_secs(3);
 const INITIAL_RTT: Duration = Duration::from_millis(100);
 
 const MAX_QUEUED_COUNT: usize = 8192;
+/// While an initiation has waited this long, a repeated one gets a cookie, which shows that the responder is alive.
+const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// An initiation that has waited this long is dropped.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -44,6 +46,10 @@ pub(crate) enum Verdict {
     Queued,
     /// Send this datagram, which names the supported versions.
     RefuseVersion(Vec<u8>),
+}
+
+fn create_cookie_reply(initiator_id: ConnectionId, cookie: &Cookie) -> Verdict {
+    Verdict::Reply([&encode_prefix(PacketType::Cookie, initiator_id)[..], cookie].concat())
 }
 
 type InitiationKey = (SocketAddr, [u8; 32]);
@@ -85,6 +91,11 @@ impl Responder {
         }
     }
 
+    fn create_cookie(&self, now: Instant, source: SocketAddr) -> Cookie {
+        let period = now.as_micros() / 1_000_000 / COOKIE_LIFETIME_S;
+        truncate(&self.cookie_key.compute_tag(&codec::encode(&(source, period))))
+    }
+
     /// Screens the `body` of an initiation, without any public-key operation.
     pub fn handle_initiation(&mut self, now: Instant, source: SocketAddr, body: &[u8]) -> Result<Verdict, DropReason> {
         let ((version, initiator_id), _): ((u8, _), _) =
@@ -109,16 +120,16 @@ impl Responder {
                 return Ok(Verdict::Reply(response.clone()));
             }
             Some(Some(_)) => return Err(DropReason::MalformedDatagram),
+            Some(None) if self.queue.front().is_some_and(|oldest| now >= oldest.arrival + BUSY_QUEUE_DELAY) => {
+                return Ok(create_cookie_reply(initiation.initiator_id, &self.create_cookie(now, source)));
+            }
             Some(None) => return Ok(Verdict::Queued),
             None => {}
         }
         if self.rate_limit.get_usage(now) > 0.5 {
-            let period = now.as_micros() / 1_000_000 / COOKIE_LIFETIME_S;
-            let cookie: Cookie = truncate(&self.cookie_key.compute_tag(&codec::encode(&(source, period))));
+            let cookie = self.create_cookie(now, source);
             if !is_equal_in_constant_time(&cookie, &initiation.cookie) {
-                return Ok(Verdict::Reply(
-                    [&encode_prefix(PacketType::Cookie, initiation.initiator_id)[..], &cookie].concat(),
-                ));
+                return Ok(create_cookie_reply(initiation.initiator_id, &cookie));
             }
             let bucket_index = self.get_bucket_index(source.ip());
             let source_rate = if self.rate_limit.get_usage(now) > 0.75 { FAIR_SOURCE_RATE } else { MAX_SOURCE_RATE };
