@@ -39,6 +39,8 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [backoff](backoff.md) | The second design for shared queues; replaced |
 | [controller](controller.md) | One congestion controller that fits a token bucket |
 | [overload](overload.md) | A shared queue that counts datagrams |
+| [shared-queues](shared-queues.md) | Finding a shared queue in time |
+| [joins](joins.md) | Joins on bad links, and the cost of repair |
 | [relay-selection](relay-selection.md) | Leaving a bad relay by comparing it with another |
 | [stalls](stalls.md) | Stalled processes on a saturated link |
 

@@ -18,6 +18,7 @@ pub enum LinkRole {
 const VIEWER_CONFIG: LinkConfig = LinkConfig {
     traffic_class: LinkRole::Viewer as usize,
     is_batched: true,
+    is_protected: false,
     idle_timeout: Duration::from_secs(5),
     failure_target: 0.02,
     ..LinkConfig::DEFAULT
@@ -25,6 +26,7 @@ const VIEWER_CONFIG: LinkConfig = LinkConfig {
 
 const CALL_CONFIG: LinkConfig = LinkConfig {
     traffic_class: LinkRole::Call as usize,
+    is_protected: false,
     min_repair_timeout: Duration::from_millis(400),
     waits_for_queue: false,
     failure_target: 0.008,

@@ -34,6 +34,8 @@ pub struct LinkConfig {
     /// Whether the link is one of many. Its send interval then follows the endpoint's load, its redundancy has a bound
     /// in bytes, and it gives way first in the endpoint's budget.
     pub is_batched: bool,
+    /// Whether the link keeps its layers under a budget that the endpoint has learned, because many others depend on it.
+    pub is_protected: bool,
     /// The link closes after this much silence.
     pub idle_timeout: Duration,
     /// A receiver waits for a missing media block for this long, or for four round trips if that is longer.
@@ -53,6 +55,7 @@ impl LinkConfig {
     pub const DEFAULT: Self = Self {
         traffic_class: 0,
         is_batched: false,
+        is_protected: true,
         idle_timeout: Duration::from_secs(10),
         min_repair_timeout: Duration::from_secs(1),
         waits_for_queue: true,

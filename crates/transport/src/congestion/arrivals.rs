@@ -17,6 +17,8 @@ const MAX_LOSS_RUN_LENGTH: u32 = 16;
 /// A gap within a train is a stall if it exceeds this many times its even share by this much.
 const STALL_RATIO: f32 = 3.0;
 const MIN_STALL_US: u32 = 10_000;
+/// Trains with gaps of this length show that the link's own path has shrunk, and that a queue was its own.
+const MIN_SLOW_PACKET_GAP_US: f32 = 5000.0;
 const MAX_HELD_COUNT: usize = 512;
 /// Until this many packets have shown whether the path reorders, a gap counts as lost only after this time.
 const INITIAL_PACKET_COUNT: u32 = 64;
@@ -245,6 +247,8 @@ impl Arrivals {
             let is_shared = own_duration_us < gap_us as f64 * MAX_SHARED_QUEUE_SHARE;
             if self.queue_onset.record_delay(arrival, delay) && is_shared && !self.is_new() {
                 self.overload_end = arrival + OVERLOAD_DURATION;
+            } else if self.packet_gap_us > MIN_SLOW_PACKET_GAP_US {
+                self.overload_end = Instant::ZERO;
             }
             self.train = OpenTrain { start: arrival, first_length: packet.length, ..OpenTrain::default() };
         }

@@ -40,10 +40,13 @@ const OVERLOAD_DURATION: Duration = Duration::from_secs(10);
 const RECOVERY_DURATION: Duration = Duration::from_secs(16);
 /// The budget's share of a bottleneck. The rest is for keyframes, which all links send at once.
 const BOTTLENECK_SHARE: f64 = 0.8;
-/// At `t` after its decrease, a budget that is in use grows by the share `t / GROWTH_S²` each second.
-const GROWTH_S: f64 = 9.0;
+/// At `t` after its decrease, a budget that is in use grows by the share `t² / GROWTH_S³` each second: by a fifth in
+/// 5 s, and from the audio's rate to that of twenty times as much video in 13 s.
+const GROWTH_S: f64 = 6.0;
 /// A learned budget ends when it exceeds the demand by this factor.
 const MAX_SPARE_RATIO: f64 = 1.5;
+/// Keeps rounding from taking the last protected layer.
+const ROUNDING_MARGIN: f64 = 1.001;
 /// The bucket of a configured limit holds this much of its rate.
 const LIMIT_BURST_S: f64 = 0.02;
 
@@ -73,6 +76,7 @@ impl Voter {
     }
 
     /// A new link, and one that overflows a bottleneck of its own again and again, vote only on queues.
+    /// One whose trains show a bottleneck of its own does not vote.
     /// Random loss, jitter and a longer route give as many votes against as for.
     pub fn cast_vote(&mut self, sample: &Sample, decrease_time: Instant) -> Option<Vote> {
         self.delivery_rate += (sample.delivery_rate - self.delivery_rate) * sample.duration_s.min(1.0);
@@ -98,7 +102,7 @@ impl Voter {
             let evidence = if is_queue_decisive { growth_s } else { sample.tail_loss_count };
             i8::from(evidence > 0.0) - i8::from(evidence < 0.0)
         };
-        let may_vote = sample.now < self.vote_end || sample.has_shared_queue();
+        let may_vote = (sample.now < self.vote_end && sample.has_small_share()) || sample.has_shared_queue();
         Some(Vote {
             weight: if may_vote { weight } else { 0 },
             duration_s: duration.as_secs_f32(),
@@ -218,10 +222,13 @@ impl EgressBudget {
         self.max_rate.is_some() || self.learned_rate.is_finite() || self.has_overload_votes
     }
 
-    /// Adjusts the budget and divides it. The controllers that come first in `links` keep their layers.
-    pub fn update_links(&mut self, now: Instant, links: &mut [&mut Controller]) {
+    /// Adjusts the budget and divides it. The controllers that come first in `links` keep their layers, and
+    /// only a configured limit takes those of the first `protected_count`.
+    pub fn update_links(&mut self, now: Instant, links: &mut [&mut Controller], protected_count: usize) {
         let next_update = self.next_update;
-        let demand: f64 = links.iter().map(|link| link.layers.get_sought_rate(next_update) / link.media_share).sum();
+        let get_demand = |link: &&mut Controller| link.layers.get_sought_rate(next_update) / link.media_share;
+        let get_base_demand = |link: &&mut Controller| link.layers.get_base_rate() / link.media_share;
+        let demand: f64 = links.iter().map(get_demand).sum();
         let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
         if links.len() >= MIN_LINK_COUNT && self.has_overload_votes {
             let delay_s = links.iter().map(|link| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
@@ -243,14 +250,18 @@ impl EgressBudget {
                 self.link_count = links.len();
             }
             let elapsed_s = (now - self.decrease_time).as_secs_f64();
-            self.learned_rate *= 1.0 + UPDATE_INTERVAL.as_secs_f64() * elapsed_s / GROWTH_S.powi(2);
+            self.learned_rate *= 1.0 + UPDATE_INTERVAL.as_secs_f64() * elapsed_s.powi(2) / GROWTH_S.powi(3);
             if now > self.decrease_time + VOTE_WINDOW {
                 // What has been delivered without votes passes the bottleneck.
                 self.learned_rate = self.learned_rate.max(delivery_rate * BOTTLENECK_SHARE);
             }
         }
+        // A lower budget would take nothing more from the links, and would take longer to grow back.
+        let (protected_links, other_links) = links.split_at(protected_count);
+        let min_rate: f64 = protected_links.iter().map(get_demand).chain(other_links.iter().map(get_base_demand)).sum();
+        self.learned_rate = self.learned_rate.max(min_rate * ROUNDING_MARGIN);
         let rate = self.max_rate.map_or(self.learned_rate, |rate| self.learned_rate.min(rate * BOTTLENECK_SHARE));
-        let base_demand: f64 = links.iter().map(|link| link.layers.get_base_rate() / link.media_share).sum();
+        let base_demand: f64 = links.iter().map(get_base_demand).sum();
         self.base_share = (base_demand / demand.min(rate).max(1.0)).min(1.0);
         self.is_congested = demand > rate;
         if !self.is_congested {

@@ -6,8 +6,8 @@ use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 
 use super::bucket::{Change, get_probe_target};
+use super::get_media_share;
 use super::sample::Sample;
-use super::{TARGET_DELAY_S, get_media_share};
 use crate::LinkConfig;
 
 /// A probe succeeds once the layer's rate has arrived for this long, which outlasts a policer's bucket.
@@ -200,12 +200,8 @@ impl LayerSelector {
         }
     }
 
-    /// A probe waits for the link's own queue to drain.
     /// The feed's own trains make a probe needless while they show the bottleneck that ended the last one.
     fn postpone_probe(&mut self, sample: &Sample) {
-        if sample.min_delay_s > TARGET_DELAY_S && !sample.has_shared_queue() {
-            self.probe_time = self.probe_time.max(sample.now + Duration::from_secs_f64(MIN_PROBE_WAIT_S));
-        }
         let narrow_rate = f64::from(self.narrow_rate);
         if (sample.train_rate - narrow_rate).abs() < narrow_rate * NARROW_RATE_TOLERANCE {
             self.probe_time =

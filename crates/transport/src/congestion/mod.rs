@@ -20,6 +20,7 @@ mod windowed;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 
 pub(crate) use arrivals::{Arrivals, ArrivedPacket};
 pub(crate) use budget::{EgressBudget, Vote};
@@ -137,6 +138,12 @@ impl Controller {
 
     pub fn base_rtt(&self) -> Duration {
         self.round_trip.base()
+    }
+
+    /// Returns the part of the round trip that is spent in queues. A link that began behind a full queue has seen no
+    /// shorter round trip, so the part beyond the longest one that P5 tolerates always counts.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.rtt().saturating_sub(self.base_rtt().min(MAX_ROUND_TRIP))
     }
 
     pub fn has_queue(&self) -> bool {

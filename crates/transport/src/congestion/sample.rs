@@ -53,11 +53,15 @@ impl Sample {
         self.train_rate.max(self.delivery_rate)
     }
 
-    /// Returns whether a queue stands at a bottleneck of which this link's packets take only a small share.
-    pub fn has_shared_queue(&self) -> bool {
+    /// Returns whether this link's packets take only a small share of the bottleneck.
+    pub fn has_small_share(&self) -> bool {
         let link_rate = if self.train_rate > 0.0 { self.train_rate } else { self.previous_link_rate };
-        self.min_delay_s > MIN_SHARED_QUEUE_DELAY_S
-            && self.delivery_rate.max(MIN_OWN_RATE) < link_rate * MAX_SHARED_QUEUE_SHARE
+        self.delivery_rate.max(MIN_OWN_RATE) < link_rate * MAX_SHARED_QUEUE_SHARE
+    }
+
+    /// Returns whether a queue stands at such a bottleneck.
+    pub fn has_shared_queue(&self) -> bool {
+        self.min_delay_s > MIN_SHARED_QUEUE_DELAY_S && self.has_small_share()
     }
 
     /// Returns whether the sample lost far more than a link's own loss explains.

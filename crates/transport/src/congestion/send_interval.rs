@@ -66,7 +66,7 @@ impl SendInterval {
     /// because many networks are limited in datagrams rather than bytes.
     pub fn get_interval_s(&self, link: &Controller, is_overloaded: bool) -> f64 {
         if is_overloaded {
-            let queue_delay_s = link.rtt().saturating_sub(link.base_rtt()).as_secs_f64() / 2.0;
+            let queue_delay_s = link.get_queue_delay().as_secs_f64() / 2.0;
             return (MAX_INTERVAL_S + queue_delay_s.min(MAX_PING_ALLOWANCE.as_secs_f64())).max(self.interval_s);
         }
         let rate_interval_s = BATCH_OVERHEAD_LENGTH / MAX_OVERHEAD_SHARE / link.policy.pacing_rate;

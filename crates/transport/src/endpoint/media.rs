@@ -95,12 +95,14 @@ impl Endpoint {
         }
         let links = self.slots.iter_mut().filter_map(|(_, slot)| match &mut slot.state {
             State::Established(link) if link.has_media(now) => {
-                Some(((link.config.is_batched, slot.id), &mut link.controller))
+                Some(((!link.config.is_protected, link.config.is_batched, slot.id), &mut link.controller))
             }
             _ => None,
         });
         let mut links: Vec<_> = links.collect();
         links.sort_unstable_by_key(|(priority, _)| *priority);
-        self.budget.update_links(now, &mut links.into_iter().map(|(_, controller)| controller).collect::<Vec<_>>());
+        let protected_count = links.partition_point(|((is_unprotected, ..), _)| !is_unprotected);
+        let mut controllers: Vec<_> = links.into_iter().map(|(_, controller)| controller).collect();
+        self.budget.update_links(now, &mut controllers, protected_count);
     }
 }

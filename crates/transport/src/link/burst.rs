@@ -144,7 +144,7 @@ impl Link {
         matches!(flow, Flow::Control | Flow::Media)
             && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
             && !self.is_overloaded()
-            && self.get_queue_delay() < MAX_REPEAT_QUEUE_DELAY
+            && self.controller.get_queue_delay() < MAX_REPEAT_QUEUE_DELAY
     }
 
     /// There is no overdraft on a path that takes only one datagram at a time.

@@ -264,10 +264,6 @@ impl Link {
         if self.is_overloaded() { allowance.max(MAX_PING_ALLOWANCE) } else { allowance }
     }
 
-    fn get_queue_delay(&self) -> Duration {
-        self.controller.rtt().saturating_sub(self.controller.base_rtt())
-    }
-
     /// Returns the loss that redundancy is computed for. An overload's own loss gets none, or repair would feed it.
     fn get_repair_loss(&self) -> f64 {
         let loss = self.controller.policy().repair_loss;

@@ -87,7 +87,7 @@ impl Link {
             address: self.address,
             rtt: controller.rtt(),
             base_rtt: controller.base_rtt(),
-            queue_delay: self.get_queue_delay(),
+            queue_delay: self.controller.get_queue_delay(),
             last_received: self.last_received,
             ping_allowance: self.get_ping_allowance(),
             unanswered_since: Some(self.unanswered_since).filter(|time| *time != Instant::MAX),

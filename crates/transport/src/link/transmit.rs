@@ -232,7 +232,8 @@ impl Link {
         if !self.is_overloaded() && self.media.get_interval() <= MAX_SEND_INTERVAL {
             return time;
         }
-        let interval = (OVERLOAD_FEEDBACK_INTERVAL + self.get_queue_delay() / 4).min(MAX_OVERLOAD_FEEDBACK_INTERVAL);
+        let interval =
+            (OVERLOAD_FEEDBACK_INTERVAL + self.controller.get_queue_delay() / 4).min(MAX_OVERLOAD_FEEDBACK_INTERVAL);
         time.max(self.last_feedback + interval)
     }
 
@@ -253,7 +254,7 @@ impl Link {
         }
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
         let delay = Duration::from_millis(self.ping_delay_ms.into()) + self.get_ping_allowance();
-        let interval = (min_interval + self.get_queue_delay() / 2)
+        let interval = (min_interval + self.controller.get_queue_delay() / 2)
             .max((self.last_ping - self.last_received).saturating_sub(delay) / 3);
         let report_time = self.unanswered_since + REPORT_TIMEOUT + self.controller.rtt();
         let report_interval = interval.max((self.last_ping - report_time) / 3);
