@@ -10,6 +10,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [key-distribution](key-distribution.md) | A key tree, and one signature for a bundle |
 | [admission-credit](admission-credit.md) | How a crowd joins through a narrow publisher uplink |
 | [lapsed-keys](lapsed-keys.md) | When a key may be used, also after a restored snapshot |
+| [clock-rates](clock-rates.md) | The freshness window when clocks run fast or slow |
 | [publisher-uplink](publisher-uplink.md) | The bundle interval and the renditions on the publisher's link |
 
 ## Roster and administration
@@ -22,6 +23,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [power-loss](power-loss.md) | The roster under power loss on separate machines |
 | [manifests](manifests.md) | Forks, distribution and bootstrap names |
 | [subscriber-lists](subscriber-lists.md) | Why the roster decides, and how local lists are written |
+| [invite-revocation](invite-revocation.md) | Why a revoked invite is a file of its own |
 | [cli](cli.md) | The commands and their files |
 
 ## Links, congestion and failover

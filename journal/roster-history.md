@@ -82,3 +82,9 @@ Without digests, each node fetches each write from each peer, 18 B every time.
 | A new feed that counts without the earlier lookups | | The same |
 
 Checkpoints raised the largest earlier configuration from 513,168 to 3,016,675 states.
+
+## Bulk removals
+
+Half of a node's time in a removal of 400,000 went to two B-tree lookups for each subscriber, each a cache miss because IDs are
+random. A client now sorts each request by ID, and the command sends 131,072 at a time and skips a read that `--include-unknown`
+does not need.
