@@ -69,6 +69,16 @@ struct Join {
     is_keyframe_pending: bool,
 }
 
+/// Whether the peer has a picture to show.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FirstPicture {
+    Missing,
+    /// The keyframe at this cache index was sent, and may still be abandoned.
+    Sent(u64),
+    /// The peer resumes, or wants no video.
+    NotNeeded,
+}
+
 /// What a turn of a feed did.
 pub struct Turn {
     pub has_sent: bool,
@@ -96,6 +106,7 @@ pub struct Feed {
     held_sequence: u64,
     interval_us: u32,
     join: Option<Box<Join>>,
+    first_picture: FirstPicture,
 }
 
 impl Feed {
@@ -135,15 +146,19 @@ impl Feed {
             held_sequence: if let Start::After(sequence) = start { sequence } else { 0 },
             interval_us: 0,
             join: keyframe.map(create_join),
+            first_picture: match (request, start) {
+                (None, Start::Recent(_)) | (Some(_), Start::Keyframe) => FirstPicture::Missing,
+                _ => FirstPicture::NotNeeded,
+            },
         }
     }
 
     pub fn with_base_layer(self) -> Self {
-        Self { layer: 0, allowed_layer: 0, ..self }
+        Self { layer: 0, allowed_layer: 0, first_picture: FirstPicture::NotNeeded, ..self }
     }
 
     pub fn with_keyframe_wait(self) -> Self {
-        Self { layer: 0, min_switch_index: self.live_index, ..self }
+        Self { layer: 0, min_switch_index: self.live_index, first_picture: FirstPicture::NotNeeded, ..self }
     }
 
     /// Returns how many bundles it has skipped.
@@ -213,12 +228,25 @@ impl Feed {
         let max_queued_length = status.policy.burst_length + status.policy.pacing_rate * margin_s;
         let mut queued_length = status.queued_length as f64;
         let mut has_sent = false;
-        let end_index = self.get_turn_end(&status, cache);
+        let picture = self.find_first_picture(now, &status, cache);
+        if let Some((index, layer)) = picture.filter(|(index, _)| *index == self.next_index) {
+            self.layer = layer;
+            self.allowed_layer = layer;
+            self.join = Some(Box::new(Join {
+                keyframe_index: index,
+                end_index: index + 1,
+                deadline: now,
+                is_skipping: false,
+                is_keyframe_pending: true,
+            }));
+            return Turn { has_sent: false, next_time: now };
+        }
+        let end_index = picture.map_or(self.get_turn_end(&status, cache), |(index, _)| index);
         while queued_length < max_queued_length
             && self.skip_bundles(now, link, &status, cache, endpoint)
             && self.next_index < end_index
         {
-            queued_length += self.send_batch(now, link, target_layer, &status, cache, endpoint) as f64;
+            queued_length += self.send_batch(now, link, target_layer, end_index, &status, cache, endpoint) as f64;
             has_sent = true;
         }
         self.is_behind = self.next_index < end_index;
@@ -240,23 +268,35 @@ impl Feed {
         cache: &mut Cache,
         endpoint: &mut Endpoint,
     ) -> Option<Turn> {
-        let layers = self.get_layers();
         let join = self.join.as_mut().filter(|join| join.is_keyframe_pending)?;
         let index = join.keyframe_index;
         let is_sent = self.next_index > index;
         let has_arrived = is_sent && status.is_acknowledged;
         join.is_keyframe_pending = !has_arrived && index >= cache.first_index();
         if join.is_keyframe_pending && status.policy.max_layer < self.layer.into() {
-            let length = cache.get_length(index..index + 1, layers);
-            join.is_keyframe_pending = length as f64 <= status.media_rate * MAX_KEYFRAME_DURATION_S;
+            join.is_keyframe_pending = is_keyframe_affordable(index, self.layer, status, cache);
         }
         if !join.is_keyframe_pending {
             return None;
         }
         if !is_sent {
-            self.send_batch(now, link, self.layer, status, cache, endpoint);
+            self.send_batch(now, link, self.layer, index + 1, status, cache, endpoint);
         }
         Some(Turn { has_sent: !is_sent, next_time: now + KEYFRAME_POLL_INTERVAL })
+    }
+
+    /// Returns the index and layer of an unsent keyframe, if the peer has no picture and its link carries that but no video.
+    fn find_first_picture(&self, now: Instant, status: &MediaStatus, cache: &Cache) -> Option<(u64, u8)> {
+        if self.first_picture != FirstPicture::Missing
+            || self.layer > 0
+            || self.allowed_layer > 0
+            || self.requested_layer == 0
+        {
+            return None;
+        }
+        cache
+            .find_keyframe(now)
+            .filter(|(index, layer)| *index >= self.next_index && is_keyframe_affordable(*index, *layer, status, cache))
     }
 
     /// Keeps the feed's phase, so that feeds that a stall made due together spread out again. When the interval grows,
@@ -320,7 +360,11 @@ impl Feed {
     /// Abandons the batches that the peer has not acknowledged, and goes back to their bundles. After a step down they
     /// are sent without the layer, so that their audio does not wait behind video that cannot arrive in time.
     fn resend_bundles(&mut self, link: LinkId, cache: &Cache, endpoint: &mut Endpoint) {
-        let resend_index = endpoint.abandon_media(link).unwrap_or(self.next_index).max(cache.first_index());
+        let abandoned_index = endpoint.abandon_media(link).unwrap_or(self.next_index);
+        if matches!(self.first_picture, FirstPicture::Sent(index) if index >= abandoned_index) {
+            self.first_picture = FirstPicture::Missing;
+        }
+        let resend_index = abandoned_index.max(cache.first_index());
         let sent_index = std::mem::replace(&mut self.next_index, resend_index);
         if self.layer <= self.allowed_layer {
             return;
@@ -407,6 +451,7 @@ impl Feed {
         now: Instant,
         link: LinkId,
         target_layer: u8,
+        mut end_index: u64,
         status: &MediaStatus,
         cache: &mut Cache,
         endpoint: &mut Endpoint,
@@ -415,7 +460,6 @@ impl Feed {
         self.layer = self.get_layer_at(start_index, target_layer, cache);
         let layers = self.get_layers();
         let max_length = (status.policy.pacing_rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;
-        let mut end_index = self.get_turn_end(status, cache);
         if self.join.as_ref().is_some_and(|join| join.keyframe_index == start_index) {
             end_index = start_index + 1;
         }
@@ -434,6 +478,11 @@ impl Feed {
             }
             length = cache.get_length(start_index..end_index, layers);
         }
+        if self.first_picture == FirstPicture::Missing && self.layer > 0 {
+            let has_keyframe = |index: &u64| cache.get(*index).keyframe_layers.contains(self.layer);
+            self.first_picture =
+                (start_index..end_index).find(has_keyframe).map_or(FirstPicture::Missing, FirstPicture::Sent);
+        }
         let key = BatchKey { indexes: start_index..end_index, layers, shape: status.shape.simplify(length / 2) };
         let position = cache.prepare_batch(&key);
         let batch = cache.get_batch(position);
@@ -441,6 +490,12 @@ impl Feed {
         self.next_index = end_index;
         batch.get_length()
     }
+}
+
+/// Returns whether a link with `status` carries `layer` of the bundle at `index` within `MAX_KEYFRAME_DURATION_S`.
+fn is_keyframe_affordable(index: u64, layer: u8, status: &MediaStatus, cache: &Cache) -> bool {
+    let length = cache.get_length(index..index + 1, LayerSet::with_rendition(layer));
+    length as f64 <= status.media_rate * MAX_KEYFRAME_DURATION_S
 }
 
 /// Returns the highest layer up to `max_layer` that `rates` offers, or 0.
