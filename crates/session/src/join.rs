@@ -27,6 +27,8 @@ pub const MAX_HELLO_LENGTH: usize = 1024;
 /// How many of the prefixes that were last sent in full both ends of a link remember.
 const PREFIX_TABLE_LENGTH: usize = 32;
 const PREFIX_LIFETIME: Duration = Duration::from_millis(500);
+/// A sender without credit asks for it at this interval, since a faulty peer may have lost joins or credit.
+const BLOCKED_INTERVAL: Duration = Duration::from_millis(500);
 /// Admission traffic is added to a link only while less than this much of it waits there.
 pub const MAX_ADMISSION_BACKLOG: Duration = Duration::from_millis(50);
 const MIN_BACKLOG_LENGTH: f64 = 8192.0;
@@ -80,11 +82,19 @@ pub struct JoinSender {
     prefix_expiry: Instant,
     sent_count: u64,
     limit: u64,
+    /// While hellos wait for credit, when to ask for it.
+    next_blocked_report: Option<Instant>,
 }
 
 impl Default for JoinSender {
     fn default() -> Self {
-        Self { prefixes: VecDeque::new(), prefix_expiry: Instant::ZERO, sent_count: 0, limit: INITIAL_JOIN_CREDIT }
+        Self {
+            prefixes: VecDeque::new(),
+            prefix_expiry: Instant::ZERO,
+            sent_count: 0,
+            limit: INITIAL_JOIN_CREDIT,
+            next_blocked_report: None,
+        }
     }
 }
 
@@ -99,6 +109,15 @@ impl JoinSender {
         self.sent_count < self.limit
     }
 
+    /// Records that a hello waits for credit. Returns a request for it, once in `BLOCKED_INTERVAL`.
+    pub fn poll_blocked_report(&mut self, now: Instant) -> Option<Message> {
+        if now < *self.next_blocked_report.get_or_insert(now + BLOCKED_INTERVAL) {
+            return None;
+        }
+        self.next_blocked_report = Some(now + BLOCKED_INTERVAL);
+        Some(Message::JoinBlocked { sent_count: self.sent_count })
+    }
+
     /// Makes the next hellos carry their prefixes in full, if `PREFIX_LIFETIME` has passed since the last time. That
     /// repairs a receiver's table that an altered or withheld message has corrupted.
     pub fn expire_prefixes(&mut self, now: Instant) {
@@ -111,6 +130,7 @@ impl JoinSender {
     /// Uses one credit, and returns the message for `join`. The link must deliver all such messages in order.
     pub fn encode(&mut self, join: Join) -> Message {
         self.sent_count += 1;
+        self.next_blocked_report = None;
         let prefix = match self.prefixes.iter().position(|prefix| *prefix == join.prefix) {
             Some(index) => Prefix::Index(index as u8),
             None => {
@@ -164,6 +184,12 @@ impl JoinReceiver {
         }
         route.0.push(link.0);
         Some(Join { route, wait: Duration::from_millis(wait_ms.into()), prefix, suffix })
+    }
+
+    /// Applies a [`Message::JoinBlocked`], which follows all joins that it counts, and repeats the current limit.
+    pub fn handle_blocked_report(&mut self, endpoint: &mut Endpoint, link: LinkId, sent_count: u64) {
+        self.received_count = sent_count.clamp(self.received_count, self.limit);
+        endpoint.send(link, &Message::JoinCredit { limit: self.limit });
     }
 
     /// Records that a hello of this link has been passed on.

@@ -98,6 +98,8 @@ pub enum Message {
     SetBundleInterval { interval_ms: u16 },
     /// Asks the relay to keep this link open without a hello, so that a failover needs no handshake.
     KeepOpen,
+    /// The sender has long lacked credit, after `sent_count` joins. The answer is a `JoinCredit`.
+    JoinBlocked { sent_count: u64 },
 }
 
 /// The start of a hello, or its index in the table that both ends of a link keep.

@@ -31,6 +31,10 @@ impl JoinCredit {
         broadcast.sender.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
     }
 
+    pub fn handle_blocked_report(&mut self, endpoint: &mut Endpoint, link: LinkId, sent_count: u64) {
+        self.0.entry(link).or_default().handle_blocked_report(endpoint, link, sent_count);
+    }
+
     pub fn remove_link(&mut self, link: LinkId) {
         self.0.remove(&link);
     }

@@ -306,6 +306,7 @@ impl PublisherNode {
         match (message, &mut self.broadcast) {
             (Message::Welcome { .. }, _) => self.connection.report_progress(now.instant, link),
             (Message::Join(join), broadcast) => self.joins.handle_join(now, endpoint, link, join, broadcast.as_mut()),
+            (Message::JoinBlocked { sent_count }, _) => self.joins.handle_blocked_report(endpoint, link, sent_count),
             (Message::SourceLost, _) => self.ingest.handle_source_lost(now.instant),
             (Message::Announce(header), _) => self.handle_announcement(now, &header),
             (message, Some(broadcast)) => broadcast.handle_message(now, endpoint, link, message),

@@ -74,6 +74,12 @@ impl JoinQueue {
         self.neighbors.entry(link).or_default().sender.handle_credit(limit);
     }
 
+    pub fn handle_blocked_report(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, sent_count: u64) {
+        let neighbor = self.neighbors.entry(link).or_default();
+        neighbor.receiver.handle_blocked_report(endpoint, link, sent_count);
+        neighbor.receiver.grant_credit(now, endpoint, link, neighbor.queue.len());
+    }
+
     pub fn remove_link(&mut self, link: LinkId) {
         self.neighbors.remove(&link);
         self.unanswered.remove(&link);
@@ -116,7 +122,7 @@ impl JoinQueue {
         (!self.turns.is_empty()).then(|| now + MAX_ADMISSION_BACKLOG / 4)
     }
 
-    /// Sends hellos to `next_hop` as far as its credit and its link allow. Returns whether it sent any.
+    /// Sends hellos to `next_hop` as far as its credit and its link allow. Returns whether it now owes a reply or credit.
     pub fn forward(&mut self, now: Instant, endpoint: &mut Endpoint, next_hop: LinkId) -> bool {
         if self.last_hop != Some(next_hop) {
             self.last_hop = Some(next_hop);
@@ -142,6 +148,12 @@ impl JoinQueue {
                 next_hop,
                 &self.neighbors.entry(next_hop).or_default().sender.encode(join),
             );
+            has_sent = true;
+        }
+        let sender = &mut self.neighbors.entry(next_hop).or_default().sender;
+        let is_blocked = !self.turns.is_empty() && !sender.has_credit();
+        if is_blocked && let Some(report) = sender.poll_blocked_report(now) {
+            send_admission_message(endpoint, next_hop, &report);
             has_sent = true;
         }
         has_sent

@@ -195,6 +195,9 @@ impl Broadcast {
                 self.joins.push_from_relay(context.now.instant, context.endpoint, link, join)
             }
             (Publisher | Parent | Child, Message::JoinCredit { limit }) => self.joins.handle_credit(link, limit),
+            (Parent | Child, Message::JoinBlocked { sent_count }) => {
+                self.joins.handle_blocked_report(context.now.instant, context.endpoint, link, sent_count)
+            }
             (Viewer | Parent | Child, Message::Request { route, payload }) => {
                 let next_hop = self.find_next_hop(context.now.instant, context);
                 if let Some(neighbor) =
