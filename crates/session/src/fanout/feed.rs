@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::{LayerSet, MAX_LAYER_COUNT};
+use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_transport::{Endpoint, LinkId, MediaDemand, MediaStatus};
 use serde::{Deserialize, Serialize};
 
@@ -69,16 +70,6 @@ struct Join {
     is_keyframe_pending: bool,
 }
 
-/// Whether the peer has a picture to show.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum FirstPicture {
-    Missing,
-    /// The keyframe at this cache index was sent, and may still be abandoned.
-    Sent(u64),
-    /// The peer resumes, or wants no video.
-    NotNeeded,
-}
-
 /// What a turn of a feed did.
 pub struct Turn {
     pub has_sent: bool,
@@ -106,7 +97,10 @@ pub struct Feed {
     held_sequence: u64,
     interval_us: u32,
     join: Option<Box<Join>>,
-    first_picture: FirstPicture,
+    /// The cache index of the first keyframe that was sent and not abandoned.
+    first_keyframe_index: Option<u64>,
+    /// Until this time a peer without a picture gets a keyframe although its link carries no video. That delays its audio.
+    picture_deadline: Instant,
 }
 
 impl Feed {
@@ -146,19 +140,20 @@ impl Feed {
             held_sequence: if let Start::After(sequence) = start { sequence } else { 0 },
             interval_us: 0,
             join: keyframe.map(create_join),
-            first_picture: match (request, start) {
-                (None, Start::Recent(_)) | (Some(_), Start::Keyframe) => FirstPicture::Missing,
-                _ => FirstPicture::NotNeeded,
+            first_keyframe_index: None,
+            picture_deadline: match (request, start) {
+                (None, Start::Recent(_)) | (Some(_), Start::Keyframe) => now + MAX_RESUME_DURATION,
+                _ => Instant::ZERO,
             },
         }
     }
 
     pub fn with_base_layer(self) -> Self {
-        Self { layer: 0, allowed_layer: 0, first_picture: FirstPicture::NotNeeded, ..self }
+        Self { layer: 0, allowed_layer: 0, picture_deadline: Instant::ZERO, ..self }
     }
 
     pub fn with_keyframe_wait(self) -> Self {
-        Self { layer: 0, min_switch_index: self.live_index, first_picture: FirstPicture::NotNeeded, ..self }
+        Self { layer: 0, min_switch_index: self.live_index, picture_deadline: Instant::ZERO, ..self }
     }
 
     /// Returns how many bundles it has skipped.
@@ -241,12 +236,12 @@ impl Feed {
             }));
             return Turn { has_sent: false, next_time: now };
         }
-        let end_index = picture.map_or(self.get_turn_end(&status, cache), |(index, _)| index);
+        let end_index = self.get_turn_end(now, &status, cache);
         while queued_length < max_queued_length
             && self.skip_bundles(now, link, &status, cache, endpoint)
             && self.next_index < end_index
         {
-            queued_length += self.send_batch(now, link, target_layer, end_index, &status, cache, endpoint) as f64;
+            queued_length += self.send_batch(now, link, target_layer, &status, cache, endpoint) as f64;
             has_sent = true;
         }
         self.is_behind = self.next_index < end_index;
@@ -280,18 +275,16 @@ impl Feed {
             return None;
         }
         if !is_sent {
-            self.send_batch(now, link, self.layer, index + 1, status, cache, endpoint);
+            self.send_batch(now, link, self.layer, status, cache, endpoint);
         }
         Some(Turn { has_sent: !is_sent, next_time: now + KEYFRAME_POLL_INTERVAL })
     }
 
     /// Returns the index and layer of an unsent keyframe, if the peer has no picture and its link carries that but no video.
     fn find_first_picture(&self, now: Instant, status: &MediaStatus, cache: &Cache) -> Option<(u64, u8)> {
-        if self.first_picture != FirstPicture::Missing
-            || self.layer > 0
-            || self.allowed_layer > 0
-            || self.requested_layer == 0
-        {
+        let needs_picture =
+            now < self.picture_deadline && self.first_keyframe_index.is_none() && self.requested_layer > 0;
+        if !needs_picture || self.layer > 0 || self.allowed_layer > 0 {
             return None;
         }
         cache
@@ -318,7 +311,12 @@ impl Feed {
     }
 
     /// Returns the cache index before which the current turn stops.
-    fn get_turn_end(&self, status: &MediaStatus, cache: &Cache) -> u64 {
+    fn get_turn_end(&self, now: Instant, status: &MediaStatus, cache: &Cache) -> u64 {
+        if let Some((index, _)) =
+            self.find_first_picture(now, status, cache).filter(|(index, _)| *index > self.next_index)
+        {
+            return index;
+        }
         let is_aligned = status.send_interval >= MIN_ALIGNED_INTERVAL;
         let boundary = cache.batches.get_last_boundary().filter(|boundary| is_aligned && *boundary > self.next_index);
         boundary.unwrap_or(cache.get_end_index())
@@ -361,9 +359,7 @@ impl Feed {
     /// are sent without the layer, so that their audio does not wait behind video that cannot arrive in time.
     fn resend_bundles(&mut self, link: LinkId, cache: &Cache, endpoint: &mut Endpoint) {
         let abandoned_index = endpoint.abandon_media(link).unwrap_or(self.next_index);
-        if matches!(self.first_picture, FirstPicture::Sent(index) if index >= abandoned_index) {
-            self.first_picture = FirstPicture::Missing;
-        }
+        self.first_keyframe_index.take_if(|index| *index >= abandoned_index);
         let resend_index = abandoned_index.max(cache.first_index());
         let sent_index = std::mem::replace(&mut self.next_index, resend_index);
         if self.layer <= self.allowed_layer {
@@ -451,7 +447,6 @@ impl Feed {
         now: Instant,
         link: LinkId,
         target_layer: u8,
-        mut end_index: u64,
         status: &MediaStatus,
         cache: &mut Cache,
         endpoint: &mut Endpoint,
@@ -460,6 +455,7 @@ impl Feed {
         self.layer = self.get_layer_at(start_index, target_layer, cache);
         let layers = self.get_layers();
         let max_length = (status.policy.pacing_rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;
+        let mut end_index = self.get_turn_end(now, status, cache);
         if self.join.as_ref().is_some_and(|join| join.keyframe_index == start_index) {
             end_index = start_index + 1;
         }
@@ -478,10 +474,9 @@ impl Feed {
             }
             length = cache.get_length(start_index..end_index, layers);
         }
-        if self.first_picture == FirstPicture::Missing && self.layer > 0 {
+        if self.first_keyframe_index.is_none() && self.layer > 0 {
             let has_keyframe = |index: &u64| cache.get(*index).keyframe_layers.contains(self.layer);
-            self.first_picture =
-                (start_index..end_index).find(has_keyframe).map_or(FirstPicture::Missing, FirstPicture::Sent);
+            self.first_keyframe_index = (start_index..end_index).find(has_keyframe);
         }
         let key = BatchKey { indexes: start_index..end_index, layers, shape: status.shape.simplify(length / 2) };
         let position = cache.prepare_batch(&key);
