@@ -38,6 +38,8 @@ const MAX_REPEAT_COUNT: u16 = 12;
 const MAX_REPEATED_BLOCK_COUNT: usize = 3;
 /// Repeats take at most this many bytes per second, which is half of a link that just carries audio.
 const MAX_REPEAT_RATE: usize = 10_000;
+/// A deferred message becomes urgent after this many unanswered probes. It ends a batch, which a short queue may drop each time.
+const MAX_DEFERRED_PROBE_COUNT: u16 = 2;
 /// A flow that repeats splits a longer batch, so that each repeat is short.
 const MAX_UNSPLIT_LENGTH: usize = 250;
 
@@ -364,6 +366,7 @@ impl FlowSender {
 
     /// Plans one more symbol of each probed block, or two if the flow is urgent.
     pub fn plan_probe(&mut self, may_repeat: bool) {
+        self.is_urgent |= self.probe_count >= MAX_DEFERRED_PROBE_COUNT;
         for offset in self.iterate_probed_offsets(may_repeat) {
             self.blocks[offset].is_probed = true;
             self.plan_symbols(offset, 1 + usize::from(self.is_urgent));
