@@ -45,8 +45,8 @@ impl TrainMeter {
         self.first_arrival.map_or(self.deadline, |first_arrival| first_arrival + duration)
     }
 
-    pub fn has_measured_rate(&self) -> bool {
-        self.later_count > 0
+    pub fn has_started(&self) -> bool {
+        self.first_arrival.is_some()
     }
 
     /// Returns whether the link may carry `rate` bytes per second.

@@ -96,8 +96,8 @@ pub(crate) struct LinkMonitor {
     /// The time without progress that is a stall. With `None`, only the first progress is expected.
     stall_timeout: Option<Duration>,
     sample: LinkSample,
-    /// One for each direction.
-    losses: [LossDetector; 2],
+    /// One for each direction, and one for their sum, which finds a loss in both directions twice as fast.
+    losses: [LossDetector; 3],
     pub activated_at: Instant,
     proven_at: Option<Instant>,
     last_progress: Instant,
@@ -181,6 +181,11 @@ impl LinkMonitor {
     /// Returns whether the link delivers badly, or did so before its current failure.
     pub fn is_degraded(&self) -> bool {
         self.degradation.is_some()
+    }
+
+    /// Returns whether the link loses most of the relay's packets, as it does when it overflows a policer.
+    pub fn is_overflowing(&self) -> bool {
+        self.has_heavy_loss() && self.sample.receive_loss > 0.5
     }
 
     /// Returns whether the link is degraded, and a fault of the relay's source does not explain that.
@@ -353,7 +358,12 @@ impl LinkMonitor {
     /// Brings [`suspicion`](Self::suspicion) up to date with `sample`.
     pub fn update(&mut self, now: Instant, sample: LinkSample) {
         self.sample = sample;
-        for (detector, counts) in self.losses.iter_mut().zip(sample.packet_counts) {
+        let [inbound, outbound] = sample.packet_counts;
+        let total = PacketCounts {
+            expected: inbound.expected + outbound.expected,
+            arrived: inbound.arrived + outbound.arrived,
+        };
+        for (detector, counts) in self.losses.iter_mut().zip([inbound, outbound, total]) {
             detector.record_counts(counts.expected, counts.arrived);
         }
         let continue_period =

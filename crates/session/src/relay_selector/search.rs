@@ -274,7 +274,7 @@ impl RelaySelector {
             return now;
         }
         // A train that is lost entirely shows nothing.
-        let min_pause = if meter.has_measured_rate() { NARROW_LINK_PAUSE } else { Duration::ZERO };
+        let min_pause = if meter.has_started() { NARROW_LINK_PAUSE } else { Duration::ZERO };
         if self.is_comparing(goal) {
             self.comparison_backoff.start_pause(now, min_pause);
         }
