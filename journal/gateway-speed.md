@@ -20,6 +20,10 @@ All runs are from a shared machine, with 40 ms batches unless stated. Each row i
 | The same, with quinn patched to send 50 packets in a system call instead of 10 | 1,500 viewers: all delivered, with a delay of 57 / 204 ms |
 | **An event loop for each thread on quinn-proto, which reads packets first and sends 50 in a call** | 1,600 viewers: all delivered, 51 / 191 ms. 2,200: 88% instead of 13%. Four threads delivered all to 4,000, where they had delivered 80% |
 
+**On an idle machine the gain is smaller.** In three alternating runs, the loop took 580 to 602 µs for a viewer-second at 1,100 viewers and
+200 ms. At 1,700 viewers and 40 ms it delivered everything, with a p99 of 103 to 142 ms. The previous gateway took 774 µs in its one complete
+run, and delivered 94 and 99% with a p99 of 1.9 and 1.2 s in two. In four of its nine workloads one client never connected.
+
 The loop needs the HTTP/3 handshake itself. I first wrote a request parser, and then noticed that the gateway has one resource,
 and that a server may answer before it has read the request. So it parses no HTTP at all. It sends its settings with the
 first flight of the handshake: the median first picture at 15% loss fell from 0.78 to 0.61 s, in runs on different commits.

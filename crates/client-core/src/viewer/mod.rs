@@ -134,10 +134,15 @@ impl ViewerNode {
     /// Limits the video to the rendition with this number, from its next keyframe on. `Some(0)` stops the video, and
     /// `None` removes the limit.
     pub fn set_max_rendition(&mut self, rendition: Option<u8>) {
-        let rendition = rendition.unwrap_or(u8::MAX);
         self.renditions.set_max_rendition(rendition);
-        self.relay_monitor.set_video_needed(rendition > 0);
-        for link in self.connection.selector.active_links() {
+        self.relay_monitor.set_video_needed(rendition != Some(0));
+        self.update_max_rendition();
+    }
+
+    fn update_max_rendition(&mut self) {
+        let selector = &self.connection.selector;
+        let Some(rendition) = self.renditions.update_max_rendition(selector.active_links().count()) else { return };
+        for link in selector.active_links() {
             self.connection.endpoint.send(link, &Message::SetMaxRendition(rendition));
         }
     }

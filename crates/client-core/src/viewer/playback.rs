@@ -32,6 +32,7 @@ impl ViewerNode {
     pub(super) fn process_receiver_output(&mut self, now: Now) {
         self.send_signals(now);
         self.update_relay();
+        self.update_max_rendition();
         while let Some(event) = self.receiver.poll_event() {
             match event {
                 _ if self.has_ended() => {}

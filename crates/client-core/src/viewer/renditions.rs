@@ -22,6 +22,7 @@ pub struct RenditionTracker {
     video_frame_count: u64,
     is_video_omitted: bool,
     request: RenditionRequest,
+    application_max: Option<u8>,
 }
 
 impl RenditionTracker {
@@ -51,13 +52,23 @@ impl RenditionTracker {
         &self.renditions
     }
 
-    /// Returns what a subscription asks for: the rendition that is playing, and the application's maximum.
+    /// Returns what a subscription asks for: the rendition that is playing, and the maximum.
     pub fn request(&self) -> RenditionRequest {
         self.request
     }
 
-    pub fn set_max_rendition(&mut self, rendition: u8) {
-        self.request.max = rendition;
+    /// Sets the application's maximum, which takes effect in [`update_max_rendition`](Self::update_max_rendition).
+    pub fn set_max_rendition(&mut self, rendition: Option<u8>) {
+        self.application_max = rendition;
+    }
+
+    /// Returns the maximum for a viewer with `link_count` subscriptions, if it has changed. Several relays would each
+    /// switch up at another keyframe, and pictures of alternating renditions cannot be decoded.
+    pub fn update_max_rendition(&mut self, link_count: usize) -> Option<u8> {
+        let can_alternate = link_count > 1 && self.renditions.len() > 1;
+        let limit = if can_alternate { self.request.current.max(1) } else { RenditionRequest::default().max };
+        let max = self.application_max.map_or(limit, |max| max.min(limit));
+        (std::mem::replace(&mut self.request.max, max) != max).then_some(max)
     }
 
     /// Returns whether the relay left out the publisher's newest video.

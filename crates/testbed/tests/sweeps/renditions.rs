@@ -1,11 +1,11 @@
-//! One viewer or call party, with the media and the links of `scenarios/layers.toml`, whose link drops to 300 kbit/s and recovers.
+//! Viewers and calls with the media and the links of `scenarios/layers.toml`.
 
 use blindrelay_testbed::report::{Report, TimelineEntry};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate};
 use rayon::prelude::*;
 
-use crate::SEED_COUNT;
+use crate::{SEED_COUNT, assert_sweep_passes};
 
 const LAYERS: &str = include_str!("../../../../scenarios/layers.toml");
 /// Steady time starts this long after the end of an event.
@@ -13,9 +13,14 @@ const STEADY_DELAY_S: f64 = 3.0;
 const PICTURES_PER_S: f64 = 30.0;
 const FRAMES_PER_S: f64 = PICTURES_PER_S + 50.0;
 
-/// The seed also sets the length of the drop, and its start within the keyframe interval.
+fn get_media_and_links() -> &'static str {
+    LAYERS.split_once("[network]").unwrap().0
+}
+
+/// Drops the link of one `target` to 300 kbit/s for a while. The seed also sets the length of the drop,
+/// and its start within the keyframe interval.
 fn simulate_drops(workload: &str, target: &str, links: &[&str]) -> Vec<Report> {
-    let (media_and_links, _) = LAYERS.split_once("[network]").unwrap();
+    let media_and_links = get_media_and_links();
     let simulate_seed = |seed: usize| {
         let text = format!(
             "{media_and_links}\n[network]\nbackbone = 'core'\npublisher = 'core'\nclients = {{ {} = 1 }}\n{workload}\n\
@@ -37,7 +42,7 @@ fn compute_return_s(steady_s: f64, top_percent: f64) -> f64 {
     STEADY_DELAY_S + steady_s * (1.0 - top_percent / 100.0)
 }
 
-fn sum_missing_s(timeline: &[TimelineEntry], get_percent: impl Fn(&TimelineEntry) -> Option<f64>) -> f64 {
+fn sum_seconds(timeline: &[TimelineEntry], get_percent: impl Fn(&TimelineEntry) -> Option<f64>) -> f64 {
     timeline.iter().filter_map(get_percent).sum::<f64>() / 100.0
 }
 
@@ -56,7 +61,7 @@ fn viewer_freezes_for_2_s_and_gets_the_top_rendition_back_within_8_s() {
     let measure_viewer = |Report { viewers, .. }: &Report| {
         assert_eq!(viewers.total.false_gap_count, 0);
         let steady_s = viewers.total.deliveries.steady.frame_count as f64 / FRAMES_PER_S;
-        let frozen_s = sum_missing_s(&viewers.timeline, |second| second.delivery.frozen_percent);
+        let frozen_s = sum_seconds(&viewers.timeline, |second| second.delivery.frozen_percent);
         [frozen_s, compute_return_s(steady_s, viewers.total.rendition_percent[&3])]
     };
     let reports = simulate_drops(workload, "viewer:random", &["cable", "dsl"]);
@@ -68,9 +73,20 @@ fn call_resumes_its_video_during_the_drop_and_returns_to_the_top_rendition() {
     let workload = "[calls]\ncount = 1\nmedia = 'ladder'\nvideo_share = 1";
     let measure_call = |Report { calls, .. }: &Report| {
         let steady_s = calls.video.deliveries.steady.frame_count as f64 / (2.0 * PICTURES_PER_S);
-        let missing_s = sum_missing_s(&calls.video.timeline, |second| Some(100.0 - second.delivery.delivered_percent?));
+        let missing_s = sum_seconds(&calls.video.timeline, |second| Some(100.0 - second.delivery.delivered_percent?));
         [missing_s, compute_return_s(steady_s, calls.rendition_percent[&3])]
     };
     let reports = simulate_drops(workload, "caller:random", &["cable"]);
     assert_within_limits(&reports.iter().map(measure_call).collect::<Vec<_>>(), [10.0, 12.0]);
+}
+
+#[test]
+fn joiners_that_try_a_second_relay_get_one_rendition_from_both() {
+    let workload = "[link.jittery]\nloss_percent = 3\nrtt_ms = 40\njitter_ms = 20\n[link.bad]\nloss_percent = 24\nrtt_ms = 20\n\
+        [network]\nbackbone = 'core'\npublisher = 'core'\nclients = { jittery = 1 }\n\
+        [[broadcast]]\nname = 'briefing'\nmedia = 'ladder'\nviewer_count = 60\nramp_s = 8\n\
+        [[event]]\nat_s = 5\naction = 'set_link'\ntarget = 'relay:random'\nlink = 'bad'\nduration_s = 10\n\
+        [expect]\n'viewers.all.frozen_percent' = { max = 0.1 }";
+    let media_and_links = get_media_and_links().replace("duration_s = 60", "duration_s = 20");
+    assert_sweep_passes(&(media_and_links + workload), &FaultConfig::default());
 }
