@@ -3,6 +3,8 @@
 //! Every parent ranks above its child in the stream's rendezvous order, so there are no loops even when manifests
 //! differ. A stream enters a zone once, at the zone's best-ranked relay.
 
+use std::collections::BTreeSet;
+
 use blindrelay_proto::{ExchangeKey, Manifest, RelayEntry, StreamId};
 
 const FAN_OUT: usize = 32;
@@ -10,6 +12,13 @@ const FAN_OUT: usize = 32;
 const FALLBACK_COUNT: usize = 4;
 /// The publisher attaches to the best relays that it reaches, which may be this far down after many failures.
 const MAX_PARENT_COUNT: usize = 16;
+
+/// Returns how many other zones one relay feeds. If the root cannot feed all, two levels share them evenly, because
+/// each copy carries every key update of a large audience across the relay's uplink.
+fn get_zone_fan_out(manifest: &Manifest) -> usize {
+    let zones: BTreeSet<_> = manifest.relays.iter().map(|relay| &relay.zone).collect();
+    if zones.len() <= FAN_OUT + 1 { FAN_OUT } else { FAN_OUT.min(zones.len().isqrt() + 1) }
+}
 
 /// Returns the parents of the relay with `own_key`, best first. The root has none.
 pub fn list_parents<'a>(manifest: &'a Manifest, stream: &StreamId, own_key: &ExchangeKey) -> Vec<&'a RelayEntry> {
@@ -24,7 +33,7 @@ pub fn list_parents<'a>(manifest: &'a Manifest, stream: &StreamId, own_key: &Exc
             let is_zone_leader =
                 |(rank, relay): &(usize, &&RelayEntry)| above[..*rank].iter().all(|other| other.zone != relay.zone);
             let leaders: Vec<_> = above.iter().enumerate().filter(is_zone_leader).map(|(_, relay)| relay).collect();
-            leaders.get(leaders.len().saturating_sub(1) / FAN_OUT).copied()
+            leaders.get(leaders.len().saturating_sub(1) / get_zone_fan_out(manifest)).copied()
         }
         zone_rank => Some(zone_above[(zone_rank - 1) / FAN_OUT]),
     };
@@ -77,6 +86,15 @@ mod tests {
         for relay in edges.keys() {
             assert!(std::iter::successors(edges.get(relay), |parent| edges.get(parent)).take(3).count() <= 2);
             assert!(edges.values().filter(|parent| *parent == relay).count() <= FAN_OUT);
+        }
+    }
+
+    #[test]
+    fn many_zones_share_two_levels_evenly() {
+        let (_, edges) = build_tree(80, 80);
+        for (relay, parent) in &edges {
+            assert!(std::iter::successors(edges.get(relay), |parent| edges.get(parent)).take(3).count() <= 2);
+            assert!(edges.values().filter(|other| *other == parent).count() <= 9);
         }
     }
 
