@@ -12,6 +12,7 @@ use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
 use super::Broadcast;
+use super::sources::Neighbor;
 use crate::Context;
 
 /// Why a neighbor's bundle or key update is discarded.
@@ -139,9 +140,10 @@ impl Content {
 }
 
 impl Broadcast {
-    /// Returns the signature check that [`handle_bundle`](Self::handle_bundle) would make for `bytes`, if any.
-    pub fn prepare_verification(&self, bytes: &[u8]) -> Option<(BatchKey, UnverifiedSignature)> {
-        let content = self.content.as_ref()?;
+    /// Returns the signature check that [`handle_bundle`](Self::handle_bundle) would make for `bytes` from `link`, if any.
+    pub fn prepare_verification(&self, link: LinkId, bytes: &[u8]) -> Option<(BatchKey, UnverifiedSignature)> {
+        let may_supply = self.neighbors.get(&link).is_some_and(Neighbor::may_supply);
+        let content = self.content.as_ref().filter(|_| may_supply)?;
         let header = content.header.get_unverified();
         let bundle = Bundle::decode(bytes).ok()?;
         if bundle.incarnation != header.incarnation.number || content.fanout.contains(bundle.sequence, bytes) {

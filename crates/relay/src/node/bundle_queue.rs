@@ -37,13 +37,16 @@ impl RelayNode {
         let bundles = std::mem::take(&mut self.queued_bundles);
         let prepare_verification = |bundle: &QueuedBundle| match &self.streams.get(&bundle.stream)?.service {
             Service::Broadcast(broadcast) if bundles.len() >= MIN_BATCH_COUNT => {
-                broadcast.prepare_verification(&bundle.bytes)
+                broadcast.prepare_verification(bundle.link, &bundle.bytes)
             }
             _ => None,
         };
         let signatures: Vec<_> = bundles.iter().map(prepare_verification).collect();
         let batch: Vec<_> = signatures.iter().flatten().copied().collect();
         let is_batch_valid = !batch.is_empty() && UnverifiedSignature::verify_batch(&batch);
+        if !batch.is_empty() && !is_batch_valid {
+            self.endpoint.counters_mut().increment("signature_batch_failed");
+        }
         for (QueuedBundle { stream, link, bytes }, signature) in bundles.into_iter().zip(signatures) {
             self.update_stream(now, stream, |service, context| match service {
                 Service::Broadcast(broadcast) if is_batch_valid && signature.is_some() => {
