@@ -1,7 +1,7 @@
 # The load generator's CPU time
 
 **Problem.** The busy night needed about 70 cores of load generator, and the goal was 31. **The goal is missed: the changes
-below save about a quarter.**
+below save about a quarter.** The generator now costs 4% more than that of 0.1.0 on the same workload (two pairs).
 
 **Method.** A fortieth of the busy night (1,000 viewers, 75 calls, two relays), with both binaries at the same time on one 8-vCPU
 guest. Consecutive runs on one guest differed by up to 40%, and simultaneous ones by about 1%.

@@ -31,4 +31,7 @@ receiving has no timer overdue.
 | --- | --- |
 | Count a worker with unread datagrams as not free | Still never saturated; 92% delivered, with a p99 of 3.6 s. It would also let a flood shed viewers |
 | Shed a tenth of the small streams after 0.5 s without an empty socket | The admitted got 100% with a p99 of 383 ms. But 1,000 publishers that start at once keep a slow host busy for 1.5 s, and the plain scenario failed |
-| The same after 2 s | Kept |
+| The same after 2 s | Kept, but weak: in one run the admitted got 97% with a p99 of 1.0 s, and half of the viewers waited. Handshakes fill the spare time, so the socket empties now and then |
+| Shed after 2 s with unread datagrams for over half of the time | Worse: 90 and 94%, and it shed streams in the plain scenario. Refused publishers and viewers retry, and their handshakes replace the load that was shed |
+
+A refusal that costs no handshake is the probable next step.
