@@ -44,6 +44,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [shared-queues](shared-queues.md) | Finding a shared queue in time |
 | [joins](joins.md) | Joins on bad links, and the cost of repair |
 | [relay-selection](relay-selection.md) | Leaving a bad relay by comparing it with another |
+| [zones](zones.md) | Keeping a failover from filling the link between zones |
 | [stalls](stalls.md) | Stalled processes on a saturated link |
 
 ## Speed and scale

@@ -46,9 +46,36 @@ Viewers that probe by themselves would all end up at a relay that states no load
 and assumes that the target carries at least what it has sent there. In a model of ten minutes, a liar among three relays
 ends below 60% of the audience, and among six it gains nobody. Half of the joiners ignore loads, which bounds that path too.
 
+## The second pass
+
+`degraded-relay` passed none of 8 seeds. Each row is the cause of a traced failure. They were not measured one by one.
+
+| Cause | Change |
+| --- | --- |
+| A joiner accepted a sick relay's audio, which excluded the keyframe that the trial brought (I6) | It holds the audio for up to 2 s while it compares |
+| A defect expired while the link delivered nothing, so the suspicion came and went | Only clean deliveries end it |
+| Deferred bundles did not move their link's position, so a relay that had recovered looked deficient for good | They clear it |
+| A trial that lacked a keyframe counted as proof of a bad own link, with a pause of 18 s | Not if its relay reports a fault of its source |
+| A relay's pause from its own narrow period kept it at a narrow parent 25 s later | Relays pause for at most 2 s |
+| The wait for a relay that repairs its source delayed the trial | It delays only the verdict |
+| A call's loss of 50% took 4 s to show | A third detector sums both directions |
+| On 600 ms, a silent link gave way to a trial that had delivered nothing, and that closed the second trial | Both stay until one delivers |
+| There, a repair, the detection, a handshake and a subscription exceed 3 s | A spare link, from a round trip of 200 ms |
+
+What failed:
+
+- **Comparing at the first heavy loss.** A new link overflows a policer until its controller adapts, and the trial prolonged that:
+  `audio-fallback` had false failovers on every seed. A viewer now waits for a second of the link's life.
+- **Counting a stall as lag.** Its backlog then caused a trial, which overflowed `tight-links` (6 of 16 seeds).
+- **Serving any cached keyframe.** A joiner gets no key for one that a newer keyframe has followed.
+- **Not passing a lossy link's overload on to a client's other links.** Trials delivered sooner, but a short shared queue collapsed
+  in a build with it and in the next without it, so its own effect is unknown. Now only a link whose train has passed is exempt.
+  By itself, that lowered the slowest join of a reduced `degraded-relay` from 2,993 to 2,250 ms (16 seeds).
+- **A handshake every 300 ms while relays state a high load.** They were 3,000 in 15 s for 200 viewers. Such an answer now starts the pause.
+
 ## Open
 
-- `far-links`: a join or resumption on the 600 ms link exceeds 3 s on about a third of the reduced seeds. Each lost repair costs 600 ms.
-- `degraded-relay`: a joiner that picks the relay in the first second of its fault waits for a trial and then for a keyframe.
+- The rules grew again. The selector is now split by decision, but it has more constants than before.
+- A trial on a bounded own link can deliver audio ahead of the other link's video, which I6 then excludes (random schedule 22010078).
+- A refused viewer retries at up to 8 handshakes a second.
 - A relay that forges replies hides from the relays below it. Only viewers notice, and they must find another subtree by chance.
-- A relay that resumes after a pause of 10 s serves its stale cache to joiners, who wait for the next keyframe.

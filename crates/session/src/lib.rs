@@ -17,7 +17,7 @@ mod stream_cache;
 mod stream_monitor;
 mod train;
 
-pub use fanout::{Fanout, RenditionRequest};
+pub use fanout::{Fanout, RenditionRequest, is_silent};
 pub use link_monitor::{FailoverReason, HEAVY_LOSS};
 pub use link_role::LinkRole;
 pub use message::MessageEndpoint;

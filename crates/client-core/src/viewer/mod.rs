@@ -240,7 +240,10 @@ impl ViewerNode {
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
         if self.receiver.key_cursor() != previous_cursor {
-            self.relay_monitor.record_key(now.instant, link, &mut self.connection);
+            self.relay_monitor.record_key(link, &mut self.connection);
+            if previous_cursor.is_none() {
+                self.connection.selector.restart_stall_timeout(now.instant, link);
+            }
         }
     }
 

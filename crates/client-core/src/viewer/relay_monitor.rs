@@ -259,13 +259,10 @@ impl RelayMonitor {
     }
 
     /// Records that a message on `link` brought the admission or the next key. Any other link stays suspect.
-    pub fn record_key(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
+    pub fn record_key(&mut self, link: LinkId, connection: &mut RelayConnection) {
         self.last_supplier = Some(link);
         self.shortages.retain(|_, shortage| shortage.is_reported);
         connection.selector.clear_suspicion(link);
-        if !connection.selector.is_proven(link) {
-            connection.selector.restart_stall_timeout(now, link);
-        }
     }
 
     /// Ends the trials of a join in favour of the link that brought the keyframe or completed the first frame.

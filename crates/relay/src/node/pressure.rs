@@ -4,8 +4,8 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use blindrelay_proto::{Now, StreamId, codec};
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal};
+use blindrelay_session::{MessageEndpoint, is_silent};
 use blindrelay_transport::LinkId;
 
 use super::{Peer, RelayNode, Service, Stream, StreamKey};
@@ -80,6 +80,7 @@ impl RelayNode {
     pub(super) fn advance_capacity(&mut self, now: Now) {
         if self.capacity.poll_timeout() <= now.instant {
             self.update_small_streams(now);
+            self.close_silent_viewers(now);
         }
         let is_congested = now.instant >= self.capacity.poll_timeout() && self.is_congested();
         let actions =
@@ -102,6 +103,24 @@ impl RelayNode {
         let min_count =
             (self.viewer_count.min(CONGESTION_SAMPLE_SIZE) / MIN_CONGESTED_DIVISOR).max(MIN_CONGESTED_COUNT);
         self.endpoint.is_egress_congested() || congested_count >= min_count
+    }
+
+    /// Frees the slots of crashed viewers before their idle timeout, while others are refused.
+    fn close_silent_viewers(&mut self, now: Now) {
+        if self.viewer_count < self.capacity.get_viewer_limit(&self.config) {
+            return;
+        }
+        let is_gone = |link: &LinkId| {
+            self.endpoint
+                .get_status(*link)
+                .is_some_and(|status| is_silent(now.instant, status.last_received, status.rtt))
+        };
+        let viewers = self.peers.iter().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
+        for link in viewers.map(|(link, _)| *link).filter(is_gone).collect::<Vec<_>>() {
+            self.endpoint.counters_mut().increment("silent_viewer_closed");
+            self.endpoint.close(link);
+            self.remove_peer(now, link);
+        }
     }
 
     /// Closes the newest `count` viewers, and newer publishers whose stream nobody takes from this worker.

@@ -13,8 +13,9 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
+use self::feed::Feed;
 pub use self::feed::RenditionRequest;
-use self::feed::{Feed, is_silent};
+pub use self::feed::is_silent;
 use crate::message::Start;
 use crate::stream_cache::{Cache, LayerRates, MAX_CACHED_LENGTH};
 

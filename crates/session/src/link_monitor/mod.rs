@@ -20,6 +20,7 @@ pub use self::reason::FailoverReason;
 const MAX_RTT: Duration = MAX_ROUND_TRIP.saturating_add(MAX_SEND_INTERVAL);
 /// The measured loss of a link within the bounds of P5 seldom exceeds this.
 const MAX_TOLERATED_LOSS: f64 = 0.25;
+const OVERFLOW_LOSS: f64 = 0.5;
 /// A round trip that exceeds its minimum by more than this has a queue.
 const MAX_JITTER: Duration = Duration::from_millis(30);
 /// A link is better if it loses at most this share of what the other loses.
@@ -185,7 +186,7 @@ impl LinkMonitor {
 
     /// Returns whether the link loses most of the relay's packets, as it does when it overflows a policer.
     pub fn is_overflowing(&self) -> bool {
-        self.has_heavy_loss() && self.sample.receive_loss > 0.5
+        self.has_heavy_loss() && self.sample.receive_loss > OVERFLOW_LOSS
     }
 
     /// Returns whether the link is degraded, and a fault of the relay's source does not explain that.

@@ -62,7 +62,7 @@ impl RelaySelector {
             let comparison = self.selected_links().find(|link| self.needs_comparison(now, link));
             (comparison.map(|link| Goal::Comparison(link.id)))
                 .or(self.redirect.map(Goal::Redirect))
-                .or(self.needs_spare(now).then_some(Goal::Spare))
+                .or(self.needs_spare().then_some(Goal::Spare))
                 .or_else(|| self.find_preference())
         };
         if matches!(goal, Some(Goal::Replacement | Goal::Comparison(_))) {
@@ -102,8 +102,13 @@ impl RelaySelector {
         (self.policy.link_count + usize::from(is_hedged)).min(self.candidates.get_relay_count())
     }
 
-    fn needs_spare(&self, now: Instant) -> bool {
-        let is_distant = |link: &ActiveLink| link.monitor.is_flawless(now) && link.monitor.is_distant(SPARE_RTT);
+    fn needs_spare(&self) -> bool {
+        let is_distant = |link: &ActiveLink| {
+            link.monitor.is_proven()
+                && !link.monitor.is_degraded()
+                && !link.monitor.has_defect()
+                && link.monitor.is_distant(SPARE_RTT)
+        };
         !self.policy.prefers_earlier
             && !self.search.has_spare()
             && self.candidates.get_relay_count() > 1

@@ -176,8 +176,9 @@ impl RelaySelector {
                 endpoint.close(self.search.attempts.remove(index).link);
                 continue;
             };
-            let is_slow = goal != Goal::Spare && self.is_slow_remote_attempt(now, attempt);
-            let is_expired = is_slow || now >= attempt.answered_at.unwrap_or(attempt.started_at) + ATTEMPT_TIMEOUT;
+            let is_slow = self.is_slow_remote_attempt(now, attempt);
+            let is_expired = self.is_congested_attempt(now, attempt)
+                || now >= attempt.answered_at.unwrap_or(attempt.started_at) + ATTEMPT_TIMEOUT;
             let is_unsuitable = attempt.answered_at.is_some() && !self.is_suitable(attempt, goal, endpoint);
             // A relay that is of no use for an optional move may be so a moment later.
             let is_optional = matches!(goal, Goal::Comparison(_) | Goal::Redirect(_));
@@ -192,7 +193,7 @@ impl RelaySelector {
             if is_unsuitable || is_expired {
                 endpoint.close(self.search.attempts.remove(index).link);
             }
-            if is_slow {
+            if is_slow && self.remote_backoff.is_due(now) {
                 self.remote_backoff.start_pause(now, Duration::ZERO);
             }
         }
@@ -270,6 +271,7 @@ impl RelaySelector {
             return end_time;
         }
         if meter.permits_rate(rate) {
+            endpoint.set_uncongested(attempt.link);
             self.activate_attempt(now, index, goal, endpoint);
             return now;
         }

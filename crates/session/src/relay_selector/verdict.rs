@@ -131,19 +131,18 @@ impl RelaySelector {
     fn has_trial_lost(&self, now: Instant, trial: &ActiveLink, goal: Goal) -> bool {
         let is_urgent = goal == Goal::Replacement;
         let is_expired = now >= trial.monitor.activated_at + MAX_TRIAL_DURATION;
+        let is_measured = self.trial_rate.is_some() && trial.is_comparison;
         let is_ahead = trial.monitor.is_proven()
             && self.selected_links().all(|link| !link.monitor.has_caught_up_with(&trial.monitor));
         match trial.monitor.suspicion() {
             _ if trial.departure.is_some() => true,
-            _ if self.trial_rate.is_some() && trial.monitor.is_overflowing() && trial.is_comparison && !is_ahead => {
-                true
-            }
+            // The own link has a policer, which lets a train pass.
+            _ if is_measured && trial.monitor.is_overflowing() && !is_ahead => true,
             // The link may deliver once its relay has found a source.
             Some((reason, since)) if reason.is_failure() => {
                 now >= since + if is_urgent { MAX_RESUME_DURATION } else { TRIAL_DURATION }
             }
-            _ if is_urgent => false,
-            _ if is_ahead => false,
+            _ if is_urgent || is_ahead => false,
             // Its relay may get the stream, or a keyframe, before the selected one does.
             Some((FailoverReason::MissingLayer, _)) if trial.monitor.is_defect_upstream() => is_expired,
             // No train has shown that the own link has room for it.

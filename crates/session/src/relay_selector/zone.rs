@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
 use blindrelay_transport::Endpoint;
 
 use super::search::Attempt;
@@ -49,9 +50,15 @@ impl RelaySelector {
         !self.search.attempts.iter().any(is_awaited) && (is_path_free || !self.has_local_link())
     }
 
-    /// Returns whether `attempt` shows that the path to other zones is congested, while a local relay is reachable.
+    /// Returns whether `attempt` suggests that the path to other zones is congested, while a local relay is reachable.
     pub(super) fn is_slow_remote_attempt(&self, now: Instant, attempt: &Attempt) -> bool {
         self.is_remote(attempt.rank) && self.has_local_link() && self.is_overdue(now, attempt)
+    }
+
+    /// Returns whether the slow `attempt` has taken longer than even a distant zone explains.
+    pub(super) fn is_congested_attempt(&self, now: Instant, attempt: &Attempt) -> bool {
+        self.is_slow_remote_attempt(now, attempt)
+            && attempt.answered_at.unwrap_or(now) >= attempt.started_at + MAX_ROUND_TRIP + MAX_SEND_INTERVAL
     }
 
     /// Returns whether the remote `link` has failed, so that even a local `trial` without the stream is better.

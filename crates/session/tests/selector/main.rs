@@ -242,12 +242,27 @@ fn viewer_backs_off_while_remote_relays_answer_slowly() {
         let mut network = Network::new(VIEWER_POLICY, 12, seed);
         network.selector.set_local_count(1);
         network.run_for_ms(2000);
-        (1..12).for_each(|index| network.set_relay_link(index, create_profile(0.0, 600.0)));
+        (1..12).for_each(|index| network.set_relay_link(index, create_profile(0.0, 1200.0)));
         network.relays[0].supply = Supply::Stalled;
         network.relays[0].stated_supply = Supply::Stalled;
         network.run_for_ms(30_000);
         let attempt_count: usize = network.relays[1..].iter().map(|relay| relay.initiation_count).sum();
         assert!((1..=5).contains(&attempt_count) && network.activation_count == 1, "{attempt_count}");
+    }
+}
+
+#[test]
+fn viewer_leaves_a_stalled_zone_for_a_distant_one() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        network.selector.set_local_count(1);
+        network.run_for_ms(2000);
+        (1..4).for_each(|index| network.set_relay_link(index, create_profile(0.0, 600.0)));
+        network.relays[0].supply = Supply::Stalled;
+        network.relays[0].stated_supply = Supply::Stalled;
+        network.max_gap = Duration::ZERO;
+        assert_failover(&mut network, 0, 4000, FailoverReason::Stall);
+        assert!(network.max_gap <= Duration::from_millis(2200), "{:?}", network.max_gap);
     }
 }
 

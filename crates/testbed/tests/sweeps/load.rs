@@ -77,3 +77,31 @@ fn small_streams_keep_their_long_bundles_after_the_standby_relay_took_a_copy() {
     // The second copy lasts for about a third of the run.
     assert!(disturbed_kbps < undisturbed_kbps * 1.4, "{disturbed_kbps} kbit/s against {undisturbed_kbps}");
 }
+
+/// Returns how many viewers play in second `time_s`.
+fn get_playing_count(report: &Report, time_s: u32) -> u64 {
+    report.viewers.timeline.iter().find(|entry| entry.time_s == time_s).unwrap().playing_count
+}
+
+#[test]
+fn audience_of_twice_the_capacity_plays_within_5_s_of_its_return() {
+    let remainder = "event = [{ at_s = 4, action = 'kill', target = 'relay:random', count = 2, duration_s = 8 }]";
+    let mut scenario = create_scenario(21, "relay_count = 4, max_viewers_per_relay = 25", 100, remainder);
+    for seed in 0..5 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert_eq!([7, 11, 17].map(|time_s| get_playing_count(&report, time_s)), [50, 50, 100], "{report}");
+    }
+}
+
+#[test]
+fn full_relay_gives_the_slots_of_crashed_viewers_away_within_4_s() {
+    let remainder = "event = [{ at_s = 4, action = 'kill', target = 'viewer:random', count = 10 },
+        { at_s = 4, action = 'join', broadcast = 'b', count = 10 }]";
+    let mut scenario = create_scenario(12, "relay_count = 1, max_viewers_per_relay = 20", 20, remainder);
+    for seed in 0..5 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 4000), "{report}");
+    }
+}

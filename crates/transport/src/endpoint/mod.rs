@@ -241,6 +241,13 @@ impl Endpoint {
         self.get_link(link).map(|link| link.channel_binding)
     }
 
+    /// Declares that the path of `link` has room, so that the overload of other links does not reduce its repair.
+    pub fn set_uncongested(&mut self, link: LinkId) {
+        if let Some(link) = self.get_link_mut(link) {
+            link.ignores_egress_overload = true;
+        }
+    }
+
     /// Returns whether the handshake of `link` is unfinished, and its responder has shown that it is alive but busy.
     pub fn is_responder_busy(&self, link: LinkId) -> bool {
         matches!(

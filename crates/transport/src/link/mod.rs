@@ -77,6 +77,7 @@ pub(crate) struct Link {
     is_initiator: bool,
     /// What the endpoint's budget and the peer's newest packet state.
     is_egress_overloaded: bool,
+    pub ignores_egress_overload: bool,
     is_peer_overloaded: bool,
     /// A random value, which spreads the links of an endpoint in time.
     phase: u8,
@@ -133,6 +134,7 @@ impl Link {
             receiving_flows: FlowSet::default(),
             is_initiator,
             is_egress_overloaded: false,
+            ignores_egress_overload: false,
             is_peer_overloaded: false,
             phase: secrets.transcript_hash[0],
             feedback_copy_count: 1,
@@ -175,7 +177,7 @@ impl Link {
     }
 
     pub fn update_egress_overload(&mut self, now: Instant, budget: &EgressBudget) {
-        self.is_egress_overloaded = budget.is_link_overloaded(now, self.phase);
+        self.is_egress_overloaded = !self.ignores_egress_overload && budget.is_link_overloaded(now, self.phase);
     }
 
     /// Returns whether this link itself or its peer has found the overload.
