@@ -360,11 +360,12 @@ impl LinkMonitor {
     pub fn update(&mut self, now: Instant, sample: LinkSample) {
         self.sample = sample;
         let [inbound, outbound] = sample.packet_counts;
-        let total = PacketCounts {
+        // A stream has enough packets in one direction.
+        let total = self.stall_timeout.is_none().then_some(PacketCounts {
             expected: inbound.expected + outbound.expected,
             arrived: inbound.arrived + outbound.arrived,
-        };
-        for (detector, counts) in self.losses.iter_mut().zip([inbound, outbound, total]) {
+        });
+        for (detector, counts) in self.losses.iter_mut().zip([inbound, outbound].into_iter().chain(total)) {
             detector.record_counts(counts.expected, counts.arrived);
         }
         let continue_period =
