@@ -46,9 +46,9 @@ that is half of the thread, and it is the end of the ramp, not the steady state,
 | --- | --- | --- |
 | A joiner's batches end at the common boundaries | Batches made during a ramp: 0.51 to 0.24 a viewer-second | Yes |
 | Due feeds are served by due time and position | 0.08 to 0.05 batches made in the steady state; CPU not separable from the noise | Yes |
-| Key slices wait for the next batch, and their acknowledgement for the next report | Sends of their own 0.43 to 0.15, received messages 4.3 to 3.7 | Yes |
+| Key slices wait for the next batch, and their acknowledgement for the next report | Sends of their own 0.43 to 0.15, received messages 4.2 to 3.4 (simulated) | Yes |
 | Feedback follows a burst instead of lengthening its last packet | About 3 sends less in a join (from traces) | Yes |
-| The interval's error is the ratio of idle shares | It reaches 300 ms in about 2 s instead of 4 | Yes |
+| The interval's error is the ratio of idle shares | In a ramp it reaches 300 ms about 2 s sooner | Yes |
 | Freed memory stays for 10 s | Page faults were 7% of a ramp's profile, and about 1% with the first row too | Yes |
 | Lower failure targets | Repairs 0.57 to 0.35, but 2.5% more bytes and 0.14 more oversized batches: about 1% (computed) | No |
 | Prefetching the next symbol and the outbox | −3 to +3% in alternating half seconds of one run | No |
