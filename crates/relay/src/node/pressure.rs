@@ -16,7 +16,7 @@ use crate::capacity::{Plan, Pressure, is_cpu_bound};
 const TURN_HANDSHAKE_COUNT: usize = 4;
 /// A worker that is never free runs one handshake in this period. It makes room by lengthening its send interval.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_micros(500);
-/// The same for a worker that cannot make room, so that servers and calls can still connect.
+/// The same for a worker that cannot make room, so that viewers still learn that it is full.
 const FULL_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Congestion is judged by this many of the newest viewers. Less than half of them, or a single one, point to their own
@@ -31,7 +31,8 @@ impl RelayNode {
     pub(super) fn accept_handshakes(&mut self, now: Now) {
         let is_free = self.get_work_time().is_none_or(|time| time > now.instant);
         let has_spare_time = is_free && !self.small_streams.is_behind();
-        let is_full = is_cpu_bound(&self.endpoint) || self.small_streams.is_behind();
+        let is_full =
+            (is_cpu_bound(&self.endpoint) && !self.endpoint.has_urgent_handshake()) || self.small_streams.is_behind();
         let interval = if is_full { FULL_HANDSHAKE_INTERVAL } else { HANDSHAKE_INTERVAL };
         let is_accepting =
             self.endpoint.has_deferred_handshake() && (has_spare_time || now.instant >= self.last_handshake + interval);

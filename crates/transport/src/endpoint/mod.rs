@@ -113,7 +113,9 @@ impl Endpoint {
     /// If the response has an answer, an [`Event::Datagram`] with it directly follows [`Event::Connected`].
     pub fn connect_with_request(&mut self, now: Instant, contact: Contact, steering: u8, request: &[u8]) -> LinkId {
         let local_id = self.get_vacant_connection_id();
-        let initiator = Initiator::new(now, contact, steering, local_id, request, &mut self.entropy);
+        let mut initiator = Initiator::new(now, contact, steering, local_id, request, &mut self.entropy);
+        // Only viewers and relays send a request, and only relays accept links.
+        initiator.is_viewer = !request.is_empty() && self.responder.is_none();
         self.connecting_count += 1;
         self.insert_link(State::Connecting(Box::new(initiator)))
     }

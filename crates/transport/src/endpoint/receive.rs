@@ -41,14 +41,25 @@ impl Endpoint {
         self.responder.as_ref().is_some_and(Responder::has_initiation)
     }
 
-    /// Runs the oldest waiting handshake. If it has a [request](Self::connect_with_request), the response carries what
+    /// Returns whether the next waiting handshake is that of a server, a publisher or a call.
+    pub fn has_urgent_handshake(&self) -> bool {
+        self.responder.as_ref().is_some_and(Responder::has_urgent_initiation)
+    }
+
+    /// Runs the next waiting handshake. If it has a [request](Self::connect_with_request), the response carries what
     /// `answer_request` returns for that, up to [`MAX_ANSWER_LENGTH`](crate::MAX_ANSWER_LENGTH) bytes.
     ///
     /// The initiator is anonymous, and has not proved its address.
     pub fn accept_handshake(&mut self, now: Instant, answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>) {
         let has_room = self.slots.len() < self.config.max_link_count.min(1 << (INDEX_BIT_COUNT - 1));
         let local_id = has_room.then(|| self.get_vacant_connection_id());
-        let Some(responder) = self.responder.as_mut().filter(|responder| responder.has_initiation()) else { return };
+        let Some(responder) = &mut self.responder else { return };
+        if let expired_count @ 1.. = responder.expire_initiations(now) {
+            self.counters.add(DropReason::HandshakeExpired, expired_count);
+        }
+        if !responder.has_initiation() {
+            return;
+        }
         match responder.accept_initiation(now, local_id, answer_request, &mut self.entropy) {
             Ok((source, response, link)) => {
                 self.insert_link(State::Responded(link));

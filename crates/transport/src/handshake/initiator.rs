@@ -31,6 +31,7 @@ pub(crate) struct Initiator {
     handshake: Handshake,
     noise_message: Vec<u8>,
     min_length: usize,
+    pub is_viewer: bool,
     contact: Contact,
     steering: u8,
     local_id: ConnectionId,
@@ -59,6 +60,7 @@ impl Initiator {
             handshake,
             noise_message,
             min_length: if request.is_empty() { 0 } else { PADDED_INITIATION_LENGTH },
+            is_viewer: false,
             contact,
             steering,
             local_id,
@@ -84,6 +86,7 @@ impl Initiator {
                 version: PROTOCOL_VERSION,
                 initiator_id: self.local_id,
                 cookie: self.cookie,
+                is_viewer: self.is_viewer,
                 noise_message: &self.noise_message,
             }));
             datagram.resize(datagram.len().max(self.min_length), 0);

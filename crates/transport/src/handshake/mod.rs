@@ -1,6 +1,7 @@
 //! The link handshake: Noise NK, with cookies and rate limits at the responder.
 
 mod initiator;
+mod queue;
 mod responder;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,8 @@ pub(crate) struct Initiation<'a> {
     pub initiator_id: ConnectionId,
     /// Zeros until the responder has sent one.
     pub cookie: Cookie,
+    /// Whether the initiator is a viewer, which a busy responder serves after servers, publishers and calls.
+    pub is_viewer: bool,
     pub noise_message: &'a [u8],
 }
 

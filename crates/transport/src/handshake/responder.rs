@@ -10,6 +10,7 @@ use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{Entropy, Identity, Instant, codec};
 use zeroize::Zeroizing;
 
+use super::queue::{InitiationKey, InitiationQueue, QueuedInitiation};
 use super::{
     Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, MAX_ANSWER_LENGTH, RESPONSE_OVERHEAD, ResponsePayload,
     encode_prologue, select_cipher,
@@ -32,11 +33,8 @@ const RESPONSE_LIFETIME: Duration = Duration::from_secs(3);
 /// Stands until the link has measured a round trip.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
 
-const MAX_QUEUED_COUNT: usize = 8192;
 /// While an initiation has waited this long, a repeated one gets a cookie, which shows that the responder is alive.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(50);
-/// An initiation that has waited this long is dropped.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// The result of an initiation.
 pub(crate) enum Verdict {
@@ -52,24 +50,12 @@ fn create_cookie_reply(initiator_id: ConnectionId, cookie: &Cookie) -> Verdict {
     Verdict::Reply([&encode_prefix(PacketType::Cookie, initiator_id)[..], cookie].concat())
 }
 
-type InitiationKey = (SocketAddr, [u8; 32]);
-
-/// An initiation that has passed the rate limits.
-struct QueuedInitiation {
-    key: InitiationKey,
-    arrival: Instant,
-    initiator_id: ConnectionId,
-    noise_message: Vec<u8>,
-    max_response_length: usize,
-}
-
 pub(crate) struct Responder {
     identity: Identity,
     cookie_key: HmacKey,
     rate_limit: RateLimit,
     source_limits: Vec<RateLimit>,
-    /// `MAX_QUEUED_COUNT` bounds its length.
-    queue: VecDeque<QueuedInitiation>,
+    queue: InitiationQueue,
     /// The responses to recent initiations by source and ephemeral key, or `None` while one is queued.
     responses: HashMap<InitiationKey, Option<Vec<u8>>>,
     response_expiries: VecDeque<(Instant, InitiationKey)>,
@@ -84,7 +70,7 @@ impl Responder {
             cookie_key: HmacKey::new(&*Zeroizing::new(entropy.generate_array::<32>())),
             rate_limit: RateLimit::default(),
             source_limits: vec![RateLimit::default(); SOURCE_BUCKET_COUNT],
-            queue: VecDeque::new(),
+            queue: InitiationQueue::default(),
             responses: HashMap::new(),
             response_expiries: VecDeque::new(),
             load: 0,
@@ -120,11 +106,15 @@ impl Responder {
                 return Ok(Verdict::Reply(response.clone()));
             }
             Some(Some(_)) => return Err(DropReason::MalformedDatagram),
-            Some(None) if self.queue.front().is_some_and(|oldest| now >= oldest.arrival + BUSY_QUEUE_DELAY) => {
+            _ => {}
+        }
+        let is_queued = self.responses.contains_key(&key);
+        if is_queued || !self.queue.has_room(now, initiation.is_viewer) {
+            let is_busy = self.queue.get_delay(now, initiation.is_viewer) >= BUSY_QUEUE_DELAY;
+            if is_busy && initiation.cookie == Cookie::default() {
                 return Ok(create_cookie_reply(initiation.initiator_id, &self.create_cookie(now, source)));
             }
-            Some(None) => return Ok(Verdict::Queued),
-            None => {}
+            return if is_queued { Ok(Verdict::Queued) } else { Err(DropReason::HandshakeRateExceeded) };
         }
         if self.rate_limit.get_usage(now) > 0.5 {
             let cookie = self.create_cookie(now, source);
@@ -137,18 +127,14 @@ impl Responder {
                 return Err(DropReason::HandshakeRateExceeded);
             }
         }
-        if self.queue.len() == MAX_QUEUED_COUNT || !self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE) {
+        if !self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE) {
             return Err(DropReason::HandshakeRateExceeded);
         }
         self.responses.insert(key, None);
-        let Initiation { initiator_id, noise_message, .. } = initiation;
-        self.queue.push_back(QueuedInitiation {
-            key,
-            arrival: now,
-            initiator_id,
-            noise_message: noise_message.to_vec(),
-            max_response_length,
-        });
+        let Initiation { initiator_id, is_viewer, noise_message, .. } = initiation;
+        let noise_message = noise_message.to_vec();
+        self.queue
+            .push(QueuedInitiation { key, arrival: now, initiator_id, noise_message, max_response_length }, is_viewer);
         Ok(Verdict::Queued)
     }
 
@@ -157,7 +143,22 @@ impl Responder {
         !self.queue.is_empty()
     }
 
-    /// Runs the handshake of the oldest queued initiation, and returns its source, the response and the link.
+    /// Returns whether an initiation other than a viewer's waits.
+    pub fn has_urgent_initiation(&self) -> bool {
+        self.queue.has_urgent()
+    }
+
+    /// Drops the initiations that have waited too long, and returns their number. A repeated one is queued again.
+    pub fn expire_initiations(&mut self, now: Instant) -> u64 {
+        let mut expired_count = 0;
+        while let Some(initiation) = self.queue.pop_expired(now) {
+            self.responses.remove(&initiation.key);
+            expired_count += 1;
+        }
+        expired_count
+    }
+
+    /// Runs the handshake of the next queued initiation, and returns its source, the response and the link.
     /// `local_id` is for the new link, and `None` if there is no room for one.
     pub fn accept_initiation(
         &mut self,
@@ -166,14 +167,11 @@ impl Responder {
         answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
         entropy: &mut Entropy,
     ) -> Result<(SocketAddr, Vec<u8>, Box<Link>), DropReason> {
-        let initiation = self.queue.pop_front().ok_or(DropReason::UnexpectedHandshake)?;
+        let initiation = self.queue.pop().ok_or(DropReason::UnexpectedHandshake)?;
         let QueuedInitiation { key, max_response_length, .. } = initiation;
         let (source, _) = key;
         // After a failure, a repeated initiation is queued again.
         self.responses.remove(&key);
-        if now >= initiation.arrival + QUEUE_TIMEOUT {
-            return Err(DropReason::HandshakeExpired);
-        }
         let responder_id = local_id.ok_or(DropReason::LinkLimitReached)?;
         let pattern = Pattern::NkResponder { identity: &self.identity, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(initiation.initiator_id), entropy);
@@ -215,8 +213,13 @@ fn a_flood_from_few_addresses_leaves_handshakes_for_other_addresses() {
     let mut is_processed = |now, host: u8| {
         let (source, id) = (SocketAddr::from(([127, 0, 0, host], 1)), ConnectionId::default());
         let mut send_initiation = |cookie| {
-            let initiation =
-                Initiation { version: PROTOCOL_VERSION, initiator_id: id, cookie, noise_message: &[0; 32] };
+            let initiation = Initiation {
+                version: PROTOCOL_VERSION,
+                initiator_id: id,
+                cookie,
+                is_viewer: true,
+                noise_message: &[0; 32],
+            };
             match responder.handle_initiation(now, source, &codec::encode(&initiation))? {
                 Verdict::Queued => responder
                     .accept_initiation(now, Some(id), &mut |_| Vec::new(), &mut entropy)

@@ -67,9 +67,7 @@ fn repeated_initiation_waits_once_and_can_be_queued_again_after_its_timeout() {
         let verdict = responder.handle_initiation(Instant::ZERO, SOURCE, &initiation[PREFIX_LENGTH..]);
         assert!(matches!(verdict, Ok(Verdict::Queued)));
     }
-    let (late, local_id) = (Instant::from_micros(3_000_000), Some(ConnectionId::default()));
-    let result = responder.accept_initiation(late, local_id, &mut |_| Vec::new(), &mut Entropy::from_seed(2));
-    assert_eq!(result.err(), Some(DropReason::HandshakeExpired));
+    assert_eq!(responder.expire_initiations(Instant::from_micros(3_000_000)), 1);
     assert!(!responder.has_initiation());
     assert!(respond(&mut responder, &initiation, &[]).is_ok());
 }
@@ -80,4 +78,35 @@ fn response_after_the_timeout_creates_no_link() {
     let response = respond(&mut responder, &initiation, b"").unwrap();
     let result = initiator.handle_response(Instant::from_micros(5_000_000), &response[PREFIX_LENGTH..]);
     assert_eq!(result.err(), Some(DropReason::HandshakeExpired));
+}
+
+#[test]
+fn crowd_of_viewers_neither_excludes_a_server_nor_wastes_the_few_handshakes() {
+    let (_, mut responder, _) = start_handshake(&[]);
+    let mut entropy = Entropy::from_seed(2);
+    let mut serial = 0u32;
+    let mut send_initiation = |responder: &mut Responder, now, is_viewer| {
+        serial += 1;
+        let mut noise_message = [0; 32];
+        noise_message[..4].copy_from_slice(&serial.to_be_bytes());
+        let (version, initiator_id, cookie) = (PROTOCOL_VERSION, ConnectionId::default(), Cookie::default());
+        let initiation = Initiation { version, initiator_id, cookie, is_viewer, noise_message: &noise_message };
+        responder.handle_initiation(now, SOURCE, &blindrelay_proto::codec::encode(&initiation))
+    };
+    // The viewers arrive at 1,000 a second, and the responder has time for 50 handshakes.
+    for now in (0..10_000).map(|millisecond| Instant::from_micros(millisecond * 1000)) {
+        responder.expire_initiations(now);
+        let _ = send_initiation(&mut responder, now, true);
+        if !now.as_micros().is_multiple_of(20_000) {
+            continue;
+        }
+        let has_server = now.as_micros().is_multiple_of(1_000_000);
+        if has_server {
+            assert!(matches!(send_initiation(&mut responder, now, false), Ok(Verdict::Queued)), "at {now:?}");
+        }
+        // Without room for a link, the result shows that the handshake was reached in time.
+        let result = responder.accept_initiation(now, None, &mut |_| Vec::new(), &mut entropy);
+        assert_eq!(result.err(), Some(DropReason::LinkLimitReached), "at {now:?}");
+        assert!(!responder.has_urgent_initiation(), "at {now:?}");
+    }
 }
