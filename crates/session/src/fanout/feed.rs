@@ -225,8 +225,8 @@ impl Feed {
         let mut has_sent = false;
         let picture = self.find_first_picture(now, &status, cache);
         if let Some((index, layer)) = picture.filter(|(index, _)| *index == self.next_index) {
-            self.layer = layer;
-            self.allowed_layer = layer;
+            self.layer = self.layer.max(layer);
+            self.allowed_layer = self.allowed_layer.max(layer);
             self.join = Some(Box::new(Join {
                 keyframe_index: index,
                 end_index: index + 1,
@@ -269,7 +269,7 @@ impl Feed {
         let has_arrived = is_sent && status.is_acknowledged;
         join.is_keyframe_pending = !has_arrived && index >= cache.first_index();
         if join.is_keyframe_pending && status.policy.max_layer < self.layer.into() {
-            join.is_keyframe_pending = is_keyframe_affordable(index, self.layer, status, cache);
+            join.is_keyframe_pending = is_keyframe_affordable(index, cache.get_lowest_rendition(), status, cache);
         }
         if !join.is_keyframe_pending {
             return None;
@@ -280,11 +280,12 @@ impl Feed {
         Some(Turn { has_sent: !is_sent, next_time: now + KEYFRAME_POLL_INTERVAL })
     }
 
-    /// Returns the index and layer of an unsent keyframe, if the peer has no picture and its link carries that but no video.
+    /// Returns the index and layer of an unsent keyframe, if the peer has no picture and it must be sent alone.
     fn find_first_picture(&self, now: Instant, status: &MediaStatus, cache: &Cache) -> Option<(u64, u8)> {
         let needs_picture =
             now < self.picture_deadline && self.first_keyframe_index.is_none() && self.requested_layer > 0;
-        if !needs_picture || self.layer > 0 || self.allowed_layer > 0 {
+        // In a call, the frames behind a keyframe would fill a narrow link's queue until its short repair timeout ends.
+        if !needs_picture || (self.is_selective && self.layer.max(self.allowed_layer) > 0) {
             return None;
         }
         cache
@@ -475,7 +476,7 @@ impl Feed {
             length = cache.get_length(start_index..end_index, layers);
         }
         if self.first_keyframe_index.is_none() && self.layer > 0 {
-            let has_keyframe = |index: &u64| cache.get(*index).keyframe_layers.contains(self.layer);
+            let has_keyframe = |index: &u64| cache.get(*index).keyframe_layers.intersects(layers);
             self.first_keyframe_index = (start_index..end_index).find(has_keyframe);
         }
         let key = BatchKey { indexes: start_index..end_index, layers, shape: status.shape.simplify(length / 2) };

@@ -89,3 +89,19 @@ fn calls_resume_after_a_party_crashes_or_is_suspended() {
         assert_sweep_passes(&create_scenario(4, 6, "", &tail), &FaultConfig::default());
     }
 }
+
+#[test]
+fn calls_show_a_first_picture_on_links_that_barely_carry_the_video() {
+    let text = "name = 'narrow'
+        seed = 1
+        duration_s = 9
+        cluster = { relay_count = 2, roster_count = 1 }
+        media.m = { audio_kbps = 24, video_kbps = 200 }
+        link.server = { rtt_ms = 20 }
+        link.a = { loss_percent = 20, rtt_ms = 20, bandwidth_kbps = 350, queue_ms = 2000 }
+        link.b = { loss_percent = 15, rtt_ms = 150, bandwidth_kbps = 350, queue = 'codel' }
+        link.c = { rtt_ms = 150, jitter_ms = 10, bandwidth_kbps = 330 }
+        network = { backbone = 'server', publisher = 'server', clients = { a = 1, b = 1, c = 1 } }
+        calls = { count = 6, media = 'm', video_share = 1, ramp_s = 1 }";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
