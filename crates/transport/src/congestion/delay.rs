@@ -13,6 +13,9 @@ const MAX_RTT_US: u32 = 3_000_000;
 const BASE_RTT_STEP_US: u32 = 2_000;
 /// One measurement counts as at most twice the estimate plus this, so a stalled peer does not stretch every timer.
 const OUTLIER_MARGIN_US: u32 = 100_000;
+/// The estimate is at most this multiple of the latest measurement plus `OUTLIER_MARGIN_US`. A link with few reports
+/// would otherwise keep the timers of a past delay for seconds.
+const MAX_RTT_RATIO: u32 = 4;
 
 /// A queue that stands for longer than one to two of these periods counts as a longer route.
 const BASE_PERIOD_S: u64 = 7;
@@ -48,6 +51,7 @@ impl RoundTrip {
             self.base_us = rtt_us;
         } else {
             self.smoothed_us = (self.smoothed_us * 3 + rtt_us.min(self.smoothed_us * 2 + OUTLIER_MARGIN_US)) / 4;
+            self.smoothed_us = self.smoothed_us.min(rtt_us * MAX_RTT_RATIO + OUTLIER_MARGIN_US);
             self.base_us = rtt_us.min(self.base_us + BASE_RTT_STEP_US);
         }
     }
@@ -136,6 +140,16 @@ mod tests {
         assert_eq!(find_onset_ms(|send_ms| send_ms * 7 / 100), None);
         assert_eq!(find_onset_ms(|send_ms| if (1000..1600).contains(&send_ms) { 1600 - send_ms } else { 0 }), None);
         assert_eq!(find_onset_ms(|send_ms| send_ms * send_ms % 101), None);
+    }
+
+    #[test]
+    fn round_trip_follows_a_large_fall_at_once_and_smooths_a_small_one() {
+        let mut round_trip = RoundTrip::new(Duration::ZERO);
+        let smoothed_ms = [3000, 1000, 10].map(|rtt_ms| {
+            round_trip.record_report(Instant::from_micros(rtt_ms * 1000), &ArrivalTotals::default(), 0);
+            round_trip.smoothed().as_millis()
+        });
+        assert_eq!(smoothed_ms, [3000, 2500, 140]);
     }
 
     #[test]
