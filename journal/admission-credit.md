@@ -45,8 +45,20 @@ publisher does. That is not enough with 5% loss between servers and 200 joins a 
 still exceeded 3 s in 4 of 16 seeds (at most 3.65 s). Traces show stalls of 300 to 500 ms on the ingest link's background flow,
 and a publisher's rate that falls after one delay sample which spans the pause (once from 2,000 to 117 kbit/s in 1.5 s).
 On the same 16 seeds, joins on the control flow lowered the median from 2.3 s to 1.1 s and left 4 seeds above 3 s. Keeping
-the ingest relay for 4 s after a pause left 4, and both together 5. Neither was kept. The controller is the next suspect.
-The whole key-faults scenario misses P5 on 10 of seeds 7 to 26, each with a slowest join of 3.2 to 4.6 s around that pause.
+the ingest relay for 4 s after a pause left 4, and both together 5. Neither was kept. The whole key-faults scenario missed P5 on 10 of
+seeds 7 to 26, each with a slowest join of 3.2 to 4.6 s around that pause. The cause was the controller: since `91e21d4` the
+slowest join of the reduced scenario is 846 ms in 24 seeds, and key-faults passes on seeds 7 to 22.
+
+## Lost credit
+
+A peer that drops a grant or a hello leaves the two ends with different counts, and the sender could wait for credit forever.
+A sender that has hellos and no credit now says so with `JoinBlocked`, which makes the receiver grant anew, and a relay suspects a
+parent that still grants nothing. `lost-join-credit` failed on 5 of 5 seeds before.
+
+## Restarts with 40,000 viewers
+
+In the simulator, which charges no CPU time, with lossy audio listeners on 60 relays and one seed each, the last viewer is back after
+1,442 ms on an unlimited uplink, 7,382 ms on 18.6 Mbit/s, and 2,444 ms when a standby takes over.
 
 ## Options that were not built
 

@@ -16,7 +16,8 @@ A receiver whose clock is slow cannot tell that from a relay that falls behind a
 | Assume the worst rate of both clocks at all times | Chosen. The bound loosens by 0.17 s a second, and a frame over 9.17 s old (1.83 s in a call) is never accepted |
 
 The cost is one challenge about every 30 s for each viewer: 1,300 signals a second in each direction for 40,000 (computed).
-The threshold is random, so that a crowd's challenges do not coincide.
+The threshold is random, so that a crowd's challenges do not coincide. The cost grows with the audience, and probably
+ended the run in [million-listeners](million-listeners.md) at 452,000. Slower retries alone would not remove it, and were not built.
 
 ## What each part gains
 

@@ -191,13 +191,49 @@ In 2912 the joiner's relay withholds half of the bundles, including the keyframe
 relay only below a quarter of the frames, so the viewer stays until the keyframe of 16.0 s. A joiner could try another relay
 when its first bundle has no keyframe. That was not built, because viewers would also leave honest relays that omit video under load.
 
+## Failures by cause
+
+Of 1,600 schedules, 114 failed; after the changes below and others to the controller and the selector, 5 to 6% of fresh ones do.
+
+| Cause | Fix |
+| --- | --- |
+| A hostile ingest relay subscribed after a position in the future, so the publisher sent nothing and saw no fault | The publisher ignores such a position |
+| After the round trip fell from 3 s to 2 ms, a link with few reports kept its long timers, and a lost message stopped the broadcast | The estimate is at most four times the latest measurement plus 100 ms. This repairs seed 8, but not the total: 56 of 900 fail against 55 |
+| A faulty peer lost admission credit, and no hello could pass any more | `JoinBlocked`, see [admission-credit](admission-credit.md) |
+| A deferred key slice ended each batch, where a short queue dropped it every time | It becomes urgent after two probes. Repeated handshakes fell from 52 to at most 10 in `slices-behind-short-queue` |
+| A joiner whose link had stepped down to audio never got a picture | It is sent one keyframe within its first 3 s. Unlimited attempts broke `audio-fallback` |
+| A call's first keyframe was abandoned together with the frames queued behind it | It is sent alone. Of 60 seeds on a link that barely carries the video, 22 failed before and none after; 1 of 40 further seeds fails |
+
+These changed nothing beyond the noise, on the same 900 seeds with 57 failures, and were not kept:
+
+| Tried | Failures |
+| --- | --- |
+| Replies to hellos on the control flow | 56 |
+| Hellos on the control flow | 63 |
+| A hello on every link of the viewer | 51 |
+| The publisher suspects a withholding ingest relay instead of rejecting it | 55 |
+| A keyframe request on a step up, or on a new subscription | 55, 57 |
+| Several of these together | 57 |
+
+Any change of timing turns some seeds and repairs others, so one seed proves nothing, and a difference of 10 in 900 is noise.
+
 ## Open
 
-Seeds 3000 to 7999 also showed two failures that `26e1074` has too. Both have 20% loss in bursts and one relay, and neither is traced.
-
-| Seed | Effect |
+| Class | Seeds |
 | --- | --- |
-| 6168 | A joiner receives its first bundle after 4.4 s, without a relay fault |
-| 7782 | One viewer accepts nothing for 2.1 s, 10 s after the last event, and then continues without a gap |
+| Video does not return in time after heavy loss, because the relay's egress budget or the uplink's rate grows slowly | 25000040, 25000065, 24000453 |
+| The selector stays with hostile relays | 22001191 |
+| Joins and calls on links that barely carry the media | 9011040 |
 
-Both passed after later changes of timing, which does not show that their causes are gone.
+The following seem to lie outside P5's terms, but the verdict judges them, and no exemption was added:
+
+| Case | Seeds |
+| --- | --- |
+| A join through a hop between relays that is too narrow for video must still end in a keyframe | 20090826, 20100500, 20110575 |
+| The verdict expects frames from the moment the roster has a majority again | 21000545, 22010211, 24000823 |
+| The publisher dies, or the relay is cut off, before the keys of the received frames can arrive | 22010264, 22010865, 26000193 |
+| A hostile relay delays the frames of a dead incarnation, and they count as arrived | 24000827 |
+| Frames that are 9 to 10 s old cannot be proved fresh, see [clock-rates](clock-rates.md) | 24000790 |
+
+A seed draws another schedule when the generator changes, and the outcome of a schedule moves with the timing. The seeds in
+the earlier sections therefore describe the commits of their time.

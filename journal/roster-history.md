@@ -87,4 +87,4 @@ Checkpoints raised the largest earlier configuration from 513,168 to 3,016,675 s
 
 Half of a node's time in a removal of 400,000 went to two B-tree lookups for each subscriber, each a cache miss because IDs are
 random. A client now sorts each request by ID, and the command sends 131,072 at a time and skips a read that `--include-unknown`
-does not need.
+does not need. In six alternating runs on a loaded machine it takes 2.6 to 3.6 s, against 3.1 to 4.4 s for 0.1 and 5.2 to 7.3 s before.
