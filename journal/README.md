@@ -61,7 +61,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [generator-lookahead](generator-lookahead.md) | What the load generator costs, and clients that run ahead of the clock |
 | [small-streams](small-streams.md) | Why 1,000 small streams collapsed, and batch verification |
 | [scale](scale.md) | The runs across machines, and each bottleneck |
-| [million-listeners](million-listeners.md) | 200,000 viewers at full rate and a million listeners: where both runs failed |
+| [million-listeners](million-listeners.md) | 200,000 viewers at full rate and a million listeners, and their bottlenecks |
 | [release-figures](release-figures.md) | The figures of 0.1.0 that were not measured again |
 | [floods](floods.md) | Which floods viewers survive |
 

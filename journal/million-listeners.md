@@ -1,11 +1,11 @@
 # 200,000 viewers at full rate, and a million listeners
 
-**Both runs failed.** One run each, on 8-vCPU guests with about 400 Mbit/s between them. Each machine was a zone with its own relays, and the
+**200,000 viewers passed at the second attempt, and the million failed.** The runs used 8-vCPU guests with about 400 Mbit/s between them. Each machine was a zone with its own relays, and the
 publisher had one to itself. A machine's share had passed alone, with 3.3 cores for 4,000 viewers and 4.9 for 12,500 listeners.
 
-## 200,000 viewers at 1.2 Mbit/s, on 50 machines
+## 200,000 viewers at 1.2 Mbit/s
 
-All 200,000 played, with 100.0% delivered, until 30 s after the ramp. Then delivery fell, to 94% over the run. P1 to P4 held, and the longest
+On 50 machines with 100 relays, all 200,000 played, with 100.0% delivered, until 30 s after the ramp. Then delivery fell, to 94% over the run. P1 to P4 held, and the longest
 lockout was 2.4 s. Relays used 61 cores, generators 154, and the publisher 0.5 with 197 MiB. Merging the records took 5 s.
 
 - A ticket names 12 relays, so three quarters of the joiners started in another zone. That was 170 to 250 Mbit/s on every machine.
@@ -13,12 +13,14 @@ lockout was 2.4 s. Relays used 61 cores, generators 154, and the publisher 0.5 w
   half of the zones had a median delay of over 300 ms before the collapse.
 - Keys then came late, and viewers repeated 210,000 handshakes, which overflowed the relays' signal queues. The run did not recover.
 
-Beyond 33 zones, the tree now shares them evenly over two levels: 9 copies for each relay at 80 zones. The scenario now has 160 relays for 80 machines.
-**Neither change has been run at this size.**
+Beyond 33 zones, the tree now shares them evenly over two levels: 9 copies for each relay at 80 zones.
+
+The second run had that change, and 160 relays on 80 machines, so it does not show which of the two was needed. It passed, with the same seed: 100% delivered,
+a delay of 129 / 318 ms, a slowest join of 1,076 ms among 256,993, and a longest lockout of 965 ms. Relays used 87 cores.
 
 ## A million listeners, on 80 machines
 
-452,000 played with 100.0% delivered and a median delay of 160 ms, while 5,000 joined each second. The publisher used 1.3 to 1.5 cores.
+452,000 played with 100.0% delivered and a median delay of 160 ms, while 5,000 joined each second. The tree had its old shape. The publisher used 1.3 to 1.5 cores.
 At 92 s admissions stalled, and from 114 s on, with 570,000 present, playback collapsed for good. P1, P2 and P4 held; P3 was not judged.
 
 The publisher's CPU time fell during the stall. Its link backed off, its signal queue dropped 1.3 million replies, and the relays' queues
