@@ -61,5 +61,5 @@ The send interval follows the worker's load. Its cost is that a viewer of an idl
 ## Open
 
 - Two media links of one client share an uplink but not a budget. Only the overload flag is common to them.
-- On `bursty-loss` the worst link's wire ratio is about 1.62, and on `far-links` a resume takes up to 3.5 s.
+- On `far-links` a resume takes up to 3.5 s.
 - A sliding window was not compared again with block repair under this controller.

@@ -32,12 +32,35 @@ Counting datagrams by kind and tracing single links showed five causes.
 
 - **Twice the weight from 40% loss on.** Runs of four losses at 20% reach that in many samples: 85% of a thin stream's video froze.
 - **Two heavy samples in a row** as the evidence was too slow for a short queue (P5 violated on 5 of 44 seeds).
-- **More redundancy under overload.** A third of the failure target took the slowest join at 160% from 6 to 15 s.
+- **More redundancy under overload.** A third of the failure target took the slowest join at 160% from 6 to 15 s. Only a joiner's first
+  batch gains from it: as the worst of four seeds, 16 to 4 s at 160%, and 11 to 3 s at 120% in bytes.
 - **Refusing repair on an overloaded egress** gained nothing on a short queue, and is removed.
 - **Resuming without video whenever the viewer states an overload** kept viewers on a congested uplink, because no trial showed video.
 - **An initial round trip of up to 2.4 s** instead of 600 ms changed nothing.
 - **A quicker test for a sudden overflow**, with a direct fall to the delivered rate. After a drop to a policer of 300 kbit/s the freeze
   fell from 3.1 to 2.0 s, but keyframes triggered it on the policed links of `real-networks` (6% frozen).
+
+## Ablation
+
+About twenty rules were switched off in turn, and judged by the link tests, the cases of the sweeps and the scenarios.
+
+| Result | Rules |
+| --- | --- |
+| Nothing changed, so removed | The test for truncated bursts; the reset of loss and overload after a narrow start; a probe's failure on a burst overflow; the longer loss window of sparse links; the initial reordering hold; the budget's growth with the number of links |
+| Noticed only by a scenario | The rate floor that drains an audio backlog: without it, `audio-fallback` exceeds its delay bound on 7 of 12 seeds. The credit for repeated requests: without it, the p99 of `call-links` is 376 instead of 364 ms |
+
+The backoff between pings has a limit of 400 ms. Without one, a link outlived an outage of 4 s only if a ping happened to fall
+into the second before the relay's idle timeout.
+
+## Beside a TCP download
+
+Measured with real processes behind the kernel's `tbf` at 10 Mbit/s, for 35 s each. The video kept its frame rate.
+
+| Queue | Download | Longest gap beside CUBIC | Beside BBR |
+| --- | --- | --- | --- |
+| 50 ms | 8.1 to 8.3 Mbit/s | 0.27 s | 0.12 s at most |
+| 200 ms | The same | 0.57 s | The same |
+| 500 ms | The same | 1.02 s | The same |
 
 ## Open
 

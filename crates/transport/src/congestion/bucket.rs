@@ -39,9 +39,9 @@ const BURST_GROWTH_S: f64 = 8.0;
 /// Before the first decrease, a sample raises the rate by up to this factor, as far as half of its train rate.
 const MAX_STARTUP_GROWTH: f64 = 4.0;
 const MIN_USABLE_TRAIN_LENGTH: f64 = 2800.0;
-/// Bursts are truncated if this many packets were lost and no train had this share of a burst.
-const MIN_TRUNCATED_COUNT: f64 = 16.0;
-const MAX_TRUNCATED_SHARE: f64 = 0.2;
+/// A new feed is starved if this many packets were lost and the others arrived at this share of its demand.
+const MIN_STARVED_COUNT: f64 = 16.0;
+const MAX_STARVED_SHARE: f64 = 0.2;
 const LINK_RATE_DECAY: f64 = 0.97;
 const MAX_JITTER_RATIO: f64 = 1.2;
 /// The memory of the longest train.
@@ -265,17 +265,6 @@ impl BucketFit {
             >= if self.is_rate_measured() { min_length } else { min_length.min(MIN_USABLE_TRAIN_LENGTH) }
     }
 
-    /// Returns the share of packets that passed if bursts lost all but their heads. The counts of a report understate
-    /// that overflow, because a long run of losses also looks like an outage.
-    pub fn detect_truncation(&self, sample: &Sample) -> Option<f64> {
-        let passed_length = self.passed_length.max(sample.max_train_length);
-        let is_truncated = sample.lost_count >= MIN_TRUNCATED_COUNT
-            && sample.has_heavy_loss()
-            && sample.tail_loss_count > 0.0
-            && passed_length < self.get_burst_length() * MAX_TRUNCATED_SHARE;
-        is_truncated.then(|| 1.0 - sample.lost_count / sample.expected_count)
-    }
-
     fn has_no_limit(&self) -> bool {
         self.bottleneck_rate == 0.0
     }
@@ -286,10 +275,10 @@ impl BucketFit {
         let sample = input.sample;
         let has_rate = sample.train_rate > 0.0 || (self.link_rate == MAX_RATE && sample.min_delay_s > TARGET_DELAY_S);
         sample.start < self.start_end
-            && sample.lost_count >= MIN_TRUNCATED_COUNT
+            && sample.lost_count >= MIN_STARVED_COUNT
             && sample.has_heavy_loss()
             && has_rate
-            && sample.get_link_rate() < input.demand * MAX_TRUNCATED_SHARE
+            && sample.get_link_rate() < input.demand * MAX_STARVED_SHARE
     }
 
     /// Returns whether the trains of a probe or of a new feed show that its layer does not fit.

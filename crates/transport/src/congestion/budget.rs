@@ -125,8 +125,6 @@ pub struct EgressBudget {
     pacer: Pacer,
     /// What the votes have shown; infinite without a shared bottleneck.
     learned_rate: f64,
-    /// The most links that have shared `learned_rate` since its last decrease.
-    link_count: usize,
     tally: Tally,
     has_overload_votes: bool,
     next_update: Instant,
@@ -144,7 +142,6 @@ impl EgressBudget {
             max_rate,
             pacer: Pacer::default(),
             learned_rate: f64::INFINITY,
-            link_count: 0,
             tally: Tally::default(),
             has_overload_votes: false,
             next_update: Instant::ZERO,
@@ -234,7 +231,6 @@ impl EgressBudget {
             let delay_s = links.iter().map(|link| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
             // Fewer datagrams may suffice. Behind a long queue the links have tried that by themselves.
             if self.is_overloaded(now) || delay_s > MAX_TRIAL_DELAY_S {
-                self.link_count = links.len();
                 let bottleneck_rate = delivery_rate.min(demand).min(self.learned_rate);
                 self.learned_rate = bottleneck_rate * BOTTLENECK_SHARE / (1.0 + delay_s.max(0.0) / DRAIN_DURATION_S);
             }
@@ -244,11 +240,6 @@ impl EgressBudget {
         } else if self.learned_rate > demand * MAX_SPARE_RATIO {
             self.learned_rate = f64::INFINITY;
         } else {
-            if links.len() > self.link_count {
-                // Viewers that leave a failed relay bring their share of a bottleneck that lies on their side.
-                self.learned_rate *= links.len() as f64 / self.link_count.max(1) as f64;
-                self.link_count = links.len();
-            }
             let elapsed_s = (now - self.decrease_time).as_secs_f64();
             self.learned_rate *= 1.0 + UPDATE_INTERVAL.as_secs_f64() * elapsed_s.powi(2) / GROWTH_S.powi(3);
             if now > self.decrease_time + VOTE_WINDOW {

@@ -185,8 +185,7 @@ impl LayerSelector {
             self.lower_layer(sample.now, self.find_layer(layer - 1, input.rate * media_share));
         } else if is_probing {
             let is_rate_lowered = !matches!(input.change, Change::None | Change::BurstLimit);
-            let has_overflowed = input.change == Change::BurstLimit && sample.has_heavy_loss();
-            if is_rate_lowered || has_overflowed || queue_lag_s > max_lag_s {
+            if is_rate_lowered || queue_lag_s > max_lag_s {
                 let is_harmless = input.change == Change::NarrowRate;
                 self.narrow_rate = if is_harmless { sample.get_link_rate() as f32 } else { 0.0 };
                 self.last_probe_end = sample.now;

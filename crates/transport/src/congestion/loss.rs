@@ -7,10 +7,8 @@ const MAX_LINK_LOSS: f64 = 0.25;
 /// Assumed with the weight of `PRIOR_COUNT` packets, so that a new link protects its first messages.
 const PRIOR_LOSS: f64 = 0.1;
 const PRIOR_COUNT: f64 = 10.0;
-/// The memory of the link's own loss. It is longer while it holds fewer packets than the count.
+/// The memory of the link's own loss.
 const LOSS_WINDOW_S: f64 = 4.0;
-const SPARSE_LOSS_WINDOW_S: f64 = 12.0;
-const MIN_BASELINE_COUNT: f64 = 300.0;
 const OVERFLOW_WINDOW_S: f64 = 1.0;
 /// An overflow exceeds the noise of independent losses by this factor. Runs of three losses double that noise.
 const OVERFLOW_DEVIATION_COUNT: f64 = 6.0;
@@ -81,8 +79,7 @@ impl LossEstimator {
             return Some(((1.0 - lost / expected) / (1.0 - self.link_loss)).clamp(0.0, 1.0));
         }
         self.recent = recent;
-        let has_enough = self.baseline.expected >= MIN_BASELINE_COUNT;
-        self.baseline.add_sample(sample, if has_enough { LOSS_WINDOW_S } else { SPARSE_LOSS_WINDOW_S });
+        self.baseline.add_sample(sample, LOSS_WINDOW_S);
         self.update_link_loss();
         None
     }

@@ -260,10 +260,7 @@ impl Controller {
     fn update_bucket(&mut self, sample: &Sample, is_limited: bool) -> bucket::Change {
         // Bursts that were sent before the last decrease say nothing about the present bucket.
         let is_current = sample.start >= self.bucket.decrease_time();
-        let passed_share = match is_current {
-            true => self.loss.detect_overflow(sample).or_else(|| self.bucket.detect_truncation(sample)),
-            false => None,
-        };
+        let passed_share = if is_current { self.loss.detect_overflow(sample) } else { None };
         // A few messages that never emptied the bucket did not overflow the path, however many of them were lost.
         let passed_share = passed_share.filter(|_| is_limited || self.get_source_rate() > 0.0);
         let input = bucket::Input {
@@ -274,12 +271,7 @@ impl Controller {
             probe_demand: self.layers.get_probed_rate(sample.now).map(|rate| rate / self.media_share),
         };
         let change = if is_current { self.bucket.handle_sample(&input) } else { self.bucket.handle_old_sample(&input) };
-        let is_narrow_start = change == bucket::Change::NarrowRate && input.probe_demand.is_none();
-        if is_narrow_start {
-            // The link's own first bursts explain the queue and the loss so far.
-            self.overload_end = Instant::ZERO;
-            self.loss = LossEstimator::default();
-        } else if passed_share.is_some() {
+        if passed_share.is_some() {
             self.loss.discard_recent_samples();
         } else if change != bucket::Change::None {
             self.loss.restart_test();

@@ -197,7 +197,8 @@ impl Link {
     }
 
     fn get_failure_target(&self, now: Instant) -> f64 {
-        if self.is_overloaded() {
+        // On an overloaded path, the repair of a joiner's keyframe waits in the queue twice.
+        if self.is_overloaded() && !self.media.is_first_batch {
             return self.relax_failure_target(self.config.failure_target);
         }
         if now < self.media.start_end {

@@ -22,6 +22,8 @@ const OVERLOAD_FEEDBACK_INTERVAL: Duration = Duration::from_millis(120);
 const OVERLOAD_PING_INTERVAL: Duration = Duration::from_millis(150);
 /// The first grows with the queue, up to this.
 const MAX_OVERLOAD_FEEDBACK_INTERVAL: Duration = Duration::from_millis(400);
+/// The longest backoff between pings, so that one reaches the peer between an outage's end and its idle timeout.
+const MAX_PING_BACKOFF: Duration = Duration::from_millis(400);
 /// A ping asks for one more copy of its answer for each such period of silence, which outlasts a run of losses.
 const PING_COPY_PERIOD: Duration = Duration::from_millis(400);
 pub(super) const MAX_FEEDBACK_COPY_COUNT: u8 = 4;
@@ -255,7 +257,7 @@ impl Link {
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
         let delay = Duration::from_millis(self.ping_delay_ms.into()) + self.get_ping_allowance();
         let interval = (min_interval + self.controller.get_queue_delay() / 2)
-            .max((self.last_ping - self.last_received).saturating_sub(delay) / 3);
+            .max(((self.last_ping - self.last_received).saturating_sub(delay) / 3).min(MAX_PING_BACKOFF));
         let report_time = self.unanswered_since + REPORT_TIMEOUT + self.controller.rtt();
         let report_interval = interval.max((self.last_ping - report_time) / 3);
         (self.last_received + delay)
