@@ -58,6 +58,11 @@ pub fn get_probe_target(demand: f64) -> f64 {
     demand * PROBE_HEADROOM
 }
 
+/// Returns whether a probe for `demand` can succeed on a link of `link_rate`.
+pub fn fits_link(demand: f64, link_rate: f64) -> bool {
+    get_probe_target(demand) <= link_rate * MAX_LINK_SHARE
+}
+
 /// What a sample lowered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -295,9 +300,7 @@ impl BucketFit {
             self.is_capped = is_capped && !is_capped_again && input.probe_demand.is_some();
         }
         match input.probe_demand {
-            Some(demand) if has_spread_train || is_capped_again => {
-                get_probe_target(demand) > self.link_rate * MAX_LINK_SHARE
-            }
+            Some(demand) if has_spread_train || is_capped_again => !fits_link(demand, self.link_rate),
             Some(demand) => has_delay && demand > link_rate * NARROW_RATIO,
             None if self.has_starved_start(input) => true,
             None => has_delay && sample.start < self.start_end && input.demand > link_rate * NARROW_RATIO,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 
-use super::bucket::{Change, get_probe_target};
+use super::bucket::{Change, fits_link, get_probe_target};
 use super::get_media_share;
 use super::sample::Sample;
 use crate::LinkConfig;
@@ -195,14 +195,17 @@ impl LayerSelector {
             }
         } else {
             self.hold = None;
-            self.postpone_probe(sample);
+            self.postpone_probe(sample, media_share);
         }
     }
 
-    /// The feed's own trains make a probe needless while they show the bottleneck that ended the last one.
-    fn postpone_probe(&mut self, sample: &Sample) {
+    /// The feed's own trains make a probe needless while they show the bottleneck that ended the last one, and
+    /// the next layer still exceeds it.
+    fn postpone_probe(&mut self, sample: &Sample, media_share: f64) {
         let narrow_rate = f64::from(self.narrow_rate);
-        if (sample.train_rate - narrow_rate).abs() < narrow_rate * NARROW_RATE_TOLERANCE {
+        let is_too_narrow = |layer| !fits_link(self.get_rate(layer) / media_share, narrow_rate);
+        let is_same_bottleneck = (sample.train_rate - narrow_rate).abs() < narrow_rate * NARROW_RATE_TOLERANCE;
+        if is_same_bottleneck && self.find_next_layer().is_some_and(is_too_narrow) {
             self.probe_time =
                 self.probe_time.max((sample.now + PROBE_POSTPONEMENT).min(self.last_probe_end + STABLE_DURATION));
         } else if narrow_rate > 0.0 && sample.train_rate > narrow_rate * (1.0 + 2.0 * NARROW_RATE_TOLERANCE) {
