@@ -416,7 +416,10 @@ impl RelayNode {
         }
         self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
         *self.link_counts.entry(grant.key).or_default() += 1;
-        self.viewer_count += usize::from(role == PeerRole::Viewer);
+        if role == PeerRole::Viewer {
+            self.viewer_count += 1;
+            self.capacity.load_meter.record_join();
+        }
         self.endpoint.send(link, &Message::Welcome { manifest: self.config.trust.manifest_id() });
         self.update_stream(now, stream, |service, context| match service {
             _ if role == PeerRole::Administrator => {}

@@ -8,8 +8,9 @@ use blindrelay_proto::Instant;
 const TIME_CONSTANT_S: f64 = 1.0;
 /// A worker is overloaded if it works for more than this share of the time, not counting joins. Keyframes need the rest.
 const MAX_UTILIZATION: f64 = 0.88;
-/// A join costs about this many times its handshake. The rest is its hello and the video since the last keyframe.
-const JOIN_COST_FACTOR: f64 = 6.0;
+/// What a viewer costs in the second after its admission, beyond its stream: its hello, and the video since the last
+/// keyframe.
+const JOIN_DURATION_S: f64 = 0.0006;
 /// A worker is saturated if it also has had work left over at the end of every turn for this long.
 const SATURATION_DURATION: Duration = Duration::from_secs(1);
 const SHORT_TIME_CONSTANT_S: f64 = 0.25;
@@ -28,16 +29,16 @@ pub enum Pressure {
     Saturated,
 }
 
-/// Measures the shares of time in which a worker is working, and in which it runs handshakes.
+/// Measures the shares of time in which a worker is working, and the part of that which joins explain.
 #[derive(Default)]
 pub struct LoadMeter {
     last_turn: Instant,
     has_handshakes: bool,
     /// The latest turn after which nothing but handshakes was due.
     last_free_turn: Instant,
+    /// The handshakes that filled spare time.
     handshake_share: f64,
-    /// The part of `handshake_share` from while the worker admitted viewers.
-    admitted_share: f64,
+    join_share: f64,
     last_work_end: Instant,
     utilization: f64,
     recent_utilization: f64,
@@ -51,12 +52,16 @@ impl LoadMeter {
             self.last_free_turn = now;
         }
         let elapsed = now - std::mem::replace(&mut self.last_turn, now);
-        let had_handshakes = std::mem::replace(&mut self.has_handshakes, has_handshakes);
+        let had_handshakes = std::mem::replace(&mut self.has_handshakes, has_handshakes && is_free);
+        update_average(&mut self.join_share, 0.0, elapsed, TIME_CONSTANT_S);
         let (elapsed, sample) =
             if had_handshakes { (elapsed.min(MAX_HANDSHAKE_DURATION), 1.0) } else { (elapsed, 0.0) };
-        let admitted_sample = if self.get_pressure() == Pressure::None { sample } else { 0.0 };
         update_average(&mut self.handshake_share, sample, elapsed, TIME_CONSTANT_S);
-        update_average(&mut self.admitted_share, admitted_sample, elapsed, TIME_CONSTANT_S);
+    }
+
+    /// Records the admission of a viewer.
+    pub fn record_join(&mut self) {
+        self.join_share += JOIN_DURATION_S / TIME_CONSTANT_S;
     }
 
     /// Records that the worker waited until `start` and then worked until `end`.
@@ -78,7 +83,7 @@ impl LoadMeter {
     }
 
     pub fn get_pressure(&self) -> Pressure {
-        let utilization = self.utilization - self.handshake_share - (JOIN_COST_FACTOR - 1.0) * self.admitted_share;
+        let utilization = self.utilization - self.handshake_share - self.join_share;
         if utilization <= MAX_UTILIZATION {
             Pressure::None
         } else if self.last_turn - self.last_free_turn < SATURATION_DURATION {
@@ -111,14 +116,20 @@ fn utilization_follows_the_working_time() {
 }
 
 #[test]
-fn worker_that_spends_its_spare_time_on_joins_is_not_overloaded() {
-    for (handshake_period, pressure) in [(15, Pressure::None), (200, Pressure::Overloaded)] {
+fn only_admitted_viewers_and_handshakes_in_spare_time_explain_a_busy_worker() {
+    for (is_free, has_joins, pressure) in
+        [(true, true, Pressure::None), (false, true, Pressure::None), (true, false, Pressure::Overloaded), (false, false, Pressure::Saturated)]
+    {
         let mut meter = LoadMeter::default();
         for turn in 0..20_000 {
             let start = Instant::from_micros(turn * 400);
-            meter.record_turn(start, turn % handshake_period == 0, turn % handshake_period == 0);
+            let has_handshakes = turn % 10 == 0;
+            meter.record_turn(start, is_free && has_handshakes, has_handshakes);
             meter.record_work(start, start + Duration::from_micros(400));
+            if has_handshakes && has_joins {
+                meter.record_join();
+            }
         }
-        assert_eq!(meter.get_pressure(), pressure, "handshakes in one of {handshake_period} turns");
+        assert_eq!(meter.get_pressure(), pressure, "is_free = {is_free}, has_joins = {has_joins}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, MAX_SEND_INTERVAL, TRIAL_DURATION};
+use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, TRIAL_DURATION};
 use blindrelay_proto::{Contact, Instant};
 use blindrelay_transport::Endpoint;
 
@@ -19,8 +19,9 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
 /// The retry budget, in handshakes per second. Twice as many may start at once.
 const MAX_ATTEMPT_RATE: f64 = 8.0;
 const MAX_ATTEMPT_COUNT: usize = 12;
-/// A viewer's search that has missed P5 anyway starts no handshakes while this many wait at busy relays.
-const MAX_WAITING_COUNT: usize = 2;
+/// While relays are too busy to answer, a viewer starts one handshake in this period. A crowd that did more would keep
+/// them that busy.
+pub(super) const BUSY_ROUND_INTERVAL: Duration = Duration::from_secs(4);
 /// A departing relay's viewers compare this many others, so that they find one that has just restarted.
 const DEPARTURE_RACE_COUNT: usize = 6;
 /// No trial shows whether a relay will withhold the next key or reply. So a receiver of a stream does not move
@@ -105,15 +106,14 @@ impl RelaySelector {
     pub(super) fn start_round(&mut self, now: Instant, goal: Goal, missing_count: usize, endpoint: &mut Endpoint) {
         self.search.round_count += 1;
         self.search.next_round = now + self.get_round_interval(now, goal);
-        let waiting_count =
-            self.search.attempts.iter().filter(|attempt| endpoint.is_responder_busy(attempt.link)).count();
-        let is_overdue = !self.policy.prefers_earlier && now >= self.search.start + MAX_RESUME_DURATION;
-        if is_overdue && waiting_count >= MAX_WAITING_COUNT {
-            return;
+        let mut round_size = self.get_round_size(goal, missing_count);
+        if now < self.search.busy_end && !self.policy.prefers_earlier {
+            self.search.next_round = now + BUSY_ROUND_INTERVAL;
+            round_size = round_size.min(1);
         }
         let has_working_link = self.links.iter().any(|link| !link.monitor.has_failed());
         let degraded_contact = self.find_bad_path();
-        for _ in 0..self.get_round_size(goal, missing_count) {
+        for _ in 0..round_size {
             if self.search.attempts.len() >= MAX_ATTEMPT_COUNT || self.search.budget.get_usage(now) >= 1.0 {
                 return;
             }

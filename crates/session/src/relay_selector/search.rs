@@ -8,6 +8,7 @@ use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 
 use super::candidates::{CandidateList, Penalty};
 use super::goal::Goal;
+use super::rounds::BUSY_ROUND_INTERVAL;
 use super::{ActiveLink, LinkState, RelaySelector, SelectorEvent};
 use crate::link_monitor::{FailoverReason, LinkMonitor};
 use crate::message::{FULL_LOAD, Greeting, HIGH_LOAD, Message, MessageEndpoint, Supply};
@@ -51,6 +52,8 @@ pub(super) struct Search {
     pub start: Instant,
     pub round_count: usize,
     pub next_round: Instant,
+    /// Until then, relays count as too busy to answer.
+    pub busy_end: Instant,
     pub attempts: Vec<Attempt>,
     /// An answered attempt that its relay keeps open for the next replacement.
     spare: Option<Attempt>,
@@ -189,6 +192,9 @@ impl RelaySelector {
             let is_loaded = endpoint.get_status(attempt.link).is_some_and(|status| status.peer_load >= HIGH_LOAD);
             if is_unsuitable && is_loaded && matches!(goal, Goal::Comparison(_)) {
                 self.comparison_backoff.start_pause(now, Duration::ZERO);
+            }
+            if now >= attempt.started_at + ATTEMPT_TIMEOUT && endpoint.is_responder_busy(attempt.link) {
+                self.search.busy_end = now + BUSY_ROUND_INTERVAL;
             }
             if is_unsuitable || is_expired {
                 endpoint.close(self.search.attempts.remove(index).link);
