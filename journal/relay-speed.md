@@ -67,6 +67,24 @@ We also built admission by the measured lateness of feeds, and dropped it. The w
 a ramp alone made feeds 220 ms late, and the thread refused at 4,900 viewers where it held 6,500. Instead the thread remembers the count at
 which it was overloaded, and admits 2% a second beyond it.
 
+## An overloaded cluster
+
+`busy-night-dense` on 12 machines ran its threads at 93%, the slowest hosts shed, and the whole cluster then delivered 10% for good. Four
+relays on one CPU with 6,000 viewers and 300 calls, three times what they held, showed the same on one machine. There were three causes:
+
+- A worker that is never idle still runs a few handshakes. They counted as joins, six times over, so its pressure stayed `None` and it
+  neither refused nor shed. Now only admitted viewers, and handshakes in spare time, are left out of its utilization.
+- Those few handshakes went to initiations that had expired in the queue, so not even parent links and calls could connect. Viewers now
+  have a queue of their own, behind everyone else.
+- Each waiting viewer kept up to 12 handshakes going. It now starts one every 4 s once a relay has been too busy to answer.
+
+| Four relays on one CPU | Viewers that play at the end | Their delay p99 | Call audio delivered | Slowest call setup |
+| --- | --- | --- | --- | --- |
+| With only the second fix | About 500, with gaps | 7,655 ms | 43% | 17.9 s |
+| With all three | 1,960 | 443 ms | 100% | 1.7 s |
+
+One run each. Calls that start later still displace admitted viewers, about 300 of 2,270 in that run.
+
 ## Small streams
 
 Bundles of 5 ms made `capacity-streams` check 50 signatures a second for each stream. A worker with many broadcasts now

@@ -117,9 +117,12 @@ fn utilization_follows_the_working_time() {
 
 #[test]
 fn only_admitted_viewers_and_handshakes_in_spare_time_explain_a_busy_worker() {
-    for (is_free, has_joins, pressure) in
-        [(true, true, Pressure::None), (false, true, Pressure::None), (true, false, Pressure::Overloaded), (false, false, Pressure::Saturated)]
-    {
+    for (is_free, has_joins, pressure) in [
+        (true, true, Pressure::None),
+        (false, true, Pressure::None),
+        (true, false, Pressure::Overloaded),
+        (false, false, Pressure::Saturated),
+    ] {
         let mut meter = LoadMeter::default();
         for turn in 0..20_000 {
             let start = Instant::from_micros(turn * 400);

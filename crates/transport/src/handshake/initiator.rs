@@ -92,8 +92,11 @@ impl Initiator {
             datagram.resize(datagram.len().max(self.min_length), 0);
             let min_count = if elapsed < MIN_RETRY_INTERVAL { MIN_FIRST_COPY_COUNT } else { 1 };
             // A cookie shows that the path works, and that the responder is short of time.
-            let copy_count =
-                if is_overloaded || self.has_cookie() { min_count } else { (TOTAL_COPY_COUNT / connecting_count).max(min_count) };
+            let copy_count = if is_overloaded || self.has_cookie() {
+                min_count
+            } else {
+                (TOTAL_COPY_COUNT / connecting_count).max(min_count)
+            };
             (0..copy_count).for_each(|_| outbox.push(self.contact.address, &datagram));
             let min_interval = if is_overloaded { MAX_RETRY_INTERVAL } else { MIN_RETRY_INTERVAL };
             self.next_send = now + (elapsed / 4).clamp(min_interval, MAX_RETRY_INTERVAL);
