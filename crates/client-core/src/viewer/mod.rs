@@ -230,6 +230,7 @@ impl ViewerNode {
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
         let previous_cursor = self.receiver.key_cursor();
+        let lacked_answer = self.receiver.lacks_answer();
         match message {
             Message::Announce(header) => self.handle_announcement(now, link, &header),
             Message::Reply { payload, .. } => self.receiver.handle_signal(now, &payload),
@@ -239,7 +240,8 @@ impl ViewerNode {
             Message::Welcome { .. } => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
-        if self.receiver.key_cursor() != previous_cursor {
+        // A key does not clear a relay that still owes an answer.
+        if !self.receiver.lacks_answer() && (lacked_answer || self.receiver.key_cursor() != previous_cursor) {
             self.relay_monitor.record_key(link, &mut self.connection);
             if previous_cursor.is_none() {
                 self.connection.selector.restart_stall_timeout(now.instant, link);
@@ -305,7 +307,8 @@ impl ViewerNode {
 
     fn send_signals(&mut self, now: Now) {
         let awaits_admission = self.receiver.key_cursor().map(|cursor| cursor.incarnation)
-            != self.receiver.get_incarnation().map(|incarnation| incarnation.number);
+            != self.receiver.get_incarnation().map(|incarnation| incarnation.number)
+            || self.receiver.lacks_answer();
         if self.relay_monitor.update_signal_link(now.instant, awaits_admission, &self.connection) {
             self.receiver.handle_path_change(now);
         }

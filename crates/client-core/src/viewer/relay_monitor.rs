@@ -216,7 +216,7 @@ impl RelayMonitor {
         is_new
     }
 
-    /// Returns what a relay owes the viewer, so that `receiver` can open `bundle`.
+    /// Returns what a relay owes the viewer, so that `receiver` can open `bundle` and those that follow.
     fn find_shortage(
         &mut self,
         now: Instant,
@@ -225,18 +225,18 @@ impl RelayMonitor {
     ) -> Option<FailoverReason> {
         match receiver.key_cursor().filter(|cursor| cursor.incarnation == bundle.incarnation) {
             Some(cursor) if cursor.next_generation <= bundle.generation => Some(FailoverReason::WithheldKeys),
-            Some(_) => {
+            Some(_) if !receiver.lacks_answer() => {
                 self.suspicion_count = 0;
                 self.is_in_crowd = false;
                 None
             }
-            None if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.is_paused) => {
+            _ if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.is_paused) => {
                 self.is_in_crowd = true;
                 None
             }
             // A joiner cannot check the age of the heartbeat that reports the queue, so it tries one more relay.
-            None if receiver.is_waiting_in_queue(now) && (self.is_in_crowd || self.suspicion_count > 0) => None,
-            None => Some(FailoverReason::WithheldSignals),
+            _ if receiver.is_waiting_in_queue(now) && (self.is_in_crowd || self.suspicion_count > 0) => None,
+            _ => Some(FailoverReason::WithheldSignals),
         }
     }
 
@@ -258,7 +258,7 @@ impl RelayMonitor {
         }
     }
 
-    /// Records that a message on `link` brought the admission or the next key. Any other link stays suspect.
+    /// Records that a message on `link` brought the admission, the next key or a missing answer. Any other link stays suspect.
     pub fn record_key(&mut self, link: LinkId, connection: &mut RelayConnection) {
         self.last_supplier = Some(link);
         self.shortages.retain(|_, shortage| shortage.is_reported);

@@ -170,6 +170,12 @@ impl BroadcastReceiver {
         self.announced.as_ref().or(self.adopted.as_ref()).is_some_and(|newest| newest.is_waiting_in_queue(now))
     }
 
+    /// Returns whether the publisher has stopped answering this admitted viewer. Its bound on the age of frames then
+    /// loosens until it accepts none, which takes at least 20 s from the first challenge.
+    pub fn lacks_answer(&self) -> bool {
+        self.announced.as_ref().or(self.adopted.as_ref()).is_some_and(|newest| newest.lacks_answer())
+    }
+
     /// Erases the keys that are kept for late frames of the incarnation before the adopted one.
     fn erase_superseded_incarnation(&mut self) {
         self.context.erase_subscription(self.superseded.take().map(|superseded| superseded.subscription));

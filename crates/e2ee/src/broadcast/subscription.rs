@@ -93,6 +93,8 @@ struct Membership {
     anchor_deadline: Option<Instant>,
     /// How long the hello waited for its reply, or zero once a challenge has been answered.
     hello_delay: Duration,
+    /// Whether `MAX_CHALLENGE_COUNT` challenges in a row have had no answer.
+    lacks_answer: bool,
 }
 
 impl Membership {
@@ -155,6 +157,10 @@ impl Subscription {
         self.hello_schedule.as_ref().is_some_and(|schedule| schedule.is_waiting_in_queue(now))
     }
 
+    pub fn lacks_answer(&self) -> bool {
+        self.membership.as_ref().is_some_and(|membership| membership.lacks_answer)
+    }
+
     /// Processes `signal`, and returns the publisher's refusal if it is a final one.
     pub fn handle_signal(
         &mut self,
@@ -193,6 +199,7 @@ impl Subscription {
                 membership.opener.anchor.tighten(now, sent_at, timestamp_ms);
                 membership.anchor_deadline = None;
                 membership.hello_delay = Duration::ZERO;
+                membership.lacks_answer = false;
                 self.was_confirmed = true;
                 self.challenge_retry = None;
                 self.release_backlog(now, context);
@@ -250,8 +257,16 @@ impl Subscription {
             .filter(|bundle| opener.has_doubtful_frame(now, bundle, hello_delay))
             .map(|_| now + ANCHOR_TIMEOUT);
         self.hello_schedule = None;
-        self.membership =
-            Some(Membership { channel, path, opener, admitted_at: now, hello_sent_at, anchor_deadline, hello_delay });
+        self.membership = Some(Membership {
+            channel,
+            path,
+            opener,
+            admitted_at: now,
+            hello_sent_at,
+            anchor_deadline,
+            hello_delay,
+            lacks_answer: false,
+        });
         self.hellos = Vec::new();
         self.slice_deadline = None;
         self.challenge_retry = Some(Retry::default());
@@ -415,7 +430,11 @@ impl Subscription {
         if self.get_rejoin_deadline().is_some_and(|deadline| deadline <= now) {
             context.output.counters.increment("handshake_repeated");
             self.hello_schedule = Some(HelloSchedule::default());
-            self.challenge_retry = None;
+            let is_unanswered =
+                self.challenge_retry.take().is_some_and(|retry| retry.send_count >= MAX_CHALLENGE_COUNT);
+            if let Some(membership) = &mut self.membership {
+                membership.lacks_answer = is_unanswered;
+            }
         }
         if self.hello_schedule.as_mut().is_some_and(|schedule| schedule.poll_send(now)) {
             self.send_hello(now, context);
