@@ -62,6 +62,10 @@ ends below 60% of the audience, and among six it gains nobody. Half of the joine
 | On 600 ms, a silent link gave way to a trial that had delivered nothing, and that closed the second trial | Both stay until one delivers |
 | There, a repair, the detection, a handshake and a subscription exceed 3 s | A spare link, from a round trip of 200 ms |
 
+After them P1 to P5 held on 24 of 24 fresh seeds. Frozen video was within its bound on 21, false failovers on 20, and the calls' frozen
+video on 4. `far-links` held P5 on 20 of 24, with a longest wait of 3,070 ms, against 7 of 16 and 5,306 ms. The controller changed in
+the same period, and has a share in both.
+
 What failed:
 
 - **Comparing at the first heavy loss.** A new link overflows a policer until its controller adapts, and the trial prolonged that:
@@ -77,5 +81,6 @@ What failed:
 
 - The rules grew again. The selector is now split by decision, but it has more constants than before.
 - A trial on a bounded own link can deliver audio ahead of the other link's video, which I6 then excludes (random schedule 22010078).
+- In `bench`, a few viewers of a forging relay need 3.2 to 3.8 s in `relay-faults`. `sim` does not show it.
 - A refused viewer retries at up to 8 handshakes a second.
 - A relay that forges replies hides from the relays below it. Only viewers notice, and they must find another subtree by chance.

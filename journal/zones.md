@@ -26,14 +26,18 @@ every other relay had depended on that site for 6 s.
 
 ## Results
 
-`sim` now models such a link (`zone_link`). `zone-links.toml` passes. If all three relays of a zone stop for 1.5 s, its viewers
-still rush out: video is frozen in that zone for about 9 s, joins take up to 6.7 s, and then it recovers (8 seeds).
+On the 21 machines, the same seed no longer collapsed at `ce7fb99`. It still missed P5: 169 resumptions took over 3 s, the slowest 6.2 s,
+because a survivor needed about 2 s for its handshakes.
+
+`sim` now models such a link (`zone_link`), and `zone-links.toml` passes. If all three relays of a zone stop for 1.5 s, its viewers
+still rush out and overload the link. It recovers on all of 8 seeds, but joins take up to 12.5 s, and other gaps up to 8.6 s.
 
 Real commands in namespaces, with one of three sites in turn lossy, narrow or cut: 19 of 126 clients and faults were not whole within
-4 s before, and 3 after, with video gaps of at most 1.8 s instead of 13.5 s. One run each, and runs in between had 13 and 19.
+4 s before, and 3 and 6 in two runs after, all at the narrow site. The longest video gap fell from 13.5 s to 1.8 and 5.7 s.
 
 ## Wrong guesses
 
 - **A slow remote answer is useless.** A zone that is simply distant could then never be used. It is accepted for up to 800 ms.
+  That costs the stopped zone above: with a limit of 300 ms, its slowest join took 6.7 s (other seeds).
 - **A slow handshake means a distant relay.** The viewers of a busy relay then subscribed at a second, remote one. The first round
   trip is now that of the cookie, and a second link stays in the zone.
