@@ -63,7 +63,7 @@ ends below 60% of the audience, and among six it gains nobody. Half of the joine
 | There, a repair, the detection, a handshake and a subscription exceed 3 s | A spare link, from a round trip of 200 ms |
 
 After them P1 to P5 held on 24 of 24 fresh seeds. Frozen video was within its bound on 21, false failovers on 20, and the calls' frozen
-video on 4. `far-links` held P5 on 20 of 24, with a longest wait of 3,070 ms, against 7 of 16 and 5,306 ms. The controller changed in
+video on 4. The final build held P5 on 15 of 16 other seeds, with one join of 4.5 s. `far-links` held P5 on 20 of 24, with a longest wait of 3,070 ms, against 7 of 16 and 5,306 ms. The controller changed in
 the same period, and has a share in both.
 
 What failed:
@@ -81,6 +81,6 @@ What failed:
 
 - The rules grew again. The selector is now split by decision, but it has more constants than before.
 - A trial on a bounded own link can deliver audio ahead of the other link's video, which I6 then excludes (random schedule 22010078).
-- In `bench`, a few viewers of a forging relay need 3.2 to 3.8 s in `relay-faults`. `sim` does not show it.
+- In `bench`, a few viewers of a forging relay need 3.0 to 3.8 s in `relay-faults`. `sim` does not show it.
 - A refused viewer retries at up to 8 handshakes a second.
 - A relay that forges replies hides from the relays below it. Only viewers notice, and they must find another subtree by chance.
