@@ -18,6 +18,7 @@ overload that had caused the copy never ended. With a request for each link, the
 | Slow pings on links with long bundles | About 8 instead of 27 pings a second for each stream (computed) |
 
 Their separate gains in the scenario were not measured. Together: six runs of six passed on two guests, with 0.93 to 1.31 relay cores.
+On a later commit five of six did; the other had a delay p99 of 560 ms against the bound of 500.
 
 Only a stream's own publisher can craft a signature that a batch accepts and a viewer rejects, and it harms only its stream. A bad
 bundle fails its batch, whose members are then verified singly, so a hostile neighbor can raise the cost by at most about half.
