@@ -35,7 +35,7 @@ difference: ed25519-dalek accepts a non-canonical public key that aws-lc rejects
 - **Alternating renditions.** During a trial each relay switched up at another keyframe, and the viewer took whichever bundle came
   first: one real `watch` alternated for 3 s. A viewer with two subscriptions now limits both to the rendition that it plays. With a
   relay at 24% loss and 60 joiners, 20 simulated seeds had 16 switches without a keyframe instead of 116. The rest are switches that cross the
-  limit in flight. Holding such bundles and subscribing again did no better, because a relay ignores a second subscription.
+  limit in flight. Their bundles therefore wait for the other relay's copy. Subscribing again had no effect, because a relay ignores it.
 - **A gap in a joiner's audio.** On a link too narrow for the video, the feed sent the keyframe's bundle and skipped to the live position, so
   the audio in that bundle was followed by a gap. 4 of 40 real joiners at 600 kbit/s lost 2 s; none does since the feed skips only the video.
   The testbed missed it, because it counts only frames that were captured after the first one arrived.

@@ -38,10 +38,17 @@ impl ViewerNode {
         }
     }
 
+    /// One relay may have switched renditions just before a second subscription began. The other's bundles then wait
+    /// for the first one's copies.
+    fn awaits_rendition(&self, bytes: &[u8]) -> bool {
+        self.connection.selector.active_links().count() > 1
+            && Bundle::decode(bytes).is_ok_and(|bundle| self.renditions.is_undecodable(&bundle))
+    }
+
     pub(super) fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
-        if self.relay_monitor.defer_bundle(now.instant, link, &bytes, &mut self.connection)
-            && self.reorder_buffer.insert(now.instant, &bytes)
-        {
+        let is_deferred = self.awaits_rendition(&bytes)
+            || self.relay_monitor.defer_bundle(now.instant, link, &bytes, &mut self.connection);
+        if is_deferred && self.reorder_buffer.insert(now.instant, &bytes) {
             return;
         }
         for earlier_bytes in self.reorder_buffer.take_earlier_bundles(&bytes) {

@@ -47,6 +47,16 @@ impl RenditionTracker {
         self.renditions.extend(renditions.filter(|rendition| rendition.kbps > 0));
     }
 
+    /// Returns whether `bundle` is new, and continues another rendition than the one that is playing.
+    pub fn is_undecodable(&self, bundle: &Bundle<'_>) -> bool {
+        let is_other_rendition = |layer: u8| layer > 0 && self.request.current > 0 && layer != self.request.current;
+        // A keyframe is in the oldest part of a merged bundle, and the receiver drops that if it is a duplicate.
+        let has_new_keyframe = bundle.has_keyframe() && bundle.get_first_sequence() > self.sequence;
+        bundle.sequence > self.sequence
+            && !has_new_keyframe
+            && bundle.frames().any(|(header, _)| is_other_rendition(header.layer))
+    }
+
     /// Returns the renditions that the publisher currently sends, lowest first.
     pub fn renditions(&self) -> &[Rendition] {
         &self.renditions
