@@ -32,6 +32,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | --- | --- |
 | [call-handshake](call-handshake.md) | Version 2 of the call handshake |
 | [call-paths](call-paths.md) | How a call finds and leaves relays, and its repair |
+| [call-setup-tail](call-setup-tail.md) | Zones for calls, and why setups took 10 s |
 | [transport](transport.md) | Why links are not QUIC |
 | [repair-schemes](repair-schemes.md) | Retransmission, block coding or a sliding window |
 | [erasure-library](erasure-library.md) | The choice of erasure code |
@@ -52,6 +53,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | Entry | Subject |
 | --- | --- |
 | [baseline](baseline.md) | The first end-to-end figures |
+| [call-capacity](call-capacity.md) | Calls on one relay thread |
 | [relay-cost](relay-cost.md) | A relay's CPU time for each viewer |
 | [relay-speed](relay-speed.md) | What one relay thread holds, and why it collapsed |
 | [bundle-layers](bundle-layers.md) | Layers, and one signature for a batch |

@@ -49,3 +49,43 @@ a second change within 2 s it made 32 of 200 seeds fail, and on a silent new lin
 
 Closing a bundle with an audio frame instead of a timer took the median from 86 to 77 ms. The sliding-window code of `experiments/repair`
 was not run again, since block repair meets the bound of 170 ms.
+
+## A narrow relay or a narrow link
+
+The blind trial above left a narrow relay after 7 to 10 s, and each trial on a party's own narrow link delayed its audio by 600 ms. A
+sender now sends a train through the standby, which shares both parties' links and not the relay.
+
+| | Blind trial | Train |
+| --- | --- | --- |
+| Seconds without video on a narrow relay | 7 to 9 | 1 |
+| Changes of path in `call-links`, all needless | 29.5 | 2.6 |
+
+Repeating the train with a backoff made `call-links` worse than before (audio p99 441 ms against 401): it passed as soon as the party's own
+link recovered, and the call moved to a link that still paced at the old rate. So there are three attempts, and then one a minute. In a
+full network the train passes too, because a shared queue spreads nothing, so a standby that shows a queue is not chosen.
+
+**The link that shrinks to 60 kbit/s** (share of seeds with a gap of over 3 s; 100 to 400 seeds each, so small differences are noise).
+
+| Change, each on top of the last | Seeds |
+| --- | --- |
+| Before | 2.5 to 6% |
+| Leave a silent relay only for one that has answered since | 36% |
+| Handshake retries wait for the queue | 16% |
+| A hop skips audio that has waited 600 ms | 3 to 11% |
+| It also abandons its unacknowledged blocks then | 2 to 6.5% |
+| **The oldest unacknowledged bundle decides, at 450 ms plus a round trip** | 0.5% |
+
+The needless changes of path had hidden the real fault, because each one discarded the backlog. Audio just fills such a link, so a backlog
+never drains, frames arrive older than 2 s and are rejected, and the source then sends handshakes that take half of the link. The age in the
+cache alone missed the backlog in the link's queue and in its repairs.
+
+**`call-links`** (median audio p99 of 8 to 24 seeds, bound 400 ms). When half of a relay's links shrank at once, their votes made the relay cut
+the redundancy of all its calls for 26 s. Exempting a call's link that has no queue took 422 to about 360 ms, and
+about two seeds of ten still miss the bound. Keeping the redundancy on every path
+without a standing queue gained 11 ms more, but viewers behind a shared limit then missed P5 on 7 of 80 seeds. Waiting 1.5 s before the first
+probe gained about as much, and delayed the return of renditions. Neither was kept. On links of 1.5 to 4 Mbit/s the p99 is still 545 ms, and on 2 to
+4 Mbit/s 402 ms: frames are accepted in order, so audio waits behind each keyframe on both hops.
+
+**Resumption again** (240 calls; the median p99 of 8 seeds). It fell from 844 to 806 ms when the relay held early signals and bundles and the
+first round of handshakes had two, and to 794 ms with pings of the standby. A third handshake in that round gained nothing (796 against 794 ms,
+900 calls, 16 seeds). When a quarter of the relays died, no call with a live standby took over 600 ms.

@@ -55,9 +55,9 @@ pub const VIEWER_KEY_TIMEOUT: Duration = RELAY_WITHHOLDING_TIMEOUT.saturating_ad
 pub const VIEWER_WITHHOLDING_TIMEOUT: Duration =
     RELAY_WITHHOLDING_TIMEOUT.saturating_add(MAX_SEND_INTERVAL.saturating_mul(2));
 
-/// A hop of a call drops the bundles that it could not send for this long. A receiver accepts frames for 2 s, and both hops
+/// A hop of a call drops its backlog of audio once a bundle is this late. A receiver accepts frames for 2 s, and both hops
 /// add their queues and repairs.
-pub const MAX_CALL_BACKLOG: Duration = Duration::from_millis(600);
+pub const MAX_CALL_BACKLOG: Duration = Duration::from_millis(450);
 
 /// A suspect link and its replacement both deliver for this long before one of them is closed.
 pub const TRIAL_DURATION: Duration = Duration::from_secs(1);

@@ -27,6 +27,7 @@ const VIEWER_CONFIG: LinkConfig = LinkConfig {
 const CALL_CONFIG: LinkConfig = LinkConfig {
     traffic_class: LinkRole::Call as usize,
     is_protected: false,
+    is_interactive: true,
     min_repair_timeout: Duration::from_millis(400),
     waits_for_queue: false,
     failure_target: 0.008,

@@ -75,8 +75,10 @@ pub enum Message {
     CallStatus {
         /// The media bytes per second that the other party's link carries.
         peer_rate: u32,
-        /// The send interval that the relay's load calls for. The party lengthens its bundles by it.
-        send_interval_ms: u8,
+        /// What the relay's load requires the party to add to its bundle interval.
+        added_interval_ms: u8,
+        /// Whether the relay is too busy for the party's video.
+        refuses_video: bool,
     },
     /// An administrator asks about the relay and the stream of its hello.
     StatusRequest,

@@ -36,6 +36,9 @@ pub struct LinkConfig {
     pub is_batched: bool,
     /// Whether the link keeps its layers under a budget that the endpoint has learned, because many others depend on it.
     pub is_protected: bool,
+    /// Whether both ends send media that cannot wait for repair. The link then keeps its
+    /// redundancy while an overload of its endpoint does not reach it.
+    pub is_interactive: bool,
     /// The link closes after this much silence.
     pub idle_timeout: Duration,
     /// A receiver waits for a missing media block for this long, or for four round trips if that is longer.
@@ -56,6 +59,7 @@ impl LinkConfig {
         traffic_class: 0,
         is_batched: false,
         is_protected: true,
+        is_interactive: false,
         idle_timeout: Duration::from_secs(10),
         min_repair_timeout: Duration::from_secs(1),
         waits_for_queue: true,

@@ -3,7 +3,7 @@
 use blindrelay_erasure::{encode_repair, reconstruct};
 use blindrelay_proto::bundle::LayerSet;
 use blindrelay_proto::key_update::{KeySlice, UpdateBody, WRAP_LENGTH};
-use blindrelay_proto::{Bundle, Incarnation, KeyUpdate, Signature, codec};
+use blindrelay_proto::{Bundle, CallProbe, Incarnation, KeyUpdate, Signature, codec};
 use blindrelay_roster::message::{Reply, Request};
 use blindrelay_session::message::Message;
 use blindrelay_sframe::{BaseKey, CipherSuite, Header, KeyMaterial, OpeningKey, SealingKey};
@@ -22,7 +22,10 @@ fn check_round_trip<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
 }
 
 pub fn parse_message(input: &[u8]) -> bool {
-    check_round_trip::<Message>(input) | check_round_trip::<Request>(input) | check_round_trip::<Reply>(input)
+    check_round_trip::<Message>(input)
+        | check_round_trip::<Request>(input)
+        | check_round_trip::<Reply>(input)
+        | check_round_trip::<CallProbe>(input)
 }
 
 pub fn create_messages() -> Vec<Vec<u8>> {

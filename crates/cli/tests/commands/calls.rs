@@ -25,6 +25,15 @@ fn call_carries_media_both_ways_and_the_listener_takes_the_next_one() {
 }
 
 #[test]
+fn zone_without_a_relay_causes_a_warning_and_the_call_connects() {
+    let cluster = Cluster::start(2, 1);
+    cluster.run_command("invite create source --zone north --output source.invite");
+    let listener = Process::spawn(&mut cluster.create_command(BINARY, "call listen --zone north"));
+    listener.wait_for_stderr("the manifest has no relay in the zone \"north\"");
+    cluster.spawn_process("call dial source.invite").wait_for_frames();
+}
+
+#[test]
 fn listener_describes_each_change_of_its_invites() {
     let cluster = Cluster::start(1, 1);
     let listener = Process::spawn(&mut cluster.create_command(BINARY, "call listen"));

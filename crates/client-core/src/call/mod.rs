@@ -308,6 +308,9 @@ impl CallNode {
             self.sender.update_bundle_interval(&self.connection);
             self.report_bitrate(now.instant);
             self.probe_standby(now.instant);
+            if self.sender.follow_refusal(now.instant) {
+                self.events.push_back(CallEvent::KeyframeRequested);
+            }
             if self.session.is_closing() {
                 self.sender.repeat_last_bundle(now.instant, &self.connection);
             }

@@ -84,6 +84,7 @@ impl PathSet {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.paths.retain(|path| path.link != link);
+        self.standby_probe.remove_link(link);
     }
 
     pub fn get_mut(&mut self, link: LinkId) -> Option<&mut Path> {
@@ -140,6 +141,11 @@ impl PathSet {
         if self.current.is_some_and(|link| connection.has_failed(now, link)) {
             self.search_end = now + SEARCH_DURATION;
         }
+        // The selector drops the link with the worst rank, and the current one may have been chosen over a better-ranked one.
+        let get_rank = |link| connection.selector.get_rank(link);
+        let current_rank = self.current.and_then(get_rank);
+        let is_preferred = |path: &&Path| get_rank(path.link) < current_rank && !connection.has_failed(now, path.link);
+        let min_count = min_count.max(self.paths.iter().filter(is_preferred).count() + 1);
         let link_count = if now < self.search_end { min_count.max(SEARCH_LINK_COUNT) } else { min_count };
         if link_count != self.link_count {
             self.link_count = link_count;
@@ -147,10 +153,10 @@ impl PathSet {
         }
     }
 
-    /// Pings the other relays while a ping of the current one is overdue. Bundles are `added_interval` further apart than usual.
-    pub fn ping_standbys(&mut self, now: Instant, added_interval: Duration, connection: &mut RelayConnection) {
+    /// Pings the other relays while a ping of the current one is overdue. That ping is `added_delay` later than usual.
+    pub fn ping_standbys(&mut self, now: Instant, added_delay: Duration, connection: &mut RelayConnection) {
         let Some(status) = self.current.and_then(|link| connection.endpoint.get_status(link)) else { return };
-        if now < self.next_ping.max(status.last_received + FAST_PING_DELAY + added_interval + status.rtt) {
+        if now < self.next_ping.max(status.last_received + FAST_PING_DELAY + added_delay + status.rtt) {
             return;
         }
         self.next_ping = now + PING_INTERVAL.max((now - status.last_received) / PING_BACKOFF_DIVISOR);
@@ -223,7 +229,11 @@ impl PathSet {
                 Some(FailoverReason::Silence)
             }
             Some(_) if has_failed => Some(FailoverReason::WithheldSignals),
-            Some(_) if has_alternative && self.loss_monitor.is_suspect(now) && !self.standby_probe.is_active(now) => {
+            Some(path)
+                if has_alternative
+                    && self.loss_monitor.is_suspect(now)
+                    && !self.standby_probe.is_active(now, path.link) =>
+            {
                 Some(FailoverReason::WithheldFrames)
             }
             Some(_) => return None,

@@ -100,9 +100,10 @@ impl CallNode {
                     path.presence = Presence::Absent;
                 }
             }
-            (_, Message::CallStatus { peer_rate, send_interval_ms }) if is_current => {
-                let added_interval = Duration::from_millis(send_interval_ms.into());
+            (_, Message::CallStatus { peer_rate, added_interval_ms, refuses_video }) if is_current => {
+                let added_interval = Duration::from_millis(added_interval_ms.into());
                 self.sender.handle_status(peer_rate, added_interval, &mut self.connection);
+                self.sender.is_video_refused = refuses_video;
             }
             (_, Message::CallStatus { .. }) => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
@@ -182,7 +183,7 @@ impl CallNode {
         if !self.session.has_call() {
             return;
         }
-        self.paths.ping_standbys(now.instant, self.sender.relay_interval(), &mut self.connection);
+        self.paths.ping_standbys(now.instant, self.sender.get_added_ping_delay(), &mut self.connection);
         let link = self.paths.get_current().filter(|path| path.is_bridged).map(|path| path.link);
         // The relay holds the bundles that precede its bridge only briefly, so the first ones of a session wait for it.
         let early_link = self.paths.get_current().filter(|_| self.sender.has_had_link()).map(|path| path.link);

@@ -6,6 +6,7 @@ use blindrelay_e2ee::CallSession;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_CALL_BACKLOG;
 use blindrelay_proto::{Instant, StreamId, Track};
+use blindrelay_session::RenditionRequest;
 use blindrelay_session::message::Start;
 use blindrelay_transport::LinkId;
 
@@ -48,6 +49,9 @@ pub struct MediaSender {
     /// What the other party's link carries, in bytes per second.
     peer_rate: Option<f64>,
     relay_interval: Duration,
+    /// Whether the relay at `link` is too busy for video, and whether the feed leaves the video out for that reason.
+    pub is_video_refused: bool,
+    omits_video: bool,
 }
 
 impl MediaSender {
@@ -62,6 +66,8 @@ impl MediaSender {
             next_repeat: None,
             peer_rate: None,
             relay_interval: Duration::ZERO,
+            is_video_refused: false,
+            omits_video: false,
         }
     }
 
@@ -84,14 +90,38 @@ impl MediaSender {
         }
     }
 
+    fn is_starting(&self, now: Instant) -> bool {
+        self.start_time.is_none_or(|time| now < time + FIRST_PICTURE_DURATION)
+    }
+
+    fn replace_link(&mut self, link: Option<LinkId>) {
+        if let Some(previous) = std::mem::replace(&mut self.link, link) {
+            self.outgoing.fanout.unsubscribe(previous);
+        }
+        self.is_video_refused = false;
+        self.omits_video = false;
+    }
+
+    /// Leaves out the video after its first picture while the relay refuses it. Returns whether it resumes at the next keyframe.
+    pub fn follow_refusal(&mut self, now: Instant) -> bool {
+        let is_refused = self.is_video_refused && !self.is_starting(now);
+        let Some(link) = self.link.filter(|_| is_refused != self.omits_video) else { return false };
+        self.omits_video = is_refused;
+        let start = Start::Recent(REPLAY_MARGIN.as_millis() as u16);
+        if is_refused {
+            self.outgoing.fanout.subscribe_viewer(now, link, start, RenditionRequest { current: 0, max: 0 });
+        } else {
+            self.outgoing.fanout.subscribe_from_next_keyframe(now, link, start);
+        }
+        !is_refused
+    }
+
     /// Sends on `link` from now on. The previous link failed at about the peer's `last_frame` in both directions.
     pub fn set_link(&mut self, now: Instant, link: Option<LinkId>, last_frame: Instant, connection: &RelayConnection) {
         if link == self.link {
             return;
         }
-        if let Some(previous) = std::mem::replace(&mut self.link, link) {
-            self.outgoing.fanout.unsubscribe(previous);
-        }
+        self.replace_link(link);
         if let Some(link) = link {
             let age = match now - last_frame + REPLAY_MARGIN {
                 _ if self.start_time.is_none() => MAX_FIRST_REPLAY_DURATION,
@@ -102,7 +132,8 @@ impl MediaSender {
             let start = Start::Recent(age.as_millis() as u16);
             // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
             let is_narrow = self.is_too_narrow(link, connection) || self.get_shortfall().is_some();
-            if now >= *self.start_time.get_or_insert(now) + FIRST_PICTURE_DURATION && is_narrow {
+            self.start_time.get_or_insert(now);
+            if is_narrow && !self.is_starting(now) {
                 self.outgoing.fanout.subscribe_with_probing(
                     now,
                     link,
@@ -116,9 +147,7 @@ impl MediaSender {
 
     /// Sends all media on `link` from now on, because its path has carried their rate.
     pub fn set_proven_link(&mut self, now: Instant, link: LinkId) {
-        if let Some(previous) = self.link.replace(link) {
-            self.outgoing.fanout.unsubscribe(previous);
-        }
+        self.replace_link(Some(link));
         self.path_rate = None;
         self.peer_rate = None;
         // The audio may still wait in the queues of the previous path.
@@ -136,8 +165,10 @@ impl MediaSender {
         })
     }
 
-    pub fn relay_interval(&self) -> Duration {
-        self.relay_interval
+    /// Returns how much later than usual the relay is pinged. It asks the peer for longer bundles too, and may be late
+    /// with them. Pings would then add to its load.
+    pub fn get_added_ping_delay(&self) -> Duration {
+        self.relay_interval * 2
     }
 
     pub fn has_had_link(&self) -> bool {
@@ -147,7 +178,9 @@ impl MediaSender {
     /// Returns the rates if the path carries less than is offered.
     pub fn get_shortfall(&self) -> Option<Shortfall> {
         let offered_rate = self.outgoing.fanout.get_offered_rate();
-        self.path_rate.filter(|rate| *rate < offered_rate).map(|path_rate| Shortfall { offered_rate, path_rate })
+        self.path_rate
+            .filter(|rate| *rate < offered_rate || self.is_video_refused)
+            .map(|path_rate| Shortfall { offered_rate, path_rate })
     }
 
     /// Sends the newest bundle again, once in `REPEAT_INTERVAL` of an idle link. A receiver asks for a lost block only
@@ -176,8 +209,7 @@ impl MediaSender {
     pub fn handle_status(&mut self, peer_rate: u32, added_interval: Duration, connection: &mut RelayConnection) {
         self.peer_rate = Some(peer_rate.into());
         self.relay_interval = added_interval.min(MAX_RELAY_INTERVAL);
-        // The relay asks the peer for the same interval.
-        connection.selector.set_added_interval(self.relay_interval);
+        connection.selector.set_added_interval(self.get_added_ping_delay());
     }
 
     pub fn update_bundle_interval(&mut self, connection: &RelayConnection) {

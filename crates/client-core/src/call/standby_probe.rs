@@ -3,11 +3,12 @@
 //! A sender whose path does not carry its media sends a train of datagrams through the standby relay. That shares both
 //! parties' links with the current path, so a train that arrives fast shows that the current relay is the bottleneck.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, codec};
+use blindrelay_proto::{CallProbe, Instant, codec};
 use blindrelay_transport::{Endpoint, LinkId, MAX_DATAGRAM_PAYLOAD_LENGTH};
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
 
 /// The shortfall must last this long before the first train.
 const FIRST_DELAY: Duration = Duration::from_millis(300);
@@ -24,22 +25,17 @@ const ARRIVAL_WINDOW: Duration = Duration::from_millis(20);
 const FULL_TRAIN_DURATION_S: f64 = 0.08;
 /// The first train holds at most this much of the path's rate, which bounds the delay that it causes. Each one that
 /// passes is followed by a longer one, until one is full.
-const FIRST_TRAIN_DURATION_S: f64 = 0.12;
+const FIRST_TRAIN_DURATION_S: f64 = 0.06;
 const TRAIN_GROWTH_FACTOR: usize = 3;
+/// The current relay states the path's rate, and must not be able to prevent a full train by understating it.
+const MAX_FIRST_TRAIN_RATIO: usize = TRAIN_GROWTH_FACTOR.pow(3);
 const MIN_DATAGRAM_COUNT: usize = 8;
 const MAX_DATAGRAM_COUNT: usize = 32;
-const PADDING: [u8; MAX_DATAGRAM_PAYLOAD_LENGTH - 8] = [0; _];
+static PADDING: [u8; MAX_DATAGRAM_PAYLOAD_LENGTH - 8] = [0; _];
 const MAX_TRAIN_LENGTH: usize = MAX_DATAGRAM_COUNT * PADDING.len();
 const ANSWER_COPY_COUNT: usize = 4;
 /// A result describes its path for this long.
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
-
-/// What the parties exchange through a bridge, outside the end-to-end session.
-#[derive(Serialize, Deserialize)]
-enum Datagram<'a> {
-    Train { train_id: u8, datagram_count: u8, padding: &'a [u8] },
-    Passed { train_id: u8 },
-}
 
 /// The media bytes per second that a party offers, and the lower rate that its path carries.
 #[derive(Clone, Copy)]
@@ -74,7 +70,8 @@ pub struct StandbyProbe {
     attempt_count: u32,
     train_id: u8,
     sent_train: Option<SentTrain>,
-    received_train: Option<ReceivedTrain>,
+    /// The newest on each link.
+    received_trains: BTreeMap<LinkId, ReceivedTrain>,
 }
 
 impl StandbyProbe {
@@ -102,20 +99,26 @@ impl StandbyProbe {
         }
     }
 
-    /// Returns whether either party is short of rate and probes the standby, which explains missing frames.
-    pub fn is_active(&self, now: Instant) -> bool {
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.received_trains.remove(&link);
+    }
+
+    /// Returns whether either party is short of rate and probes the standby, which explains missing frames. The
+    /// relay at `current_link` could forge a train to excuse the frames that it withholds, so its own do not count.
+    pub fn is_active(&self, now: Instant, current_link: LinkId) -> bool {
         let is_recent = |train: &ReceivedTrain| now < train.first_arrival + REPEAT_INTERVAL + RESULT_LIFETIME;
-        self.shortfall.is_some() || self.received_train.as_ref().is_some_and(is_recent)
+        self.shortfall.is_some()
+            || self.received_trains.iter().any(|(link, train)| *link != current_link && is_recent(train))
     }
 
     /// Processes a datagram from `link`. Returns whether it shows that the path at `link` carries all of this party's media.
     #[must_use]
     pub fn handle_datagram(&mut self, now: Instant, link: LinkId, payload: &[u8], endpoint: &mut Endpoint) -> bool {
         match codec::decode(payload) {
-            Ok(Datagram::Train { train_id, datagram_count, .. }) => {
+            Ok(CallProbe::Train { train_id, datagram_count, .. }) => {
                 self.handle_train(now, link, train_id, datagram_count, endpoint);
             }
-            Ok(Datagram::Passed { train_id }) => return self.handle_answer(now, link, train_id, endpoint),
+            Ok(CallProbe::Passed { train_id }) => return self.handle_answer(now, link, train_id, endpoint),
             Err(_) => endpoint.counters_mut().increment("malformed_probe"),
         }
         false
@@ -125,24 +128,29 @@ impl StandbyProbe {
         let Some(shortfall) = self.shortfall else { return };
         self.attempt_count += 1;
         self.next_train = now + if self.attempt_count < ATTEMPT_COUNT { ATTEMPT_INTERVAL } else { REPEAT_INTERVAL };
+        let full_length = shortfall.get_full_length();
         let length = (shortfall.path_rate * FIRST_TRAIN_DURATION_S) as usize;
-        self.send_train(now, link, length.min(shortfall.get_full_length()), endpoint);
+        self.send_train(now, link, length.clamp(full_length.div_ceil(MAX_FIRST_TRAIN_RATIO), full_length), endpoint);
     }
 
     fn send_train(&mut self, now: Instant, link: LinkId, length: usize, endpoint: &mut Endpoint) {
         self.train_id = self.train_id.wrapping_add(1);
         let count = length.div_ceil(PADDING.len()).max(MIN_DATAGRAM_COUNT);
-        let padding = &PADDING[..length / count];
+        let padding = Bytes::from_static(&PADDING[..length / count]);
         let datagram =
-            codec::encode(&Datagram::Train { train_id: self.train_id, datagram_count: count as u8, padding });
+            codec::encode(&CallProbe::Train { train_id: self.train_id, datagram_count: count as u8, padding });
         (0..count).for_each(|_| endpoint.send_datagram(link, &datagram));
         self.sent_train = Some(SentTrain { link, length, expiry: now + RESULT_LIFETIME });
         endpoint.counters_mut().increment("call_path_probed");
     }
 
     fn handle_train(&mut self, now: Instant, link: LinkId, train_id: u8, datagram_count: u8, endpoint: &mut Endpoint) {
-        self.received_train.take_if(|train| train.train_id != train_id);
-        let train = self.received_train.get_or_insert(ReceivedTrain { train_id, first_arrival: now, arrived_count: 0 });
+        self.received_trains.retain(|other_link, train| *other_link != link || train.train_id == train_id);
+        let train = self.received_trains.entry(link).or_insert(ReceivedTrain {
+            train_id,
+            first_arrival: now,
+            arrived_count: 0,
+        });
         train.arrived_count = train.arrived_count.saturating_add(1);
         if train.arrived_count != datagram_count / 2 || now > train.first_arrival + ARRIVAL_WINDOW {
             return;
@@ -151,7 +159,7 @@ impl StandbyProbe {
         if self.sent_train.as_ref().is_none_or(|train| now >= train.expiry) {
             self.start_probe(now, link, endpoint);
         }
-        let answer = codec::encode(&Datagram::Passed { train_id });
+        let answer = codec::encode(&CallProbe::Passed { train_id });
         (0..ANSWER_COPY_COUNT).for_each(|_| endpoint.send_datagram(link, &answer));
     }
 
@@ -170,5 +178,46 @@ impl StandbyProbe {
         // If the shortfall remains, a policer has let the train through.
         self.next_train = now + REPEAT_INTERVAL;
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindrelay_proto::Entropy;
+    use blindrelay_transport::EndpointConfig;
+
+    use super::*;
+
+    const CURRENT: LinkId = LinkId(1);
+    const STANDBY: LinkId = LinkId(2);
+
+    fn deliver_datagram(probe: &mut StandbyProbe, now: Instant, link: LinkId, datagram: &CallProbe) -> bool {
+        let mut endpoint = Endpoint::new(EndpointConfig::default(), Entropy::from_seed(1));
+        probe.handle_datagram(now, link, &codec::encode(datagram), &mut endpoint)
+    }
+
+    #[test]
+    fn only_a_train_through_another_relay_explains_missing_frames() {
+        let mut probe = StandbyProbe::default();
+        for (link, is_active) in [(CURRENT, false), (STANDBY, true)] {
+            let train = CallProbe::Train { train_id: 1, datagram_count: 8, padding: Bytes::new() };
+            assert!(!deliver_datagram(&mut probe, Instant::ZERO, link, &train));
+            assert_eq!(probe.is_active(Instant::ZERO, CURRENT), is_active);
+        }
+    }
+
+    #[test]
+    fn probe_passes_within_four_trains_although_the_relay_states_a_rate_of_zero() {
+        let mut endpoint = Endpoint::new(EndpointConfig::default(), Entropy::from_seed(1));
+        let (mut probe, now) = (StandbyProbe::default(), Instant::ZERO + FIRST_DELAY);
+        for time in [Instant::ZERO, now] {
+            probe.advance(
+                time,
+                Some(Shortfall { offered_rate: 80_000.0, path_rate: 0.0 }),
+                Some(STANDBY),
+                &mut endpoint,
+            );
+        }
+        assert!((1..=4).any(|train_id| deliver_datagram(&mut probe, now, STANDBY, &CallProbe::Passed { train_id })));
     }
 }

@@ -56,7 +56,8 @@ pub struct Listener {
     /// The first messages since `rate_window_start`, by link and invite. `None` stands for all unknown invites.
     hello_counts: BTreeMap<(Option<u64>, Option<InviteId>), u32>,
     rate_window_start: Instant,
-    start_time: Instant,
+    /// When the listener started, or last timed a call out. A caller may have heard this listener until then.
+    idle_since: Instant,
     /// The newest call, and when it stops ringing.
     call: CallId,
     ring_deadline: Instant,
@@ -81,7 +82,7 @@ impl Listener {
             candidates: VecDeque::new(),
             hello_counts: BTreeMap::new(),
             rate_window_start: Instant::ZERO,
-            start_time: now,
+            idle_since: now,
             call: CallId(0),
             ring_deadline: Instant::ZERO,
         }
@@ -166,8 +167,8 @@ impl Listener {
         Ok(())
     }
 
-    /// Returns whether the caller heard another listener after this one had started. This one is then not the restart
-    /// of that listener, which may be interrupted only briefly.
+    /// Returns whether the caller heard a listener after `idle_since`. That is another one, and this one is not its restart.
+    /// The other may be interrupted only briefly.
     fn is_call_of_another_listener(
         &self,
         now: Instant,
@@ -179,7 +180,7 @@ impl Listener {
             return false;
         };
         silence < TAKEOVER_TIMEOUT
-            && now - self.start_time > silence + SILENCE_MARGIN
+            && now - self.idle_since > silence + SILENCE_MARGIN
             && !slot.is_current_caller(invite, &request.token)
             && slot.find_end_reason(&request.token).is_none()
     }
@@ -284,6 +285,7 @@ impl Listener {
 
     pub fn advance(&mut self, now: Instant, slot: &mut CallSlot, context: &mut Context) {
         if slot.get_last_heard().is_some_and(|last_heard| last_heard + CALLER_TIMEOUT <= now) {
+            self.idle_since = now;
             slot.end_call(now, CallEnd::TimedOut, context);
         } else if self.get_ring_deadline(slot).is_some_and(|deadline| deadline <= now) {
             slot.end_call(now, CallEnd::Unanswered, context);

@@ -13,7 +13,11 @@ use bytes::Bytes;
 
 use crate::Context;
 
-const RATE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A sender's status is checked at the first interval. A busy worker repeats an unchanged one only at the second.
+const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// A rate counts as changed when it differs by this share.
+const RATE_TOLERANCE: f64 = 0.1;
 /// Media that resumes after this long starts anew.
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
 /// A party that changes its path sends before the bridge exists, which saves a round trip. A line holds such bundles
@@ -32,8 +36,16 @@ struct Direction {
     last_bundle: Option<Instant>,
     /// What the path beyond the receiver carries, if the receiver is a relay.
     onward_rate: Option<u32>,
-    next_rate_report: Instant,
+    next_status_check: Instant,
+    last_status: Option<SentStatus>,
     probe_limit: RateLimit,
+}
+
+struct SentStatus {
+    time: Instant,
+    peer_rate: u32,
+    added_interval_ms: u8,
+    refuses_video: bool,
 }
 
 struct EarlyBundle {
@@ -51,8 +63,30 @@ impl Direction {
         self.fanout.poll_timeout()
     }
 
+    /// Tells the sender what the rest of the path carries, and how busy this worker is.
+    fn report_status(&mut self, context: &mut Context<'_>) {
+        let now = context.now.instant;
+        let Some(rate) = self.fanout.get_media_rate(self.receiver, context.endpoint) else { return };
+        let peer_rate = (rate as u32).min(self.onward_rate.unwrap_or(u32::MAX));
+        let added_interval_ms = context.call_load.added_interval_ms();
+        let refuses_video = context.call_load.refuses_video(self.sender);
+        let is_current = |status: &SentStatus| {
+            added_interval_ms > 0
+                && now < status.time + STATUS_REPEAT_INTERVAL
+                && status.added_interval_ms == added_interval_ms
+                && status.refuses_video == refuses_video
+                && f64::from(status.peer_rate.abs_diff(peer_rate)) < f64::from(peer_rate) * RATE_TOLERANCE
+        };
+        if !self.last_status.as_ref().is_some_and(is_current) {
+            self.last_status = Some(SentStatus { time: now, peer_rate, added_interval_ms, refuses_video });
+            let message = Message::CallStatus { peer_rate, added_interval_ms, refuses_video };
+            context.endpoint.send_deferred_message(self.sender, message.encode());
+        }
+    }
+
     /// Starts the feed anew, with a probe before the video if the link did not carry that last time.
     fn start_feed(&mut self, now: Instant, endpoint: &Endpoint) {
+        self.last_status = None;
         match endpoint.get_status(self.receiver).is_some_and(|status| status.is_congested) {
             true => self.fanout.subscribe_with_probing(now, self.receiver, Start::Recent(0)),
             false => self.fanout.subscribe(now, self.receiver, Start::Recent(0)),
@@ -86,16 +120,14 @@ impl Bridges {
         self.remove(context, second);
         let now = context.now.instant;
         for (sender, receiver) in [(first, second), (second, first)] {
-            // The first report of a busy worker cannot wait until the rates are measured.
-            let report_delay =
-                if context.call_load.added_interval_ms() > 0 { Duration::ZERO } else { RATE_REPORT_INTERVAL };
             self.directions.push(Direction {
                 sender,
                 receiver,
                 fanout: Fanout::new(stream),
                 last_bundle: None,
                 onward_rate: None,
-                next_rate_report: now + report_delay,
+                next_status_check: now + STATUS_CHECK_INTERVAL,
+                last_status: None,
                 probe_limit: RateLimit::default(),
             });
         }
@@ -161,13 +193,11 @@ impl Bridges {
             direction.start_feed(now, context.endpoint);
         }
         direction.fanout.append(now, bytes.clone(), &bundle, None);
-        if now >= direction.next_rate_report
-            && let Some(rate) = direction.fanout.get_media_rate(direction.receiver, context.endpoint)
-        {
-            direction.next_rate_report = now + RATE_REPORT_INTERVAL;
-            let peer_rate = (rate as u32).min(direction.onward_rate.unwrap_or(u32::MAX));
-            let send_interval_ms = context.call_load.added_interval_ms();
-            context.endpoint.send_deferred_message(link, Message::CallStatus { peer_rate, send_interval_ms }.encode());
+        // A busy worker cannot wait for its relief, not even until the rates are measured.
+        let reported_interval_ms = direction.last_status.as_ref().map_or(0, |status| status.added_interval_ms);
+        if now >= direction.next_status_check || context.call_load.added_interval_ms() > reported_interval_ms {
+            direction.next_status_check = now + STATUS_CHECK_INTERVAL;
+            direction.report_status(context);
         }
         direction.fanout.serve_link(now, direction.receiver, context.endpoint);
         direction.advance(context)

@@ -1,21 +1,25 @@
-//! How much longer a worker asks its calls to make their bundles. Its cost is mostly per bundle, so that buys capacity.
+//! What a busy worker asks of its calls: longer bundles, since its cost is mostly per bundle, and at last no video.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_transport::LinkId;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// A viewer costs a worker about as much as this many bundles of calls per second.
 const BUNDLES_PER_VIEWER: f64 = 4.0;
-/// The interval grows by `STEP_DURATION` over each of these ranges. Viewers tolerate more delay than calls, so the first
-/// applies only to the calls' own share of the utilization, and the second begins where the viewers' send interval
-/// no longer holds the total.
-const CALL_UTILIZATIONS: Range<f64> = 0.3..0.6;
-const TOTAL_UTILIZATIONS: Range<f64> = 0.88..0.98;
-const STEP_DURATION: Duration = Duration::from_millis(60);
-/// Audio frames close the bundles, so only multiples of their interval have an effect.
-const RESOLUTION_MS: u8 = 20;
+/// The interval grows by one audio frame at each of these values of the calls' own share of the utilization. Viewers
+/// tolerate more delay than calls, so their load lengthens only their own send interval.
+const UTILIZATION_STEPS: [f64; 6] = [0.35, 0.45, 0.55, 0.78, 0.93, 0.97];
+const STEP_MS: u8 = 20;
+/// The share of senders whose video is refused grows by the first amount in each update at the last step, and falls by the
+/// second in each update below `RELIEF_UTILIZATION`. It starts below zero, so that a short stall refuses none.
+const REFUSAL_INCREASE: f64 = 0.1;
+const REFUSAL_DECREASE: f64 = 0.005;
+const RELIEF_UTILIZATION: f64 = 0.8;
+const INITIAL_REFUSED_SHARE: f64 = -0.5;
+/// Senders fall into this many classes, which lose their video in turn.
+const SENDER_CLASS_COUNT: u64 = 61;
 
 #[derive(Default)]
 pub struct CallLoad {
@@ -23,6 +27,8 @@ pub struct CallLoad {
     /// The bundles since then.
     bundle_count: u32,
     added_interval_ms: u8,
+    /// How far the refused share lies above `INITIAL_REFUSED_SHARE`.
+    refusal_level: f64,
 }
 
 impl CallLoad {
@@ -35,6 +41,18 @@ impl CallLoad {
         self.added_interval_ms
     }
 
+    /// Returns whether the calls fill the worker although their bundles are about as long as they get.
+    pub fn is_full(&self) -> bool {
+        self.added_interval_ms >= (UTILIZATION_STEPS.len() as u8 - 1) * STEP_MS
+            || INITIAL_REFUSED_SHARE + self.refusal_level > 0.0
+    }
+
+    /// Returns whether the party at `sender` must leave out its video. A worker that dropped it would still have to receive it.
+    pub fn refuses_video(&self, sender: LinkId) -> bool {
+        let class = sender.0 % SENDER_CLASS_COUNT;
+        (class as f64) < (INITIAL_REFUSED_SHARE + self.refusal_level) * SENDER_CLASS_COUNT as f64
+    }
+
     /// Follows the `utilization` of a worker that also has `viewer_count` viewers.
     pub fn record_utilization(&mut self, now: Instant, utilization: f64, viewer_count: usize) {
         let elapsed = now - self.last_update;
@@ -44,19 +62,37 @@ impl CallLoad {
         self.last_update = now;
         let bundle_rate = f64::from(std::mem::take(&mut self.bundle_count)) / elapsed.as_secs_f64();
         let call_share = bundle_rate / (bundle_rate + BUNDLES_PER_VIEWER * viewer_count as f64).max(1.0);
-        let get_share =
-            |value: f64, range: Range<f64>| ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0);
-        let step_count =
-            get_share(utilization * call_share, CALL_UTILIZATIONS) + get_share(utilization, TOTAL_UTILIZATIONS);
-        let interval_ms = STEP_DURATION.mul_f64(step_count).as_millis() as u8;
-        self.added_interval_ms = interval_ms / RESOLUTION_MS * RESOLUTION_MS;
+        let call_utilization = utilization * call_share;
+        let step_count = UTILIZATION_STEPS.partition_point(|step| *step <= call_utilization);
+        if step_count == UTILIZATION_STEPS.len() {
+            self.refusal_level = (self.refusal_level + REFUSAL_INCREASE).min(1.0 - INITIAL_REFUSED_SHARE);
+        } else if call_utilization < RELIEF_UTILIZATION {
+            self.refusal_level = (self.refusal_level - REFUSAL_DECREASE).max(0.0);
+        }
+        self.added_interval_ms = step_count as u8 * STEP_MS;
     }
 }
 
 #[test]
-fn calls_yield_to_their_own_load_and_to_viewers_only_near_saturation() {
+fn lasting_saturation_refuses_more_and_more_video_until_the_worker_has_room() {
+    let (mut load, mut now) = (CallLoad::default(), Instant::ZERO);
+    for (update_count, utilization, expected_counts) in
+        [(4, 1.0, 0..1), (6, 1.0, 450..550), (50, 0.9, 450..550), (50, 0.7, 200..300), (60, 0.7, 0..1)]
+    {
+        for _ in 0..update_count {
+            now += UPDATE_INTERVAL;
+            load.record_bundle();
+            load.record_utilization(now, utilization, 0);
+        }
+        let refused_count = (0..1000).filter(|index| load.refuses_video(LinkId(index << 20))).count();
+        assert!(expected_counts.contains(&refused_count), "{refused_count} at a utilization of {utilization}");
+    }
+}
+
+#[test]
+fn calls_yield_to_their_own_load_and_not_to_that_of_viewers() {
     for (bundle_count, viewer_count, utilization, expected_ms) in
-        [(20_000, 0, 0.25, 0), (20_000, 0, 0.7, 60), (20_000, 0, 1.0, 120), (2500, 3000, 0.8, 0), (2500, 3000, 1.0, 60)]
+        [(20_000, 0, 0.25, 0), (20_000, 0, 0.7, 60), (20_000, 0, 1.0, 120), (2500, 3000, 1.0, 0)]
     {
         let mut load = CallLoad::default();
         (0..bundle_count).for_each(|_| load.record_bundle());

@@ -60,6 +60,7 @@ impl RelayNode {
     pub(super) fn is_excluded(&self, hello: &Hello) -> bool {
         let max_pressure = match &hello.admission {
             Admission::Ticket(_) if !hello.is_resuming => Pressure::None,
+            Admission::Pass(_) if !hello.is_resuming && self.call_load.is_full() => Pressure::None,
             Admission::Ticket(_) | Admission::Pass(_) => Pressure::Overloaded,
             // Other relays and the publisher of a stream serve more viewers than this worker has.
             _ => Pressure::Saturated,

@@ -36,6 +36,8 @@ const MAX_CONTINUED_AGE: Duration = Duration::from_secs(4);
 const MAX_KEYFRAME_DURATION_S: f64 = 1.2;
 /// 2^64 divided by the golden ratio, which maps consecutive link IDs to evenly spread values.
 const PHASE_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+/// In bytes per second.
+const MAX_LIVE_AUDIO_RATE: f32 = 24_000.0;
 const TOP_LAYER: u8 = MAX_LAYER_COUNT as u8 - 1;
 
 /// Which rendition a viewer gets.
@@ -89,6 +91,8 @@ pub struct Feed {
     is_started: bool,
     /// Whether the last turn left bundles unsent.
     is_behind: bool,
+    /// The index of the oldest bundle that the link was still delivering then.
+    pending_index: u64,
     /// The bundles before this index were cached when the feed started, so they are no sign of a slow link.
     live_index: u64,
     /// No layer starts before this index, because the peer may have accepted later frames already (I6).
@@ -135,6 +139,7 @@ impl Feed {
             allowed_layer: if resumes_without_video { 0 } else { layer.max(lowest_layer) },
             is_started: false,
             is_behind: false,
+            pending_index: next_index,
             live_index: cache.get_end_index(),
             min_switch_index: 0,
             held_sequence: if let Start::After(sequence) = start { sequence } else { 0 },
@@ -156,15 +161,26 @@ impl Feed {
         Self { layer: 0, min_switch_index: self.live_index, picture_deadline: Instant::ZERO, ..self }
     }
 
+    /// Returns whether the feed has bundles that its link cannot take, and they are live audio. Data, and audio from a file
+    /// that arrives as fast as the link allows, must wait instead of being skipped.
+    pub fn has_audio_backlog(&self, now: Instant, cache: &Cache) -> bool {
+        self.is_behind
+            && find_offered_layer(cache.cumulative_rates(), self.layer) == 0
+            && cache.cumulative_rates()[0] <= MAX_LIVE_AUDIO_RATE
+            && cache.last_data_arrival.is_none_or(|time| now >= time + RETENTION)
+    }
+
     /// Returns how many bundles it has skipped.
     pub fn skip_late_bundles(&mut self, now: Instant, max_wait: Duration, cache: &Cache) -> u64 {
-        let index = self.next_index.max(self.live_index).max(self.min_switch_index).max(cache.first_index());
-        let can_lower_layer = find_offered_layer(cache.cumulative_rates(), self.layer) > 0;
-        if can_lower_layer || index >= cache.get_end_index() || now < cache.get(index).arrival + max_wait {
+        let index = self.pending_index.max(self.live_index).max(self.min_switch_index).max(cache.first_index());
+        let has_picture = now < self.picture_deadline && self.first_keyframe_index >= Some(self.pending_index);
+        if has_picture || index >= cache.get_end_index() || now < cache.get(index).arrival + max_wait {
             return 0;
         }
         let newest_index = cache.get_end_index() - 1;
-        newest_index - std::mem::replace(&mut self.next_index, newest_index)
+        self.next_index = self.next_index.max(newest_index);
+        self.pending_index = self.next_index;
+        newest_index - index
     }
 
     pub fn set_max_rendition(&mut self, rendition: u8) {
@@ -216,6 +232,7 @@ impl Feed {
         if is_lowered || status.needs_resend {
             self.resend_bundles(link, cache, endpoint);
             status.queued_length = 0;
+            status.oldest_position = None;
         }
         let target_layer = self.get_target_layer(&demand.layer_rates);
         // On a worker that is behind, the next turn will be about as late as this one.
@@ -245,6 +262,7 @@ impl Feed {
             has_sent = true;
         }
         self.is_behind = self.next_index < end_index;
+        self.pending_index = status.oldest_position.filter(|_| self.is_behind).unwrap_or(self.next_index);
         let next_time = if self.is_behind {
             let drain_s = (queued_length - max_queued_length) / status.policy.pacing_rate;
             now + Duration::from_secs_f64(drain_s.max(MIN_POLL_INTERVAL_S)).min(MAX_POLL_INTERVAL)
@@ -266,7 +284,7 @@ impl Feed {
         let join = self.join.as_mut().filter(|join| join.is_keyframe_pending)?;
         let index = join.keyframe_index;
         let is_sent = self.next_index > index;
-        let has_arrived = is_sent && status.is_acknowledged;
+        let has_arrived = is_sent && status.oldest_position.is_none();
         join.is_keyframe_pending = !has_arrived && index >= cache.first_index();
         if join.is_keyframe_pending && status.policy.max_layer < self.layer.into() {
             join.is_keyframe_pending = is_keyframe_affordable(index, cache.get_lowest_rendition(), status, cache);

@@ -216,15 +216,17 @@ impl Fanout {
 
     /// Drops the bundles that every feed has sent and will not resend, for an owner that expects no more subscriptions.
     pub fn discard_sent(&mut self, now: Instant) {
-        let next_indexes = self.feeds.values().map(|feed| feed.next_index);
-        self.cache.discard_before(next_indexes.fold(self.cache.find_since(now, RESEND_DURATION), u64::min));
+        let end_index = self.feeds.values().map(|feed| feed.next_index).fold(self.cache.get_end_index(), u64::min);
+        let is_recent = |index: &u64| self.cache.get(*index).arrival + RESEND_DURATION >= now;
+        self.cache.discard_before((self.cache.first_index()..end_index).find(is_recent).unwrap_or(end_index));
     }
 
-    /// Restarts each feed at the newest bundle if it has no layer left to drop, and a live bundle has waited for `max_wait`.
-    /// A feed without spare rate would otherwise stay that far behind.
+    /// Restarts each feed at the newest bundle if it is behind with audio alone, and a bundle is unacknowledged for `max_wait`
+    /// beyond a round trip. A feed without spare rate would otherwise stay that far behind.
     pub fn skip_late_bundles(&mut self, now: Instant, max_wait: Duration, endpoint: &mut Endpoint) {
-        for (link, feed) in &mut self.feeds {
-            if let count @ 1.. = feed.skip_late_bundles(now, max_wait, &self.cache) {
+        for (link, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.has_audio_backlog(now, &self.cache)) {
+            let base_rtt = endpoint.get_status(*link).map_or(Duration::ZERO, |status| status.base_rtt);
+            if let count @ 1.. = feed.skip_late_bundles(now, max_wait + base_rtt, &self.cache) {
                 endpoint.abandon_media(*link);
                 endpoint.counters_mut().add("bundle_expired_unsent", count);
             }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::{LayerSet, MAX_BUNDLE_LENGTH, MAX_LAYER_COUNT};
-use blindrelay_proto::{Bundle, Instant, StreamId};
+use blindrelay_proto::{Bundle, Instant, StreamId, Track};
 use blindrelay_transport::{Batch, BatchShape, LinkId};
 use bytes::Bytes;
 
@@ -65,6 +65,8 @@ pub struct Cache {
     end_offsets: [u32; MAX_LAYER_COUNT],
     /// For each layer, the index of its newest keyframe.
     keyframe_indexes: [Option<u64>; MAX_LAYER_COUNT],
+    /// When the newest bundle with a frame of the data track arrived.
+    pub last_data_arrival: Option<Instant>,
     rates: RateTable,
     pub batches: SharedBatches,
 }
@@ -79,6 +81,7 @@ impl Cache {
             cached_length: 0,
             end_offsets: [0; MAX_LAYER_COUNT],
             keyframe_indexes: [None; MAX_LAYER_COUNT],
+            last_data_arrival: None,
             rates: RateTable::default(),
             batches: SharedBatches::default(),
         }
@@ -91,6 +94,9 @@ impl Cache {
             if header.is_keyframe {
                 self.keyframe_indexes[usize::from(header.layer)] = Some(self.get_end_index());
             }
+        }
+        if bundle.frames().any(|(header, _)| header.track == Track::Data) {
+            self.last_data_arrival = Some(now);
         }
         lengths[0] = (bytes.len() as u32).saturating_sub(lengths.iter().sum());
         self.rates.record_bundle(now, bundle, &lengths);
@@ -206,6 +212,11 @@ impl Cache {
     ///
     /// A keyframe starts a new bundle, so that the next relay can start or switch a viewer there.
     pub fn encode_bundles(&self, indexes: Range<u64>, layers: LayerSet) -> Vec<Bytes> {
+        if indexes.end == indexes.start + 1
+            && self.get_length(indexes.clone(), layers) == self.get_length(indexes.clone(), LayerSet::ALL)
+        {
+            return vec![self.get(indexes.start).bytes.clone()];
+        }
         let mut cached_bundles = indexes.map(|index| self.get(index)).peekable();
         let mut encodings = Vec::new();
         while let Some(first) = cached_bundles.next() {

@@ -136,6 +136,7 @@ impl Block {
             index: 0,
         };
         let mut repair_guard = None;
+        let end = positions.end;
         for position in positions {
             let index = if position < period { position } else { position % period };
             header.index = index as u8;
@@ -146,6 +147,8 @@ impl Block {
             let guard =
                 repair_guard.get_or_insert_with(|| contents.repair.lock().unwrap_or_else(PoisonError::into_inner));
             let repair = &mut guard[usize::from(self.index)];
+            let required_length = (end.min(period) - source_count) * length;
+            repair.reserve(required_length.saturating_sub(repair.len()));
             while repair.len() <= repair_index * length {
                 let offset = repair.len();
                 repair.resize(offset + length, 0);

@@ -248,9 +248,14 @@ impl FlowSender {
         }
     }
 
+    /// Returns the position of the oldest block.
+    pub fn get_oldest_position(&self) -> Option<u64> {
+        self.blocks.front().map(|block| block.position)
+    }
+
     /// Discards all blocks, and returns the position of the oldest.
     pub fn abandon_blocks(&mut self) -> Option<u64> {
-        let position = self.blocks.front()?.position;
+        let position = self.get_oldest_position()?;
         while !self.blocks.is_empty() {
             self.remove_oldest_block();
         }

@@ -57,8 +57,8 @@ pub struct MediaStatus {
     pub shape: BatchShape,
     /// The bytes of media that the pacer holds back.
     pub queued_length: usize,
-    /// Whether the peer has acknowledged every batch, or its repair has timed out.
-    pub is_acknowledged: bool,
+    /// The position of the oldest batch that the peer has not acknowledged, and whose repair has not timed out.
+    pub oldest_position: Option<u64>,
     /// When the last authentic packet arrived.
     pub last_received: Instant,
     /// The smoothed round trip.
@@ -125,7 +125,7 @@ impl Link {
             send_interval: self.media.get_interval(),
             shape: self.get_batch_shape(),
             queued_length: self.get_queued_length(Flow::Media),
-            is_acknowledged: !self.sending_flows.contains(Flow::Media),
+            oldest_position: self.senders[Flow::Media as usize].get_oldest_position(),
             last_received: self.last_received,
             rtt: self.controller.rtt(),
             needs_resend: self.media.needs_resend,

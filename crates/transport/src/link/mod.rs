@@ -40,6 +40,8 @@ const MAX_REQUEST_CREDIT: f32 = 24.0;
 /// On an overloaded path, redundancy covers at most this loss, and failure targets are this many times higher.
 const MAX_OVERLOAD_LOSS: f64 = 0.1;
 const OVERLOAD_FAILURE_FACTOR: f64 = 15.0;
+/// An interactive link with a shorter queue does not pass the bottleneck that the endpoint's other links have found.
+const MAX_EXEMPT_QUEUE_DELAY: Duration = Duration::from_millis(80);
 /// From this round trip on, a repair request costs so much delay that bytes matter less.
 const LONG_RTT: Duration = Duration::from_millis(150);
 /// How long the pacer or a stall may delay a media block's first burst without shortening its time for repair.
@@ -177,7 +179,11 @@ impl Link {
     }
 
     pub fn update_egress_overload(&mut self, now: Instant, budget: &EgressBudget) {
-        self.is_egress_overloaded = !self.ignores_egress_overload && budget.is_link_overloaded(now, self.phase);
+        let is_exempt = self.config.is_interactive
+            && !budget.is_congested()
+            && self.controller.get_queue_delay() < MAX_EXEMPT_QUEUE_DELAY;
+        self.is_egress_overloaded =
+            !is_exempt && !self.ignores_egress_overload && budget.is_link_overloaded(now, self.phase);
     }
 
     /// Returns whether this link itself or its peer has found the overload.

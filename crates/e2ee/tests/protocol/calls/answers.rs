@@ -63,6 +63,17 @@ fn second_listener_takes_a_call_only_after_5_seconds_of_silence() {
 }
 
 #[test]
+fn caller_that_was_timed_out_while_it_heard_the_listener_connects_again_at_once() {
+    let mut line = Line::connect();
+    while line.parties[LISTENER].get_end().is_none() {
+        line.run(DELAY_MS / 2);
+        line.in_flight.retain(|packet| packet.source == LISTENER);
+    }
+    line.run(2000);
+    assert_eq!(line.parties[LISTENER].count_calls(), 2);
+}
+
+#[test]
 fn invite_that_the_listener_loads_after_the_dial_connects() {
     let mut line = Line::new();
     let caller = line.add_caller(4, 4);
