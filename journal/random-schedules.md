@@ -193,7 +193,7 @@ when its first bundle has no keyframe. That was not built, because viewers would
 
 ## Failures by cause
 
-Of 1,600 schedules, 114 failed; after the changes below and others to the controller and the selector, 5 to 6% of fresh ones do.
+Of 1,600 schedules, 114 failed; after the changes below and others to the controller and the selector, 214 of 4,500 fresh ones do (`728712f`).
 
 | Cause | Fix |
 | --- | --- |
@@ -202,7 +202,7 @@ Of 1,600 schedules, 114 failed; after the changes below and others to the contro
 | A faulty peer lost admission credit, and no hello could pass any more | `JoinBlocked`, see [admission-credit](admission-credit.md) |
 | A deferred key slice ended each batch, where a short queue dropped it every time | It becomes urgent after two probes. Repeated handshakes fell from 52 to at most 10 in `slices-behind-short-queue` |
 | A joiner whose link had stepped down to audio never got a picture | It is sent one keyframe within its first 3 s. Unlimited attempts broke `audio-fallback` |
-| A call's first keyframe was abandoned together with the frames queued behind it | It is sent alone. Of 60 seeds on a link that barely carries the video, 22 failed before and none after; 1 of 40 further seeds fails |
+| A call's first keyframe was abandoned together with the frames queued behind it | It is sent alone. Of 60 seeds on a link that barely carries the video, 22 failed before and none after; 1 of 40 further seeds fails. Random schedules do not gain: 214 of 4,500 fail against 210, and 37 against 29 in a call |
 
 These changed nothing beyond the noise, on the same 900 seeds with 57 failures, and were not kept:
 
@@ -222,6 +222,7 @@ Any change of timing turns some seeds and repairs others, so one seed proves not
 | Class | Seeds |
 | --- | --- |
 | Video does not return in time after heavy loss, because the relay's egress budget or the uplink's rate grows slowly | 25000040, 25000065, 24000453 |
+| A call shows its first picture after 10 to 30 s | 28110567, 28110077; 28100228 and 28101390 only since its first keyframe is sent alone |
 | The selector stays with hostile relays | 22001191 |
 | Joins and calls on links that barely carry the media | 9011040 |
 
