@@ -173,12 +173,12 @@ fn sample_history(history: &mut VecDeque<Bytes>, payload: &Bytes, generator: &mu
 }
 
 impl Adversary {
-    fn is_withheld(&mut self, payload: &[u8]) -> bool {
+    fn is_targeted(&mut self, payload: &[u8]) -> bool {
         let Some(tamper) = self.tamper else { return false };
         let is_affected = matches!(
             (tamper.mode, codec::decode(payload)),
             (TamperMode::WithholdKeys, Ok(Message::KeyUpdate(_) | Message::KeySlice(_)))
-                | (TamperMode::WithholdReplies, Ok(Message::Reply { .. }))
+                | (TamperMode::WithholdReplies | TamperMode::AlterReplies, Ok(Message::Reply { .. }))
         );
         is_affected && self.generator.random_bool(tamper.percent / 100.0)
     }
@@ -192,8 +192,14 @@ impl Adversary {
     }
 
     fn rewrite_control(&mut self, link: LinkId, payload: Bytes) -> Vec<Bytes> {
-        if self.is_withheld(&payload) {
-            return Vec::new();
+        if self.is_targeted(&payload) {
+            if self.tamper.is_none_or(|tamper| tamper.mode != TamperMode::AlterReplies) {
+                return Vec::new();
+            }
+            // A reply ends with its authentication tag.
+            let mut altered = payload.to_vec();
+            altered[payload.len() - 1] ^= 1;
+            return vec![altered.into()];
         }
         let Some(fault) = self.control_fault.filter(|_| !payload.is_empty()) else { return vec![payload] };
         let earlier = sample_history(&mut self.links.entry(link).or_default().messages, &payload, &mut self.generator);
@@ -214,7 +220,9 @@ impl Adversary {
         let tamper = self.tamper.filter(|tamper| self.generator.random_bool(tamper.percent / 100.0));
         match tamper.map(|tamper| tamper.mode) {
             None => {}
-            Some(TamperMode::WithholdKeys | TamperMode::WithholdReplies) => return vec![payload],
+            Some(TamperMode::WithholdKeys | TamperMode::WithholdReplies | TamperMode::AlterReplies) => {
+                return vec![payload];
+            }
             Some(TamperMode::WithholdVideo) => return vec![self.omit_video(&payload).unwrap_or(payload)],
             Some(TamperMode::Replay) => output.extend(earlier),
             Some(TamperMode::Delay) => state.delayed.push_back((now + DELAY, payload.clone())),

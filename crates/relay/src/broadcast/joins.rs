@@ -10,6 +10,9 @@ use blindrelay_session::join::{
 use blindrelay_transport::{Endpoint, LinkId};
 use rustc_hash::FxHashMap;
 
+/// A viewer has rejected its replies if this many of its hellos were answered and it has stated no key cursor since.
+const REJECTED_REPLY_COUNT: u8 = 3;
+
 struct QueuedJoin {
     join: Join,
     arrived_at: Instant,
@@ -33,6 +36,10 @@ pub struct JoinQueue {
     neighbors: BTreeMap<LinkId, Neighbor>,
     /// The audience's hellos that were forwarded to `last_hop` and have no reply yet.
     unanswered: BTreeMap<LinkId, Join>,
+    /// For each viewer's link, the replies of `last_hop` to its hellos since it last stated a key cursor.
+    reply_counts: BTreeMap<LinkId, u8>,
+    /// The entries of `reply_counts` that have reached `REJECTED_REPLY_COUNT`.
+    rejecting_count: usize,
     last_hop: Option<LinkId>,
     /// The sources that may have a hello, in the order of their turns. `None` stands for the audience.
     turns: VecDeque<Option<LinkId>>,
@@ -82,6 +89,7 @@ impl JoinQueue {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.neighbors.remove(&link);
+        self.forget_replies(link);
         self.unanswered.remove(&link);
         if self.viewer_joins.remove(&link).is_some() && self.viewer_order.len() > 2 * self.viewer_joins.len() {
             self.viewer_order.retain(|link| self.viewer_joins.contains_key(link));
@@ -90,7 +98,24 @@ impl JoinQueue {
 
     /// Records that a reply has been passed to the viewer at `link`.
     pub fn handle_reply(&mut self, link: LinkId) {
-        self.unanswered.remove(&link);
+        if self.unanswered.remove(&link).is_none() {
+            return;
+        }
+        let count = self.reply_counts.entry(link).or_default();
+        *count = count.saturating_add(1);
+        self.rejecting_count += usize::from(*count == REJECTED_REPLY_COUNT);
+    }
+
+    /// Records that the viewer at `link` has accepted a reply, or has left.
+    pub fn forget_replies(&mut self, link: LinkId) {
+        let count = self.reply_counts.remove(&link);
+        self.rejecting_count -= usize::from(count >= Some(REJECTED_REPLY_COUNT));
+    }
+
+    /// Returns whether a third of the relay's `viewer_count` viewers have rejected the replies of `hop`. Only they can
+    /// authenticate a reply, and fewer could lie.
+    pub fn are_replies_rejected(&self, hop: LinkId, viewer_count: usize) -> bool {
+        self.last_hop == Some(hop) && self.rejecting_count * 3 >= viewer_count.max(1)
     }
 
     /// Returns whether any hello waits to be forwarded or answered.
@@ -126,6 +151,8 @@ impl JoinQueue {
     pub fn forward(&mut self, now: Instant, endpoint: &mut Endpoint, next_hop: LinkId) -> bool {
         if self.last_hop != Some(next_hop) {
             self.last_hop = Some(next_hop);
+            self.reply_counts.clear();
+            self.rejecting_count = 0;
             self.repeat_unanswered(now);
         }
         let mut has_sent = false;

@@ -170,6 +170,7 @@ impl Broadcast {
         match (role, message) {
             (Viewer, Message::ReceiveRate(rate)) => context.endpoint.apply_rate_hint(link, rate),
             (Viewer, Message::FollowKeys(cursor)) => {
+                self.joins.forget_replies(link);
                 self.audience.set_cursor(context.endpoint, self.content.as_mut(), link, cursor)
             }
             (Viewer, Message::Subscribe { incarnation, mut start, renditions, .. }) => {
@@ -210,10 +211,13 @@ impl Broadcast {
             (Publisher | Parent | Child, Message::Reply { route, payload })
                 if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.has_received_request) =>
             {
-                self.neighbors.entry(link).and_modify(|neighbor| neighbor.unanswered_since = None);
                 if let [viewer_link] = route.0[..] {
                     self.joins.handle_reply(LinkId(viewer_link));
                 }
+                let is_rejected = self.joins.are_replies_rejected(link, self.audience.len());
+                self.neighbors
+                    .entry(link)
+                    .and_modify(|neighbor| neighbor.record_reply(context.now.instant, is_rejected));
                 signal::forward_reply(context, route, payload, |link| {
                     self.audience.contains(link) || self.neighbors.contains_key(&link)
                 });

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{
-    HEARTBEAT_INTERVAL, RELAY_STALL_TIMEOUT, RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION,
+    HEARTBEAT_INTERVAL, MAX_RESUME_DURATION, RELAY_STALL_TIMEOUT, RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT,
+    TRIAL_DURATION,
 };
 use blindrelay_proto::{Bundle, Incarnation, Instant};
 use blindrelay_session::message::{Greeting, Message, Supply};
@@ -53,7 +54,9 @@ pub struct Neighbor {
     /// It does not count as a working source before this time, because it has skipped bundles repeatedly.
     gap_penalty_end: Instant,
     /// When the oldest hello was forwarded to it that no reply has followed.
-    pub unanswered_since: Option<Instant>,
+    unanswered_since: Option<Instant>,
+    /// Its replies count as withheld before this time, because viewers have rejected them.
+    rejection_end: Instant,
     /// What it was withholding at its latest bundle.
     withholding: Option<FailoverReason>,
     /// The start and the end of the latest period in which it delivered the whole stream.
@@ -78,6 +81,7 @@ impl Neighbor {
             last_gap: None,
             gap_penalty_end: Instant::ZERO,
             unanswered_since: None,
+            rejection_end: Instant::ZERO,
             withholding: None,
             delivery_period: None,
         }
@@ -123,6 +127,14 @@ impl Neighbor {
         self.unanswered_since.get_or_insert(now);
     }
 
+    /// Records a reply from the neighbor, and whether viewers have rejected its replies.
+    pub fn record_reply(&mut self, now: Instant, is_rejected: bool) {
+        self.unanswered_since = None;
+        if is_rejected && self.role != PeerRole::Publisher {
+            self.rejection_end = now + MAX_RESUME_DURATION;
+        }
+    }
+
     /// Returns what is overdue from the neighbor, which has sent `bundle` over a link with the round trip `rtt`.
     fn find_withholding(&mut self, now: Instant, bundle: &Bundle<'_>, rtt: Duration) -> Option<FailoverReason> {
         let has_keys = bundle.generation < self.next_generation.max(FIRST_GENERATION + 1);
@@ -134,7 +146,9 @@ impl Neighbor {
         if is_overdue(self.lacks_keys_since, KEY_UPDATE_TIMEOUT) {
             Some(FailoverReason::WithheldKeys)
         } else {
-            is_overdue(self.unanswered_since, RELAY_WITHHOLDING_TIMEOUT).then_some(FailoverReason::WithheldSignals)
+            let lacks_replies =
+                now < self.rejection_end || is_overdue(self.unanswered_since, RELAY_WITHHOLDING_TIMEOUT);
+            lacks_replies.then_some(FailoverReason::WithheldSignals)
         }
     }
 

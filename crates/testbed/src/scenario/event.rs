@@ -105,6 +105,8 @@ pub enum TamperMode {
     WithholdKeys,
     /// Nothing in place of a reply from the publisher or reporter.
     WithholdReplies,
+    /// A reply with one bit flipped, in place of the real one.
+    AlterReplies,
 }
 
 /// Selects among the relays.

@@ -89,15 +89,27 @@ fn ingest_relay_cannot_withhold_keys_replies_or_video() {
 }
 
 /// Without an answer to its challenges, a viewer rejects every frame after about 55 s.
+#[track_caller]
+fn assert_frames_stay_fresh(relay_count: u32, viewer_count: u32, tamper: &str) {
+    let text = format!(
+        "name = 'failover'\nseed = 1\nduration_s = 65\ncluster = {{ relay_count = {relay_count}, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32 }}\nlink.l = {{ loss_percent = 5, rtt_ms = 40 }}
+        network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 1, viewer_count = {viewer_count} }}]
+        event = [{{ at_s = 3, action = 'tamper', percent = 100, {tamper} }}]
+        expect = {{ 'viewers.all.delivered_percent' = {{ min = 99.9 }} }}"
+    );
+    assert_sweep_passes(&text, &FaultConfig::default());
+}
+
 #[test]
-fn playing_viewers_leave_a_relay_that_withholds_replies_before_their_frames_turn_stale() {
-    let text = "name = 'failover'\nseed = 1\nduration_s = 70\ncluster = { relay_count = 3, roster_count = 1 }
-        media.m = { audio_kbps = 32 }\nlink.l = { loss_percent = 5, rtt_ms = 40 }
-        network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }
-        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 6 }]
-        event = [{ at_s = 3, action = 'tamper', target = 'relay:busiest', mode = 'withhold_replies', percent = 100 }]
-        expect = { 'viewers.all.delivered_percent' = { min = 99.9 } }";
-    assert_sweep_passes(text, &FaultConfig::default());
+fn playing_viewers_leave_a_relay_that_withholds_replies() {
+    assert_frames_stay_fresh(3, 6, "target = 'relay:busiest', mode = 'withhold_replies'");
+}
+
+#[test]
+fn relays_leave_an_ingest_relay_whose_replies_their_viewers_reject() {
+    assert_frames_stay_fresh(8, 10, "target = 'relay:ingest', mode = 'alter_replies'");
 }
 
 #[test]
