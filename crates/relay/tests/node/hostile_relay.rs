@@ -146,8 +146,26 @@ fn forged_bundle_among_those_of_one_turn_is_the_only_one_dropped() {
         let is_genuine = |bytes: &Bytes| Bundle::decode(bytes).unwrap().verify(&CHANNEL, &incarnation.signing_key);
         assert!(network.bundles.iter().all(is_genuine), "forged_sequence = {forged_sequence}");
         assert_eq!(network.sequences.last(), Some(&(viewer, if forged_sequence == 5 { 4 } else { 5 })));
-        assert_eq!(network.relay.get_stats().counters.get("invalid_bundle"), u64::from(forged_sequence <= 5));
+        for counter in ["invalid_bundle", "signature_batch_failed"] {
+            assert_eq!(network.relay.get_stats().counters.get(counter), u64::from(forged_sequence <= 5), "{counter}");
+        }
     }
+}
+
+#[test]
+fn bundles_of_a_viewer_or_a_child_cost_no_signature_check() {
+    let mut network = Network::new();
+    network.connect_publisher();
+    for link in [network.connect_viewer(), network.connect_hostile_relay(CHANNEL)] {
+        for sequence in 1..=16 {
+            let mut bundle = Bundle { incarnation: 1, sequence, ..Bundle::default() };
+            bundle.sign(&CHANNEL, &network.hostile_identity);
+            network.queue_bundle(link, &bundle);
+        }
+        network.run_for(300);
+    }
+    let counters = network.relay.get_stats().counters;
+    assert_eq!((counters.get("unexpected_bundle"), counters.get("signature_batch_failed")), (32, 0));
 }
 
 #[test]
