@@ -1,8 +1,10 @@
-//! One relay worker: admits peers and dispatches their messages to the stream of their link.
+//! One relay worker: dispatches its peers' messages to the stream of their link.
 
 mod bundle_queue;
+mod peers;
 mod pressure;
 mod small_streams;
+mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -14,25 +16,21 @@ use blindrelay_proto::{
     Entropy, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
     VerifyingKey,
 };
-use blindrelay_session::message::{Hello, Message, Refusal, RelayStatus};
-use blindrelay_session::{LinkRole, MessageEndpoint, send_train};
+use blindrelay_session::message::{Message, Refusal};
+use blindrelay_session::{MessageEndpoint, send_train};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLimit, Tap};
 use bytes::Bytes;
 
+use crate::Context;
 use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
 use crate::capacity::Capacity;
 use crate::line::{CallLoad, Line};
 use crate::manifest::{ManifestMessages, create_chunk};
-use crate::stats::LinkQuality;
-use crate::{Context, RelayStats};
 
 /// Limits of one worker.
-const MAX_STREAM_COUNT: usize = 16_384;
 const MAX_NON_VIEWER_LINK_COUNT: usize = 32_768;
 const MAX_ANONYMOUS_LINK_COUNT: usize = 4096;
-/// Links of one ticket or pass.
-const MAX_LINK_COUNT_PER_KEY: usize = 16;
 /// Messages per second from a viewer or source.
 const MAX_CLIENT_MESSAGE_RATE: f64 = 20.0;
 const GRANT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -227,30 +225,6 @@ impl RelayNode {
         &self.config.trust
     }
 
-    /// Returns the current gauges and totals. Its cost is linear in the number of links.
-    pub fn get_stats(&self) -> RelayStats {
-        let count_peers = |role| self.peers.values().filter(|peer| peer.grant.role == role).count();
-        let viewers = self.peers.iter().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
-        RelayStats {
-            viewer_count: self.viewer_count,
-            call_count: self
-                .streams
-                .values()
-                .filter(|stream| matches!(&stream.service, Service::Line(line) if line.is_bridged()))
-                .count(),
-            stream_count: self.streams.len(),
-            child_count: count_peers(PeerRole::Child),
-            publisher_count: count_peers(PeerRole::Publisher),
-            viewer_bytes: self.endpoint.get_sent_length(LinkRole::Viewer.get_config().traffic_class),
-            backbone_bytes: self.endpoint.get_sent_length(LinkRole::Backbone.get_config().traffic_class),
-            call_bytes: self.endpoint.get_sent_length(LinkRole::Call.get_config().traffic_class),
-            viewer_links: LinkQuality::measure(&self.endpoint, viewers.map(|(link, _)| *link), self.viewer_count),
-            send_interval: self.endpoint.get_send_interval(),
-            utilization_percent: self.capacity.load_meter.get_utilization_percent(),
-            counters: self.endpoint.counters().clone(),
-        }
-    }
-
     /// Records that the worker's thread was working from `start` to `end`.
     pub(crate) fn record_work(&mut self, start: Instant, end: Instant) {
         self.capacity.load_meter.record_work(start, end);
@@ -398,107 +372,6 @@ impl RelayNode {
         }
     }
 
-    fn admit_peer(&mut self, now: Now, link: LinkId, hello: &Hello) -> Result<(), Refusal> {
-        if self.is_excluded(hello) {
-            return Err(Refusal::Full);
-        }
-        let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
-        let grant = Grant::verify(hello, &binding, &self.config.trust, now.wall)?;
-        let role = grant.role;
-        let stream = match role {
-            PeerRole::Reporter | PeerRole::Source | PeerRole::Transit => StreamKey::Line(hello.stream),
-            _ => StreamKey::Broadcast(hello.stream),
-        };
-        if role == PeerRole::Administrator {
-            self.endpoint.set_authorized(link);
-        } else {
-            self.prepare_stream(now, stream, &grant)?;
-        }
-        self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
-        *self.link_counts.entry(grant.key).or_default() += 1;
-        if role == PeerRole::Viewer {
-            self.viewer_count += 1;
-            self.capacity.load_meter.record_join();
-        }
-        self.endpoint.send(link, &Message::Welcome { manifest: self.config.trust.manifest_id() });
-        self.update_stream(now, stream, |service, context| match service {
-            _ if role == PeerRole::Administrator => {}
-            Service::Broadcast(broadcast) => broadcast.add_peer(context, link, role),
-            Service::Line(line) => line.add_peer(context, link, &grant),
-        });
-        for payload in self.manifest_messages.select_messages(role, hello.manifest) {
-            self.endpoint.send_message(link, Flow::Bulk, payload.clone());
-        }
-        Ok(())
-    }
-
-    /// Checks that there is room for `grant` on stream `id`, and creates the stream's service if necessary.
-    fn prepare_stream(&mut self, now: Now, id: StreamKey, grant: &Grant) -> Result<(), Refusal> {
-        if self.drain_deadline.is_some() {
-            return Err(Refusal::Draining);
-        }
-        let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);
-
-        if (grant.role == PeerRole::Viewer && self.viewer_count >= self.capacity.get_viewer_limit(&self.config))
-            || (is_client && self.link_counts.get(&grant.key).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
-            || (!self.streams.contains_key(&id)
-                && (self.streams.len() >= MAX_STREAM_COUNT || !self.has_capacity_for_stream(id)))
-        {
-            return Err(Refusal::Full);
-        }
-
-        let stream = self.streams.entry(id).or_insert_with(|| {
-            let service = match id {
-                StreamKey::Line(id) => Service::Line(Line::new(id)),
-                StreamKey::Broadcast(id) => Service::Broadcast(Box::new(Broadcast::new(now.instant, &self.config, id))),
-            };
-            Stream { service, timer: None, indexed_parents: Vec::new() }
-        });
-        match &stream.service {
-            Service::Line(line) if is_client && line.is_full() => Err(Refusal::Full),
-            _ => Ok(()),
-        }
-    }
-
-    fn refuse_link(&mut self, link: LinkId, refusal: Refusal) {
-        self.anonymous_links.remove(&link);
-        self.endpoint.counters_mut().increment(match refusal {
-            Refusal::Full => "refused_full",
-            Refusal::Draining => "refused_draining",
-            Refusal::Untrusted(_) => "refused_untrusted",
-        });
-        if refusal == Refusal::Untrusted(TrustError::Revoked) {
-            // A client believes only its own verification, so the manifests precede the refusal on its flow.
-            for manifest in self.config.trust.signed_manifests() {
-                self.endpoint.send_message(link, Flow::Control, Message::Manifest(manifest.clone()).encode());
-            }
-        }
-        self.endpoint.send(link, &Message::Refusal(refusal));
-        self.endpoint.close(link);
-    }
-
-    fn remove_peer(&mut self, now: Now, link: LinkId) {
-        let Some(peer) = self.peers.remove(&link) else { return };
-        self.viewer_count -= usize::from(peer.grant.role == PeerRole::Viewer);
-        if let Some(count) = self.link_counts.remove(&peer.grant.key).filter(|count| *count > 1) {
-            self.link_counts.insert(peer.grant.key, count - 1);
-        }
-        self.update_stream(now, peer.stream, |service, context| match service {
-            Service::Broadcast(broadcast) => broadcast.remove_peer(link),
-            Service::Line(line) => line.remove_peer(context, link),
-        });
-    }
-
-    fn remove_unauthorized_peers(&mut self, now: Now) {
-        let find_error = |(link, peer): (&LinkId, &Peer)| {
-            Some((*link, peer.grant.check_validity(&self.config.trust, now.wall).err()?))
-        };
-        for (link, error) in self.peers.iter().filter_map(find_error).collect::<Vec<_>>() {
-            self.refuse_link(link, error.into());
-            self.remove_peer(now, link);
-        }
-    }
-
     /// The second-ranked relay has no other parent than the root, so it stays connected while the root drains.
     fn has_dependent_peers(&self) -> bool {
         self.peers.iter().any(|(link, peer)| match (peer.grant.role, self.streams.get(&peer.stream)) {
@@ -517,25 +390,6 @@ impl RelayNode {
             self.is_drained = true;
             self.endpoint.counters_mut().increment("drain_timeout");
         }
-    }
-
-    fn get_status(&self, now: Instant, stream: &StreamKey) -> RelayStatus {
-        let (probed_count, unreachable_count) = self.capacity.count_probed_relays();
-        let mut status = RelayStatus {
-            probed_relay_count: probed_count as u32,
-            unreachable_relay_count: unreachable_count as u32,
-            manifest: self.config.trust.manifest_id(),
-            stored_manifest: self.stored_manifest,
-            worker_count: self.config.worker_count,
-            is_draining: self.drain_deadline.is_some(),
-            viewer_count: self.viewer_count as u64,
-            call_count: self.get_stats().call_count as u64,
-            ..RelayStatus::default()
-        };
-        if let Some(Stream { service: Service::Broadcast(broadcast), .. }) = self.streams.get(stream) {
-            broadcast.fill_status(now, &mut status);
-        }
-        status
     }
 
     fn advance_stream(&mut self, now: Now, id: StreamKey) {

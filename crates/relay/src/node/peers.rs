@@ -1,0 +1,119 @@
+//! Admits, refuses and removes the peers of a worker.
+
+use blindrelay_proto::{Now, TrustError};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Hello, Message, Refusal};
+use blindrelay_transport::{Flow, LinkId, RateLimit};
+
+use super::{Peer, RelayNode, Service, Stream, StreamKey};
+use crate::admission::{Grant, PeerRole};
+use crate::broadcast::Broadcast;
+use crate::line::Line;
+
+/// The streams of one worker.
+const MAX_STREAM_COUNT: usize = 16_384;
+/// Links of one ticket or pass.
+const MAX_LINK_COUNT_PER_KEY: usize = 16;
+
+impl RelayNode {
+    pub(super) fn admit_peer(&mut self, now: Now, link: LinkId, hello: &Hello) -> Result<(), Refusal> {
+        if self.is_excluded(hello) {
+            return Err(Refusal::Full);
+        }
+        let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
+        let grant = Grant::verify(hello, &binding, &self.config.trust, now.wall)?;
+        let role = grant.role;
+        let stream = match role {
+            PeerRole::Reporter | PeerRole::Source | PeerRole::Transit => StreamKey::Line(hello.stream),
+            _ => StreamKey::Broadcast(hello.stream),
+        };
+        if role == PeerRole::Administrator {
+            self.endpoint.set_authorized(link);
+        } else {
+            self.prepare_stream(now, stream, &grant)?;
+        }
+        self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
+        *self.link_counts.entry(grant.key).or_default() += 1;
+        if role == PeerRole::Viewer {
+            self.viewer_count += 1;
+            self.capacity.load_meter.record_join();
+        }
+        self.endpoint.send(link, &Message::Welcome { manifest: self.config.trust.manifest_id() });
+        self.update_stream(now, stream, |service, context| match service {
+            _ if role == PeerRole::Administrator => {}
+            Service::Broadcast(broadcast) => broadcast.add_peer(context, link, role),
+            Service::Line(line) => line.add_peer(context, link, &grant),
+        });
+        for payload in self.manifest_messages.select_messages(role, hello.manifest) {
+            self.endpoint.send_message(link, Flow::Bulk, payload.clone());
+        }
+        Ok(())
+    }
+
+    /// Checks that there is room for `grant` on stream `id`, and creates the stream's service if necessary.
+    fn prepare_stream(&mut self, now: Now, id: StreamKey, grant: &Grant) -> Result<(), Refusal> {
+        if self.drain_deadline.is_some() {
+            return Err(Refusal::Draining);
+        }
+        let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);
+
+        if (grant.role == PeerRole::Viewer && self.viewer_count >= self.capacity.get_viewer_limit(&self.config))
+            || (is_client && self.link_counts.get(&grant.key).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
+            || (!self.streams.contains_key(&id)
+                && (self.streams.len() >= MAX_STREAM_COUNT || !self.has_capacity_for_stream(id)))
+        {
+            return Err(Refusal::Full);
+        }
+
+        let stream = self.streams.entry(id).or_insert_with(|| {
+            let service = match id {
+                StreamKey::Line(id) => Service::Line(Line::new(id)),
+                StreamKey::Broadcast(id) => Service::Broadcast(Box::new(Broadcast::new(now.instant, &self.config, id))),
+            };
+            Stream { service, timer: None, indexed_parents: Vec::new() }
+        });
+        match &stream.service {
+            Service::Line(line) if is_client && line.is_full() => Err(Refusal::Full),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn refuse_link(&mut self, link: LinkId, refusal: Refusal) {
+        self.anonymous_links.remove(&link);
+        self.endpoint.counters_mut().increment(match refusal {
+            Refusal::Full => "refused_full",
+            Refusal::Draining => "refused_draining",
+            Refusal::Untrusted(_) => "refused_untrusted",
+        });
+        if refusal == Refusal::Untrusted(TrustError::Revoked) {
+            // A client believes only its own verification, so the manifests precede the refusal on its flow.
+            for manifest in self.config.trust.signed_manifests() {
+                self.endpoint.send_message(link, Flow::Control, Message::Manifest(manifest.clone()).encode());
+            }
+        }
+        self.endpoint.send(link, &Message::Refusal(refusal));
+        self.endpoint.close(link);
+    }
+
+    pub(super) fn remove_peer(&mut self, now: Now, link: LinkId) {
+        let Some(peer) = self.peers.remove(&link) else { return };
+        self.viewer_count -= usize::from(peer.grant.role == PeerRole::Viewer);
+        if let Some(count) = self.link_counts.remove(&peer.grant.key).filter(|count| *count > 1) {
+            self.link_counts.insert(peer.grant.key, count - 1);
+        }
+        self.update_stream(now, peer.stream, |service, context| match service {
+            Service::Broadcast(broadcast) => broadcast.remove_peer(link),
+            Service::Line(line) => line.remove_peer(context, link),
+        });
+    }
+
+    pub(super) fn remove_unauthorized_peers(&mut self, now: Now) {
+        let find_error = |(link, peer): (&LinkId, &Peer)| {
+            Some((*link, peer.grant.check_validity(&self.config.trust, now.wall).err()?))
+        };
+        for (link, error) in self.peers.iter().filter_map(find_error).collect::<Vec<_>>() {
+            self.refuse_link(link, error.into());
+            self.remove_peer(now, link);
+        }
+    }
+}
