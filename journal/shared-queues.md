@@ -46,8 +46,8 @@ About twenty rules were switched off in turn, and judged by the link tests, the 
 
 | Result | Rules |
 | --- | --- |
-| Nothing changed, so removed | The test for truncated bursts; the reset of loss and overload after a narrow start; a probe's failure on a burst overflow; the longer loss window of sparse links; the initial reordering hold; the budget's growth with the number of links |
-| Noticed only by a scenario | The rate floor that drains an audio backlog: without it, `audio-fallback` exceeds its delay bound on 7 of 12 seeds. The credit for repeated requests: without it, the p99 of `call-links` is 376 instead of 364 ms |
+| No bound noticed, so removed | The test for truncated bursts; the reset of loss and overload after a narrow start; a probe's failure on a burst overflow; the longer loss window of sparse links; the budget's growth with the number of links |
+| Noticed only by a scenario | The rate floor that drains an audio backlog: without it, `audio-fallback` exceeds its delay bound on 7 of 12 seeds. The credit for repeated requests: without it, the p99 of `call-links` is 376 instead of 364 ms. The initial reordering hold: without it, the policed viewers of `real-networks` are frozen 1.0% instead of 0.1% of the time |
 
 The backoff between pings has a limit of 400 ms. Without one, a link outlived an outage of 4 s only if a ping happened to fall
 into the second before the relay's idle timeout.

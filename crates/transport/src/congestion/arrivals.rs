@@ -20,8 +20,9 @@ const MIN_STALL_US: u32 = 10_000;
 /// Trains with gaps of this length show that the link's own path has shrunk, and that a queue was its own.
 const MIN_SLOW_PACKET_GAP_US: f32 = 5000.0;
 const MAX_HELD_COUNT: usize = 512;
-/// A link's own first bursts may fill a queue, so it finds no shared one within this many packets.
+/// Until this many packets have shown whether the path reorders, a gap counts as lost only after this time.
 const INITIAL_PACKET_COUNT: u32 = 64;
+const INITIAL_HOLD_DURATION: Duration = Duration::from_millis(20);
 /// A train gives a bound of the path's rate if it has this length, allowing for this much jitter.
 const MIN_RATE_TRAIN_LENGTH: u32 = 2400;
 const RATE_JITTER_S: f32 = 0.01;
@@ -125,7 +126,7 @@ impl Arrivals {
         self.overtaken_s.add_value(packet.arrival, -overtaken_s);
         if self.held.is_empty() && packet.counter <= self.totals.expected_count {
             self.measure_packet(packet);
-        } else if self.held.is_empty() && self.get_reordering_window().is_zero() {
+        } else if self.held.is_empty() && self.get_hold_duration().is_zero() {
             self.gap_time = packet.arrival;
             self.measure_packet(packet);
         } else {
@@ -193,6 +194,10 @@ impl Arrivals {
         self.totals.received_count < INITIAL_PACKET_COUNT
     }
 
+    fn get_hold_duration(&self) -> Duration {
+        self.get_reordering_window().max(if self.is_new() { INITIAL_HOLD_DURATION } else { Duration::ZERO })
+    }
+
     fn measure_overtaking(&self, packet: &ArrivedPacket) -> f32 {
         let later_arrivals = self.held.iter().filter(|held| held.counter > packet.counter).map(|held| held.arrival);
         let gap_time = (packet.counter < self.totals.expected_count).then_some(self.gap_time);
@@ -204,7 +209,7 @@ impl Arrivals {
         while let Some(&packet) = self.held.front() {
             if packet.counter > self.totals.expected_count {
                 let gap_time = self.held.iter().map(|held| held.arrival).fold(now, Instant::min);
-                if now <= gap_time + self.get_reordering_window() && self.held.len() < MAX_HELD_COUNT {
+                if now <= gap_time + self.get_hold_duration() && self.held.len() < MAX_HELD_COUNT {
                     return;
                 }
                 self.gap_time = gap_time;
