@@ -46,6 +46,12 @@ Edges are libFuzzer's final count, dependencies included.
 No run had a panic, a failed check, a timeout (10 s) or excess memory (2 GB). The evidence is weakest for
 `relay_messages`, `roster_messages` and `cli_input`, which ran few inputs and were still reaching new code at the end.
 
+### Version 2
+
+The 13 parser targets ran at commit 4010a4a, under `nice` on a busy machine, for 10 minutes each. `codec_strings` and `gateway_message`,
+with 101 and 64 edges, had 5 minutes. None failed. `cli_input` ran only 159,001 inputs and `stored_record` 608,279; each other target ran
+5 to 37 million. The conversation targets were not run again.
+
 ## Can the targets fail?
 
 A result of zero could mean a harness that reaches nothing. A test therefore requires each target to accept its seeds
