@@ -85,7 +85,9 @@ impl Capacity {
     }
 
     pub fn get_pressure(&self) -> Pressure {
-        self.load_meter.get_pressure().max(self.egress_pressure)
+        // A thread that can still lengthen its send interval has room.
+        let thread_pressure = if self.is_cpu_bound { self.load_meter.get_pressure() } else { Pressure::None };
+        thread_pressure.max(self.egress_pressure)
     }
 
     /// Returns the number of viewers at which the worker refuses more.
@@ -147,6 +149,7 @@ impl Capacity {
         self.update_egress(now, config, viewer_count, endpoint);
         self.last_update = now;
         self.update_count += 1;
+        self.is_cpu_bound = is_cpu_bound(endpoint);
 
         // A single update with overload may be the peak of a keyframe or of a failover.
         let is_overloaded = self.get_pressure() > Pressure::None || is_congested;
@@ -156,7 +159,6 @@ impl Capacity {
             self.learned_limit * LIMIT_GROWTH + 1.0
         };
         self.was_overloaded = is_overloaded;
-        self.is_cpu_bound = is_cpu_bound(endpoint);
 
         let load = self.get_load(config, viewer_count);
         let configured_load = self.get_configured_load(config, viewer_count);
