@@ -85,6 +85,11 @@ relays on one CPU with 6,000 viewers and 300 calls, three times what they held, 
 
 One run each. Calls that start later still displace admitted viewers, about 300 of 2,270 in that run.
 
+**`busy-night-dense` itself still collapsed**, in two more runs on 12 machines. One host was slow enough to refuse at 1,500 viewers. Its other viewers
+went to relays on other machines, behind links of about 500 Mbit/s without segmentation offload, and within 10 s every relay was shedding. 30,000
+waiting viewers then kept all threads at 95% with a few hundred viewers each; the profile had no function above 8%. A refusal is an answer, so it
+does not start the backoff above, and that is the next thing to change. Waiting for the longest send interval before refusing did not delay the onset.
+
 ## Small streams
 
 Bundles of 5 ms made `capacity-streams` check 50 signatures a second for each stream. A worker with many broadcasts now
