@@ -249,7 +249,7 @@ fn viewer_tries_rarely_while_every_relay_is_too_busy_and_connects_soon_after() {
         let attempt_count = count_attempts(&network) - initial_count;
         assert!(attempt_count <= 11, "{attempt_count} attempts in 40 s with seed {seed}");
         network.relays.iter_mut().for_each(|relay| relay.is_accepting = true);
-        network.run_for_ms(5000);
+        network.run_for_ms(2500);
         assert_eq!(network.get_healthy_relays().len(), 1, "seed {seed}");
     }
 }
