@@ -165,7 +165,7 @@ fn relay_outage_across_two_rotations_causes_no_new_handshake() {
         "at_s = 24, action = 'pause', target = 'publisher:b', duration_s = 0.6",
     ];
     let report = Case::new(35, &events).run();
-    assert_eq!(report.counters["viewer"].get("handshake_repeated"), None, "{report}");
+    assert_eq!(report.counters["viewer"].get("handshake_repeated"), Some(&0), "{report}");
 }
 
 #[test]

@@ -132,6 +132,8 @@ impl Client for Viewer {
 
     fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         let mut counters = self.host.node().counters();
+        // A schedule has an upper bound on this counter, and `[expect]` fails for a field that is not reported.
+        counters.add("handshake_repeated", 0);
         match (self.phase, self.state) {
             (Phase::Removed, ViewerState::Ended(ViewerEnd::Removed)) => counters.increment("ended_by_removal"),
             (Phase::Watching(_), ViewerState::Ended(_)) => counters.increment("ended_unexpectedly"),

@@ -17,15 +17,9 @@ fn find_number(value: &Value, path: &str) -> Option<f64> {
     get_child(path).filter(|_| !is_empty_distribution).and_then(Value::as_f64).or_else(nested)
 }
 
-/// Returns 0 if `field` names a counter of a reported role. A report omits the counters that were never incremented.
-fn get_counter_default(report: &Value, field: &str) -> Option<f64> {
-    let (role, _) = field.strip_prefix("counters.")?.split_once('.')?;
-    report["counters"].get(role).map(|_| 0.0)
-}
-
-/// Compares `field` of `report` with `bound`. Any other missing field, or an empty distribution, fails.
+/// Compares `field` of `report` with `bound`. A missing field or an empty distribution fails.
 pub(super) fn evaluate_expectation(report: &Value, field: &str, bound: &Bound) -> ExpectationReport {
-    let value = find_number(report, field).or_else(|| get_counter_default(report, field));
+    let value = find_number(report, field);
     let is_met =
         value.is_some_and(|value| bound.min.is_none_or(|min| value >= min) && bound.max.is_none_or(|max| value <= max));
     ExpectationReport { field: field.to_owned(), min: bound.min, max: bound.max, value, is_met }
@@ -48,8 +42,7 @@ mod tests {
         assert!(is_met("timeline.0.time_s", Some(7.0), None));
         assert!(!is_met("by_link.4.5g.join_ms.max", None, Some(8.9)));
         assert!(!is_met("by_link.4.5g.join_ms.p50", Some(5.1), None));
-        assert!(is_met("counters.viewer.retry", None, Some(0.0)) && !is_met("counters.viewer.retry", Some(1.0), None));
-        assert!(!is_met("counters.absent.retry", None, Some(1e9)));
+        assert!(!is_met("counters.viewer.misspelled", None, Some(1e9)));
         for field in ["empty_ms.max", "empty_ms.count", "empty_ms", "absent.max", "timeline.1.time_s", ""] {
             assert!(!is_met(field, None, Some(1e9)), "{field} passed");
         }
