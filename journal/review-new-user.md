@@ -15,3 +15,10 @@ Another model cloned `91e85b3`, built it on eight cores and ran it on two. The d
 4 min 6 s. Every step of the quick start behaved as written. The video example, with `ffmpeg` as the decoder instead of
 `ffplay`, lost no datagram at 1 Mbit/s with and without `--loss-percent 15`, at 4 Mbit/s with it, or at 8 Mbit/s without
 it (8 s each, on six cores). Nothing needed a fix.
+
+## Upgrade from 0.1.0
+
+Another model set up two relays and three roster nodes with `c12113e`, with an encrypted administrator's credential, three kinds of
+tickets, removals, a readmission and a revoked invite. It then took only the changelog's required steps with `6be55d9`, on loopback. Valid
+tickets and invites worked, and removed and revoked ones exited with 4. `subscriber sync` removed a subscriber whom 0.1.0 had readmitted.
+The quick start's commands ran unchanged. Not checked: a program that uses the SDK of 0.1.0, and the systemd units.

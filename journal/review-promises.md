@@ -178,23 +178,36 @@ keyframe every 2 s. The checks found all 27 violations that were added to the re
 
 One deployment met 19 faults. Relays, the ingest relay, roster nodes and the publisher were killed, paused and cut off, 8 subscribers
 were removed, and viewers were restarted. In another, each of three sites in turn lost 50%, was limited to 4 Mbit/s a node, and
-was cut from the other sites, for 10 s each. The table has one run of each commit.
+was cut from the other sites, for 10 s each. A further model repeated the unchanged script at `6be55d9` on a quiet machine, once for the
+19 faults and three times for the sites. The other columns have one run each.
 
-| | Bound | `c12113e` | `ae347d2` |
-| --- | --- | --- | --- |
-| Markers in nodes' memory, files and traffic | 0 | 0 | 0 |
-| Last frame of a removed subscriber | 3 s | 2.34 s | 2.35 s |
-| Duplicate, reordered or altered frames | 0 | 41, after viewers' restarts | 0 of 230,316 |
-| 19 faults: slowest join, longest gap | 3 s | 1.09 s, 2.35 s | 1.28 s, 1.28 s |
-| 19 faults: the worst viewer's share of frames | 99% | 99.97% | 99.94% |
-| Sites: longest time without any frame | 3 s | 3.21 s | **3.30 s** |
-| Sites: longest time without video | 3 s | 16.7 s | **11.8 s** |
-| Sites: pairs of a client and a fault without whole media after 4 s | 0 of 126 | 24 | **21** |
+| | Bound | `c12113e` | `ae347d2` | `6be55d9` |
+| --- | --- | --- | --- | --- |
+| Markers in nodes' memory, files and traffic | 0 | 0 | 0 | 0 |
+| Last frame of a removed subscriber | 3 s | 2.34 s | 2.35 s | 2.34 s |
+| Duplicate, reordered or altered frames | 0 | 41, after viewers' restarts | 0 of 230,316 | 0 of 521,156 |
+| 19 faults: slowest join, longest gap | 3 s | 1.09 s, 2.35 s | 1.28 s, 1.28 s | 0.83 s, 1.34 s |
+| 19 faults: the worst viewer's share of frames | 99% | 99.97% | 99.94% | 99.91% |
+| Sites: longest time without any frame | 3 s | **3.21 s** | **3.30 s** | 2.65, 2.29, **3.50 s** |
+| Sites: longest time without video | 3 s | **16.7 s** | **11.8 s** | **4.4**, 2.9, **7.5 s** |
+| Sites: pairs of a client and a fault without whole media after 4 s | 0 of 126 | **24** | **21** | **21, 12, 11** |
 
-**A degraded site still misses its target.** Viewers often stay on its relays with audio alone until the fault ends. Calls move after
-up to 7 s, and can then lack video for several more. Cuts between sites passed. Two runs at `cacc40a` had 5 and 15 misses, so the
-runs vary widely. Single runs without `--zone`, and with client links of 50 Mbit/s, had 6 and 5. The likely cause, from reading only: a
-comparison prefers the other relay of the same zone, and its deficient trial is blamed on the viewer's own link, which postpones
-the next comparison by 18 s.
+P1, P3 and P4 held at `6be55d9`, and so did P5 under the 19 faults. **A degraded site still misses its targets, and once missed P5's 3 s.**
+Video returns sooner than before. The count of misses varies too widely to show a gain: earlier commits had single runs with 3 to 6.
 
-Not checked: P2, frame keys in memory, hostile relays, a modified client that keeps its keys, the web player and separate machines.
+| Fault | Misses in the three runs | What the records show |
+| --- | --- | --- |
+| 4 Mbit/s | 30 | Viewers and call parties lose frames, at worst until the fault ends. The viewer with the gap of 3.50 s reported an absent publisher, while others played, and never failed over. The cause was not traced |
+| Cut | 13, all in the first run | Two losses of 0.1 to 0.4 s, 5 and 8 s into a cut, of the same frames at several viewers. Each coincides with a fall of the publisher's estimate of its uplink, from about 6 to under 2 Mbit/s. The likely cause is that the uplink then carries two copies |
+| 50% loss | 1 | |
+
+Two more runs with a publisher's uplink of 50 Mbit/s had 5 and 1 misses, all at 4 Mbit/s, and gaps of at most 2.42 s. That suggests that the
+uplink contributes. It does not confirm the cause of the losses in a cut, which two runs at 10 Mbit/s did not have either.
+
+All 35 scripts that each reproduce a fault of `c12113e` with real commands in network namespaces passed at `6be55d9`, in one run.
+
+In the simulator, a call whose two relays both alter its bundles is still silent until the fault ends, as in finding 7. With one such relay it
+resumed in 1.1 s, and so did a broadcast with two (three seeds each, at `13ad1f9`).
+
+Not checked: P2, frame keys in memory, hostile relays with real processes, a modified client that keeps its keys, the web player and
+separate machines.
