@@ -207,7 +207,7 @@ uplink contributes. It does not confirm the cause of the losses in a cut, which 
 All 35 scripts that each reproduce a fault of `c12113e` with real commands in network namespaces passed at `6be55d9`, in one run.
 
 In the simulator, a call whose two relays both alter its bundles is still silent until the fault ends, as in finding 7. With one such relay it
-resumed in 1.1 s, and so did a broadcast with two (three seeds each, at `13ad1f9`).
+resumed within 1.1 s, and so did a broadcast with two (three seeds each, at `13ad1f9`).
 
 Not checked: P2, frame keys in memory, hostile relays with real processes, a modified client that keeps its keys, the web player and
 separate machines.
