@@ -11,8 +11,9 @@ const MAX_UTILIZATION: f64 = 0.88;
 /// What a viewer costs in the second after its admission, beyond its stream: its hello, and the video since the last
 /// keyframe.
 const JOIN_DURATION_S: f64 = 0.0006;
-/// A worker is saturated if it also has had work left over at the end of every turn for this long.
-const SATURATION_DURATION: Duration = Duration::from_secs(1);
+/// A worker is saturated if it also has had work left over at the end of every turn for this long. It catches up
+/// from a shorter peak by itself, which costs its viewers less than being shed.
+const SATURATION_DURATION: Duration = Duration::from_secs(3);
 const SHORT_TIME_CONSTANT_S: f64 = 0.25;
 /// The rest of a longer time between two turns went to receiving.
 const MAX_HANDSHAKE_DURATION: Duration = Duration::from_micros(500);
@@ -135,4 +136,15 @@ fn only_admitted_viewers_and_handshakes_in_spare_time_explain_a_busy_worker() {
         }
         assert_eq!(meter.get_pressure(), pressure, "is_free = {is_free}, has_joins = {has_joins}");
     }
+}
+
+#[test]
+fn peak_of_two_seconds_does_not_saturate_a_worker() {
+    let mut meter = LoadMeter::default();
+    for turn in 0..12_000 {
+        let (start, is_peak) = (Instant::from_micros(turn * 1000), turn >= 10_000);
+        meter.record_turn(start, !is_peak, false);
+        meter.record_work(start, start + Duration::from_micros(if is_peak { 1000 } else { 800 }));
+    }
+    assert_eq!(meter.get_pressure(), Pressure::Overloaded);
 }
