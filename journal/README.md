@@ -64,6 +64,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [small-streams](small-streams.md) | Why 1,000 small streams collapsed, and batch verification |
 | [scale](scale.md) | The runs across machines, and each bottleneck |
 | [million-listeners](million-listeners.md) | 200,000 viewers at full rate and a million listeners, and their bottlenecks |
+| [measured-commits](measured-commits.md) | The commit behind each current figure |
 | [release-figures](release-figures.md) | The figures of 0.1.0 that were not measured again |
 | [floods](floods.md) | Which floods viewers survive |
 
