@@ -75,5 +75,5 @@ chosen again, so the first column differs from that review's by a few.
 
 **Every area grew.** Of the 30 more for failover, 20 are in the clients, mostly for the calls' probe.
 
-The relay's node had 618 lines, and is now three files. `fanout/feed.rs` has 518. A search for six repeated lines gave 166 pairs, all but three
+The relay's node had 618 lines, and is now three files. `fanout/feed.rs` had 518, and is now two. A search for six repeated lines gave 166 pairs, all but three
 by shape alone. A search for debug output in the changes found none.

@@ -1,5 +1,7 @@
 //! One subscription: its position in the cache, and the layers that it carries.
 
+mod first_picture;
+
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
@@ -16,7 +18,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A feed that cannot send checks its link again within these limits.
 const MIN_POLL_INTERVAL_S: f64 = 0.002;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(40);
-const KEYFRAME_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A feed keeps one burst in its link's queue, plus this much of the pacing rate, which outlasts a late poll.
 const QUEUE_MARGIN_S: f64 = 0.02;
 /// A longer delay of a turn is a pause of the process, which says nothing about the next turn.
@@ -28,12 +29,6 @@ const MAX_BATCH_LENGTH: f64 = 120_000.0;
 const MIN_ALIGNED_INTERVAL: Duration = Duration::from_millis(150);
 /// The cached bundles from a joiner's keyframe on must arrive within this time, or the feed skips them.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
-/// It then goes on with the bundles of this period, without video.
-const LIVE_DURATION: Duration = Duration::from_millis(200);
-/// A keyframe's bundle starts the joiner's audio. Up to this age the rest of that audio is sent, so that it has no gap.
-const MAX_CONTINUED_AGE: Duration = Duration::from_secs(4);
-/// A link that is too narrow for the video still gets the keyframe if that takes less than a viewer's stall timeout.
-const MAX_KEYFRAME_DURATION_S: f64 = 1.2;
 /// 2^64 divided by the golden ratio, which maps consecutive link IDs to evenly spread values.
 const PHASE_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// In bytes per second.
@@ -272,45 +267,6 @@ impl Feed {
         Turn { has_sent, next_time }
     }
 
-    /// Sends a joiner's keyframe and waits for it. Returns `None` once it has arrived, or cannot arrive in time.
-    fn send_keyframe(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        status: &MediaStatus,
-        cache: &mut Cache,
-        endpoint: &mut Endpoint,
-    ) -> Option<Turn> {
-        let join = self.join.as_mut().filter(|join| join.is_keyframe_pending)?;
-        let index = join.keyframe_index;
-        let is_sent = self.next_index > index;
-        let has_arrived = is_sent && status.oldest_position.is_none();
-        join.is_keyframe_pending = !has_arrived && index >= cache.first_index();
-        if join.is_keyframe_pending && status.policy.max_layer < self.layer.into() {
-            join.is_keyframe_pending = is_keyframe_affordable(index, cache.get_lowest_rendition(), status, cache);
-        }
-        if !join.is_keyframe_pending {
-            return None;
-        }
-        if !is_sent {
-            self.send_batch(now, link, self.layer, status, cache, endpoint);
-        }
-        Some(Turn { has_sent: !is_sent, next_time: now + KEYFRAME_POLL_INTERVAL })
-    }
-
-    /// Returns the index and layer of an unsent keyframe, if the peer has no picture and it must be sent alone.
-    fn find_first_picture(&self, now: Instant, status: &MediaStatus, cache: &Cache) -> Option<(u64, u8)> {
-        let needs_picture =
-            now < self.picture_deadline && self.first_keyframe_index.is_none() && self.requested_layer > 0;
-        // In a call, the frames behind a keyframe would fill a narrow link's queue until its short repair timeout ends.
-        if !needs_picture || (self.is_selective && self.layer.max(self.allowed_layer) > 0) {
-            return None;
-        }
-        cache
-            .find_keyframe(now)
-            .filter(|(index, layer)| *index >= self.next_index && is_keyframe_affordable(*index, *layer, status, cache))
-    }
-
     /// Keeps the feed's phase, so that feeds that a stall made due together spread out again. When the interval grows,
     /// each feed takes another share of the growth at first, which spreads their phases over the new interval.
     fn get_next_send(&mut self, now: Instant, due_time: Instant, link: LinkId, interval: Duration) -> Instant {
@@ -422,29 +378,6 @@ impl Feed {
         self.next_index < end_index
     }
 
-    /// Skips a joiner's backlog after its keyframe if that cannot arrive in time.
-    fn follow_join(&mut self, now: Instant, status: &MediaStatus, cache: &Cache, endpoint: &mut Endpoint) {
-        let layers = self.get_layers();
-        let Some(join) = &mut self.join else { return };
-        if self.next_index >= join.end_index {
-            self.join.take_if(|join| now >= join.deadline);
-            return;
-        }
-        let backlog_length = cache.get_length(self.next_index..join.end_index, layers) as f64;
-        let is_too_long = backlog_length > status.media_rate * (join.deadline - now).as_secs_f64();
-        join.is_skipping |= is_too_long && (status.is_rate_measured || now >= join.deadline);
-        if join.is_skipping && (self.next_index > join.keyframe_index || self.layer == 0) {
-            let has_started = self.next_index > join.keyframe_index;
-            if !has_started || self.next_index < cache.find_since(now, MAX_CONTINUED_AGE) {
-                let live_index = cache.find_since(now, LIVE_DURATION).min(cache.get_end_index() - 1);
-                self.next_index = self.next_index.max(live_index);
-            }
-            self.layer = 0;
-            self.join = None;
-            endpoint.counters_mut().increment("join_backlog_skipped");
-        }
-    }
-
     /// Returns the layer with which the feed goes on at the bundle at `index`.
     fn get_layer_at(&self, index: u64, target_layer: u8, cache: &Cache) -> u8 {
         let keyframe_layers = cache.get(index).keyframe_layers;
@@ -504,12 +437,6 @@ impl Feed {
         self.next_index = end_index;
         batch.get_length()
     }
-}
-
-/// Returns whether a link with `status` carries `layer` of the bundle at `index` within `MAX_KEYFRAME_DURATION_S`.
-fn is_keyframe_affordable(index: u64, layer: u8, status: &MediaStatus, cache: &Cache) -> bool {
-    let length = cache.get_length(index..index + 1, LayerSet::with_rendition(layer));
-    length as f64 <= status.media_rate * MAX_KEYFRAME_DURATION_S
 }
 
 /// Returns the highest layer up to `max_layer` that `rates` offers, or 0.
