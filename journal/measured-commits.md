@@ -6,6 +6,7 @@
 | --- | --- |
 | 5,000 to 7,000 lossy viewers | `4d6435a` |
 | All other capacities and delays, the other relays, the 40,000-viewer nights, `sim`, `bench` and the three sites | `6be55d9` |
+| `evening`, and `mass-removal` on a large machine | `ec46b1f` |
 | 200,000 viewers, and the paths without loopback's help | About `112b137` |
 | A million listeners | About `ce7fb99` |
 | A full network | About `e9788da` |
