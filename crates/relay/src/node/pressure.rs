@@ -80,11 +80,12 @@ impl RelayNode {
 
     /// Sheds and moves peers if that is due, and updates the load that handshakes state.
     pub(super) fn advance_capacity(&mut self, now: Now) {
-        if self.capacity.poll_timeout() <= now.instant {
+        let is_update_due = self.capacity.poll_timeout() <= now.instant;
+        if is_update_due {
             self.update_small_streams(now);
             self.close_silent_viewers(now);
         }
-        let is_congested = now.instant >= self.capacity.poll_timeout() && self.is_congested();
+        let is_congested = is_update_due && self.is_congested();
         let actions =
             self.capacity.advance(now.instant, &self.config, self.viewer_count, is_congested, &mut self.endpoint);
         if self.drain_deadline.is_some() {

@@ -156,7 +156,7 @@ impl Fanout {
 
     /// Returns whether the measured bottleneck of `link` is too narrow for two copies of the stream with its keyframes.
     pub fn lacks_room_for_copy(&self, link: LinkId, endpoint: &Endpoint) -> bool {
-        let stream_rate = f64::from(self.cache.cumulative_rates().iter().copied().fold(0.0, f32::max));
+        let stream_rate = self.get_offered_rate();
         endpoint
             .get_status(link)
             .is_some_and(|status| status.is_rate_measured && status.get_media_rate() < stream_rate * COPY_HEADROOM)
