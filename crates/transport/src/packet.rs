@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::Flow;
 
-pub const PROTOCOL_VERSION: u8 = 2;
+pub const PROTOCOL_VERSION: u8 = 3;
 pub const TAG_LENGTH: usize = 16;
 /// Packet type and connection ID.
 pub const PREFIX_LENGTH: usize = 6;

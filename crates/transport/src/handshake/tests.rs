@@ -56,6 +56,9 @@ fn later_version_is_refused_with_the_supported_ones_and_version_1_is_counted() {
     initiation[PREFIX_LENGTH] = PROTOCOL_VERSION + 1;
     let refusal = respond(&mut responder, &initiation, &[]).unwrap();
     assert_eq!(decode_version_refusal(&refusal[PREFIX_LENGTH..]), Ok(PROTOCOL_VERSION..=PROTOCOL_VERSION));
+    initiation[PREFIX_LENGTH] = 2;
+    let refusal = respond(&mut responder, &initiation, &[]).unwrap();
+    assert_eq!(decode_version_refusal(&refusal[PREFIX_LENGTH..]), Ok(3..=3));
     initiation[PREFIX_LENGTH] = 1;
     assert_eq!(respond(&mut responder, &initiation, &[]), Err(DropReason::Version1Handshake));
 }
