@@ -226,7 +226,7 @@ impl RelayNode {
     }
 
     /// Records that the worker's thread was working from `start` to `end`.
-    pub(crate) fn record_work(&mut self, start: Instant, end: Instant) {
+    pub fn record_work(&mut self, start: Instant, end: Instant) {
         self.capacity.load_meter.record_work(start, end);
     }
 

@@ -26,6 +26,9 @@ pub struct Simulator {
     pub requires_recovery: bool,
     /// The one link that connects a zone's relays and clients to everything else.
     pub zone_link: Option<ZoneLink>,
+    /// A relay thread's work takes this many times as long as on a server core. With 0 it takes no time.
+    #[serde(deserialize_with = "deserialize_integer")]
+    pub relay_slowdown: u32,
 }
 
 /// The limits of each direction of a zone's link.
@@ -86,6 +89,7 @@ impl ControlFaultPeriod {
 impl Simulator {
     pub(super) fn validate(&self, relay_count: u32) -> Result<(), String> {
         check_range("max_drift_ppm", self.max_drift_ppm, 0.0, 500_000.0)?;
+        check_range("relay_slowdown", self.relay_slowdown, 0.0, 1000.0)?;
         if let Some(link) = &self.zone_link {
             check_range("zone_link.bandwidth_kbps", link.bandwidth_kbps, 1.0, f64::MAX)?;
             check_range("zone_link.datagrams_per_s", link.datagrams_per_s, 1.0, f64::MAX)?;

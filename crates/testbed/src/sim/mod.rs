@@ -1,10 +1,11 @@
 //! `blindrelay sim`: the scenarios, actors and state machines of `bench`, on virtual time.
 //!
 //! One seed gives one history, down to the bytes of every datagram. Nodes compute in no time, so the simulator
-//! measures protocols and not CPU cost.
+//! measures protocols and not CPU cost. Only `relay_slowdown` gives relays a model of that cost.
 
 mod bottleneck;
 mod clocks;
+mod cpu;
 mod network;
 mod process;
 mod random;

@@ -12,6 +12,7 @@ use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox};
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
 
+use super::cpu::WorkerThread;
 use super::network::Port;
 use crate::actor::{Colluder, Context, Generator, Network, ServerActor, SocketId};
 use crate::plan::{Fault, Member};
@@ -41,6 +42,8 @@ impl Write for Traffic {
 
 pub(super) struct Relay {
     pub workers: Vec<ServerActor<RelayNode>>,
+    /// One for each worker, or none if workers compute in no time.
+    threads: Vec<WorkerThread>,
     index: u32,
     instance: u32,
     drain_deadline: Option<Instant>,
@@ -81,7 +84,14 @@ impl Relay {
                 Some(tap),
             )
         };
-        Self { workers: (0..worker_count).map(create_worker).collect(), index, instance, drain_deadline: None }
+        let slowdown = scenario.simulator.relay_slowdown;
+        let threads = (0..worker_count).filter(|_| slowdown > 0).map(|_| WorkerThread::new(slowdown)).collect();
+        Self { workers: (0..worker_count).map(create_worker).collect(), threads, index, instance, drain_deadline: None }
+    }
+
+    fn poll_worker_timeout(&self, index: usize) -> Option<Instant> {
+        let worker = &self.workers[index];
+        self.threads.get(index).map_or_else(|| worker.poll_timeout(), |thread| thread.poll_timeout(worker))
     }
 
     pub fn start_drain(&mut self, now: Now) {
@@ -181,9 +191,12 @@ impl Process {
     ) {
         for datagram in datagrams {
             match self {
-                Self::Relay(Relay { workers, .. }) => {
+                Self::Relay(Relay { workers, threads, .. }) => {
                     let index = usize::from(datagram.get(1).copied().unwrap_or(0)) % workers.len();
-                    workers[index].handle_datagram(now, source, datagram);
+                    match threads.get_mut(index) {
+                        Some(thread) => thread.queue_datagram(source, datagram),
+                        None => workers[index].handle_datagram(now, source, datagram),
+                    }
                 }
                 Self::Roster(roster) => roster.actor.handle_datagram(now, source, datagram),
                 Self::Generator(generator) => generator.handle_datagram(now, socket, source, datagram),
@@ -199,8 +212,14 @@ impl Process {
         let is_due = |timeout: Option<Instant>| timeout.is_some_and(|timeout| timeout <= now.instant);
         match self {
             Self::Relay(relay) => {
-                for worker in relay.workers.iter_mut().filter(|worker| is_due(worker.poll_timeout())) {
-                    worker.advance(now, outbox);
+                for index in 0..relay.workers.len() {
+                    if !is_due(relay.poll_worker_timeout(index)) {
+                        continue;
+                    }
+                    match relay.threads.get_mut(index) {
+                        Some(thread) => thread.run_step(now, &mut relay.workers[index], outbox),
+                        None => relay.workers[index].advance(now, outbox),
+                    }
                     port.send(0, outbox);
                 }
             }
@@ -222,7 +241,8 @@ impl Process {
     pub fn poll_timeout(&self) -> Option<Instant> {
         match self {
             Self::Relay(relay) => {
-                find_earliest(relay.workers.iter().map(Node::poll_timeout).chain([relay.drain_deadline]))
+                let timeouts = (0..relay.workers.len()).map(|index| relay.poll_worker_timeout(index));
+                find_earliest(timeouts.chain([relay.drain_deadline]))
             }
             Self::Roster(roster) => find_earliest([roster.actor.poll_timeout(), roster.sync_end]),
             Self::Generator(generator) => generator.poll_timeout(),

@@ -1,0 +1,91 @@
+//! The CPU time of a relay worker: a cost for each operation, and the turns of the real event loop.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::{Instant, Node, Now, Outbox};
+use blindrelay_relay::RelayNode;
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+use crate::actor::ServerActor;
+
+/// Approximate costs on a server core, system calls included.
+const RECEIVE_COST: Duration = Duration::from_micros(2);
+const TRANSMIT_COST: Duration = Duration::from_micros(4);
+const KILOBYTE_COST: Duration = Duration::from_nanos(400);
+/// It includes the signatures of the hello that follows.
+const HANDSHAKE_COST: Duration = Duration::from_micros(120);
+/// The first byte of a handshake response.
+const RESPONSE_PACKET_TYPE: u8 = 2;
+/// How long one turn may receive, and how long it may send.
+const PHASE_DURATION: Duration = Duration::from_millis(2);
+/// The socket's receive buffer holds the datagrams that take this long to read.
+const MAX_INPUT_DURATION: Duration = Duration::from_millis(80);
+
+/// The thread of one worker, with its socket's receive buffer.
+pub(super) struct WorkerThread {
+    /// The factor on all costs.
+    slowdown: u32,
+    input: VecDeque<(SocketAddr, Vec<u8>)>,
+    work_end: Instant,
+    /// The end of the current turn's sending phase.
+    send_phase_end: Instant,
+    /// The hashes of the responses so far. A repeated one costs no handshake.
+    response_hashes: FxHashSet<u64>,
+}
+
+impl WorkerThread {
+    pub fn new(slowdown: u32) -> Self {
+        Self {
+            slowdown,
+            input: VecDeque::new(),
+            work_end: Instant::ZERO,
+            send_phase_end: Instant::ZERO,
+            response_hashes: FxHashSet::default(),
+        }
+    }
+
+    /// Drops `datagram` if the receive buffer is full.
+    pub fn queue_datagram(&mut self, source: SocketAddr, datagram: &[u8]) {
+        if RECEIVE_COST * self.slowdown * (self.input.len() as u32) < MAX_INPUT_DURATION {
+            self.input.push_back((source, datagram.to_vec()));
+        }
+    }
+
+    pub fn poll_timeout(&self, worker: &ServerActor<RelayNode>) -> Option<Instant> {
+        let timeout = if self.input.is_empty() { worker.poll_timeout()? } else { Instant::ZERO };
+        Some(timeout.max(self.work_end))
+    }
+
+    /// Advances `worker` once, after a receiving phase unless its sending phase continues.
+    pub fn run_step(&mut self, now: Now, worker: &mut ServerActor<RelayNode>, outbox: &mut Outbox) {
+        let local_start = worker.get_local_now(now).instant;
+        let mut duration = Duration::ZERO;
+        if now.instant >= self.send_phase_end || worker.poll_timeout().is_none_or(|timeout| timeout > now.instant) {
+            while let Some((source, mut datagram)) = self.input.pop_front_if(|_| duration < PHASE_DURATION) {
+                worker.handle_datagram(now, source, &mut datagram);
+                duration += RECEIVE_COST * self.slowdown;
+            }
+            worker.as_mut().record_input(local_start, !self.input.is_empty());
+            self.send_phase_end = now.instant + duration + PHASE_DURATION;
+        }
+        worker.advance(now, outbox);
+        duration += self.compute_send_cost(outbox) * self.slowdown;
+        worker.as_mut().record_work(local_start, local_start + duration);
+        self.work_end = now.instant + duration;
+    }
+
+    fn compute_send_cost(&mut self, outbox: &Outbox) -> Duration {
+        let mut cost = Duration::ZERO;
+        for transmit in outbox.iter() {
+            let is_new_response = |datagram: &&[u8]| {
+                datagram[0] == RESPONSE_PACKET_TYPE && self.response_hashes.insert(FxBuildHasher.hash_one(datagram))
+            };
+            cost += HANDSHAKE_COST * transmit.datagrams().filter(is_new_response).count() as u32;
+            cost += TRANSMIT_COST + KILOBYTE_COST * transmit.contents.len() as u32 / 1000;
+        }
+        cost
+    }
+}
