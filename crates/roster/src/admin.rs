@@ -11,7 +11,7 @@ use blindrelay_proto::{
 use blindrelay_transport::{Endpoint, EndpointConfig};
 
 use crate::links::{Change, LinkEvent, NodeLinks};
-use crate::message::{NodeStatus, Refusal, Reply, Request};
+use crate::message::{Entry, NodeStatus, Refusal, Reply, Request};
 use crate::protocol::coordinator::{Coordinator, Kind, RequestError, RequestId};
 use crate::protocol::listing::Listing;
 use crate::register::{Register, SubscriberState};
@@ -51,11 +51,12 @@ pub struct Issuance {
 pub enum AdminEvent {
     /// A majority has recorded each subscriber who gets a serial as active.
     Issued { request: RequestId, issuances: Vec<Issuance> },
-    /// The removal is confirmed: it voids every ticket whose issue ended before the removal started.
-    Removed { request: RequestId },
-    /// The highest registers of a majority.
+    /// The removal is confirmed: it voids every ticket whose issue ended before the removal started. A majority has
+    /// stored `registers`.
+    Removed { request: RequestId, registers: Vec<Register> },
+    /// Registers that a majority has stored, and that include every write that was confirmed before the request.
     Read { request: RequestId, registers: Vec<Register> },
-    /// Every recorded subscriber who may hold a ticket, and perhaps some whose removal a node has missed.
+    /// Every recorded subscriber who may hold a ticket, and perhaps some who are removed.
     Listed { request: RequestId, subscribers: Vec<SubscriberId> },
     /// The state of each node, by slot.
     Status { request: RequestId, nodes: Vec<NodeReport> },
@@ -67,7 +68,7 @@ impl AdminEvent {
     /// Returns the request that has ended.
     pub fn request(&self) -> RequestId {
         let (Self::Issued { request, .. }
-        | Self::Removed { request }
+        | Self::Removed { request, .. }
         | Self::Read { request, .. }
         | Self::Listed { request, .. }
         | Self::Status { request, .. }
@@ -160,11 +161,19 @@ impl AdminNode {
         self.start_request(now, Kind::Read, channel, subscribers)
     }
 
+    /// Raises registers to at least the values in `entries`. Ends like [`start_read`](Self::start_read).
+    pub fn start_merge(&mut self, now: Now, channel: StreamId, entries: Vec<Entry>) -> RequestId {
+        let request = self.allocate_request_id();
+        self.coordinator.start_request(now.instant, request, Kind::Read, channel, entries);
+        request
+    }
+
     /// Lists the ticket holders of `channel`. Ends with [`AdminEvent::Listed`] or [`AdminEvent::Failed`].
     pub fn start_listing(&mut self, now: Now, channel: StreamId) -> RequestId {
         let request = self.allocate_request_id();
-        self.listings.insert(request, Listing::new(channel, now.instant + self.coordinator.timeout));
-        self.links.broadcast_request(&mut self.endpoint, &Request::List { operation: request.0, channel, start: 0 });
+        let deadline = now.instant + self.coordinator.timeout;
+        self.listings.insert(request, Listing::new(channel, deadline, self.links.get_node_count()));
+        self.send_listing_requests();
         request
     }
 
@@ -191,11 +200,10 @@ impl AdminNode {
         }
         self.coordinator.set_membership(self.links.membership().hash, self.links.get_node_count());
         self.surveys.values_mut().for_each(|survey| survey.statuses.clear());
-        self.listings.values_mut().for_each(|listing| *listing = Listing::new(listing.channel, listing.deadline));
-        for slot in 0..self.links.get_node_count() {
-            self.repeat_surveys(slot);
-            self.repeat_listings(slot);
-        }
+        let node_count = self.links.get_node_count();
+        self.listings.values_mut().for_each(|listing| listing.reset_nodes(node_count));
+        self.send_listing_requests();
+        (0..node_count).for_each(|slot| self.repeat_surveys(slot));
     }
 
     /// Returns the next request that has ended.
@@ -210,7 +218,7 @@ impl AdminNode {
                     };
                     AdminEvent::Issued { request, issuances: registers.into_iter().map(create_issuance).collect() }
                 }
-                Ok((Kind::Removal, _)) => AdminEvent::Removed { request },
+                Ok((Kind::Removal, registers)) => AdminEvent::Removed { request, registers },
                 Ok((Kind::Read, registers)) => AdminEvent::Read { request, registers },
                 Err(error) => AdminEvent::Failed { request, error },
             })
@@ -224,7 +232,8 @@ impl AdminNode {
 
     fn start_request(&mut self, now: Now, kind: Kind, channel: StreamId, subscribers: Vec<SubscriberId>) -> RequestId {
         let request = self.allocate_request_id();
-        self.coordinator.start_request(now.instant, request, kind, channel, subscribers);
+        let entries = subscribers.into_iter().map(|subscriber| (subscriber, Register::default())).collect();
+        self.coordinator.start_request(now.instant, request, kind, channel, entries);
         request
     }
 
@@ -241,11 +250,11 @@ impl AdminNode {
         }
     }
 
-    /// Starts at index 0, because the log of a restarted node may differ.
-    fn repeat_listings(&mut self, slot: usize) {
-        for (request, listing) in &self.listings {
-            let request = Request::List { operation: request.0, channel: listing.channel, start: 0 };
-            self.links.send_request(&mut self.endpoint, slot, &request);
+    fn send_listing_requests(&mut self) {
+        for (id, listing) in &mut self.listings {
+            while let Some((slot, request)) = listing.poll_request(id.0) {
+                self.links.send_request(&mut self.endpoint, slot, &request);
+            }
         }
     }
 
@@ -270,25 +279,19 @@ impl AdminNode {
         match reply {
             Reply::Serving => {
                 self.coordinator.handle_connection(slot);
-                self.repeat_listings(slot);
+                self.listings.values_mut().for_each(|listing| listing.handle_connection(slot));
             }
-            Reply::Registers { operation, registers, gap_serial } => {
-                self.coordinator.handle_registers(now, slot, operation, &registers, gap_serial);
-            }
+            Reply::Registers { tag, values } => self.coordinator.handle_registers(now, slot, tag, values),
             Reply::Acknowledgement { tag, result } => self.coordinator.handle_acknowledgement(now, slot, tag, result),
             Reply::Status { operation, status } => {
                 if let Some(survey) = self.surveys.get_mut(&RequestId(operation)) {
                     survey.statuses.insert(slot, status);
                 }
             }
-            Reply::Holders { operation, subscribers, next_start } => {
-                let Some(listing) = self.listings.get_mut(&RequestId(operation)) else { return };
-                listing.add_page(slot, subscribers, next_start.is_none());
+            Reply::Holders { tag, page } => {
+                let Some(listing) = self.listings.get_mut(&RequestId(tag.operation)) else { return };
+                listing.add_page(slot, tag.nonce, page);
                 listing.deadline = now + self.coordinator.timeout;
-                if let Some(start) = next_start {
-                    let request = Request::List { operation, channel: listing.channel, start };
-                    self.links.send_request(&mut self.endpoint, slot, &request);
-                }
             }
             _ => {}
         }
@@ -297,9 +300,9 @@ impl AdminNode {
     fn finish_listings(&mut self, now: Instant) {
         let node_count = self.links.get_node_count();
         let error = RequestError::Timeout { node_count, timeout: self.coordinator.timeout };
-        let has_ended = |_: &_, listing: &mut Listing| listing.is_complete(node_count) || listing.deadline <= now;
+        let has_ended = |_: &_, listing: &mut Listing| listing.is_complete() || listing.deadline <= now;
         for (request, listing) in self.listings.extract_if(.., has_ended) {
-            self.reports.push(if listing.is_complete(node_count) {
+            self.reports.push(if listing.is_complete() {
                 AdminEvent::Listed { request, subscribers: listing.into_subscribers() }
             } else {
                 AdminEvent::Failed { request, error }
@@ -354,6 +357,7 @@ impl Node for AdminNode {
             self.links.send_request(&mut self.endpoint, slot, &request);
         }
         self.finish_listings(now.instant);
+        self.send_listing_requests();
         self.advance_surveys(now.instant);
         self.endpoint.advance(now, outbox);
     }

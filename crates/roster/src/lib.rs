@@ -43,7 +43,7 @@ pub const MAX_ENTRY_COUNT: usize = 10_000_000;
 /// The most channels that a roster holds.
 pub const MAX_CHANNEL_COUNT: usize = 32_768;
 
-/// Why input was discarded. Each is counted under its name in `snake_case`, with the prefix `roster_`.
+/// Why input or an instance was discarded. Each is counted under its name in `snake_case`, with the prefix `roster_`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case", prefix = "roster_")]
 #[cfg_attr(not(feature = "server"), expect(dead_code, reason = "only a node receives requests"))]
@@ -57,4 +57,6 @@ enum DropReason {
     Recovering,
     WriteRefused,
     StorageFailed,
+    ClockGap,
+    RolledBack,
 }

@@ -131,6 +131,8 @@ pub struct FeedRequest {
     pub watcher: u64,
     /// A feed, and the number of its revocations that the publisher has received.
     pub acknowledgement: Option<(FeedId, u64)>,
+    /// A feed that has dropped revocations that the publisher lacks. The node replaces it.
+    pub rejected_feed: Option<FeedId>,
     /// The node discards the feed rather than queue more than this many revocations that no lookup asked for.
     pub max_backlog: u64,
     /// The lookups that the feed is not known to have.
@@ -270,13 +272,42 @@ pub struct SyncReply {
     pub checkpoints: Option<Vec<Option<Cursor>>>,
 }
 
-/// Names one message of one write.
+/// Names one message of one read, listing or write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriteTag {
     /// Chosen by the client.
     pub operation: u64,
     /// Differs between the messages of the operation to one node.
     pub nonce: u64,
+}
+
+/// A node's values of the registers in a request.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RegisterValues {
+    /// The node's instance.
+    pub boot: BootId,
+    /// In the order of the request's subscribers.
+    pub registers: Vec<Register>,
+    /// Whether all of `registers` are on the node's disk.
+    pub is_stored: bool,
+    /// No removal may write a lower serial.
+    pub gap_serial: Serial,
+}
+
+/// A listing divides subscribers into this many buckets, by the remainder of the first byte of their IDs.
+pub const LISTING_BUCKET_COUNT: usize = u64::BITS as usize;
+
+/// The subscribers of one channel in a range of a node's log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HolderPage {
+    /// The node's instance.
+    pub boot: BootId,
+    /// The subscribers that the request selects.
+    pub subscribers: Vec<SubscriberId>,
+    /// By bucket, the wrapping sum of the checksums of the stored removals that `subscribers` omits.
+    pub removal_checksums: Vec<u64>,
+    /// The index of the next page, or `None` at the end of the log.
+    pub next_start: Option<u64>,
 }
 
 /// What a node is doing.
@@ -358,7 +389,7 @@ pub enum Request {
     /// Asks for the state of the publisher's channel. As a datagram it gets a page that fits a datagram.
     Probe(ProbeRequest),
     /// Asks for the registers of `subscribers`.
-    Read { operation: u64, channel: StreamId, subscribers: Vec<SubscriberId> },
+    Read { tag: WriteTag, channel: StreamId, subscribers: Vec<SubscriberId> },
     /// The first round of a write.
     Write { tag: WriteTag, batch: Box<Delegated<Batch>> },
     /// The second round of a write.
@@ -367,8 +398,11 @@ pub enum Request {
     Sync(SyncRequest),
     /// Asks for a [`NodeStatus`].
     Status { operation: u64, channel: Option<StreamId> },
-    /// Asks for the subscribers who may hold a ticket, from the index `start` of the node's log.
-    List { operation: u64, channel: StreamId, start: u64 },
+    /// Asks for subscribers from the index `start` of the node's log: all in the buckets whose bits `bucket_mask` has,
+    /// or, if that is 0, those without a stored removal.
+    List { tag: WriteTag, channel: StreamId, start: u64, bucket_mask: u64 },
+    /// Merges `batch`, which announces a removal, and asks for the registers of its subscribers without an fsync.
+    Prepare { tag: WriteTag, batch: Box<Delegated<Batch>> },
 }
 
 /// A message from a node.
@@ -385,14 +419,14 @@ pub enum Reply {
     Serving,
     /// Answers [`Request::Probe`].
     Probe(ProbeReply),
-    /// Answers [`Request::Read`], in the order of its subscribers. No removal may write less than `gap_serial`.
-    Registers { operation: u64, registers: Vec<Register>, gap_serial: Serial },
+    /// Answers [`Request::Read`] and [`Request::Prepare`].
+    Registers { tag: WriteTag, values: RegisterValues },
     /// Answers [`Request::Write`] once the batch is durable, and [`Request::Confirm`] at once.
     Acknowledgement { tag: WriteTag, result: Result<BootId, Refusal> },
     /// Answers [`Request::Sync`].
     Sync { manifest: ManifestId, reply: SyncReply },
     /// Answers [`Request::Status`].
     Status { operation: u64, status: NodeStatus },
-    /// Answers [`Request::List`]. `next_start` is `None` at the end of the log.
-    Holders { operation: u64, subscribers: Vec<SubscriberId>, next_start: Option<u64> },
+    /// Answers [`Request::List`].
+    Holders { tag: WriteTag, page: HolderPage },
 }

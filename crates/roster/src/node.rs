@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::time::find_earliest;
@@ -15,8 +16,8 @@ use crate::links::{Change, LinkEvent, NodeLinks, send_message, send_ordered_mess
 use crate::manifest_exchange::ManifestExchange;
 use crate::membership::MembershipError;
 use crate::message::{
-    Batch, BootId, HELLO_CONTEXT, Heartbeat, Hello, MAX_BATCH_ENTRY_COUNT, ManifestUpdate, NodeStatus, Principal,
-    ProbeReply, ProbeRequest, Refusal, Reply, Request, Update, WriteTag,
+    Assignment, Batch, BootId, HELLO_CONTEXT, Heartbeat, Hello, MAX_BATCH_ENTRY_COUNT, ManifestUpdate, NodeStatus,
+    Principal, ProbeReply, ProbeRequest, Refusal, Reply, Request, Update, WriteTag,
 };
 use crate::presence::Presence;
 use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
@@ -33,6 +34,11 @@ const HISTORY_LIMITS: HistoryLimits = HistoryLimits { max_initial_count: 512, pa
 /// An incarnation number may exceed the Unix time by this much. The limit rises every second, so a stolen credential
 /// cannot register a number that no later publisher can exceed.
 const INCARNATION_NUMBER_MARGIN: u64 = 1 << 32;
+
+/// A node that has not run for this long cannot tell a pause from the restore of a memory snapshot, and recovers again.
+const MAX_CLOCK_GAP: Duration = Duration::from_secs(1);
+/// An idle node runs at this interval, so that it sees no gap.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The settings of a [`RosterNode`].
 #[derive(Clone, Debug)]
@@ -97,6 +103,8 @@ pub struct RosterNode {
     stored_manifest: ManifestId,
     /// The time of the latest `advance`. The sessions' credentials are checked whenever its second changes.
     advance_time: Now,
+    /// The time of the latest check for a gap in the clock.
+    clock_check_time: Instant,
     probe_count: u64,
     write_count: u64,
 }
@@ -121,6 +129,7 @@ impl RosterNode {
             sessions: BTreeMap::new(),
             presence: Presence::default(),
             advance_time: now,
+            clock_check_time: now.instant,
             probe_count: 0,
             write_count: 0,
         })
@@ -168,6 +177,7 @@ impl RosterNode {
 
     /// Reports the end of the storage write. Unless it `is_durable`, the node repeats it later.
     pub fn finish_storage_write(&mut self, now: Now, is_durable: bool) {
+        self.check_clock_gap(now.instant);
         let had_error = self.replica.has_storage_failed();
         self.replica.finish_storage_write(now.instant, is_durable);
         self.send_completions(now.instant);
@@ -193,10 +203,27 @@ impl RosterNode {
         if change == Change::Membership || (change == Change::Address && self.replica.get_serving_boot().is_none()) {
             std::mem::take(&mut self.sessions).into_keys().for_each(|link| self.endpoint.close(link));
             self.peers.reconnect(&mut self.endpoint);
-            let assignment = self.peers.membership().find_assignment(&self.signing_key).ok();
-            self.replica.restart(BootId(self.entropy.generate_array()), assignment);
+            self.restart_replica();
         }
         self.verify_sessions(now.wall);
+    }
+
+    /// Draws a new boot ID and recovers again. Clients repeat their requests when the node announces that it serves.
+    fn restart_replica(&mut self) {
+        let assignment = self.peers.membership().find_assignment(&self.signing_key).ok();
+        self.replica.restart(BootId(self.entropy.generate_array()), assignment);
+        if let Some(Assignment { node_count, slot, .. }) = assignment {
+            (0..node_count).filter(|peer| *peer != slot).for_each(|peer| self.replica.handle_connection(peer.into()));
+        }
+    }
+
+    /// Runs before any input is processed. A node without peers has nothing to recover from.
+    fn check_clock_gap(&mut self, now: Instant) {
+        if now >= self.clock_check_time + MAX_CLOCK_GAP && self.peers.get_node_count() > 1 {
+            self.endpoint.counters_mut().increment(DropReason::ClockGap);
+            self.restart_replica();
+        }
+        self.clock_check_time = self.clock_check_time.max(now);
     }
 
     fn handle_manifest_update(&mut self, now: Now, link: LinkId, update: ManifestUpdate) {
@@ -292,15 +319,21 @@ impl RosterNode {
             (Request::Read { subscribers, .. }, _) if subscribers.len() > MAX_BATCH_ENTRY_COUNT => {
                 return Err(DropReason::MalformedMessage);
             }
-            (Request::Read { operation, channel, subscribers }, Some(Role::Administrator | Role::Monitor)) => {
-                let result = self.replica.read_registers(&channel, &subscribers);
-                result.map(|(registers, gap_serial)| Reply::Registers { operation, registers, gap_serial })
+            (Request::Read { tag, channel, subscribers }, Some(Role::Administrator | Role::Monitor)) => {
+                self.replica.read_registers(&channel, &subscribers).map(|values| Reply::Registers { tag, values })
             }
-            (Request::List { operation, channel, start }, Some(Role::Administrator | Role::Monitor)) => {
-                let result = self.replica.list_holders(&channel, start);
-                result.map(|(subscribers, next_start)| Reply::Holders { operation, subscribers, next_start })
+            (Request::List { tag, channel, start, bucket_mask }, Some(Role::Administrator | Role::Monitor)) => {
+                self.replica.list_holders(&channel, start, bucket_mask).map(|page| Reply::Holders { tag, page })
             }
-            (Request::Write { tag, batch }, Some(_)) => return self.handle_write(now, link, tag, &batch),
+            (Request::Prepare { tag, batch }, Some(_)) => {
+                let Batch { channel, update: Update::Subscribers(entries), .. } = batch.get_unverified() else {
+                    return Err(DropReason::MalformedMessage);
+                };
+                self.handle_write(now, link, tag, &batch, false)?;
+                let subscribers: Vec<_> = entries.iter().map(|(subscriber, _)| *subscriber).collect();
+                self.replica.read_registers(channel, &subscribers).map(|values| Reply::Registers { tag, values })
+            }
+            (Request::Write { tag, batch }, Some(_)) => return self.handle_write(now, link, tag, &batch, true),
             (Request::Confirm { tag }, Some(_)) => {
                 self.replica.get_serving_boot().map(|boot| Reply::Acknowledgement { tag, result: Ok(boot) })
             }
@@ -309,6 +342,10 @@ impl RosterNode {
                 Some(Reply::Status { operation, status: NodeStatus { publisher, ..self.get_status() } })
             }
             (Request::Sync(request), None) => {
+                if self.replica.is_rolled_back(&request) {
+                    self.endpoint.counters_mut().increment(DropReason::RolledBack);
+                    self.restart_replica();
+                }
                 Some(Reply::Sync { manifest: self.trust().manifest_id(), reply: self.replica.answer_sync(&request) })
             }
             _ => return Err(DropReason::UnauthorizedRequest),
@@ -346,12 +383,14 @@ impl RosterNode {
         })
     }
 
+    /// Merges `batch` or sends a refusal. If it `needs_acknowledgement`, one is sent once it is durable.
     fn handle_write(
         &mut self,
         now: Now,
         link: LinkId,
         tag: WriteTag,
         batch: &Delegated<Batch>,
+        needs_acknowledgement: bool,
     ) -> Result<(), DropReason> {
         let Batch { membership, channel, update } = batch.get_unverified();
         if *membership != self.peers.membership().hash {
@@ -364,6 +403,9 @@ impl RosterNode {
         let result = match self.trust().verify(batch, now.wall) {
             Ok(_) if matches!(update, Update::Incarnation(incarnation) if incarnation.number > max_number) => {
                 Err(Refusal::Untrusted(TrustError::Unauthorized))
+            }
+            Ok(_) if !needs_acknowledgement => {
+                self.replica.merge_update(*channel, update).ok_or(DropReason::Recovering)?
             }
             Ok(_) => self.replica.start_write((link, tag), *channel, update).ok_or(DropReason::Recovering)?,
             Err(error) => Err(Refusal::Untrusted(error)),
@@ -439,11 +481,13 @@ impl AsMut<Self> for RosterNode {
 
 impl Node for RosterNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.check_clock_gap(now.instant);
         self.endpoint.handle_datagram(now, source, datagram);
         self.handle_events(now);
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.check_clock_gap(now.instant);
         if self.advance_time.wall != now.wall {
             self.verify_sessions(now.wall);
             self.replica.discard_idle_feeds(now.instant);
@@ -459,6 +503,12 @@ impl Node for RosterNode {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.endpoint.poll_timeout(), self.peers.poll_timeout(), self.replica.poll_timeout()])
+        let check_time = Some(self.clock_check_time + CLOCK_CHECK_INTERVAL);
+        find_earliest([
+            self.endpoint.poll_timeout(),
+            self.peers.poll_timeout(),
+            self.replica.poll_timeout(),
+            check_time,
+        ])
     }
 }

@@ -23,12 +23,15 @@ pub enum SubscriberState {
     /// The roster has no record of the subscriber.
     #[default]
     Absent,
-    /// A database of format version 1 holds a removal. That format does not record whether a readmission followed.
+    /// A removal may not have voided every ticket: it was interrupted, or it is from a database of format version 1,
+    /// which does not record whether a readmission followed.
     Unknown,
     /// All tickets are void, and only a readmission issues another.
     Removed,
     /// A ticket was issued after the latest removal.
     Active,
+    /// A removal has begun, and a minority may hold its result. [`AdminNode`](crate::AdminNode) reports it as `Unknown`.
+    Removing,
 }
 
 /// A max-register, ordered by `revoked_serial` and then by `state`.
@@ -55,11 +58,11 @@ impl Register {
 impl SubscriberState {
     /// Returns whether only a readmission issues a ticket in this state.
     pub fn requires_readmission(self) -> bool {
-        matches!(self, Self::Unknown | Self::Removed)
+        matches!(self, Self::Unknown | Self::Removed | Self::Removing)
     }
 
     /// Returns whether the roster knows of a ticket that may be valid.
     pub fn may_hold_ticket(self) -> bool {
-        matches!(self, Self::Unknown | Self::Active)
+        matches!(self, Self::Unknown | Self::Active | Self::Removing)
     }
 }

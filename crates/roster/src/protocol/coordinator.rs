@@ -4,17 +4,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use blindrelay_proto::{Delegated, Instant, Serial, Signer, StreamId, SubscriberId};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Delegated, Instant, Role, Serial, Signer, StreamId, SubscriberId};
 
-use super::quorum::{SlotSet, get_majority};
-use super::write::QuorumWrite;
-use crate::message::{Batch, BootId, MAX_BATCH_ENTRY_COUNT, MembershipHash, Refusal, Request, Update, WriteTag};
+use super::operation::{BatchOperation, Stage, Transition};
+use super::write::Round;
+use crate::message::{
+    Batch, BootId, Entry, MAX_BATCH_ENTRY_COUNT, MembershipHash, Refusal, RegisterValues, Request, Update, WriteTag,
+};
 use crate::register::{Register, SubscriberState};
 
 const MAX_PENDING_REQUEST_COUNT: usize = 1 << 20;
 /// The limits on operations in flight. Requests beyond them wait, and are merged into larger batches.
 const MAX_OPERATION_COUNT: usize = 256;
 const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 16 * MAX_BATCH_ENTRY_COUNT;
+/// A monitor cannot write a register back, so it repeats its read at this interval until the nodes agree.
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Names a request of one [`AdminNode`](crate::AdminNode).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -38,12 +43,13 @@ pub enum RequestError {
 }
 
 /// What a request writes after it has read the registers from a majority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
+    /// Only the registers that a majority may not have stored.
     Read,
     /// Marks the subscribers who need no readmission as active.
     Issue,
-    /// Marks all subscribers as active.
+    /// Marks all subscribers as active, and completes their interrupted removals.
     Readmission,
     /// Revokes the next serial.
     Removal,
@@ -57,15 +63,19 @@ impl Kind {
 
     /// Returns the value to write over `register`. An issue writes the revoked serial back, so that every later removal
     /// reads at least that serial. `gap_serial` exceeds the serials of tickets whose records were lost.
-    fn get_new_register(self, register: Register, gap_serial: Serial) -> Option<Register> {
+    pub(super) fn get_new_register(self, register: Register, gap_serial: Serial) -> Option<Register> {
+        let removal = Register::removed(register.get_next_serial().max(gap_serial));
         match self {
-            Self::Removal => Some(Register::removed(register.get_next_serial().max(gap_serial))),
+            Self::Removal => Some(removal),
+            Self::Readmission if register.state == SubscriberState::Removing => {
+                Some(Register { state: SubscriberState::Active, ..removal })
+            }
             _ => self.issues_ticket(register).then_some(Register { state: SubscriberState::Active, ..register }),
         }
     }
 }
 
-/// The end of a request, with the registers that it read.
+/// The end of a request, with the registers that it read, or for a removal those that it wrote.
 pub type Outcome = (RequestId, Result<(Kind, Vec<Register>), RequestError>);
 
 struct PendingRequest {
@@ -74,6 +84,8 @@ struct PendingRequest {
     /// Each with its index in `registers`. They are sorted, so that a node walks its B-trees in order, and learns
     /// nothing about the order of the names.
     subscribers: Vec<(SubscriberId, usize)>,
+    /// Minimum values of the registers.
+    min_registers: Vec<Register>,
     registers: Vec<Register>,
     /// The number of leading `subscribers` that are part of an operation.
     started_count: usize,
@@ -81,34 +93,39 @@ struct PendingRequest {
     deadline: Instant,
 }
 
-enum Stage {
-    Reading { replied: SlotSet },
-    Writing { batch: Box<Delegated<Batch>>, write: QuorumWrite },
+/// The request of the first round of a stage.
+enum StageRequest {
+    Read,
+    Prepare(Box<Delegated<Batch>>),
+    Write(Box<Delegated<Batch>>),
 }
 
 /// One batch, made of ranges of the subscribers of requests.
 struct Operation {
-    kind: Kind,
     channel: StreamId,
     parts: Vec<(RequestId, Range<usize>)>,
-    subscribers: Vec<SubscriberId>,
-    /// The highest values that nodes have reported.
-    registers: Vec<Register>,
-    gap_serial: Serial,
-    stage: Stage,
+    batch: BatchOperation,
+    request: StageRequest,
+    /// No request is sent before this time.
+    retry_time: Option<Instant>,
 }
 
 impl Operation {
-    /// Queues the requests that the nodes in `slots` need, and all that a write has due.
-    fn send_requests(&mut self, operation: u64, slots: Range<usize>, output: &mut VecDeque<(usize, Request)>) {
-        match &mut self.stage {
-            Stage::Reading { replied } => output.extend(slots.filter(|slot| !replied.contains(*slot)).map(|slot| {
-                (slot, Request::Read { operation, channel: self.channel, subscribers: self.subscribers.clone() })
-            })),
-            Stage::Writing { batch, write } => {
-                slots.for_each(|slot| write.handle_connection(slot));
-                output.extend(std::iter::from_fn(|| write.poll_request(operation, batch)));
-            }
+    /// Queues the requests that are due.
+    fn send_requests(&mut self, operation: u64, output: &mut VecDeque<(usize, Request)>) {
+        while self.retry_time.is_none()
+            && let Some((slot, round, nonce)) = self.batch.quorum.poll_round()
+        {
+            let tag = WriteTag { operation, nonce };
+            let request = match &self.request {
+                _ if round == Round::Confirm => Request::Confirm { tag },
+                StageRequest::Read => {
+                    Request::Read { tag, channel: self.channel, subscribers: self.batch.subscribers.clone() }
+                }
+                StageRequest::Prepare(batch) => Request::Prepare { tag, batch: batch.clone() },
+                StageRequest::Write(batch) => Request::Write { tag, batch: batch.clone() },
+            };
+            output.push_back((slot, request));
         }
     }
 }
@@ -158,14 +175,9 @@ impl Coordinator {
         self.waiting = self.requests.keys().copied().collect();
     }
 
-    pub fn start_request(
-        &mut self,
-        now: Instant,
-        id: RequestId,
-        kind: Kind,
-        channel: StreamId,
-        subscribers: Vec<SubscriberId>,
-    ) {
+    /// Starts a request for the subscribers of `entries`, whose registers are minimum values.
+    pub fn start_request(&mut self, now: Instant, id: RequestId, kind: Kind, channel: StreamId, entries: Vec<Entry>) {
+        let (subscribers, min_registers): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
         if subscribers.is_empty() {
             return self.outcomes.push_back((id, Ok((kind, Vec::new()))));
         }
@@ -176,8 +188,16 @@ impl Coordinator {
         let mut subscribers: Vec<_> = subscribers.into_iter().zip(0..).collect();
         subscribers.sort_unstable();
         let deadline = now + self.timeout;
-        let request =
-            PendingRequest { kind, channel, subscribers, registers, started_count: 0, finished_count: 0, deadline };
+        let request = PendingRequest {
+            kind,
+            channel,
+            subscribers,
+            min_registers,
+            registers,
+            started_count: 0,
+            finished_count: 0,
+            deadline,
+        };
         self.requests.insert(id, request);
         self.deadlines.insert((deadline, id));
         self.waiting.insert(id);
@@ -188,6 +208,11 @@ impl Coordinator {
         let error = RequestError::Timeout { node_count: self.node_count, timeout: self.timeout };
         let overdue = self.deadlines.iter().take_while(|(deadline, _)| *deadline <= now).map(|(_, id)| *id).collect();
         self.fail_requests(overdue, error);
+        for (id, operation) in &mut self.operations {
+            if operation.retry_time.take_if(|time| *time <= now).is_some() {
+                operation.send_requests(*id, &mut self.output);
+            }
+        }
         while self.can_start_operation() {
             self.start_operation();
         }
@@ -196,7 +221,7 @@ impl Coordinator {
     fn can_start_operation(&self) -> bool {
         !self.waiting.is_empty()
             && self.operations.len() < MAX_OPERATION_COUNT
-            && self.operations.values().map(|operation| operation.subscribers.len()).sum::<usize>()
+            && self.operations.values().map(|operation| operation.batch.subscribers.len()).sum::<usize>()
                 < MAX_IN_FLIGHT_ENTRY_COUNT
     }
 
@@ -213,23 +238,29 @@ impl Coordinator {
         {
             let start = request.started_count;
             request.started_count = request.subscribers.len().min(start + MAX_BATCH_ENTRY_COUNT - subscribers.len());
-            subscribers
-                .extend(request.subscribers[start..request.started_count].iter().map(|(subscriber, _)| subscriber));
+            let part = request.subscribers[start..request.started_count].iter();
+            subscribers.extend(part.map(|(subscriber, index)| (*subscriber, request.min_registers[*index])));
             parts.push((id, start..request.started_count));
             if request.started_count == request.subscribers.len() {
                 self.waiting.remove(&id);
             }
         }
-        let mut operation = Operation {
-            kind,
-            channel,
-            parts,
-            registers: vec![Register::default(); subscribers.len()],
-            subscribers,
-            gap_serial: Serial::default(),
-            stage: Stage::Reading { replied: SlotSet::default() },
+        let (batch, stage) = BatchOperation::new(kind, subscribers, self.node_count);
+        self.start_stage(Operation { channel, parts, batch, request: StageRequest::Read, retry_time: None }, stage);
+    }
+
+    /// Gives `operation` a new ID, so that replies to its earlier stages are ignored.
+    fn start_stage(&mut self, mut operation: Operation, stage: Stage) {
+        let sign_batch = |entries| {
+            let update = Update::Subscribers(entries);
+            Box::new(self.signer.sign(Batch { membership: self.membership, channel: operation.channel, update }))
         };
-        operation.send_requests(self.next_operation, 0..self.node_count, &mut self.output);
+        operation.request = match stage {
+            Stage::Read => StageRequest::Read,
+            Stage::Prepare(entries) => StageRequest::Prepare(sign_batch(entries)),
+            Stage::Write(entries) => StageRequest::Write(sign_batch(entries)),
+        };
+        operation.send_requests(self.next_operation, &mut self.output);
         self.operations.insert(self.next_operation, operation);
         self.next_operation += 1;
     }
@@ -237,36 +268,13 @@ impl Coordinator {
     /// Reports that the node in `slot` may have missed the requests so far.
     pub fn handle_connection(&mut self, slot: usize) {
         for (id, operation) in &mut self.operations {
-            operation.send_requests(*id, slot..slot + 1, &mut self.output);
+            operation.batch.quorum.handle_connection(slot);
+            operation.send_requests(*id, &mut self.output);
         }
     }
 
-    pub fn handle_registers(&mut self, now: Instant, slot: usize, id: u64, registers: &[Register], gap_serial: Serial) {
-        let operation = self.operations.get_mut(&id);
-        let Some(operation) = operation.filter(|operation| operation.registers.len() == registers.len()) else {
-            return;
-        };
-        let Stage::Reading { replied } = &mut operation.stage else { return };
-        replied.set(slot, true);
-        operation.gap_serial = operation.gap_serial.max(gap_serial);
-        for (highest, register) in operation.registers.iter_mut().zip(registers) {
-            *highest = (*highest).max(*register);
-        }
-        if replied.len() < get_majority(self.node_count) {
-            return;
-        }
-        let mut entries = Vec::new();
-        for (subscriber, register) in operation.subscribers.iter().zip(&operation.registers) {
-            let new_register = operation.kind.get_new_register(*register, operation.gap_serial);
-            entries.extend(new_register.map(|register| (*subscriber, register)));
-        }
-        if entries.is_empty() {
-            return self.finish_operation(now, id);
-        }
-        let update = Update::Subscribers(entries);
-        let batch = self.signer.sign(Batch { membership: self.membership, channel: operation.channel, update });
-        operation.stage = Stage::Writing { batch: Box::new(batch), write: QuorumWrite::new(self.node_count) };
-        operation.send_requests(id, 0..0, &mut self.output);
+    pub fn handle_registers(&mut self, now: Instant, slot: usize, tag: WriteTag, values: RegisterValues) {
+        self.update_operation(now, tag.operation, |batch| batch.handle_registers(slot, tag.nonce, values));
     }
 
     pub fn handle_acknowledgement(
@@ -276,21 +284,37 @@ impl Coordinator {
         tag: WriteTag,
         result: Result<BootId, Refusal>,
     ) {
-        let Some(operation) = self.operations.get_mut(&tag.operation) else { return };
-        let Stage::Writing { write, .. } = &mut operation.stage else { return };
-        match write.handle_acknowledgement(slot, tag.nonce, result) {
-            None => operation.send_requests(tag.operation, 0..0, &mut self.output),
-            Some(Ok(())) => self.finish_operation(now, tag.operation),
-            Some(Err(refusal)) => {
+        self.update_operation(now, tag.operation, |batch| batch.handle_acknowledgement(slot, tag.nonce, result));
+    }
+
+    fn update_operation(
+        &mut self,
+        now: Instant,
+        id: u64,
+        handle_reply: impl FnOnce(&mut BatchOperation) -> Option<Transition>,
+    ) {
+        let Some(mut operation) = self.operations.remove(&id) else { return };
+        let is_monitor = self.signer.credential.get_unverified().role == Role::Monitor;
+        match handle_reply(&mut operation.batch) {
+            None => {
+                operation.send_requests(id, &mut self.output);
+                self.operations.insert(id, operation);
+            }
+            Some(Transition::Start(_)) if is_monitor && operation.batch.kind == Kind::Read => {
+                let (batch, stage) = operation.batch.create_repetition();
+                self.start_stage(Operation { batch, retry_time: Some(now + READ_RETRY_INTERVAL), ..operation }, stage);
+            }
+            Some(Transition::Start(stage)) => self.start_stage(operation, stage),
+            Some(Transition::Finish) => self.finish_operation(now, operation),
+            Some(Transition::Fail(refusal)) => {
                 let ids = operation.parts.iter().map(|(id, _)| *id).collect();
                 self.fail_requests(ids, RequestError::Refused(refusal));
             }
         }
     }
 
-    fn finish_operation(&mut self, now: Instant, id: u64) {
-        let Some(Operation { kind, parts, registers, .. }) = self.operations.remove(&id) else { return };
-        let mut registers = registers.into_iter();
+    fn finish_operation(&mut self, now: Instant, Operation { parts, batch, .. }: Operation) {
+        let (kind, mut registers) = (batch.kind, batch.iterate_results());
         for (id, range) in parts {
             let results: Vec<_> = registers.by_ref().take(range.len()).collect();
             let Some(request) = self.requests.get_mut(&id) else { continue };
@@ -337,6 +361,7 @@ impl Coordinator {
         if self.can_start_operation() {
             return Some(Instant::ZERO);
         }
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        let retry_times = self.operations.values().map(|operation| operation.retry_time);
+        find_earliest(retry_times.chain([self.deadlines.first().map(|(deadline, _)| *deadline)]))
     }
 }

@@ -1,34 +1,121 @@
-//! An administrator's listing of the subscribers who may hold a ticket, according to any node of a majority.
+//! An administrator's listing of the subscribers who may hold a ticket.
+//!
+//! It omits a recorded subscriber only if a majority has stored the same removal. The first pass compares checksums of
+//! the nodes' removals. If some differ, a second pass lists every subscriber of those buckets.
 
 use std::collections::BTreeSet;
 
 use blindrelay_proto::{Instant, StreamId, SubscriberId};
 
-use super::quorum::{SlotSet, get_majority};
+use super::write::{QuorumWrite, Round};
+use crate::message::{HolderPage, LISTING_BUCKET_COUNT, Request, WriteTag};
 
+/// One node's progress through its log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Scan {
+    nonce: u64,
+    round: Round,
+    /// The index of the page that is to be requested.
+    next_start: Option<u64>,
+    removal_checksums: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Listing {
     pub channel: StreamId,
     /// The listing fails at this time unless it makes progress.
     pub deadline: Instant,
-    /// The nodes whose last page has arrived.
-    finished: SlotSet,
+    quorum: QuorumWrite,
+    /// By slot.
+    scans: Vec<Option<Scan>>,
+    /// The checksums of the scans that have reached the end of a log.
+    finished_checksums: Vec<Vec<u64>>,
+    /// The buckets of the second pass, or 0 in the first.
+    bucket_mask: u64,
+    /// Is added to the nonces in requests, so that a late page of an earlier pass is ignored.
+    nonce_offset: u64,
+    is_complete: bool,
     subscribers: BTreeSet<SubscriberId>,
 }
 
 impl Listing {
-    pub fn new(channel: StreamId, deadline: Instant) -> Self {
-        Self { channel, deadline, finished: SlotSet::default(), subscribers: BTreeSet::new() }
-    }
-
-    pub fn add_page(&mut self, slot: usize, subscribers: Vec<SubscriberId>, is_last: bool) {
-        self.subscribers.extend(subscribers);
-        if is_last {
-            self.finished.set(slot, true);
+    pub fn new(channel: StreamId, deadline: Instant, node_count: usize) -> Self {
+        Self {
+            channel,
+            deadline,
+            quorum: QuorumWrite::new(node_count),
+            scans: vec![None; node_count],
+            finished_checksums: Vec::new(),
+            bucket_mask: 0,
+            nonce_offset: 0,
+            is_complete: false,
+            subscribers: BTreeSet::new(),
         }
     }
 
-    pub fn is_complete(&self, node_count: usize) -> bool {
-        self.finished.len() >= get_majority(node_count)
+    /// Reports that the node in `slot` may have missed the requests so far. Its log may differ too, so its scan restarts.
+    pub fn handle_connection(&mut self, slot: usize) {
+        self.quorum.handle_connection(slot);
+    }
+
+    /// Starts over with the `node_count` nodes of another membership.
+    pub fn reset_nodes(&mut self, node_count: usize) {
+        self.start_pass(node_count, 0);
+    }
+
+    fn start_pass(&mut self, node_count: usize, bucket_mask: u64) {
+        *self = Self {
+            bucket_mask,
+            nonce_offset: self.nonce_offset + (1 << u32::BITS),
+            subscribers: std::mem::take(&mut self.subscribers),
+            ..Self::new(self.channel, self.deadline, node_count)
+        };
+    }
+
+    pub fn poll_request(&mut self, operation: u64) -> Option<(usize, Request)> {
+        while let Some((slot, round, nonce)) = self.quorum.poll_round() {
+            let next_start = Some(if round == Round::Write { 0 } else { u64::MAX });
+            self.scans[slot] =
+                Some(Scan { nonce, round, next_start, removal_checksums: vec![0; LISTING_BUCKET_COUNT] });
+        }
+        self.scans.iter_mut().enumerate().find_map(|(slot, scan)| {
+            let scan = scan.as_mut()?;
+            let (tag, start) = (WriteTag { operation, nonce: self.nonce_offset + scan.nonce }, scan.next_start.take()?);
+            Some((slot, Request::List { tag, channel: self.channel, start, bucket_mask: self.bucket_mask }))
+        })
+    }
+
+    pub fn add_page(&mut self, slot: usize, nonce: u64, page: HolderPage) {
+        let nonce = nonce.wrapping_sub(self.nonce_offset);
+        let Some(mut scan) = self.scans[slot].take_if(|scan| scan.nonce == nonce && !self.is_complete) else { return };
+        self.subscribers.extend(page.subscribers);
+        for (sum, checksum) in scan.removal_checksums.iter_mut().zip(page.removal_checksums) {
+            *sum = sum.wrapping_add(checksum);
+        }
+        if page.next_start.is_some() {
+            self.scans[slot] = Some(Scan { next_start: page.next_start, ..scan });
+            return;
+        }
+        if scan.round == Round::Write {
+            self.finished_checksums.push(scan.removal_checksums);
+        }
+        if self.quorum.handle_acknowledgement(slot, nonce, Ok(page.boot)).is_some() {
+            self.finish_pass();
+        }
+    }
+
+    fn finish_pass(&mut self) {
+        let is_different =
+            |bucket: &usize| self.finished_checksums.windows(2).any(|pair| pair[0][*bucket] != pair[1][*bucket]);
+        let bucket_mask = (0..LISTING_BUCKET_COUNT).filter(is_different).fold(0, |mask, bucket| mask | 1 << bucket);
+        self.is_complete = self.bucket_mask != 0 || bucket_mask == 0;
+        if !self.is_complete {
+            self.start_pass(self.scans.len(), bucket_mask);
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
     }
 
     pub fn into_subscribers(self) -> Vec<SubscriberId> {

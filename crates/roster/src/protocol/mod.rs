@@ -6,6 +6,7 @@
 pub mod coordinator;
 pub mod listing;
 mod lookups;
+mod operation;
 pub mod quorum;
 pub mod registration;
 #[cfg(feature = "server")]

@@ -69,6 +69,8 @@ impl Feed {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Source {
     feed: Option<Feed>,
+    /// A feed with a gap, until the node has replaced it.
+    rejected_feed: Option<FeedId>,
     /// Whether a reliable request is in flight.
     is_fetching: bool,
 }
@@ -123,9 +125,14 @@ impl ViewTracker {
         self.view_time
     }
 
-    /// Starts over with the `node_count` nodes of another membership.
+    /// Starts over with the `node_count` nodes of another membership. A node that stays continues its feed.
     pub fn reset_sources(&mut self, node_count: usize) {
-        self.sources = vec![Source::default(); node_count];
+        self.sources.resize(node_count, Source::default());
+        for source in &mut self.sources {
+            source.is_fetching = false;
+            source.feed =
+                source.feed.take().map(|feed| Feed { received_count: feed.received_count, ..Feed::new(feed.id) });
+        }
     }
 
     /// Draws a new nonce. Requests that carry it must be sent at or after `now`.
@@ -159,6 +166,7 @@ impl ViewTracker {
         FeedRequest {
             watcher: self.watcher,
             acknowledgement: feed.map(|feed| (feed.id, feed.received_count)),
+            rejected_feed: self.sources[slot].rejected_feed,
             // Beyond this, it takes fewer bytes to repeat the lookups on a new feed.
             max_backlog: (BASE_BACKLOG + self.lookups.get_subscriber_count() / 2) as u64,
             lookups,
@@ -191,9 +199,21 @@ impl ViewTracker {
         if is_fetched {
             source.is_fetching = false;
         }
+        let current_id = source.feed.as_ref().map(|feed| feed.id);
+        let is_replaced = current_id.is_some_and(|id| id.boot == page.feed.boot && id.number > page.feed.number);
+        if is_replaced || source.rejected_feed == Some(page.feed) {
+            return;
+        }
         source.feed.take_if(|feed| feed.id != page.feed);
         let feed = source.feed.get_or_insert_with(|| Feed::new(page.feed));
-        // A page starts at an index that this publisher has acknowledged, so it holds all revocations before the page.
+        // After a restore of the publisher's memory, a feed reflects acknowledgements and lookups that it has no record of.
+        let has_unknown_lookups =
+            matches!(page.coverage, Coverage::Lookups(count) if count > self.lookups.next_number());
+        source.rejected_feed = (page.start > feed.received_count || has_unknown_lookups).then_some(page.feed);
+        if source.rejected_feed.is_some() {
+            source.feed = None;
+            return;
+        }
         let end = page.start.saturating_add(page.revocations.len() as u64);
         if end > feed.received_count {
             page.revocations.drain(..feed.received_count.saturating_sub(page.start) as usize);

@@ -1,4 +1,6 @@
 //! A client's side of one write: a majority makes it durable, and then shows the same boot IDs again.
+//!
+//! Reads and listings use the same two rounds, with their own request in the first.
 
 use blindrelay_proto::Delegated;
 
@@ -69,6 +71,12 @@ impl QuorumWrite {
             Round::Write => Some((slot, Request::Write { tag, batch: Box::new(batch.clone()) })),
             Round::Confirm => Some((slot, Request::Confirm { tag })),
         }
+    }
+
+    /// Returns whether a majority has completed the first round.
+    pub fn has_first_round(&self) -> bool {
+        let reply_count = (0..self.node_count).filter_map(|slot| self.rounds.get_boot(slot)).count();
+        reply_count >= get_majority(self.node_count)
     }
 
     /// Returns `Ok` once the write is confirmed, and a refusal once so many nodes refuse that no majority is left.

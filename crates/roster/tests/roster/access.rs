@@ -159,8 +159,9 @@ fn publisher_cannot_remove_read_serials_or_sync() {
         incarnation_digest: [0; 32],
     };
     assert!(client.send_request(&Request::Sync(request)).is_empty());
-    assert!(client.send_request(&Request::List { operation: 0, channel: CHANNEL, start: 0 }).is_empty());
-    assert!(client.send_request(&Request::Read { operation: 0, channel: CHANNEL, subscribers: Vec::new() }).is_empty());
+    let tag = WriteTag { operation: 0, nonce: 0 };
+    assert!(client.send_request(&Request::List { tag, channel: CHANNEL, start: 0, bucket_mask: 0 }).is_empty());
+    assert!(client.send_request(&Request::Read { tag, channel: CHANNEL, subscribers: Vec::new() }).is_empty());
     assert_eq!(client.get_count("roster_unauthorized_request"), 3);
 }
 

@@ -210,7 +210,7 @@ impl Cluster {
 
     pub fn remove_subscribers(&mut self, indices: Range<usize>) {
         let request = self.start_removal(indices);
-        assert_eq!(self.wait_for_result(request), AdminEvent::Removed { request });
+        assert!(matches!(self.wait_for_result(request), AdminEvent::Removed { .. }));
     }
 
     fn wait_for_serials(&mut self, request: RequestId) -> Vec<Option<Serial>> {
@@ -302,7 +302,7 @@ impl Cluster {
             }
         }
         while let Some(event) = self.admin.node_mut().poll_event() {
-            if let AdminEvent::Removed { request } = &event {
+            if let AdminEvent::Removed { request, .. } = &event {
                 self.confirmed.extend(self.removals[request].iter().map(|subscriber| (now.instant, *subscriber)));
             }
             assert_eq!(self.results.insert(event.request(), (now.instant, event)), None);

@@ -78,7 +78,7 @@ fn removal_is_unconfirmed_or_durable_when_power_is_lost_during_the_write() {
         let request = cluster.start_removal(0..1);
         cluster.run_for(delay_ms);
         (0..3).for_each(|slot| cluster.cut_power(slot));
-        let is_confirmed = cluster.wait_for_result(request) == AdminEvent::Removed { request };
+        let is_confirmed = matches!(cluster.wait_for_result(request), AdminEvent::Removed { .. });
         cluster.machines[delay_ms as usize % 3].disk = MemoryStorage::default();
         cluster.start_all_nodes();
         outcomes.push((is_confirmed, cluster.start_publisher().revoked.len() == 1));

@@ -9,5 +9,7 @@ mod fixture;
 mod history;
 mod manifests;
 mod operations;
+mod reads;
+mod rollbacks;
 mod server;
 mod standby;

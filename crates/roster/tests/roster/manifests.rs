@@ -121,7 +121,7 @@ fn dead_node_is_replaced_in_its_slot_by_one_with_new_keys() {
 
     let request = cluster.start_removal(1..2);
     cluster.push_manifest();
-    assert_eq!(cluster.wait_for_result(request), AdminEvent::Removed { request });
+    assert!(matches!(cluster.wait_for_result(request), AdminEvent::Removed { .. }));
     cluster.wait_until_serving();
     cluster.cut_power(0);
     let now = cluster.now.instant;

@@ -89,7 +89,7 @@ fn publisher_never_pauses_with_100_removals_a_second_at_20_percent_loss() {
         }
         let mut latencies = Vec::new();
         for (start, request) in requests {
-            assert_eq!(cluster.wait_for_result(request), AdminEvent::Removed { request });
+            assert!(matches!(cluster.wait_for_result(request), AdminEvent::Removed { .. }));
             latencies.push(cluster.results[&request].0 - start);
         }
         latencies.sort();

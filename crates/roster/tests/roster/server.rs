@@ -232,7 +232,7 @@ fn server_stores_removals_and_reports_a_pushed_manifest() {
             break event;
         }
     };
-    assert_eq!(event, AdminEvent::Removed { request });
+    assert!(matches!(event, AdminEvent::Removed { .. }));
     while handle.get_trust().map(|trust| trust.manifest_version()) != Some(2) {
         std::thread::yield_now();
     }

@@ -71,7 +71,7 @@ impl Machine {
     pub fn is_hiding_removal(&self) -> bool {
         self.replica
             .read_registers(&CHANNEL, &[SUBSCRIBER])
-            .is_some_and(|(registers, _)| registers == [Register::default()])
+            .is_some_and(|values| values.registers == [Register::default()])
     }
 
     pub fn has_stored_removal(&self) -> bool {

@@ -61,6 +61,12 @@ impl<W> GroupCommit<W> {
         }
     }
 
+    /// Returns the index from which the log's entries are not durable.
+    pub fn get_first_unstored_index(&self) -> u64 {
+        let groups = self.in_flight.iter().chain([&self.next]);
+        groups.filter_map(|group| group.records.entries.keys().next().copied()).min().unwrap_or(u64::MAX)
+    }
+
     pub fn take_released(&mut self) -> Vec<W> {
         take(&mut self.released)
     }

@@ -184,7 +184,7 @@ impl Feeds {
         request: &FeedRequest,
         max_count: usize,
     ) -> FeedPage {
-        let feed = self.take_feed(channel, request.watcher);
+        let feed = self.take_feed(channel, request.watcher).filter(|feed| Some(feed.id) != request.rejected_feed);
         let mut feed = feed.unwrap_or_else(|| self.create_feed(table, channel, request.watcher));
         feed.probe_time = now;
         feed.max_backlog = request.max_backlog;

@@ -9,7 +9,7 @@ mod table;
 
 use blindrelay_proto::id::truncate;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Incarnation, Instant, Serial, StreamId, SubscriberId};
+use blindrelay_proto::{Incarnation, Instant, StreamId, SubscriberId};
 
 use self::commit::GroupCommit;
 use self::feed::Feeds;
@@ -20,10 +20,10 @@ use self::table::Table;
 use super::quorum::{SlotSet, TwoRounds, get_blocking_count};
 use crate::MAX_CHANNEL_COUNT;
 use crate::message::{
-    Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, NodeState, NodeStatus, Provenance, Refusal, SyncReply,
-    SyncRequest, Update,
+    Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, HolderPage, LISTING_BUCKET_COUNT, NodeState, NodeStatus,
+    Provenance, Refusal, RegisterValues, SyncReply, SyncRequest, Update,
 };
-use crate::register::{Register, SubscriberState};
+use crate::register::Register;
 use crate::storage::{Header, Records};
 
 /// The most entries in the reply to a periodic sync.
@@ -188,25 +188,47 @@ impl<T> Replica<T> {
         self.feeds.discard_idle_feeds(now);
     }
 
-    /// Returns the registers of `subscribers` and the gap serial, or `None` unless the node is serving.
-    pub fn read_registers(&self, channel: &StreamId, subscribers: &[SubscriberId]) -> Option<(Vec<Register>, Serial)> {
-        self.get_serving_boot()?;
-        let registers = subscribers.iter().map(|subscriber| self.table.get_register(channel, subscriber));
-        Some((registers.collect(), self.table.get_gap_serial()))
+    /// Returns the registers of `subscribers`, or `None` unless the node is serving.
+    pub fn read_registers(&self, channel: &StreamId, subscribers: &[SubscriberId]) -> Option<RegisterValues> {
+        let unstored_index = self.commit.get_first_unstored_index();
+        let is_stored = |subscriber| self.table.find_index(channel, subscriber) < Some(unstored_index);
+        Some(RegisterValues {
+            boot: self.get_serving_boot()?,
+            registers: subscribers.iter().map(|subscriber| self.table.get_register(channel, subscriber)).collect(),
+            is_stored: unstored_index >= self.table.log_length() || subscribers.iter().all(is_stored),
+            gap_serial: self.table.get_gap_serial(),
+        })
     }
 
-    /// Returns subscribers who may hold a ticket and the start of the next page, or `None` unless the node is serving.
-    pub fn list_holders(&self, channel: &StreamId, start: u64) -> Option<(Vec<SubscriberId>, Option<u64>)> {
-        self.get_serving_boot()?;
+    /// Answers [`Request::List`](crate::message::Request::List), or returns `None` unless the node is serving.
+    pub fn list_holders(&self, channel: &StreamId, start: u64, bucket_mask: u64) -> Option<HolderPage> {
+        let (boot, unstored_index) = (self.get_serving_boot()?, self.commit.get_first_unstored_index());
+        let (mut subscribers, mut removal_checksums) = (Vec::new(), vec![0_u64; LISTING_BUCKET_COUNT]);
         let mut entries = self.table.iterate_log(start..self.table.log_length());
-        let page = entries.by_ref().take(LISTING_SCAN_COUNT).map(|(_, entry)| entry);
-        let holders = page.filter(|entry| entry.channel == *channel && entry.register.state.may_hold_ticket());
-        let subscribers = holders.map(|entry| entry.subscriber).collect();
-        Some((subscribers, entries.next().map(|(index, _)| index)))
+        for (index, entry) in entries.by_ref().take(LISTING_SCAN_COUNT).filter(|(_, entry)| entry.channel == *channel) {
+            let bucket = usize::from(entry.subscriber.0[0]) % LISTING_BUCKET_COUNT;
+            if bucket_mask != 0 {
+                subscribers.extend((bucket_mask >> bucket & 1 == 1).then_some(entry.subscriber));
+            } else if entry.register.state.may_hold_ticket() || index >= unstored_index {
+                subscribers.push(entry.subscriber);
+            } else {
+                // A subscriber's ID is a keyed hash, so a product of odd factors is a sufficient checksum.
+                let id_factor = u128::from_be_bytes(entry.subscriber.0) as u64 | 1;
+                let checksum = id_factor.wrapping_mul(2 * u64::from(entry.register.revoked_serial.0) + 1);
+                removal_checksums[bucket] = removal_checksums[bucket].wrapping_add(checksum);
+            }
+        }
+        Some(HolderPage { boot, subscribers, removal_checksums, next_start: entries.next().map(|(index, _)| index) })
     }
 
     /// Merges `update` and completes `token` when it is durable. Returns `None` unless the node is serving.
     pub fn start_write(&mut self, token: T, channel: StreamId, update: &Update) -> Option<Result<(), Refusal>> {
+        let result = self.merge_update(channel, update)?;
+        Some(result.map(|()| self.commit.add_waiter(Completion::Write(token))))
+    }
+
+    /// Merges `update`, which the next storage write includes. Returns `None` unless the node is serving.
+    pub fn merge_update(&mut self, channel: StreamId, update: &Update) -> Option<Result<(), Refusal>> {
         self.get_serving_boot()?;
         if let Err(refusal) = self.check_capacity(&channel, update) {
             return Some(Err(refusal));
@@ -218,7 +240,6 @@ impl<T> Replica<T> {
             }
         }
         self.update_pending_header();
-        self.commit.add_waiter(Completion::Write(token));
         Some(Ok(()))
     }
 
@@ -228,7 +249,8 @@ impl<T> Replica<T> {
             Update::Subscribers(entries) => entries.as_slice(),
             Update::Incarnation(_) => &[],
         };
-        let is_removal = entries.first().is_some_and(|(_, register)| register.state == SubscriberState::Removed);
+        let is_removal =
+            !entries.is_empty() && entries.iter().all(|(_, register)| register.state.requires_readmission());
         let get_limit = |limit: usize| if is_removal { limit } else { limit - limit / REMOVAL_RESERVE_DIVISOR };
         let free_count = get_limit(self.limits.max_entry_count).saturating_sub(self.table.get_entry_count());
         let is_new = |(subscriber, _): &&Entry| self.table.get_register(channel, subscriber) == Register::default();
@@ -281,6 +303,12 @@ impl<T> Replica<T> {
             cursor: Cursor { index, ..log_end },
             checkpoints: (index == log_end.index).then(|| self.progress.checkpoints.clone()),
         }
+    }
+
+    /// Returns whether the sender of `request` has seen a longer log of this instance, so the memory was rolled back.
+    pub fn is_rolled_back(&self, request: &SyncRequest) -> bool {
+        let mut cursors = request.checkpoints.iter().chain(&request.cursor);
+        cursors.any(|cursor| cursor.boot == self.boot && cursor.index > self.table.log_length())
     }
 
     /// Reports a new connection to the peer in `slot`.

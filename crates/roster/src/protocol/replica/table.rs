@@ -82,9 +82,13 @@ impl Table {
         self.channels.contains_key(channel)
     }
 
+    /// Returns the index of the log entry of `subscriber`.
+    pub fn find_index(&self, channel: &StreamId, subscriber: &SubscriberId) -> Option<u64> {
+        self.channels.get(channel)?.get_index(subscriber)
+    }
+
     pub fn get_register(&self, channel: &StreamId, subscriber: &SubscriberId) -> Register {
-        let index = self.channels.get(channel).and_then(|state| state.get_index(subscriber));
-        index.map(|index| self.log[&index].register).unwrap_or_default()
+        self.find_index(channel, subscriber).map(|index| self.log[&index].register).unwrap_or_default()
     }
 
     pub fn get_gap_serial(&self) -> Serial {
@@ -117,7 +121,7 @@ impl Table {
     pub fn merge_entries(&mut self, channel: StreamId, entries: &[Entry], changes: &mut Records) -> Vec<Revocation> {
         let mut revocations = Vec::new();
         for &(subscriber, register) in entries {
-            let old_index = self.channels.get(&channel).and_then(|state| state.get_index(&subscriber));
+            let old_index = self.find_index(&channel, &subscriber);
             let old_register = old_index.map(|index| self.log[&index].register).unwrap_or_default();
             if register <= old_register {
                 continue;
