@@ -93,3 +93,18 @@ fn oversized_picture_is_damage() {
     let stats = demultiplexer.get_stats();
     assert_eq!((stats.damage_count, stats.skipped_picture_count, take_units(&mut demultiplexer).len()), (1, 1, 1));
 }
+
+#[test]
+fn no_unit_has_a_part_of_discarded_input_or_depends_on_it() {
+    let units = create_units(&[(true, 1000), (false, 1000), (true, 1000), (false, 1000)]);
+    let stream = multiplex(&units);
+    for offset in multiplex(&units[..1]).len() + 1..=multiplex(&units[..2]).len() {
+        let mut demultiplexer = Demultiplexer::default();
+        demultiplexer.push_bytes(&stream[..offset]);
+        demultiplexer.discard_input();
+        demultiplexer.push_bytes(&stream[offset..]);
+        demultiplexer.finish();
+        let times_us = Vec::from_iter(take_units(&mut demultiplexer).iter().map(|unit| unit.presentation_time_us));
+        assert_eq!(times_us, [160_000], "offset {offset}");
+    }
+}

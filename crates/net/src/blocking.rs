@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use crate::system::poll_descriptors;
 
@@ -13,6 +14,11 @@ use crate::system::poll_descriptors;
 pub struct Blocking<T>(pub T);
 
 impl<T: AsFd> Blocking<T> {
+    /// Waits for at most `timeout`, and returns whether a read would return at once.
+    pub fn poll_readable(&self, timeout: Option<Duration>) -> bool {
+        poll_descriptors([self.0.as_fd()], libc::POLLIN, timeout) == [true]
+    }
+
     fn retry<R>(&mut self, events: libc::c_short, mut operation: impl FnMut(&mut T) -> io::Result<R>) -> io::Result<R> {
         loop {
             match operation(&mut self.0) {

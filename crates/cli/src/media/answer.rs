@@ -5,12 +5,14 @@ use std::io::{self, BufRead, BufReader, IsTerminal};
 
 use anyhow::Result;
 use clap::ValueEnum;
+use nix::sys::termios::{FlushArg, tcflush};
 use nix::unistd::{getpgrp, tcgetpgrp};
 use tokio::sync::mpsc;
 
 use crate::failure::failure;
 
 const MAX_UNREAD_ANSWER_COUNT: usize = 16;
+const TERMINAL_PATH: &str = "/dev/tty";
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum AnswerChoice {
@@ -32,7 +34,7 @@ impl AnswerChoice {
 /// controlling terminal, since standard input may carry media.
 pub fn read_answers() -> Result<mpsc::Receiver<bool>> {
     let terminal =
-        File::open("/dev/tty").map_err(|error| failure!(InvalidInput, "--answer ask needs a terminal: {error}"))?;
+        File::open(TERMINAL_PATH).map_err(|error| failure!(InvalidInput, "--answer ask needs a terminal: {error}"))?;
     let (sender, receiver) = mpsc::channel(MAX_UNREAD_ANSWER_COUNT);
     let forward_answers = move || {
         let lines = BufReader::new(terminal).split(b'\n').map_while(Result::ok);
@@ -40,6 +42,14 @@ pub fn read_answers() -> Result<mpsc::Receiver<bool>> {
     };
     std::thread::Builder::new().name("blindrelay-answer".into()).spawn(forward_answers)?;
     Ok(receiver)
+}
+
+/// Discards an unfinished line at the terminal, which answers an earlier question.
+pub fn discard_typed_input() {
+    // A terminal that is gone ends the channel of `read_answers`.
+    if let Ok(terminal) = File::open(TERMINAL_PATH) {
+        let _ = tcflush(terminal, FlushArg::TCIFLUSH);
+    }
 }
 
 fn parse_answer(line: &[u8]) -> Option<bool> {

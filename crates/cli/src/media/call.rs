@@ -15,7 +15,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::MEDIA_HELP;
-use super::answer::{AnswerChoice, read_answers};
+use super::answer::{AnswerChoice, discard_typed_input, read_answers};
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{Source, SourceOptions};
@@ -104,6 +104,8 @@ struct Party {
     invites: Option<RefCell<InviteList>>,
     /// The call of the last `Incoming` event.
     incoming_call: Cell<Option<CallId>>,
+    /// The call of the last `Connected` state.
+    connected_call: Cell<Option<CallId>>,
     /// The call about which the reporter has been asked.
     ringing_call: Cell<Option<CallId>>,
     unconfirmed_frame_count: Cell<u64>,
@@ -167,6 +169,7 @@ impl Party {
             output,
             invites: invites.map(RefCell::new),
             incoming_call: Cell::new(None),
+            connected_call: Cell::new(None),
             ringing_call: Cell::new(None),
             unconfirmed_frame_count: Cell::new(0),
         }
@@ -223,7 +226,9 @@ impl Party {
                 State::new("absent", "the relays answer, but the reporter is not listening; still trying")
             }
             CallState::Ringing { invite, .. } if is_listener => {
-                self.ringing_call.set(self.incoming_call.get());
+                if self.ringing_call.replace(self.incoming_call.get()) != self.incoming_call.get() {
+                    discard_typed_input();
+                }
                 let party = self.describe_party(invite);
                 State::new("ringing", format!("{party} is calling; accept? Type y or n, and Enter"))
             }
@@ -231,7 +236,12 @@ impl Party {
             CallState::Connected { invite, safety_code } => {
                 let party = self.describe_party(invite);
                 let message = format!("the safety code is {safety_code}; check that {party} sees the same");
-                State { safety_code: Some(safety_code.to_string()), ..State::established("connected", message) }
+                let call = self.incoming_call.get();
+                State {
+                    safety_code: Some(safety_code.to_string()),
+                    has_new_recipient: self.connected_call.replace(call) != call,
+                    ..State::established("connected", message)
+                }
             }
             CallState::Reconnecting => State::new("reconnecting", "the other party does not answer; still trying"),
             CallState::Ended(reason) => State::ended(reason, classify_end(reason, is_listener)),

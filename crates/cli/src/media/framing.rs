@@ -28,12 +28,19 @@ pub fn append_frame(buffer: &mut Vec<u8>, frame: &Frame) {
 #[derive(Default)]
 pub struct FrameParser {
     buffer: BytesMut,
+    discards_next_frame: bool,
 }
 
 impl FrameParser {
     /// Appends the next part of the stream.
     pub fn push_bytes(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
+    }
+
+    /// Discards the incomplete frame, if there is one, and returns whether there is.
+    /// [`take_frame`](Self::take_frame) must have returned `None`.
+    pub fn discard_partial_frame(&mut self) -> bool {
+        !self.buffer.is_empty() && !std::mem::replace(&mut self.discards_next_frame, true)
     }
 
     /// Returns the next frame, or `None` if it is incomplete.
@@ -52,7 +59,8 @@ impl FrameParser {
             return Ok(None);
         }
         self.buffer.advance(PREFIX_LENGTH);
-        Ok(Some(Frame { track, is_keyframe, payload: self.buffer.split_to(length).freeze() }))
+        let frame = Frame { track, is_keyframe, payload: self.buffer.split_to(length).freeze() };
+        if std::mem::take(&mut self.discards_next_frame) { self.take_frame() } else { Ok(Some(frame)) }
     }
 
     /// Fails if the stream has ended inside a frame.

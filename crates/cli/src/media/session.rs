@@ -14,6 +14,7 @@ use blindrelay_net::LinkProfile;
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
+use tokio::sync::{mpsc, oneshot};
 
 use super::carrier::print_carrier_event;
 use super::sink::Sink;
@@ -66,6 +67,9 @@ pub struct State {
     /// Whether the state shows that the client has reached the other end.
     #[serde(skip)]
     pub is_established: bool,
+    /// Whether frames go to another recipient from now on, who must get none of the earlier input.
+    #[serde(skip)]
+    pub has_new_recipient: bool,
 }
 
 impl State {
@@ -130,6 +134,9 @@ pub trait Client {
     }
 }
 
+/// Asks the input to discard its backlog. The input drops it when it has done so, or has ended.
+type DiscardRequest = oneshot::Sender<()>;
+
 #[derive(Serialize)]
 struct Event<T> {
     event: &'static str,
@@ -174,14 +181,15 @@ pub async fn run_session(
         is_established: Cell::new(false),
     };
     let has_source = source.is_some();
-    let mut updates = pin!(session.handle_updates(sink));
+    let (discard_sender, discard_requests) = mpsc::unbounded_channel();
+    let mut updates = pin!(session.handle_updates(sink, discard_sender));
     let mut has_updates_ended = false;
     let mut result = tokio::select! {
         result = &mut updates => {
             has_updates_ended = true;
             result
         }
-        result = session.send_input(source) => result,
+        result = session.send_input(source.map(|source| (source, discard_requests))) => result,
         () = signals.wait_for_signal() => Ok(()),
         () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
         () = session.report_progress(has_source) => Ok(()),
@@ -248,12 +256,22 @@ impl<C: Client> Session<'_, C> {
     }
 
     /// Returns at the end of the input. If the client ends first, its last update gives the reason.
-    async fn send_input(&self, source: Option<Source>) -> Result<()> {
-        let Some(mut source) = source else { return pending().await };
+    async fn send_input(&self, source: Option<(Source, mpsc::UnboundedReceiver<DiscardRequest>)>) -> Result<()> {
+        let Some((mut source, mut discard_requests)) = source else { return pending().await };
         // Input waits only for the start of a session. A backlog from a later pause would be sealed as fresh, and a
         // listener's backlog would reach the next caller.
         let mut may_wait = source.supports_backpressure() && self.client.has_fixed_recipients();
-        while let Some(input) = source.read_input(&self.totals).await? {
+        loop {
+            // Without `unconstrained`, an exhausted task budget would hide a request, but not a decoded frame.
+            let input = tokio::select! {
+                biased;
+                Some(_request) = tokio::task::unconstrained(discard_requests.recv()) => {
+                    source.discard_backlog(&self.totals).await?;
+                    continue;
+                }
+                input = source.read_input(&self.totals) => input?,
+            };
+            let Some(input) = input else { return Ok(()) };
             let byte_count: usize = input.frames.iter().map(|frame| frame.frame.payload.len()).sum();
             self.totals.borrow_mut().input_byte_count += byte_count as u64;
             let frame_count = if self.client.sends_all_renditions() { input.frames.len() as u64 } else { 1 };
@@ -277,7 +295,10 @@ impl<C: Client> Session<'_, C> {
                         self.totals.borrow_mut().late_frame_count += frame_count;
                         source.handle_unsent_input(&input);
                     }
-                    Err(Error::Closed) => pending().await,
+                    Err(Error::Closed) => {
+                        drop(discard_requests);
+                        return pending().await;
+                    }
                     Err(error) => return Err(error.into()),
                 }
                 break;
@@ -286,7 +307,6 @@ impl<C: Client> Session<'_, C> {
                 source.request_keyframe();
             }
         }
-        Ok(())
     }
 
     /// Flushes `sink` only if no update is ready, so that the frames of one batch share a write.
@@ -300,10 +320,20 @@ impl<C: Client> Session<'_, C> {
     }
 
     /// Returns when the client has ended, with the failure of its last state.
-    async fn handle_updates(&self, mut sink: Sink) -> Result<()> {
+    async fn handle_updates(
+        &self,
+        mut sink: Sink,
+        discard_sender: mpsc::UnboundedSender<DiscardRequest>,
+    ) -> Result<()> {
         while let Some(update) = self.wait_for_update(&mut sink).await? {
             match update {
                 Update::State(state) => {
+                    // Exactly the input that follows the printed state reaches the new recipient.
+                    if state.has_new_recipient {
+                        let (request, completion) = oneshot::channel();
+                        drop(discard_sender.send(request));
+                        let _ = completion.await;
+                    }
                     self.is_established.set(self.is_established.get() || state.is_established);
                     // A person reads the reason for a failure once, in the error line.
                     if self.output.is_json || state.failure_kind.is_none() {
@@ -347,7 +377,73 @@ impl<C: Client> Session<'_, C> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
+    use tokio::sync::Notify;
+
     use super::*;
+
+    /// Blocks the first frame, as a slow link does, until a second recipient has replaced the first.
+    #[derive(Default)]
+    struct SlowListener {
+        first_frame: Notify,
+        replacement: Notify,
+        has_second_recipient: Cell<bool>,
+        /// Is closed, after `LATE_INPUT`, once the second recipient's state is printed.
+        producer: RefCell<Option<std::io::PipeWriter>>,
+        second_payloads: RefCell<Vec<u8>>,
+    }
+
+    const EARLY_INPUT: &[u8] = b"\0\0\0\x01a\0\0\0\x01b";
+    const BLOCKED_INPUT: &[u8] = b"\0\0\0\x01c\0\0\0\x02d";
+    const LATE_INPUT: &[u8] = b"e\0\0\0\x01f";
+
+    impl Client for SlowListener {
+        fn get_unreached_message(&self) -> Option<&'static str> {
+            None
+        }
+
+        async fn next_update(&self) -> Option<Update> {
+            if !self.has_second_recipient.get() {
+                self.first_frame.notified().await;
+                self.producer.borrow_mut().as_mut()?.write_all(BLOCKED_INPUT).unwrap();
+                self.has_second_recipient.set(true);
+                self.replacement.notify_one();
+                return Some(Update::State(State { has_new_recipient: true, ..State::established("connected", "") }));
+            }
+            self.producer.take()?.write_all(LATE_INPUT).unwrap();
+            self.first_frame.notified().await;
+            Some(Update::State(State::ended("stopped", None)))
+        }
+
+        async fn close(&self) {
+            self.first_frame.notify_one();
+        }
+
+        async fn send_frames(&self, frames: Vec<OutgoingFrame>, _: Option<Instant>) -> Result<(), Error> {
+            if !self.has_second_recipient.get() {
+                self.first_frame.notify_one();
+                self.replacement.notified().await;
+                return Err(SealError::Paused.into());
+            }
+            self.second_payloads.borrow_mut().extend_from_slice(&frames[0].frame.payload);
+            Ok(())
+        }
+
+        fn has_fixed_recipients(&self) -> bool {
+            false
+        }
+    }
+
+    #[tokio::test]
+    async fn new_recipient_gets_only_the_input_that_follows_its_state() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(EARLY_INPUT).unwrap();
+        let client = SlowListener { producer: Some(writer).into(), ..SlowListener::default() };
+        let (options, source) = (SessionOptions { duration: None, loss_percent: 0 }, Source::from_descriptor(reader));
+        run_session(Output { is_json: true }, &options, &client, Some(source), Sink::default()).await.unwrap();
+        assert_eq!(client.second_payloads.take(), b"f");
+    }
 
     /// Reports its states, and then the end of its events.
     struct ScriptedClient(RefCell<std::vec::IntoIter<State>>);

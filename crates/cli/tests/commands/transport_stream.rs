@@ -126,3 +126,20 @@ async fn viewer_on_600_kbit_per_second_keeps_the_audio() {
     let sent_count = (times_us.last().unwrap() - times_us.first().unwrap()) as f64 / AUDIO_FRAME_DURATION_US + 1.0;
     assert!(AUDIO_FRAME_COUNT as f64 >= 0.995 * sent_count.round(), "{AUDIO_FRAME_COUNT} of {sent_count:.0} frames");
 }
+
+#[test]
+fn output_has_the_format_of_each_call() {
+    if is_tool_missing("ffmpeg") {
+        return;
+    }
+    let cluster = Cluster::start(1, 1);
+    cluster.spawn_ffmpeg("-f lavfi -i sine -t 0.5 -c:a aac first.ts").assert_exit(0);
+    let (listener, mut first) = cluster.start_call("--video-kbps 0 --output -", "--input -");
+    first.write_stdin(&std::fs::read(cluster.get_path("first.ts")).unwrap());
+    first.assert_exit(0);
+    let mut second = cluster.spawn_process("call dial source.invite --input -");
+    let frame = b"\0\0\0\x08document";
+    second.write_stdin(frame);
+    wait_until(|| listener.get_stdout().ends_with(frame), || listener.get_stderr());
+    assert_eq!(listener.get_stdout()[0], 0x47);
+}

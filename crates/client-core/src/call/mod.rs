@@ -69,6 +69,8 @@ pub struct CallNode {
     has_gap: bool,
     /// When the peer's last frame arrived.
     last_frame: Instant,
+    /// When the newest authentic packet of any relay arrived.
+    last_packet: Instant,
     next_check: Instant,
     state: CallState,
     /// The `Ringing` or `Connected` state of the current call.
@@ -129,6 +131,7 @@ impl CallNode {
             relay: None,
             has_gap: false,
             last_frame: Instant::ZERO,
+            last_packet: now.instant,
             next_check: now.instant,
             state: CallState::Connecting,
             call_state: None,
@@ -332,11 +335,13 @@ impl TrustHolder for CallNode {
 impl Node for CallNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         self.connection.endpoint.handle_datagram(now, source, datagram);
+        self.detect_outage(now.instant);
         self.process_events(now);
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         if self.phase != Phase::Ended {
+            self.detect_outage(now.instant);
             self.replace_suspended_links(now.instant);
             self.update_link_count(now.instant);
             self.connection.advance_selector(now.instant);

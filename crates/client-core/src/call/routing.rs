@@ -15,6 +15,8 @@ use crate::relay_connection::{ConnectionEvent, RANKED_POLICY};
 
 /// A node whose timer is this late was suspended.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
+/// Relays answer pings well within this time, so a party that hears none of them is cut off or suspended.
+const OUTAGE_TIMEOUT: Duration = Duration::from_millis(700);
 
 impl CallNode {
     pub(super) fn process_events(&mut self, now: Now) {
@@ -192,6 +194,15 @@ impl CallNode {
             self.relay = Some(address);
             self.events.push_back(CallEvent::RelayChanged { address });
         }
+    }
+
+    /// Reports to the session the time in which no relay was heard. It precedes the processing of any signal.
+    pub(super) fn detect_outage(&mut self, now: Instant) {
+        if now >= self.last_packet + OUTAGE_TIMEOUT {
+            self.session.record_outage(self.last_packet, now);
+        }
+        let statuses = self.paths.iter().filter_map(|path| self.connection.endpoint.get_status(path.link));
+        self.last_packet = statuses.map(|status| status.last_received).fold(self.last_packet, Instant::max);
     }
 
     /// After a suspension, both ends of each link hold seconds of backlog and take the pause for congestion. A new link to

@@ -13,7 +13,7 @@ use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
 use crate::node::tunnel::CarrierEvent;
-use crate::node::{CallEnd, CallEvent, CallNode, PolledCalls, TrustHolder};
+use crate::node::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, TrustHolder};
 use crate::store::InviteEntry;
 
 /// How often a bound party checks its interface. The kernel confines the traffic in between too.
@@ -275,7 +275,7 @@ fn apply_invites(node: &mut CallNode, invites: impl IntoIterator<Item = InviteEn
     node.set_invites(invites.into_iter().map(|invite| (invite.id, invite.psk, invite.expiry)).collect());
 }
 
-implement_media_event!(CallEvent);
+implement_media_event!(CallEvent, CallEvent::State(CallState::Ended(_)));
 
 /// A node, and the interface whose loss ends it.
 struct Party {

@@ -32,12 +32,17 @@ pub trait QueuedEvent: Send + Sized + 'static {
     fn create_gap(_frame_count: u64) -> Option<Self> {
         None
     }
+
+    /// Returns whether this event ends a call or a broadcast, so that later frames belong to another.
+    fn is_stream_end(&self) -> bool {
+        false
+    }
 }
 
 /// Implements [`QueuedEvent`] for an enum with the variants `Frame(ReceivedFrame)` and `Gap { frame_count }`.
-/// Further arguments name other variants that report missing frames.
+/// `$stream_end` matches the events that end a stream. Further arguments name other variants that report missing frames.
 macro_rules! implement_media_event {
-    ($event:ty $(, $other_gap:ident)*) => {
+    ($event:ty, $stream_end:pat $(, $other_gap:ident)*) => {
         impl $crate::sdk::driver::QueuedEvent for $event {
             fn get_frame_length(&self) -> Option<usize> {
                 if let Self::Frame(received) = self { Some(received.frame.payload.len()) } else { None }
@@ -53,23 +58,31 @@ macro_rules! implement_media_event {
             fn create_gap(frame_count: u64) -> Option<Self> {
                 Some(Self::Gap { frame_count })
             }
+
+            fn is_stream_end(&self) -> bool {
+                matches!(self, $stream_end)
+            }
         }
     };
 }
 pub(super) use implement_media_event;
 
-struct State<E> {
-    /// Each with the time of its arrival.
-    events: VecDeque<(Instant, E)>,
-    queued_length: usize,
-    /// Missing frames that are not yet reported. They all precede every queued frame.
+struct Entry<E> {
+    arrival: Instant,
+    /// The evicted frames that are reported before `event`.
     gap_size: u64,
+    event: E,
+}
+
+struct State<E> {
+    events: VecDeque<Entry<E>>,
+    queued_length: usize,
     counters: Counters,
     is_closed: bool,
 }
 
-/// Never blocks the producer. When full, it replaces the oldest frames with one gap event, so that a slow reader
-/// stays near the live position. It drops another event only if it holds no frame, and then the oldest.
+/// Never blocks the producer. When full, it replaces the oldest frames with one gap event for each stream, so that a slow
+/// reader stays near the live position. It drops another event only if it holds no frame, and then the oldest.
 pub(super) struct EventQueue<E> {
     state: Mutex<State<E>>,
     notify: Notify,
@@ -78,7 +91,7 @@ pub(super) struct EventQueue<E> {
 impl<E> Default for EventQueue<E> {
     fn default() -> Self {
         let counters = Counters::default();
-        let state = State { events: VecDeque::new(), queued_length: 0, gap_size: 0, counters, is_closed: false };
+        let state = State { events: VecDeque::new(), queued_length: 0, counters, is_closed: false };
         Self { state: Mutex::new(state), notify: Notify::new() }
     }
 }
@@ -88,40 +101,42 @@ fn is_media(event: &impl QueuedEvent) -> bool {
 }
 
 impl<E: QueuedEvent> State<E> {
-    fn remove_event(&mut self, index: usize) -> Option<E> {
-        let (_, event) = self.events.remove(index)?;
-        self.queued_length -= event.get_frame_length().unwrap_or(0);
-        Some(event)
+    fn remove_entry(&mut self, index: usize) -> Option<Entry<E>> {
+        let entry = self.events.remove(index)?;
+        self.queued_length -= entry.event.get_frame_length().unwrap_or(0);
+        Some(entry)
     }
 
     fn is_over_limit(&self, now: Instant) -> bool {
-        let has_old_event = self.events.front().is_some_and(|(arrival, _)| now - *arrival > BURST_DURATION);
+        let has_old_event = self.events.front().is_some_and(|entry| now - entry.arrival > BURST_DURATION);
         (has_old_event && self.events.len() > MAX_EVENT_COUNT)
             || self.events.len() > MAX_BURST_EVENT_COUNT
             || self.queued_length > MAX_QUEUED_LENGTH
     }
 
     fn evict_event(&mut self) {
-        let Some(event) = self.remove_event(self.events.iter().position(|(_, event)| is_media(event)).unwrap_or(0))
-        else {
-            return;
-        };
+        let index = self.events.iter().position(|entry| is_media(&entry.event)).unwrap_or(0);
+        let Some(Entry { event, mut gap_size, .. }) = self.remove_entry(index) else { return };
         if let Some(frame_count) = event.get_gap_size() {
-            self.gap_size = self.gap_size.saturating_add(frame_count);
+            gap_size = gap_size.saturating_add(frame_count);
         } else if event.get_frame_length().is_some() {
-            self.gap_size = self.gap_size.saturating_add(1);
+            gap_size = gap_size.saturating_add(1);
             self.counters.increment("slow_consumer_frame_dropped");
         } else {
             self.counters.increment("slow_consumer_event_dropped");
         }
+        // The gap precedes the next frame or the end of its stream, or else the last event.
+        let follows_gap =
+            |index: &usize| is_media(&self.events[*index].event) || self.events[*index].event.is_stream_end();
+        let next_index = (index..self.events.len()).find(follows_gap).unwrap_or(self.events.len().saturating_sub(1));
+        if let Some(entry) = self.events.get_mut(next_index) {
+            entry.gap_size = entry.gap_size.saturating_add(gap_size);
+        }
     }
 
     fn take_event(&mut self) -> Option<E> {
-        // The gap precedes the next frame, or else the last event, which may announce the end.
-        if self.gap_size > 0 && (self.events.len() <= 1 || is_media(&self.events[0].1)) {
-            return E::create_gap(std::mem::take(&mut self.gap_size)).or_else(|| self.remove_event(0));
-        }
-        self.remove_event(0)
+        let gap_size = std::mem::take(&mut self.events.front_mut()?.gap_size);
+        E::create_gap(gap_size).filter(|_| gap_size > 0).or_else(|| self.remove_entry(0).map(|entry| entry.event))
     }
 }
 
@@ -133,7 +148,7 @@ impl<E: QueuedEvent> EventQueue<E> {
     fn push_at(&self, now: Instant, event: E) {
         let mut state = self.lock_state();
         state.queued_length += event.get_frame_length().unwrap_or(0);
-        state.events.push_back((now, event));
+        state.events.push_back(Entry { arrival: now, gap_size: 0, event });
         while state.is_over_limit(now) {
             state.evict_event();
         }
@@ -180,6 +195,7 @@ mod tests {
         Frame(usize),
         Gap(u64),
         State(usize),
+        Ended,
     }
 
     impl QueuedEvent for Event {
@@ -193,6 +209,10 @@ mod tests {
 
         fn create_gap(frame_count: u64) -> Option<Self> {
             Some(Self::Gap(frame_count))
+        }
+
+        fn is_stream_end(&self) -> bool {
+            *self == Self::Ended
         }
     }
 
@@ -222,6 +242,14 @@ mod tests {
         assert_eq!(received[..4], [Event::State(0), Event::State(1), Event::Gap(10), Event::Frame(3)]);
         assert_eq!(received.last(), Some(&Event::Frame(MAX_EVENT_COUNT)));
         assert_eq!(counters.get("slow_consumer_frame_dropped"), 3);
+    }
+
+    #[tokio::test]
+    async fn evicted_frames_are_reported_before_the_end_of_their_stream() {
+        let create_stream = |frame_count| (0..frame_count).map(Event::Frame).chain([Event::Ended]);
+        let (received, _) = pass_events([5, 7, MAX_EVENT_COUNT].into_iter().flat_map(create_stream)).await;
+        let expected = [Event::Gap(5), Event::Ended, Event::Gap(7), Event::Ended, Event::Gap(3), Event::Frame(3)];
+        assert_eq!(received[..6], expected);
     }
 
     #[tokio::test]

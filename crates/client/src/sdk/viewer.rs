@@ -6,7 +6,7 @@ use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
 use crate::node::tunnel::CarrierEvent;
-use crate::node::{Rendition, TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
+use crate::node::{Rendition, TrustHolder, ViewerConfig, ViewerEvent, ViewerNode, ViewerState};
 
 /// Watches one channel. Dropping it leaves the broadcast in the background; [`close`](Self::close) also waits.
 ///
@@ -57,7 +57,7 @@ impl Viewer {
     }
 }
 
-implement_media_event!(ViewerEvent, VideoGap);
+implement_media_event!(ViewerEvent, ViewerEvent::State(ViewerState::BroadcastEnded | ViewerState::Ended(_)), VideoGap);
 
 impl Driven for ViewerNode {
     type Event = ViewerEvent;

@@ -17,7 +17,7 @@ use super::slot::{CALLER_TIMEOUT, CallSlot};
 use super::{AnswerMode, CallEvent, CallId};
 use crate::output::SignalError;
 
-/// The line is busy while its caller was heard within this time.
+/// The line is busy until its caller has been silent for this long while the listener could have heard it.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A caller that finds the line busy retries sooner than this. It gets the line at the moment when that is free.
 const WAITING_TIMEOUT: Duration = Duration::from_millis(700);
@@ -58,6 +58,9 @@ pub struct Listener {
     rate_window_start: Instant,
     /// When the listener started, or last timed a call out. A caller may have heard this listener until then.
     idle_since: Instant,
+    /// The end of the newest outage, and the time of the caller's last message plus the duration of all outages since.
+    outage_end: Instant,
+    silence_start: Instant,
     /// The newest call, and when it stops ringing.
     call: CallId,
     ring_deadline: Instant,
@@ -66,10 +69,6 @@ pub struct Listener {
 /// Returns the last token of `route`, which names the listener's own link. No relay can choose it.
 fn get_link(route: &Route) -> Option<u64> {
     route.0.last().copied()
-}
-
-fn is_line_free(now: Instant, slot: &CallSlot) -> bool {
-    !slot.is_closing() && slot.get_last_heard().is_none_or(|last_heard| now >= last_heard + BUSY_TIMEOUT)
 }
 
 impl Listener {
@@ -83,9 +82,27 @@ impl Listener {
             hello_counts: BTreeMap::new(),
             rate_window_start: Instant::ZERO,
             idle_since: now,
+            outage_end: Instant::ZERO,
+            silence_start: Instant::ZERO,
             call: CallId(0),
             ring_deadline: Instant::ZERO,
         }
+    }
+
+    /// Leaves the time from `start` to `now` out of the caller's silence. Successive periods may overlap.
+    pub fn record_outage(&mut self, start: Instant, now: Instant, slot: &CallSlot) {
+        let Some(last_heard) = slot.get_last_heard() else { return };
+        self.silence_start = self.silence_start.max(last_heard) + (now - start.max(self.outage_end).max(last_heard));
+        self.outage_end = now;
+    }
+
+    /// Returns when the current caller loses the line unless it is heard.
+    fn get_free_time(&self, slot: &CallSlot) -> Option<Instant> {
+        slot.get_last_heard().map(|last_heard| last_heard.max(self.silence_start) + BUSY_TIMEOUT)
+    }
+
+    fn is_line_free(&self, now: Instant, slot: &CallSlot) -> bool {
+        !slot.is_closing() && self.get_free_time(slot) <= Some(now)
     }
 
     pub fn set_invites(&mut self, invites: InviteTable) {
@@ -220,6 +237,7 @@ impl Listener {
             self.candidates.remove(index);
             return Ok(());
         }
+        let is_line_free = self.is_line_free(now, slot);
         let candidate = &mut self.candidates[index];
         let invite = candidate.session.invite;
         candidate.session.route = route.clone();
@@ -228,7 +246,7 @@ impl Listener {
             return Ok(());
         }
         let is_resumption = slot.is_current_caller(invite, &candidate.token);
-        if !is_line_free(now, slot) && (!is_resumption || slot.is_closing()) {
+        if !is_line_free && (!is_resumption || slot.is_closing()) {
             candidate.session.send(now, Body::Response { challenge_timestamp_ms: message.timestamp_ms }, context);
             if !is_resumption && !candidate.has_found_busy {
                 candidate.has_found_busy = true;
@@ -290,7 +308,7 @@ impl Listener {
         } else if self.get_ring_deadline(slot).is_some_and(|deadline| deadline <= now) {
             slot.end_call(now, CallEnd::Unanswered, context);
         }
-        if let Some(index) = self.find_waiting_candidate(now).filter(|_| is_line_free(now, slot)) {
+        if let Some(index) = self.find_waiting_candidate(now).filter(|_| self.is_line_free(now, slot)) {
             self.connect_candidate(now, index, slot, context);
             slot.send_challenge(now, context);
         }
@@ -304,7 +322,7 @@ impl Listener {
 
     pub fn poll_timeout(&self, slot: &CallSlot) -> Option<Instant> {
         let silence_deadline = slot.get_last_heard().map(|last_heard| last_heard + CALLER_TIMEOUT);
-        let free_time = slot.get_last_heard().filter(|_| !slot.is_closing()).map(|time| time + BUSY_TIMEOUT);
+        let free_time = self.get_free_time(slot).filter(|_| !slot.is_closing());
         let takeover_time = free_time.filter(|time| self.find_waiting_candidate(*time).is_some());
         find_earliest([silence_deadline, takeover_time, self.get_ring_deadline(slot)])
     }

@@ -159,6 +159,14 @@ impl CallSession {
         }
     }
 
+    /// Tells a listener that nothing could reach it from `start` until `now`, so that this time does not free its line
+    /// for another caller.
+    pub fn record_outage(&mut self, start: Instant, now: Instant) {
+        if let Role::Listener(listener) = &mut self.role {
+            listener.record_outage(start, now, &self.slot);
+        }
+    }
+
     /// Processes a signal from the peer. Replies go back along `route`, whose last token must name the link on which
     /// the signal arrived.
     pub fn handle_signal(&mut self, now: Now, route: Route, signal: &[u8]) {

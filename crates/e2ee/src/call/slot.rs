@@ -1,5 +1,6 @@
 //! The current call of either party: its messages, its frames and its end.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
@@ -13,10 +14,12 @@ use crate::frame::{BundleError, ReceivedFrame};
 use crate::opener::OpenError;
 use crate::output::SignalError;
 
-/// A listener ends a call after this much silence. A call that has ended is remembered for as long.
+/// A listener ends a call after this much silence. The session of the previous call is kept for as long.
 pub const CALLER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A hang-up waits this long for the last frames of both directions. A frame is stale soon afterwards.
 const CLOSING_TIMEOUT: Duration = Duration::from_millis(1800);
+/// The callers of this many ended calls learn the reason at their next handshake, instead of starting a new call.
+const MAX_END_REASON_COUNT: usize = 4096;
 
 /// A hang-up in progress.
 struct Closing {
@@ -34,11 +37,12 @@ struct Call {
     closing: Option<Closing>,
 }
 
-/// Holds at most one call, and repeats the end of the previous one to a peer that missed it.
+/// Holds at most one call, and repeats the end of an earlier one to a peer that missed it.
 #[derive(Default)]
 pub struct CallSlot {
     call: Option<Call>,
     ended: Option<(Call, CallEnd)>,
+    end_reasons: VecDeque<(CallerToken, CallEnd)>,
     session_count: u64,
     has_ended: bool,
 }
@@ -69,9 +73,9 @@ impl CallSlot {
         self.call.as_ref().is_some_and(|call| call.session.invite == invite && call.token == *token)
     }
 
-    /// Returns why the previous call ended, if `token` belongs to its caller.
+    /// Returns why the call of the caller with `token` ended, if it has.
     pub fn find_end_reason(&self, token: &CallerToken) -> Option<CallEnd> {
-        self.ended.as_ref().filter(|(call, _)| call.token == *token).map(|(_, reason)| *reason)
+        self.end_reasons.iter().find(|(ended_token, _)| ended_token == token).map(|(_, reason)| *reason)
     }
 
     /// Starts a call with the confirmed `session`, or continues the current call with it.
@@ -241,7 +245,13 @@ impl CallSlot {
     fn finish_call(&mut self, reason: CallEnd, context: &mut Context) {
         if let Some(call) = self.call.take() {
             call.report_missing_frames(context);
-            self.ended = (reason != CallEnd::TimedOut).then_some((call, reason));
+            if reason != CallEnd::TimedOut {
+                if self.end_reasons.len() == MAX_END_REASON_COUNT {
+                    self.end_reasons.pop_front();
+                }
+                self.end_reasons.push_back((call.token.clone(), reason));
+                self.ended = Some((call, reason));
+            }
         }
         self.has_ended = true;
         context.output.push_event(CallEvent::Ended(reason));

@@ -107,6 +107,21 @@ impl Demultiplexer {
         }
     }
 
+    /// Discards all input that [`poll_units`](Self::poll_units) has not returned, but not the tables. No later unit
+    /// contains a part of it, and video resumes at a keyframe.
+    pub fn discard_input(&mut self) {
+        self.is_synchronized &= self.buffer.is_empty();
+        self.buffer.clear();
+        self.groups.clear();
+        for stream in &mut self.streams {
+            stream.assembler = PesAssembler::default();
+            if let Some(video) = &mut stream.video {
+                self.stats.skipped_picture_count += video.pictures.drain(..).count() as u64;
+                video.needs_keyframe = true;
+            }
+        }
+    }
+
     /// Returns the next audio unit, or the renditions of the next picture, lowest first.
     pub fn poll_units(&mut self) -> Option<Vec<AccessUnit>> {
         self.groups.pop_front()

@@ -9,6 +9,7 @@ use std::io::{self, IsTerminal};
 use anyhow::Result;
 use blindrelay_client::ReceivedFrame;
 use blindrelay_mpegts::Multiplexer;
+use blindrelay_proto::Incarnation;
 use clap::Args;
 
 use self::standard_output::StandardOutput;
@@ -47,8 +48,10 @@ enum Destination {
 #[derive(Default)]
 pub struct Sink {
     destination: Destination,
-    /// On standard output, the first frame replaces `Auto`.
+    requested_format: MediaFormat,
+    /// On standard output, the first frame of each `incarnation` (a publisher, or a session of a call) replaces `Auto`.
     format: MediaFormat,
+    incarnation: Option<Incarnation>,
     multiplexer: Multiplexer,
     /// Encoded frames that are not yet written, and their number.
     buffer: Vec<u8>,
@@ -66,7 +69,7 @@ impl Sink {
             MediaEndpoint::Standard => Destination::Stdout(StandardOutput::start()?),
             MediaEndpoint::Udp(address) => Destination::Udp(UdpOutput::open(address).await?),
         };
-        Ok(Self { destination, format: options.output_format, ..Self::default() })
+        Ok(Self { destination, requested_format: options.output_format, ..Self::default() })
     }
 
     /// Writes `received`, or buffers it until [`flush`](Self::flush). A frame that is lost is added to `totals`, and an
@@ -74,6 +77,11 @@ impl Sink {
     pub async fn write_frame(&mut self, received: &ReceivedFrame, totals: &RefCell<Totals>) -> io::Result<()> {
         if matches!(self.destination, Destination::Discard) {
             return Ok(());
+        }
+        if self.incarnation.replace(received.position.incarnation) != Some(received.position.incarnation)
+            && std::mem::replace(&mut self.format, self.requested_format) == MediaFormat::Frames
+        {
+            self.multiplexer = Multiplexer::default();
         }
         let unit = convert_to_unit(received).filter(|_| self.format != MediaFormat::Frames);
         if self.format == MediaFormat::Auto && matches!(self.destination, Destination::Stdout(_)) {

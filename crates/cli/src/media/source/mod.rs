@@ -24,6 +24,10 @@ use crate::failure::failure;
 
 /// After this long without input, a picture no longer waits for the start of the next.
 const PAUSE_TIMEOUT: Duration = Duration::from_millis(150);
+/// An input that is never empty has a producer without pacing. Its buffers are replaced many times within this time.
+const MAX_DISCARD_DURATION: Duration = Duration::from_millis(1500);
+/// More than a pipe or a socket, and the chunks that are read ahead, hold.
+const MIN_DISCARD_CHUNK_COUNT: usize = 1024;
 /// How often the kernel's count of dropped datagrams is read while datagrams arrive.
 const DROP_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -71,13 +75,22 @@ impl Source {
         let now = Instant::now();
         let producer = match options.input {
             MediaEndpoint::Internal => Producer::Synthetic(SyntheticSource::new(&options.video_kbps, now)),
-            MediaEndpoint::Standard => Producer::Stdin { input: StandardInput::start()?, has_ended: false },
+            MediaEndpoint::Standard => {
+                Producer::Stdin { input: StandardInput::start(std::io::stdin())?, has_ended: false }
+            }
             MediaEndpoint::Udp(address) => {
                 let input = UdpInput::bind(address).with_context(|| format!("cannot listen on udp://{address}"))?;
                 Producer::Udp { input, arrival_time: now, next_drop_check: now }
             }
         };
         Ok(Self { producer, decoder: InputDecoder::new(options.input_format) })
+    }
+
+    /// Returns a source that reads `descriptor` like standard input.
+    #[cfg(test)]
+    pub fn from_descriptor(descriptor: impl std::os::fd::AsFd) -> Self {
+        let producer = Producer::Stdin { input: StandardInput::start(descriptor).unwrap(), has_ended: false };
+        Self { producer, decoder: InputDecoder::new(MediaFormat::Auto) }
     }
 
     /// Returns whether the producer can be made to wait.
@@ -97,7 +110,34 @@ impl Source {
         self.decoder.handle_unsent_frames(&input.frames);
     }
 
-    /// Waits for the next input, or returns `None` at its end. Adds the input's losses to `totals`.
+    /// Discards all input up to now, including that in the kernel's buffers, and counts it as unsent in `totals`.
+    pub async fn discard_backlog(&mut self, totals: &RefCell<Totals>) -> Result<()> {
+        let (start, mut chunk_count) = (Instant::now(), 0);
+        loop {
+            while self.decoder.take_frames()?.is_some() {
+                totals.borrow_mut().unsent_frame_count += 1;
+            }
+            match &mut self.producer {
+                Producer::Stdin { input, has_ended: has_ended @ false } if input.has_backlog() => {
+                    if chunk_count >= MIN_DISCARD_CHUNK_COUNT && start.elapsed() >= MAX_DISCARD_DURATION {
+                        break;
+                    }
+                    chunk_count += 1;
+                    *has_ended = read_next_chunk(input, &mut self.decoder).await?;
+                }
+                Producer::Udp { input, arrival_time, .. } if *arrival_time <= start => {
+                    let Some((datagram, time)) = input.take_datagram()? else { break };
+                    *arrival_time = time;
+                    self.decoder.push_datagram(datagram);
+                }
+                _ => break,
+            }
+        }
+        totals.borrow_mut().unsent_frame_count += self.decoder.discard_partial_input();
+        Ok(())
+    }
+
+    /// Waits for the next input, or returns `None` at its end. Adds the input's losses to `totals`. It is cancel safe.
     pub async fn read_input(&mut self, totals: &RefCell<Totals>) -> Result<Option<Input>> {
         loop {
             let frames = self.decoder.take_frames()?;
@@ -107,16 +147,7 @@ impl Source {
                 (Producer::Stdin { .. }, Some(frames)) => return Ok(Some(Input { frames, capture_time: None })),
                 (Producer::Stdin { has_ended: true, .. }, None) => return self.decoder.check_end().map(|()| None),
                 (Producer::Stdin { input, has_ended }, None) => {
-                    match timeout(PAUSE_TIMEOUT, input.read_chunk()).await {
-                        Ok(chunk) => match chunk? {
-                            Some(bytes) => self.decoder.push_bytes(&bytes),
-                            None => {
-                                *has_ended = true;
-                                self.decoder.handle_end();
-                            }
-                        },
-                        Err(_) => self.decoder.handle_pause(),
-                    }
+                    *has_ended = read_next_chunk(input, &mut self.decoder).await?;
                 }
                 (Producer::Udp { arrival_time, .. }, Some(frames)) => {
                     return Ok(Some(Input { frames, capture_time: Some(*arrival_time) }));
@@ -138,4 +169,19 @@ impl Source {
             }
         }
     }
+}
+
+/// Passes the next chunk, a pause or the end of `input` to `decoder`. Returns whether the input has ended.
+async fn read_next_chunk(input: &mut StandardInput, decoder: &mut InputDecoder) -> Result<bool> {
+    match timeout(PAUSE_TIMEOUT, input.read_chunk()).await {
+        Ok(chunk) => match chunk? {
+            Some(bytes) => decoder.push_bytes(&bytes),
+            None => {
+                decoder.handle_end();
+                return Ok(true);
+            }
+        },
+        Err(_) => decoder.handle_pause(),
+    }
+    Ok(false)
 }

@@ -1,33 +1,68 @@
 //! The bytes of `--input -`.
 
+use std::fs::File;
 use std::io::{self, Read};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use blindrelay_net::Blocking;
 use tokio::sync::mpsc;
 
 /// The capacity of a pipe.
 const CHUNK_LENGTH: usize = 64 << 10;
+/// A chunk that has waited this long may have blocked the producer, which then has a backlog of its own.
+const BACKLOG_DELAY: Duration = Duration::from_millis(250);
+/// The time for which such a producer is assumed to write its backlog, once nothing blocks it.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(1);
 
 /// Reads standard input on a thread, at most two chunks ahead.
-pub struct StandardInput(mpsc::Receiver<io::Result<Vec<u8>>>);
+pub struct StandardInput {
+    file: Arc<File>,
+    /// Each chunk with the time of its read.
+    chunks: mpsc::Receiver<(Instant, io::Result<Vec<u8>>)>,
+    /// The reads that have begun and whose result is not yet taken. The read that finds the end stays counted.
+    pending_count: Arc<AtomicUsize>,
+    catch_up_end: Instant,
+}
 
 impl StandardInput {
-    pub fn start() -> io::Result<Self> {
-        let (sender, receiver) = mpsc::channel(1);
+    pub fn start(descriptor: impl AsFd) -> io::Result<Self> {
+        let (sender, chunks) = mpsc::channel(1);
+        let file = Arc::new(File::from(descriptor.as_fd().try_clone_to_owned()?));
+        let pending_count = Arc::new(AtomicUsize::new(0));
+        let input =
+            Self { file: file.clone(), chunks, pending_count: pending_count.clone(), catch_up_end: Instant::now() };
         std::thread::Builder::new().name("blindrelay-input".into()).spawn(move || {
-            let mut buffer = vec![0; CHUNK_LENGTH];
+            let (mut reader, mut buffer) = (Blocking(&*file), vec![0; CHUNK_LENGTH]);
             loop {
-                let result = Blocking(io::stdin()).read(&mut buffer).map(|length| buffer[..length].to_vec());
-                if result.as_ref().is_ok_and(Vec::is_empty) || sender.blocking_send(result).is_err() {
+                while !reader.poll_readable(None) {}
+                pending_count.fetch_add(1, Ordering::SeqCst);
+                let result = reader.read(&mut buffer).map(|length| buffer[..length].to_vec());
+                if result.as_ref().is_ok_and(Vec::is_empty) || sender.blocking_send((Instant::now(), result)).is_err() {
                     return;
                 }
             }
         })?;
-        Ok(Self(receiver))
+        Ok(input)
     }
 
     /// Returns the next bytes, or `None` at the end of the input. It is cancel safe.
     pub async fn read_chunk(&mut self) -> io::Result<Option<Vec<u8>>> {
-        self.0.recv().await.transpose()
+        let Some((read_time, result)) = self.chunks.recv().await else { return Ok(None) };
+        self.pending_count.fetch_sub(1, Ordering::SeqCst);
+        if read_time.elapsed() >= BACKLOG_DELAY {
+            self.catch_up_end = Instant::now() + CATCH_UP_DURATION;
+        }
+        result.map(Some)
+    }
+
+    /// Returns whether later chunks may contain bytes that were produced before this call.
+    pub fn has_backlog(&self) -> bool {
+        // Bytes are counted before they leave the descriptor, so this order misses none.
+        Blocking(&*self.file).poll_readable(Some(Duration::ZERO))
+            || self.pending_count.load(Ordering::SeqCst) > 0
+            || Instant::now() < self.catch_up_end
     }
 }

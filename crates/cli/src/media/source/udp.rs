@@ -38,15 +38,22 @@ impl UdpInput {
         // `receive` never yields, so a flood would otherwise starve the session's other futures.
         tokio::task::consume_budget().await;
         loop {
-            if self.datagrams.is_empty() {
-                self.receiver.receive(&mut self.datagrams)?;
-            }
-            if let Some(TimedDatagram { payload, arrival_time, .. }) = self.datagrams.pop_front() {
-                let now = Instant::now();
-                return Ok((payload, now.checked_sub(arrival_time.elapsed().unwrap_or_default()).unwrap_or(now)));
+            if let Some(datagram) = self.take_datagram()? {
+                return Ok(datagram);
             }
             self.wait_until_readable().await?;
         }
+    }
+
+    /// Like [`read_datagram`](Self::read_datagram), but returns `None` instead of waiting.
+    pub fn take_datagram(&mut self) -> io::Result<Option<(Vec<u8>, Instant)>> {
+        if self.datagrams.is_empty() {
+            self.receiver.receive(&mut self.datagrams)?;
+        }
+        Ok(self.datagrams.pop_front().map(|TimedDatagram { payload, arrival_time, .. }| {
+            let now = Instant::now();
+            (payload, now.checked_sub(arrival_time.elapsed().unwrap_or_default()).unwrap_or(now))
+        }))
     }
 
     async fn wait_until_readable(&self) -> io::Result<()> {

@@ -42,6 +42,22 @@ fn redial_of_a_crashed_caller_is_a_new_call_after_2_seconds() {
 }
 
 #[test]
+fn replaced_caller_learns_of_its_end_after_later_calls() {
+    for absence_ms in [0, 20_000] {
+        let mut line = Line::connect();
+        line.parties[1].is_suspended = true;
+        let second = line.add_caller(2, 2);
+        line.run(3000);
+        line.parties[second].session.hang_up(get_now(line.time_ms));
+        line.run(1000 + absence_ms);
+        line.parties[1].is_suspended = false;
+        line.run(1000);
+        assert_eq!(line.parties[1].get_end(), Some(CallEnd::Replaced));
+        assert_eq!(line.parties[LISTENER].count_calls(), 2);
+    }
+}
+
+#[test]
 fn only_one_of_two_simultaneous_callers_is_connected() {
     let mut line = Line::new();
     let [first, second] = [line.add_caller(1, 1), line.add_caller(2, 2)];

@@ -1,0 +1,4 @@
+//! Call parties and relays on virtual time.
+
+mod network;
+mod outages;

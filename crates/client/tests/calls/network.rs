@@ -1,0 +1,138 @@
+//! Relays, a listener and its callers, which exchange datagrams once in a millisecond.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_client::node::{CallEvent, CallNode};
+use blindrelay_client::store::{OrganizationKey, create_invite};
+use blindrelay_net::{Direction, Impaired, LinkProfile};
+use blindrelay_proto::{
+    Contact, Entropy, Identity, Invite, Manifest, Node, Now, Outbox, RelayEntry, Role, Signer, UnixTime,
+};
+use blindrelay_relay::{RelayConfig, RelayNode};
+
+pub const LISTENER: usize = 0;
+const EXPIRY: UnixTime = UnixTime(1 << 40);
+
+pub struct Host<N> {
+    pub node: Impaired<N>,
+    /// The process does not run, and its socket keeps the datagrams that arrive.
+    pub is_suspended: bool,
+    /// Every datagram from and to the host is lost.
+    pub is_partitioned: bool,
+    address: SocketAddr,
+    socket_buffer: Vec<(SocketAddr, Vec<u8>)>,
+}
+
+struct Datagram {
+    source: SocketAddr,
+    destination: SocketAddr,
+    payload: Vec<u8>,
+}
+
+impl<N: Node> Host<N> {
+    fn new(node: N, address: SocketAddr, link: LinkProfile, entropy: &mut Entropy) -> Self {
+        let mut node = Impaired::new(node, entropy.generate_u64());
+        Direction::BOTH.into_iter().for_each(|direction| node.set_default(direction, link));
+        Self { node, is_suspended: false, is_partitioned: false, address, socket_buffer: Vec::new() }
+    }
+
+    fn run_turn(&mut self, now: Now, arrivals: &[Datagram], departures: &mut Vec<Datagram>) {
+        let arrivals = arrivals.iter().filter(|datagram| datagram.destination == self.address && !self.is_partitioned);
+        self.socket_buffer.extend(arrivals.map(|datagram| (datagram.source, datagram.payload.clone())));
+        if self.is_suspended {
+            return;
+        }
+        for (source, mut payload) in self.socket_buffer.drain(..) {
+            self.node.handle_datagram(now, source, &mut payload);
+        }
+        let mut outbox = Outbox::default();
+        self.node.advance(now, &mut outbox);
+        for transmit in outbox.iter().filter(|_| !self.is_partitioned) {
+            let (source, destination) = (self.address, transmit.destination);
+            departures.extend(transmit.datagrams().map(|bytes| Datagram {
+                source,
+                destination,
+                payload: bytes.to_vec(),
+            }));
+        }
+    }
+}
+
+pub struct Network {
+    pub now: Now,
+    pub relays: Vec<Host<RelayNode>>,
+    /// The listener, then the callers.
+    pub parties: Vec<Host<CallNode>>,
+    /// The events of each party.
+    pub events: Vec<Vec<CallEvent>>,
+    invite: Invite,
+    entropy: Entropy,
+    in_flight: Vec<Datagram>,
+}
+
+impl Network {
+    /// Returns a network whose listener has waited for a second.
+    pub fn new(relay_count: u8, seed: u64) -> Self {
+        let mut entropy = Entropy::from_seed(seed);
+        let mut now = Now::default();
+        now.instant += Duration::from_secs(100);
+        let organization = OrganizationKey::generate(&mut entropy);
+        let identities = Vec::from_iter((0..relay_count).map(|_| Identity::generate(&mut entropy)));
+        let get_address = |index| SocketAddr::from(([127, 0, 1, index], 1));
+        let create_entry = |(index, identity): (u8, &Identity)| {
+            let contact = Contact { address: get_address(index), key: identity.public().exchange };
+            RelayEntry::new(contact, identity.public().signing, String::new())
+        };
+        let relays = (0..).zip(&identities).map(create_entry).collect();
+        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, ..Manifest::default() };
+        let trust = organization.sign_manifest(manifest).to_trust(now.wall).unwrap();
+        let create_relay = |(index, identity)| {
+            let local_address = get_address(index);
+            let config = RelayConfig {
+                identity,
+                trust: trust.clone(),
+                worker_index: 0,
+                worker_count: 1,
+                local_address,
+                max_viewer_count: 10,
+                max_egress_rate: None,
+            };
+            Host::new(RelayNode::new(config, now, entropy.fork()), local_address, LinkProfile::default(), &mut entropy)
+        };
+        let relays = (0..).zip(identities).map(create_relay).collect();
+        let signer = Signer::issue(&organization.identity, Identity::generate(&mut entropy), Role::Reporter, EXPIRY);
+        let (invite, entry) = create_invite(&signer, &trust, EXPIRY, &mut entropy);
+        let mut listener = CallNode::new_listener(signer, trust, now, entropy.fork());
+        listener.set_invites(vec![(entry.id, entry.psk, entry.expiry)]);
+        let mut network = Self { now, relays, parties: vec![], events: vec![], invite, entropy, in_flight: vec![] };
+        network.add_party(listener, LinkProfile::default());
+        network.run_for(1000);
+        network
+    }
+
+    fn add_party(&mut self, node: CallNode, link: LinkProfile) -> usize {
+        let address = SocketAddr::from(([127, 0, 2, self.parties.len() as u8], 1));
+        self.parties.push(Host::new(node, address, link, &mut self.entropy));
+        self.events.push(Vec::new());
+        self.parties.len() - 1
+    }
+
+    /// Starts another holder of the invite behind `link`, and returns its index.
+    pub fn add_caller(&mut self, link: LinkProfile) -> usize {
+        let node = CallNode::new_caller(self.invite.clone(), self.now, self.entropy.fork());
+        self.add_party(node, link)
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now.instant += Duration::from_millis(1);
+            let arrivals = std::mem::take(&mut self.in_flight);
+            self.relays.iter_mut().for_each(|relay| relay.run_turn(self.now, &arrivals, &mut self.in_flight));
+            for (party, events) in self.parties.iter_mut().zip(&mut self.events) {
+                party.run_turn(self.now, &arrivals, &mut self.in_flight);
+                events.extend(std::iter::from_fn(|| party.node.node_mut().poll_event()));
+            }
+        }
+    }
+}

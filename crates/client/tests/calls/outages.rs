@@ -1,0 +1,42 @@
+//! Who keeps the line when a party is cut off.
+
+use blindrelay_client::{CallEnd, CallEvent, CallState, LinkProfile, SessionEnd};
+
+use crate::network::{LISTENER, Network};
+
+fn find_end(events: &[CallEvent]) -> Option<CallEnd> {
+    events.iter().find_map(|event| if let CallEvent::State(CallState::Ended(end)) = event { Some(*end) } else { None })
+}
+
+/// Returns a network in which caller 1 is connected, and caller 2 has just found the line busy.
+fn create_contested_line(seed: u64) -> Network {
+    let mut network = Network::new(2, seed);
+    network.add_caller(LinkProfile::default());
+    network.run_for(1000 + seed * 50);
+    network.add_caller(LinkProfile::default());
+    network.run_for(300);
+    network
+}
+
+#[test]
+fn outage_of_the_listener_does_not_free_the_line() {
+    for seed in 0..10 {
+        let mut network = create_contested_line(seed);
+        network.parties[LISTENER].is_partitioned = true;
+        network.run_for(2100);
+        network.parties[LISTENER].is_partitioned = false;
+        network.run_for(4000);
+        let ends = [1, 2].map(|index| find_end(&network.events[index]));
+        assert_eq!(ends, [None, Some(CallEnd::Session(SessionEnd::Busy))], "seed {seed}");
+    }
+}
+
+#[test]
+fn outage_of_the_caller_frees_the_line_after_2_seconds() {
+    for seed in 0..10 {
+        let mut network = create_contested_line(seed);
+        network.parties[1].is_partitioned = true;
+        network.run_for(2010);
+        assert_eq!(find_end(&network.events[LISTENER]), Some(CallEnd::Session(SessionEnd::Replaced)), "seed {seed}");
+    }
+}
