@@ -6,6 +6,7 @@ use blindrelay_client::names::fold_text;
 use csv::StringRecord;
 
 use crate::input::names::{parse_address, quote_excerpt};
+use crate::output::FORMULA_PREFIXES;
 
 /// The longest row, with any empty lines before it. It bounds the memory that a row's cells take.
 const MAX_ROW_LENGTH: u64 = 4 << 20;
@@ -29,10 +30,18 @@ impl Row {
         self.cells.get(index).unwrap_or("")
     }
 
-    /// Detects a cell that has absorbed the following rows.
+    /// Returns whether the row has an email address, under any delimiter.
+    pub fn has_address(&self) -> bool {
+        self.cells.iter().flat_map(|cell| cell.split(DELIMITERS.map(char::from))).any(is_address_cell)
+    }
+
+    /// Detects a cell that has absorbed the rest of its row and the following rows.
     pub fn check_quotes(&self, delimiter: u8) -> Result<(), String> {
-        let is_data_line = |line: &str| line.split(char::from(delimiter)).any(|cell| parse_address(cell).is_ok());
-        if self.cells.iter().any(|cell| cell.split(['\r', '\n']).skip(1).any(is_data_line)) {
+        let has_absorbed_address = |cell: &str| {
+            let mut parts = cell.split(['\r', '\n', '"', char::from(delimiter)]);
+            cell.contains(['\r', '\n']) && parts.any(is_address_cell)
+        };
+        if self.cells.iter().any(has_absorbed_address) {
             let cause = "a quoted cell spans lines that contain email addresses; a closing quote may be missing";
             return Err(format!("row {}: {cause}", self.line_number));
         }
@@ -113,6 +122,20 @@ pub fn is_address_heading(heading: &str) -> bool {
     ADDRESS_HEADINGS.contains(&normalize_heading(heading).as_str())
 }
 
+/// Parses an address after reversing [`escape_cell`](crate::output::escape_cell).
+pub fn parse_address_cell(cell: &str) -> Result<String, String> {
+    let address =
+        parse_address(cell.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_PREFIXES)).unwrap_or(cell))?;
+    match address.contains('|') {
+        true => Err(format!("{} is not an email address, since it contains the separator \"|\"", quote_excerpt(cell))),
+        false => Ok(address),
+    }
+}
+
+pub fn is_address_cell(cell: &str) -> bool {
+    parse_address_cell(cell).is_ok()
+}
+
 pub fn find_cells(row: &Row, is_match: impl Fn(&str) -> bool) -> Vec<usize> {
     (0..row.cells.len()).filter(|index| is_match(&row.cells[*index])).collect()
 }
@@ -121,14 +144,22 @@ fn read_first_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     Rows::new(text, delimiter).take(HEADER_SEARCH_ROW_COUNT).flatten()
 }
 
-/// Returns the first row that has a cell for which `is_heading` holds, with the delimiter that makes it widest.
-pub fn find_header_row(text: &str, is_heading: impl Fn(&str) -> bool) -> Option<(u8, Row)> {
-    let find_row = |delimiter| read_first_rows(text, delimiter).find(|row| row.cells.iter().any(&is_heading));
-    let candidates = DELIMITERS.into_iter().filter_map(|delimiter| Some((delimiter, find_row(delimiter)?)));
-    candidates.max_by_key(|(_, row)| row.cells.len())
+/// Returns how many of the first rows have a cell that is an address.
+fn count_address_rows(text: &str, delimiter: u8) -> usize {
+    read_first_rows(text, delimiter).filter(|row| row.cells.iter().any(is_address_cell)).count()
 }
 
-/// Returns the delimiter that yields the widest header, or without a header the widest row.
+/// Returns the first row that has no address and a cell for which `is_heading` holds, with the delimiter that yields
+/// the most addresses, and then the widest header.
+pub fn find_header_row(text: &str, is_heading: impl Fn(&str) -> bool) -> Option<(u8, Row)> {
+    let find_row = |delimiter| {
+        read_first_rows(text, delimiter).find(|row| row.cells.iter().any(&is_heading) && !row.has_address())
+    };
+    let candidates = DELIMITERS.into_iter().filter_map(|delimiter| Some((delimiter, find_row(delimiter)?)));
+    candidates.max_by_key(|(delimiter, row)| (count_address_rows(text, *delimiter), row.cells.len()))
+}
+
+/// Returns the delimiter of the header, or without one that which yields the most addresses, and then the widest row.
 pub fn detect_layout(text: &str, column: Option<&str>) -> Result<(u8, Option<Header>), String> {
     let requested_heading = column.map(normalize_heading);
     let is_heading = |cell: &str| match &requested_heading {
@@ -139,8 +170,9 @@ pub fn detect_layout(text: &str, column: Option<&str>) -> Result<(u8, Option<Hea
         if let Some(column) = column {
             return Err(format!("no column has the heading {}", quote_excerpt(column)));
         }
-        let get_width = |delimiter: &u8| read_first_rows(text, *delimiter).map(|row| row.cells.len()).max();
-        return Ok((DELIMITERS.into_iter().max_by_key(get_width).unwrap_or(b','), None));
+        let get_width = |delimiter| read_first_rows(text, delimiter).map(|row| row.cells.len()).max();
+        let get_score = |delimiter: &u8| (count_address_rows(text, *delimiter), get_width(*delimiter));
+        return Ok((DELIMITERS.into_iter().max_by_key(get_score).unwrap_or(b','), None));
     };
     let [address_index] = find_cells(&row, is_heading)[..] else {
         return Err(format!("row {}: several columns have an email heading; rename all but one", row.line_number));

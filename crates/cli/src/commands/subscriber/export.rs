@@ -42,6 +42,13 @@ impl RowOptions {
         let options = ReadOptions { column: self.column.as_deref(), filters: &self.filters, checks_status };
         let spreadsheet = parse_spreadsheet(&read_text(path)?, &options);
         let spreadsheet = spreadsheet.map_err(|cause| failure!(InvalidInput, "{path:?}: {cause}"))?;
+        if let Some(number) = spreadsheet.address_title_number {
+            let message = format!("{path:?}: row {number} is above the header, so its email address is not read");
+            if spreadsheet.members.is_empty() {
+                return Err(failure!(InvalidInput, "{message}, and no other row has one"));
+            }
+            context.output.print_warning(message);
+        }
         if let ([row], false) = (&spreadsheet.invalid_rows[..], self.skip_invalid) {
             return Err(failure!(InvalidInput, "{path:?}: {row}; correct it, or pass --skip-invalid"));
         }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use blindrelay_client::names::fold_text;
 
 use crate::input::names::quote_excerpt;
-use crate::input::rows::{Header, Row, normalize_heading};
+use crate::input::rows::{Header, Row, is_address_cell, normalize_heading};
 
 /// The values, after [`normalize_heading`], with which membership and mailing systems mark a former member.
 const LAPSED_VALUES: [&str; 20] = [
@@ -49,11 +49,23 @@ impl FromStr for RowFilter {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (heading, values) = text.split_once('=').ok_or("expected HEADING=VALUE or HEADING!=VALUE")?;
+        const SYNTAX: &str = "expected HEADING=VALUE or HEADING!=VALUE";
+        let (left_side, values) = text.split_once('=').ok_or(SYNTAX)?;
+        let negated_heading = left_side.trim_end().strip_suffix('!');
+        let heading = negated_heading.unwrap_or(left_side).trim();
+        // Headings are compared without punctuation, so any other operator would act as `=`.
+        if heading.ends_with(['<', '>', '~', '^', '$', '*', '!', '/', '|'])
+            || heading.starts_with('!')
+            || values.starts_with(['=', '<', '>', '~', '!'])
+        {
+            return Err(format!(
+                "{SYNTAX}, and no other operator; leave out a heading's punctuation, and put a space before a value's"
+            ));
+        }
         Ok(Self {
-            heading: heading.trim_end_matches('!').to_owned(),
+            heading: heading.to_owned(),
             values: values.split(',').map(normalize_value).collect(),
-            is_negated: heading.ends_with('!'),
+            is_negated: negated_heading.is_some(),
         })
     }
 }
@@ -71,7 +83,11 @@ struct ColumnFilter<'a> {
 }
 
 /// The filters of a command, applied to the columns of one file.
-pub struct RowSelector<'a>(Vec<ColumnFilter<'a>>);
+pub struct RowSelector<'a> {
+    columns: Vec<ColumnFilter<'a>>,
+    /// The fewest empty cells that a row has had beyond the header. Some exports end each row with a delimiter.
+    min_padding_count: usize,
+}
 
 impl<'a> RowSelector<'a> {
     pub fn new(filters: &'a [RowFilter], header: Option<&Header>) -> Result<Self, String> {
@@ -80,13 +96,36 @@ impl<'a> RowSelector<'a> {
             let index = header.find_column(&filter.heading)?;
             Ok(ColumnFilter { filter, index, has_accepted_row: false, rejected_values: BTreeSet::new() })
         };
-        filters.iter().map(bind_filter).collect::<Result<_, String>>().map(Self)
+        filters
+            .iter()
+            .map(bind_filter)
+            .collect::<Result<_, String>>()
+            .map(|columns| Self { columns, min_padding_count: usize::MAX })
     }
 
-    /// Returns whether every filter accepts `row`.
-    pub fn select_row(&mut self, row: &Row) -> bool {
+    /// Returns whether every filter accepts `row`, or why its cells may not be under their headings.
+    pub fn select_row(&mut self, row: &Row, header: &Header) -> Result<bool, String> {
+        let is_selected = self.apply_filters(row);
+        if self.columns.is_empty() || !row.cells.as_slice().contains('@') {
+            return Ok(is_selected);
+        }
+        let (cell_count, heading_count) = (row.cells.len(), header.row.cells.len());
+        let extra_count = cell_count.saturating_sub(heading_count);
+        self.min_padding_count = self.min_padding_count.min(extra_count);
+        let is_shifted = extra_count > self.min_padding_count
+            || row.cells.iter().skip(heading_count).any(|cell| !cell.is_empty())
+            || (cell_count != heading_count && !is_address_cell(row.get_cell(header.address_index)));
+        if is_shifted || (!is_selected && self.columns.iter().any(|column| column.index >= cell_count)) {
+            return Err(format!(
+                "its cell count is {cell_count} and the header's is {heading_count}, so --where cannot find its value"
+            ));
+        }
+        Ok(is_selected)
+    }
+
+    fn apply_filters(&mut self, row: &Row) -> bool {
         let mut is_selected = true;
-        for column in &mut self.0 {
+        for column in &mut self.columns {
             let value = normalize_value(row.get_cell(column.index));
             let is_accepted = column.filter.values.contains(&value) != column.filter.is_negated;
             if !is_accepted && column.rejected_values.len() < MAX_REPORTED_VALUE_COUNT {
@@ -100,7 +139,7 @@ impl<'a> RowSelector<'a> {
 
     /// Fails if a selected row marks a former member, in a column whose values no filter lists.
     pub fn check_status(&self, row: &Row, header: Option<&Header>) -> Result<(), String> {
-        let is_listed = |index| self.0.iter().any(|column| column.index == index && !column.filter.is_negated);
+        let is_listed = |index| self.columns.iter().any(|column| column.index == index && !column.filter.is_negated);
         let is_lapsed =
             |cell: &str| cell.len() <= MAX_STATUS_LENGTH && LAPSED_VALUES.contains(&&*normalize_heading(cell));
         let Some((index, cell)) =
@@ -122,7 +161,7 @@ impl<'a> RowSelector<'a> {
     /// Fails if a filter rejected every row, as one with a mistyped value does.
     pub fn check_matches(&self) -> Result<(), String> {
         let is_mistyped = |column: &&ColumnFilter<'_>| !column.has_accepted_row && !column.rejected_values.is_empty();
-        let Some(column) = self.0.iter().filter(|column| !column.filter.is_negated).find(is_mistyped) else {
+        let Some(column) = self.columns.iter().filter(|column| !column.filter.is_negated).find(is_mistyped) else {
             return Ok(());
         };
         let values: Vec<_> = column.rejected_values.iter().map(|value| quote_excerpt(value)).collect();

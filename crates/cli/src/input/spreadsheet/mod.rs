@@ -16,9 +16,10 @@ use blindrelay_proto::PublicIdentity;
 
 pub use self::filter::RowFilter;
 use self::filter::RowSelector;
-use super::names::{parse_address, quote_excerpt};
-use super::rows::{Header, Row, Rows, detect_layout, is_address_heading, normalize_heading};
-use crate::output::FORMULA_PREFIXES;
+use super::names::quote_excerpt;
+use super::rows::{
+    Header, Row, Rows, detect_layout, is_address_cell, is_address_heading, normalize_heading, parse_address_cell,
+};
 
 const MAX_SUBSCRIBER_COUNT: usize = 2_000_000;
 /// A file with more invalid rows is not a list of subscribers.
@@ -56,6 +57,8 @@ pub struct Spreadsheet {
     pub filtered_count: usize,
     /// The number and defect of each invalid row.
     pub invalid_rows: Vec<String>,
+    /// The number of a title row that mentions an address, such as that of the export's author.
+    pub address_title_number: Option<usize>,
 }
 
 /// Reads the subscribers in `text`. An error concerns the whole file; invalid rows are part of the result.
@@ -67,12 +70,23 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
     for row in Rows::new(text, delimiter) {
         let row = row?;
         row.check_quotes(delimiter)?;
-        if is_heading_or_comment(&row, header)? {
+        if let Some(header) = header.filter(|header| row.line_number < header.row.line_number) {
+            builder.add_title(&row, header)?;
             continue;
         }
-        if !selector.select_row(&row) {
-            builder.spreadsheet.filtered_count += 1;
+        if is_heading_or_comment(&row, header) {
             continue;
+        }
+        match header.map_or(Ok(true), |header| selector.select_row(&row, header)) {
+            Ok(true) => {}
+            Ok(false) => {
+                builder.spreadsheet.filtered_count += 1;
+                continue;
+            }
+            Err(cause) => {
+                builder.add_invalid_row(&row, &cause)?;
+                continue;
+            }
         }
         if options.checks_status {
             selector.check_status(&row, header)?;
@@ -113,17 +127,35 @@ impl Builder {
     fn add_row(&mut self, row: &Row, header: Option<&Header>) -> Result<(), String> {
         let subscriber = header.map_or_else(|| parse_row_without_header(row), |header| parse_row(row, header));
         if let Err(cause) = subscriber.and_then(|subscriber| self.add_member(subscriber, row)) {
-            self.spreadsheet.invalid_rows.push(format!("row {}: {cause}", row.line_number));
+            self.add_invalid_row(row, &cause)?;
         }
-        let Spreadsheet { members, invalid_rows, .. } = &self.spreadsheet;
+        if self.spreadsheet.members.len() > MAX_SUBSCRIBER_COUNT {
+            return Err(format!("the file exceeds the limit of {MAX_SUBSCRIBER_COUNT} subscribers"));
+        }
+        Ok(())
+    }
+
+    /// Fails if `row`, which is above `header`, may name a subscriber.
+    fn add_title(&mut self, row: &Row, header: &Header) -> Result<(), String> {
+        if !row.has_address() {
+            return Ok(());
+        }
+        let is_second = self.spreadsheet.address_title_number.replace(row.line_number).is_some();
+        let cells = [header.address_index, 0].map(|index| row.get_cell(index));
+        let other_cell = row.cells.iter().find(|cell| is_second && cell.contains('@'));
+        let Some(cell) = cells.into_iter().find(|cell| is_address_cell(cell)).or(other_cell) else { return Ok(()) };
+        let header_number = header.row.line_number;
+        Err(format!("row {}: {} is above the header in row {header_number}", row.line_number, quote_excerpt(cell)))
+    }
+
+    fn add_invalid_row(&mut self, row: &Row, cause: &str) -> Result<(), String> {
+        let invalid_rows = &mut self.spreadsheet.invalid_rows;
+        invalid_rows.push(format!("row {}: {cause}", row.line_number));
         if invalid_rows.len() > MAX_INVALID_ROW_COUNT {
             return Err(format!(
                 "more than {MAX_INVALID_ROW_COUNT} rows are invalid, starting with {}",
                 invalid_rows[0]
             ));
-        }
-        if members.len() > MAX_SUBSCRIBER_COUNT {
-            return Err(format!("the file exceeds the limit of {MAX_SUBSCRIBER_COUNT} subscribers"));
         }
         Ok(())
     }
@@ -142,21 +174,12 @@ impl Builder {
     }
 }
 
-/// Returns whether `row` is a title, the header, a repetition of the header, or a comment in a file without a header.
-fn is_heading_or_comment(row: &Row, header: Option<&Header>) -> Result<bool, String> {
-    let Some(header) = header else {
-        return Ok(row.cells.as_slice().starts_with('#') && !row.cells.as_slice().contains('@'));
-    };
-    let cell = row.get_cell(header.address_index);
-    let header_number = header.row.line_number;
-    if row.line_number < header_number && parse_address(cell).is_ok() {
-        return Err(format!(
-            "row {}: {} is above the header in row {header_number}",
-            row.line_number,
-            quote_excerpt(cell)
-        ));
+/// Returns whether `row` is the header, a repetition of it, or a comment in a file without a header.
+fn is_heading_or_comment(row: &Row, header: Option<&Header>) -> bool {
+    match header {
+        Some(header) => row.cells == header.row.cells,
+        None => row.cells.as_slice().starts_with('#') && !row.cells.as_slice().contains('@'),
     }
-    Ok(row.line_number <= header_number || row.cells == header.row.cells)
 }
 
 fn parse_row(row: &Row, header: &Header) -> Result<Subscriber, String> {
@@ -186,9 +209,4 @@ fn parse_row_without_header(row: &Row) -> Result<Subscriber, String> {
         [address] => Ok(Subscriber { name: parse_address_cell(address)?, public_key: None }),
         _ => Err(format!("several cells contain an email address; put one on each row, or {HINT}")),
     }
-}
-
-/// Parses an address after reversing [`escape_cell`](crate::output::escape_cell).
-fn parse_address_cell(cell: &str) -> Result<String, String> {
-    parse_address(cell.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_PREFIXES)).unwrap_or(cell))
 }

@@ -94,3 +94,56 @@ fn other_columns_are_kept_without_earlier_tickets() {
     assert_eq!(spreadsheet.other_headings, ["Name", "other Email"]);
     assert_eq!(spreadsheet.members[0].other_cells, vec!["Ada", "b@x.org"]);
 }
+
+#[test]
+fn cell_values_do_not_select_the_header_or_the_delimiter() {
+    for text in [
+        "Name;Email;Contact by\r\nA;a@x.org;Post\r\nB;b@x.org;Post, Email, Phone\r\n",
+        "a@x.org,A,Phone\nb@x.org,B,Email\n",
+        "a@x.org,A,Email\nb@x.org,B,Phone\n",
+        "1|a@x.org|news\n2|b@x.org|news,sport,arts\n",
+        "1|a@x.org\n2|b@x.org|news;sport;arts;food\n",
+        "By post, mail, phone or fax\nName;Email\nA;a@x.org\nB;b@x.org\n",
+    ] {
+        assert_eq!(parse_names(text, None).unwrap(), ["a@x.org", "b@x.org"], "{text:?}");
+    }
+}
+
+#[test]
+fn row_with_an_address_is_never_skipped_silently() {
+    for (text, expected) in [
+        ("\"email\",\"name\"\n\"a@x.org\",\"A\n\"b@x.org\",\"B\"\n", "row 2: a quoted cell spans lines"),
+        ("name,email\n\"A,a@x.org\n\"B\",b@x.org\n", "row 2: a quoted cell spans lines"),
+        ("a@x.org\nname,email\nB,b@x.org\n", "row 1: \"a@x.org\" is above the header"),
+        ("A,a@x.org\nB,b@x.org\nemail,name\nc@x.org,C\n", "row 2: \"b@x.org\" is above the header"),
+        ("email,name\na@x.org|news,A\n", "row 2: \"a@x.org|news\" is not an email address"),
+    ] {
+        let error = parse_names(text, None).unwrap_err();
+        assert!(error.starts_with(expected), "{text:?}: {error}");
+    }
+    let spreadsheet = parse_spreadsheet("Author,c@x.org\nemail\na@x.org\n", &ReadOptions::default()).unwrap();
+    assert_eq!(spreadsheet.address_title_number, Some(1));
+}
+
+#[test]
+fn filter_reports_a_row_whose_cells_are_not_under_their_headings() {
+    for text in [
+        "name,email,status\nA,a@x.org,active\nDoe, B,b@x.org,active\n",
+        "name,email,status\nA,a@x.org,active\nb@x.org\n",
+        "email,status\na@x.org,active\nb@x.org\n",
+        "email,name,status,note\na@x.org,A,active,\nb@x.org,Doe, B,active,\n",
+    ] {
+        let error = parse_filtered(text, &["status=active"]).unwrap_err();
+        assert!(error.starts_with("row 3: its cell count is"), "{text:?}: {error}");
+    }
+    let text = "email,status\na@x.org,active,\nb@x.org,trial,\n";
+    assert_eq!(parse_filtered(text, &["status ! = trial"]).unwrap(), ["a@x.org"]);
+}
+
+#[test]
+fn filter_refuses_other_operators() {
+    for operator in [">=", "<=", " >= ", "=>", "==", "!==", "=!", "~=", "=~", "^=", "*=", "<>", ">"] {
+        assert!(format!("paid{operator}2027").parse::<RowFilter>().is_err(), "{operator}");
+    }
+    assert_eq!(parse_filtered("email,age\na@x.org,<30\nb@x.org,30\n", &["age= <30"]).unwrap(), ["a@x.org"]);
+}

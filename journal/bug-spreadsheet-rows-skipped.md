@@ -1,0 +1,19 @@
+# Subscriber files and filters named the wrong people
+
+**Found by** two model testers of the operator's tools.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| `remove --file` exited 0 and removed nobody, because a cell held "Email" | Any of 50 rows could be the header under any delimiter, and the rows above it were skipped | A row with an address is no header. Addresses above the header are an error, except in one title row, which gets a warning |
+| `import` issued tickets to names such as `2\|ben@example.org\|sport` | The widest single row chose the delimiter, and `\|` was allowed in an address | The delimiter that yields the most addresses wins, and a file's address has no `\|` |
+| `sync --where` removed members whose row had an unquoted comma, or only an address | The filter ran before any check of the row's shape | Such a row is invalid |
+| `--where 'paid_until>=...'` acted as `=` | Headings are compared without punctuation | Other operators are refused |
+| One missing quote in a fully quoted file hid the next row | The check skipped a cell's first line, and did not see an address followed by a quote | It covers every line, and splits at quotes |
+
+**Considered.** Refusing every address above the header would refuse exports whose title names their author, which 0.2.0 reads.
+
+**Cost.** These now get a message: a note of several lines of which one is an address, an address with `|` in a file, and with
+`--where` a rejected row that lacks the filter's cell.
+
+**Tests.** `cell_values_do_not_select_the_header_or_the_delimiter`, `row_with_an_address_is_never_skipped_silently`,
+`filter_reports_a_row_whose_cells_are_not_under_their_headings`, `filter_refuses_other_operators`.
