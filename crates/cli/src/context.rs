@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use blindrelay_client::admin::Admin;
-use blindrelay_client::discovery::{ManifestSources, fetch_trust};
+use blindrelay_client::discovery::survey_nodes;
 use blindrelay_client::store::{
     CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text, save_trust,
 };
@@ -29,6 +29,9 @@ pub const MANIFEST_PATH: &str = "manifest";
 pub const ADMINISTRATOR_KEY_PATH: &str = "administrator.key";
 /// The default path of the organization's key.
 pub const ORGANIZATION_KEY_PATH: &str = "organization.key";
+
+/// Ends a message about a manifest that was signed from an outdated copy.
+pub const FORK_REMEDY: &str = "run `blindrelay manifest pull`, sign your change again, and push that";
 
 /// How often a running client is asked for a newer manifest.
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -206,10 +209,15 @@ impl Context {
     }
 }
 
-/// Adds what is new in `trust` to the manifest at `path`, and warns if that fails.
+/// Adds what is new in `trust` to the manifest at `path`, and warns if that fails or the file has a fork.
 fn store_trust(output: Output, trust: &Trust, path: &Path) {
     if let Err(cause) = save_trust(trust, path) {
         output.print_warning(format_args!("manifest version {} is not stored: {cause}", trust.manifest_version()));
+    } else if read_trust(path).is_ok_and(|stored| !stored.descends_from(trust.manifest_id())) {
+        let version = trust.manifest_version();
+        output.print_warning(format_args!(
+            "the nodes have manifest version {version}, and {path:?} was not signed from it; {FORK_REMEDY}"
+        ));
     }
 }
 
@@ -241,19 +249,22 @@ pub fn read_trust(path: &Path) -> Result<Trust> {
     file.to_trust_ignoring_expiry().with_context(|| format!("the manifest {path:?} is not valid"))
 }
 
-/// Returns `trust` with the manifests of its relays, if any of them answers.
-pub fn refresh_trust(trust: Trust) -> Result<Trust> {
-    Ok(fetch_trust(&trust, &ManifestSources::from_trust(&trust))?.unwrap_or(trust))
-}
-
-/// Reads and verifies the manifest at `path`. If it has expired, the relays are asked for its successor.
+/// Reads and verifies the manifest at `path`. If it has expired, the nodes are asked for its successor.
 pub fn load_trust(path: &Path, policy: ExpiryPolicy) -> Result<Trust> {
     let has_expired = |trust: &Trust| trust.manifest().is_some_and(|manifest| is_expired(manifest.expiry));
     let stored = read_trust(path)?;
     if !has_expired(&stored) || policy == ExpiryPolicy::Accept {
         return Ok(stored);
     }
-    let trust = refresh_trust(stored)?;
+    let survey = survey_nodes(&stored, None)?;
+    let Some(applied_id) = survey.find_prevailing_id() else {
+        return Err(failure!(
+            Expired,
+            "the manifest {path:?} has expired, and no node answered; copy a newer one from a node, or sign one"
+        ));
+    };
+    let mut trust = survey.trust().clone();
+    trust.select_descendant(applied_id);
     if has_expired(&trust) {
         return Err(failure!(
             Expired,

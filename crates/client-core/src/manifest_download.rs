@@ -17,16 +17,53 @@ const FAST_CHUNK_LENGTH: u16 = 16 * 1024;
 const SLOW_PERIOD: Duration = Duration::from_secs(2);
 /// After this long without an answer, the next relay that made an offer is asked.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this long, the next relay is asked even if the current one answers.
+const TURN_DURATION: Duration = Duration::from_secs(3);
 /// Several manifests of 10,000 relays.
 const MAX_TOTAL_LENGTH: usize = 4 << 20;
 
+/// The received part of the encoded manifests.
+#[derive(Clone, Default)]
+struct Prefix {
+    /// The manifests' identifier and their length.
+    content: (ManifestId, u32),
+    bytes: Vec<u8>,
+}
+
+/// Where the bytes of an offer's prefix come from. They can be verified only once they are complete.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    OwnRelay,
+    SeveralRelays,
+    /// A prefix of several relays was of no use, so this offer continues no other again.
+    Isolated,
+}
+
+struct Offer {
+    link: LinkId,
+    id: ManifestId,
+    prefix: Prefix,
+    origin: Origin,
+}
+
+impl Offer {
+    fn take_bytes(&mut self) -> Vec<u8> {
+        if self.origin == Origin::SeveralRelays {
+            self.origin = Origin::Isolated;
+        }
+        std::mem::take(&mut self.prefix.bytes)
+    }
+}
+
+/// Relays take turns, and each has its own prefix, so one that stalls or lies cannot prevent another's download.
 #[derive(Default)]
 pub struct ManifestDownload {
     /// At most one offer for each open link. The first is being downloaded.
-    offers: VecDeque<(LinkId, ManifestId)>,
-    /// What `buffer` is the start of: the manifests' identifier and their length.
-    content: (ManifestId, u32),
-    buffer: Vec<u8>,
+    offers: VecDeque<Offer>,
+    /// The prefix of the previous turn, which a relay with the same manifests continues.
+    previous_prefix: Prefix,
+    /// `None` until the first request of a turn.
+    turn_deadline: Option<Instant>,
     next_request: Instant,
     is_awaiting_chunk: bool,
     slow_until: Instant,
@@ -35,9 +72,9 @@ pub struct ManifestDownload {
 impl ManifestDownload {
     pub fn handle_offer(&mut self, now: Instant, link: LinkId, id: ManifestId) {
         self.handle_media(now);
-        match self.offers.iter_mut().find(|(offer_link, _)| *offer_link == link) {
-            Some((_, offered_id)) => *offered_id = id,
-            None => self.offers.push_back((link, id)),
+        match self.offers.iter_mut().find(|offer| offer.link == link) {
+            Some(offer) => offer.id = id,
+            None => self.offers.push_back(Offer { link, id, prefix: Prefix::default(), origin: Origin::OwnRelay }),
         }
     }
 
@@ -47,15 +84,18 @@ impl ManifestDownload {
 
     /// Discards the offer on `link`. What it has delivered is kept for a relay with the same manifests.
     pub fn remove_link(&mut self, link: LinkId) {
-        if self.is_current(link) {
-            self.is_awaiting_chunk = false;
+        if self.offers.front().is_some_and(|offer| offer.link == link) {
+            self.end_turn();
             self.next_request = Instant::ZERO;
         }
-        self.offers.retain(|(offer_link, _)| *offer_link != link);
+        self.offers.retain(|offer| offer.link != link);
     }
 
-    fn is_current(&self, link: LinkId) -> bool {
-        self.offers.front().is_some_and(|(offer_link, _)| *offer_link == link)
+    fn end_turn(&mut self) {
+        if self.turn_deadline.take().is_some() {
+            self.previous_prefix = self.offers[0].prefix.clone();
+        }
+        self.is_awaiting_chunk = false;
     }
 
     /// Returns the encoded manifests once `bytes` completes them. `content` is their identifier and length.
@@ -67,41 +107,54 @@ impl ManifestDownload {
         offset: u32,
         bytes: &[u8],
     ) -> Option<Vec<u8>> {
-        if !self.is_current(link) || !self.is_awaiting_chunk {
-            return None;
-        }
+        let offer = self.offers.front_mut().filter(|offer| offer.link == link && self.is_awaiting_chunk)?;
         self.is_awaiting_chunk = false;
         self.next_request = now + REQUEST_INTERVAL;
-        if content != self.content {
-            self.content = content;
-            self.buffer.clear();
+        if content != offer.prefix.content {
+            offer.prefix.content = content;
+            offer.take_bytes();
         }
-        if offset as usize == self.buffer.len() {
-            self.buffer.extend_from_slice(bytes);
+        if offset as usize == offer.prefix.bytes.len() {
+            offer.prefix.bytes.extend_from_slice(bytes);
         }
         let total_length = content.1 as usize;
-        if self.buffer.len() < total_length && total_length <= MAX_TOTAL_LENGTH {
+        if offer.prefix.bytes.len() < total_length && total_length <= MAX_TOTAL_LENGTH {
             return None;
         }
-        self.remove_link(link);
-        Some(std::mem::take(&mut self.buffer))
+        // Another relay's part may be invalid, so such an offer stays until the client has its manifests.
+        let is_final = offer.origin != Origin::SeveralRelays;
+        let encoded = offer.take_bytes();
+        if is_final {
+            self.remove_link(link);
+        }
+        Some(encoded)
     }
 
     /// Returns the request that is due for a client that has `own_id`.
     pub fn poll_request(&mut self, now: Instant, own_id: ManifestId) -> Option<(LinkId, Message)> {
-        while let Some(&(link, _)) = self.offers.front().filter(|(_, id)| !id.has_news_for(own_id)) {
-            self.remove_link(link);
+        while let Some(offer) = self.offers.front().filter(|offer| !offer.id.has_news_for(own_id)) {
+            self.remove_link(offer.link);
         }
         if self.offers.is_empty() || now < self.next_request {
             return None;
         }
-        if self.is_awaiting_chunk {
+        if self.is_awaiting_chunk || self.turn_deadline.is_some_and(|deadline| now >= deadline) {
+            self.end_turn();
             self.offers.rotate_left(1);
+        }
+        let offer = &mut self.offers[0];
+        if self.turn_deadline.is_none() {
+            self.turn_deadline = Some(now + TURN_DURATION);
+            let previous = std::mem::take(&mut self.previous_prefix);
+            let is_ahead = previous.content.0 == offer.id && previous.bytes.len() > offer.prefix.bytes.len();
+            if is_ahead && offer.origin != Origin::Isolated {
+                (offer.prefix, offer.origin) = (previous, Origin::SeveralRelays);
+            }
         }
         self.is_awaiting_chunk = true;
         self.next_request = now + REQUEST_TIMEOUT;
         let length = if now < self.slow_until { SLOW_CHUNK_LENGTH } else { FAST_CHUNK_LENGTH };
-        Some((self.offers[0].0, Message::ManifestChunkRequest { offset: self.buffer.len() as u32, length }))
+        Some((offer.link, Message::ManifestChunkRequest { offset: offer.prefix.bytes.len() as u32, length }))
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -113,7 +166,7 @@ impl ManifestDownload {
 mod tests {
     use super::*;
 
-    const ID: ManifestId = ManifestId { version: 2, digest: [1; 16] };
+    const ID: ManifestId = ManifestId { version: 2, digest: [1; 16], forks: None };
     const LINKS: [LinkId; 2] = [LinkId(1), LinkId(2)];
     const TOTAL_LENGTH: usize = 80_000;
 
@@ -146,6 +199,40 @@ mod tests {
                 assert!(download.poll_request(now, ID).is_none() && download.poll_timeout().is_none());
                 return (now - Instant::ZERO, lengths_by_second.into_iter().max().unwrap());
             }
+        }
+    }
+
+    #[test]
+    fn hostile_relay_does_not_prevent_the_download_from_another() {
+        // From the index of a request: the total length that the hostile relay claims, and its chunk's length.
+        let strategies: [fn(u32) -> (u32, usize); 5] = [
+            |_| (TOTAL_LENGTH as u32, 0),
+            |_| (TOTAL_LENGTH as u32, 1),
+            |_| (TOTAL_LENGTH as u32, 1000),
+            |_| (MAX_TOTAL_LENGTH as u32, 4000),
+            |index| (TOTAL_LENGTH as u32 + index, 1000),
+        ];
+        for (strategy_index, get_lengths) in strategies.into_iter().enumerate() {
+            let expected = vec![7; TOTAL_LENGTH];
+            let mut download = ManifestDownload::default();
+            let mut now = Instant::ZERO;
+            LINKS.into_iter().for_each(|link| download.handle_offer(now, link, ID));
+            let is_downloaded = (0..100).any(|request_index| {
+                now = now.max(download.poll_timeout().expect("the honest relay's offer is kept"));
+                let Some((link, Message::ManifestChunkRequest { offset, length })) =
+                    download.poll_request(now, ManifestId::default())
+                else {
+                    panic!("no request is due");
+                };
+                let (total_length, bytes) = if link == LINKS[0] {
+                    let (total_length, chunk_length) = get_lengths(request_index);
+                    (total_length, vec![0; chunk_length])
+                } else {
+                    (TOTAL_LENGTH as u32, expected.iter().skip(offset as usize).take(length.into()).copied().collect())
+                };
+                download.handle_chunk(now, link, (ID, total_length), offset, &bytes).as_ref() == Some(&expected)
+            });
+            assert!(is_downloaded, "strategy {strategy_index}");
         }
     }
 

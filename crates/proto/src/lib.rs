@@ -22,6 +22,7 @@ pub mod identity;
 pub mod key_update;
 pub mod manifest;
 pub mod manifest_fetch;
+mod manifest_set;
 pub mod node;
 pub mod noise;
 pub mod signed;

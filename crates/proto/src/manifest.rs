@@ -3,11 +3,15 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::byte_array::define_byte_array;
+use crate::codec::{decode, encode};
 use crate::endpoint::{Contact, HostName, NodeEndpoint, implement_reachable};
 use crate::id::{StreamId, hash_parts, truncate};
-use crate::identity::VerifyingKey;
-use crate::signed::{Signable, Signed};
+use crate::identity::{Identity, VerifyingKey};
+use crate::signed::{Extension, Signable, Signed};
 use crate::time::UnixTime;
+
+/// The extension that holds a manifest's [history start](Signed::get_history_start), unless that is the default.
+const HISTORY_START_TAG: u32 = 2;
 
 /// A relay in the manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,18 +70,31 @@ impl ManifestHash {
 /// Identifies the state of a [`Trust`](crate::Trust). The default stands for no manifest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ManifestId {
-    /// The version of the newest manifest.
+    /// The version of the applied manifest.
     pub version: u64,
-    /// Covers the hash of the newest manifest and the revocations of all manifests.
+    /// The hash of the applied manifest.
     pub digest: [u8; 16],
+    /// If other manifests are kept too: the highest version, and a digest that is the same whichever one is applied.
+    pub forks: Option<(u64, [u8; 16])>,
 }
 
 impl ManifestId {
+    /// Returns the identifier of a party that has only `manifest`.
+    pub fn compute(manifest: &Signed<Manifest>) -> Self {
+        Self { version: manifest.get_unverified().version, digest: ManifestHash::compute(manifest).0, forks: None }
+    }
+
+    /// Returns the hash of the applied manifest.
+    pub fn hash(self) -> ManifestHash {
+        ManifestHash(self.digest)
+    }
+
     /// Returns whether the holder of `self` may have a manifest or revocation that the holder of `other` lacks.
     ///
-    /// The holder of a lower version may too, but it first adopts the higher one, and then differs in its digest.
+    /// The holder of a lower version may too, but it first obtains the higher one, and then differs in its digest.
     pub fn has_news_for(self, other: Self) -> bool {
-        self != other && self.version >= other.version
+        let [own, other] = [self, other].map(|id| id.forks.unwrap_or((id.version, id.digest)));
+        own != other && own.0 >= other.0
     }
 }
 
@@ -98,11 +115,37 @@ pub struct Manifest {
     pub revoked: Vec<VerifyingKey>,
     /// Names that resolve to some of the current relays, whatever their keys. Tickets and invites include them.
     pub bootstrap_names: Vec<HostName>,
-    /// The most recent manifests that this one descends from, newest first. They tell a successor from a fork.
+    /// The manifests that this one descends from, and the forks that it discards. They tell a successor from a fork.
     pub predecessors: Vec<ManifestHash>,
 }
 
+impl Signed<Manifest> {
+    /// Returns the version from which `predecessors` is complete. Ancestry before it was not recorded.
+    pub fn get_history_start(&self) -> u64 {
+        let recorded = self.get_extension(HISTORY_START_TAG).and_then(|value| decode(value).ok());
+        recorded.unwrap_or_else(|| self.get_unverified().get_default_history_start())
+    }
+
+    /// Returns whether this manifest replaces the one that the holder of `id` applies.
+    pub fn supersedes(&self, id: ManifestId) -> bool {
+        let manifest = self.get_unverified();
+        id.version < manifest.version
+            && (id.version < self.get_history_start() || manifest.predecessors.contains(&id.hash()))
+    }
+}
+
 impl Manifest {
+    fn get_default_history_start(&self) -> u64 {
+        self.version.saturating_sub(self.predecessors.len() as u64)
+    }
+
+    /// Signs the manifest so that it supersedes its `predecessors`, and every version below `history_start`.
+    pub fn sign_with_history(self, history_start: u64, organization: &Identity) -> Signed<Self> {
+        let extension = (history_start != self.get_default_history_start())
+            .then(|| Extension { tag: HISTORY_START_TAG, value: encode(&history_start) });
+        Signed::with_extensions(self, Vec::from_iter(extension), organization)
+    }
+
     /// Returns the relays in the rendezvous order of `stream`, best first.
     pub fn rank_relays(&self, stream: &StreamId) -> Vec<&RelayEntry> {
         let mut relays: Vec<_> = self.relays.iter().collect();

@@ -31,6 +31,20 @@ pub trait Node {
     fn poll_timeout(&self) -> Option<Instant>;
 }
 
+impl<N: Node> Node for &mut N {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        N::handle_datagram(self, now, source, datagram);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        N::advance(self, now, outbox);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        N::poll_timeout(self)
+    }
+}
+
 /// Consecutive datagrams for one destination, in the layout of UDP segmentation offload.
 #[derive(Clone, Copy, Debug)]
 pub struct Transmit<'a> {

@@ -98,7 +98,7 @@ impl<T: Signable> Signed<T> {
         DetachedSignature { version: *version, extensions: extensions.clone(), signature: self.signature }
     }
 
-    /// Returns the body if `key` signed it and it has no critical extension. This release knows no extension.
+    /// Returns the body if `key` signed it and it has no critical extension. This release knows no critical one.
     pub fn verify(&self, key: &VerifyingKey) -> Option<&T> {
         let is_supported = !self.content.extensions.iter().any(Extension::is_critical);
         let is_valid = is_supported && key.verify(T::CONTEXT, &[&encode(&self.content)], &self.signature);
@@ -108,6 +108,11 @@ impl<T: Signable> Signed<T> {
     /// Returns the body without checking the signature.
     pub fn get_unverified(&self) -> &T {
         &self.content.body
+    }
+
+    /// Returns the value of the extension `tag`, without checking the signature.
+    pub fn get_extension(&self, tag: u32) -> Option<&[u8]> {
+        self.content.extensions.iter().find(|extension| extension.tag == tag).map(|extension| &extension.value[..])
     }
 
     /// Returns the format version in which the record was signed.

@@ -1,59 +1,28 @@
 //! The checks that start from the organization's key, and the manifests that they depend on.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock, RwLock};
+use std::sync::{Arc, RwLock};
 
-use crate::codec::{decode, encode};
+use crate::codec::decode;
 use crate::credential::{Credential, Delegable, Delegated, TrustError};
-use crate::id::{hash_parts, truncate};
 use crate::identity::VerifyingKey;
 use crate::manifest::{Manifest, ManifestHash, ManifestId};
+use crate::manifest_set::ManifestSet;
 use crate::signed::Signed;
 use crate::time::UnixTime;
 
 /// The number of verified credentials that a [`Trust`] remembers.
 const CREDENTIAL_CACHE_CAPACITY: usize = 16;
 
-/// The organization's key, the newest verified manifest, and every revocation of any verified manifest.
+/// The organization's key, the applied manifest, and every revocation of any verified manifest.
 ///
-/// The result does not depend on the order in which manifests arrive. Clones are cheap and may move to other threads.
+/// Only a successor replaces the applied manifest. A fork is kept and passed on, and supplies only its revocations.
+/// Clones are cheap and may move to other threads.
 #[derive(Clone, Debug)]
 pub struct Trust {
     organization: VerifyingKey,
     manifests: Option<Arc<ManifestSet>>,
     /// Credentials whose signature has been verified, oldest first.
     verified_credentials: Arc<RwLock<Vec<Signed<Credential>>>>,
-}
-
-/// Verified manifests.
-#[derive(Debug)]
-struct ManifestSet {
-    /// The newest manifest, followed by the forks that revoke a credential which no manifest before them revokes.
-    entries: Vec<Signed<Manifest>>,
-    revoked: BTreeSet<VerifyingKey>,
-    id: ManifestId,
-    /// The encoding of `entries`, computed on first use.
-    encoded: OnceLock<Vec<u8>>,
-}
-
-impl ManifestSet {
-    /// `candidates` is not empty. Among manifests of one version, the highest hash counts as the newest.
-    fn new(mut candidates: Vec<Signed<Manifest>>) -> Self {
-        candidates.sort_by_cached_key(|signed| (signed.get_unverified().version, ManifestHash::compute(signed)));
-        let mut entries = Vec::new();
-        let mut revoked = BTreeSet::new();
-        for signed in candidates.into_iter().rev() {
-            let previous_count = revoked.len();
-            revoked.extend(&signed.get_unverified().revoked);
-            if entries.is_empty() || revoked.len() > previous_count {
-                entries.push(signed);
-            }
-        }
-        let revoked_bytes: Vec<u8> = revoked.iter().flat_map(|key: &VerifyingKey| key.0).collect();
-        let digest = hash_parts("blindrelay manifest id", &[&entries[0].compute_hash(), &revoked_bytes]);
-        let id = ManifestId { version: entries[0].get_unverified().version, digest: truncate(&digest) };
-        Self { entries, revoked, id, encoded: OnceLock::new() }
-    }
 }
 
 impl Trust {
@@ -78,27 +47,65 @@ impl Trust {
         &self.organization
     }
 
-    /// Returns the newest manifest. For revocations, use [`is_revoked`](Self::is_revoked), which covers forks too.
+    /// Returns the applied manifest. For revocations, use [`is_revoked`](Self::is_revoked), which covers forks too.
     pub fn manifest(&self) -> Option<&Manifest> {
         self.signed_manifest().map(Signed::get_unverified)
     }
 
-    /// Returns the newest manifest with its signature.
+    /// Returns the applied manifest with its signature.
     pub fn signed_manifest(&self) -> Option<&Signed<Manifest>> {
         self.signed_manifests().first()
     }
 
-    /// Returns the newest manifest, followed by any others that revoke a credential which it does not.
+    /// Returns the applied manifest, followed by its forks and any others that revoke a further credential.
     pub fn signed_manifests(&self) -> &[Signed<Manifest>] {
         self.manifests.as_ref().map_or(&[], |manifests| &manifests.entries)
     }
 
-    /// Returns the encoding of [`signed_manifests`](Self::signed_manifests), or no bytes without a manifest.
-    pub fn encoded_manifests(&self) -> &[u8] {
-        self.manifests.as_ref().map_or(&[], |manifests| manifests.encoded.get_or_init(|| encode(&manifests.entries)))
+    /// Returns the manifests that no other one supersedes: the applied one, followed by its forks.
+    pub fn list_heads(&self) -> &[Signed<Manifest>] {
+        self.manifests.as_ref().map_or(&[], |manifests| &manifests.entries[..manifests.head_hashes.len()])
     }
 
-    /// Returns the newest manifest's version, or 0 without a manifest.
+    /// Returns the fork with `hash`, unless it is applied, superseded or unknown.
+    pub fn find_fork(&self, hash: ManifestHash) -> Option<&Signed<Manifest>> {
+        let index = self.manifests.as_ref()?.head_hashes.iter().position(|head_hash| *head_hash == hash)?;
+        (index > 0).then(|| &self.list_heads()[index])
+    }
+
+    /// Applies the fork with `hash`, which the caller knows to be in service. Returns whether there is such a fork.
+    pub fn select_fork(&mut self, hash: ManifestHash) -> bool {
+        let Some(fork) = self.find_fork(hash) else { return false };
+        self.manifests = Some(Arc::new(ManifestSet::new([fork].into_iter().chain(self.signed_manifests()))));
+        true
+    }
+
+    /// Applies a fork that descends from the manifest of `id`, unless the applied manifest does.
+    pub fn select_descendant(&mut self, id: ManifestId) {
+        let successor = self.list_heads().iter().find(|head| head.supersedes(id));
+        self.select_fork(successor.map_or(id.hash(), ManifestHash::compute));
+    }
+
+    /// Returns whether the applied manifest equals or supersedes the one that the holder of `id` applies.
+    pub fn descends_from(&self, id: ManifestId) -> bool {
+        self.manifest_id().digest == id.digest || self.signed_manifest().is_some_and(|signed| signed.supersedes(id))
+    }
+
+    /// Returns whether the holder of `id` may have news, or an unknown fork of a lower version.
+    pub fn needs_download(&self, id: ManifestId) -> bool {
+        let is_known = self.descends_from(id)
+            || self.find_fork(id.hash()).is_some()
+            || self.list_heads().iter().any(|head| head.supersedes(id));
+        let has_other_forks = id.forks.is_some() && id.forks != self.manifest_id().forks;
+        !is_known || has_other_forks || id.has_news_for(self.manifest_id())
+    }
+
+    /// Returns the encoding of [`signed_manifests`](Self::signed_manifests), or no bytes without a manifest.
+    pub fn encoded_manifests(&self) -> &[u8] {
+        self.manifests.as_ref().map_or(&[], |manifests| manifests.get_encoding())
+    }
+
+    /// Returns the applied manifest's version, or 0 without a manifest.
     pub fn manifest_version(&self) -> u64 {
         self.manifest_id().version
     }
@@ -113,14 +120,17 @@ impl Trust {
         if self.manifest_id().has_news_for(peer_id) { self.signed_manifests() } else { &[] }
     }
 
-    /// Adopts the revocations of `manifest`, and its nodes if it is the newest. Returns whether anything changed.
+    /// Adopts the revocations of `manifest`, and its nodes if it supersedes the applied one. Returns whether anything
+    /// changed.
     ///
     /// Only the first manifest must be unexpired at `wall`: a newer one is always preferable to the one it replaces.
     pub fn update_manifest(&mut self, manifest: Signed<Manifest>, wall: UnixTime) -> Result<bool, TrustError> {
-        let unverified = manifest.get_unverified();
-        let is_obsolete =
-            unverified.version < self.manifest_version() && unverified.revoked.iter().all(|key| self.is_revoked(key));
-        if is_obsolete || self.signed_manifests().contains(&manifest) {
+        let is_obsolete = || {
+            let id = ManifestId::compute(&manifest);
+            self.signed_manifests().iter().any(|known| known.supersedes(id))
+                && manifest.get_unverified().revoked.iter().all(|key| self.is_revoked(key))
+        };
+        if self.signed_manifests().contains(&manifest) || is_obsolete() {
             return Ok(false);
         }
         let expiry = manifest.verify(&self.organization).ok_or(TrustError::InvalidSignature)?.expiry;
@@ -151,7 +161,7 @@ impl Trust {
     }
 
     fn add_verified(&mut self, manifests: &[Signed<Manifest>]) -> bool {
-        let merged = ManifestSet::new([self.signed_manifests(), manifests].concat());
+        let merged = ManifestSet::new(self.signed_manifests().iter().chain(manifests));
         let has_changed = merged.id != self.manifest_id();
         if has_changed {
             self.manifests = Some(Arc::new(merged));
@@ -252,9 +262,39 @@ mod tests {
             assert_eq!(second.update_manifest(manifest.clone(), WALL), Ok(true));
         }
         assert!(first.merge(&second));
-        assert_eq!(first.manifest_id(), second.manifest_id());
         assert_eq!(first.list_revoked_keys().count(), 2);
         assert!(first.list_missing_manifests(second.manifest_id()).is_empty());
+        assert!(second.list_missing_manifests(first.manifest_id()).is_empty());
+        assert!(second.select_fork(first.manifest_id().hash()));
+        assert_eq!(first.manifest_id(), second.manifest_id());
+    }
+
+    /// Returns the last of `count` successive manifests after `parent`, which revoke the key of `revoked_byte`.
+    fn sign_descendant(parent: &Signed<Manifest>, count: usize, revoked_byte: u8) -> Signed<Manifest> {
+        (0..count).fold(parent.clone(), |parent, _| {
+            let mut manifest = parent.get_unverified().clone();
+            manifest.version += 1;
+            manifest.predecessors.insert(0, ManifestHash::compute(&parent));
+            manifest.revoked.push(VerifyingKey([revoked_byte; 32]));
+            manifest.sign_with_history(parent.get_history_start(), &create_organization())
+        })
+    }
+
+    #[test]
+    fn fork_of_any_version_supplies_only_its_revocations() {
+        let root = sign_manifest(1, &[]);
+        let confirmed = sign_descendant(&root, 2, 1);
+        for fork_length in [1, 2, 3, 40] {
+            let fork = sign_descendant(&root, fork_length, 2);
+            let node = create_trust([&root, &confirmed, &fork]);
+            assert_eq!(node.list_heads(), [confirmed.clone(), fork.clone()]);
+            assert_eq!(node.list_revoked_keys().count(), 2);
+            assert!(node.manifest_id().has_news_for(ManifestId::compute(&fork)));
+            for mut peer in [create_trust([]), create_trust([&root])] {
+                assert_eq!(peer.update_from_encoded(node.encoded_manifests(), WALL), Ok(true));
+                assert_eq!(peer.manifest_id(), node.manifest_id());
+            }
+        }
     }
 
     #[test]

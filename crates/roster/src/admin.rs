@@ -351,6 +351,9 @@ impl Node for AdminNode {
                 self.handle_link_event(now, event);
             }
         }
+        if self.links.find_majority_fork().is_some() {
+            self.merge_trust(now, &self.trust().clone());
+        }
         self.links.advance(now.instant, &mut self.endpoint);
         self.coordinator.advance(now.instant);
         while let Some((slot, request)) = self.coordinator.poll_request() {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::timeouts::{PING_TIMEOUT, SLOW_PING_DELAY};
 use blindrelay_proto::{
-    Identity, Instant, Manifest, ManifestId, Now, Reachable, RosterEntry, Signed, Signer, Trust, TrustError,
+    Identity, Instant, Manifest, ManifestHash, ManifestId, Now, Reachable, RosterEntry, Signed, Signer, Trust,
+    TrustError,
 };
 use blindrelay_transport::{Endpoint, Event, Flow, LinkId};
 use serde::Serialize;
@@ -157,6 +158,14 @@ impl NodeLinks {
         self.manifest_ids.contains(&id)
     }
 
+    /// Returns the fork that a majority of the nodes applies instead of this side's manifest, if there is one.
+    pub fn find_majority_fork(&self) -> Option<ManifestHash> {
+        let hashes = || self.connections.iter().filter_map(|connection| Some(connection.exchange?.peer_id.hash()));
+        hashes()
+            .filter(|hash| self.trust.find_fork(*hash).is_some())
+            .find(|hash| hashes().filter(|other| other == hash).count() > self.get_node_count() / 2)
+    }
+
     fn is_own_slot(&self, slot: usize) -> bool {
         matches!(&self.principal, Principal::Node(key) if *key == self.membership.nodes[slot].signing_key)
     }
@@ -206,8 +215,11 @@ impl NodeLinks {
     }
 
     /// Adopts the manifests of `trust`, passes them on, and closes the links that they invalidate.
+    /// It also applies the result of [`find_majority_fork`](Self::find_majority_fork).
     pub fn merge_trust(&mut self, now: Instant, endpoint: &mut Endpoint, trust: &Trust) -> Change {
-        if !self.trust.merge(trust) {
+        let has_merged = self.trust.merge(trust);
+        let has_selected = self.find_majority_fork().is_some_and(|hash| self.trust.select_fork(hash));
+        if !has_merged && !has_selected {
             return Change::None;
         }
         if self.manifest_ids.len() == MANIFEST_HISTORY_LENGTH {

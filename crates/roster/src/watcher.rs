@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Entropy, Incarnation, Instant, Manifest, Now, Serial, Signed, Signer, StreamId, SubscriberId, Trust, TrustError,
-    UnixTime, VerifyingKey,
+    Entropy, Incarnation, Instant, Manifest, ManifestHash, Now, Serial, Signed, Signer, StreamId, SubscriberId, Trust,
+    TrustError, UnixTime, VerifyingKey,
 };
 use blindrelay_transport::{Endpoint, Event};
 
@@ -86,6 +86,12 @@ impl RosterWatcher {
     /// Lets the watcher register its incarnation, which ends the channel's current publisher. Repeated calls are free.
     pub fn start_registration(&mut self, now: Now, takeover: Takeover) {
         self.registration.start(now, takeover);
+    }
+
+    /// Returns the manifest that the roster applies, as far as is known. If the owner has it as a fork, it must
+    /// [select](Trust::select_fork) it and call [`set_trust`](Self::set_trust).
+    pub fn get_roster_manifest(&self) -> ManifestHash {
+        self.links.find_majority_fork().unwrap_or_else(|| self.links.trust().manifest_id().hash())
     }
 
     /// Adopts the manifests of `trust`, whose revocations the owner has applied, and passes them on to the roster.

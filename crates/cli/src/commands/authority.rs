@@ -1,5 +1,6 @@
 //! The files of whoever holds the organization's key: the key, the list of credentials and the newest manifest.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -8,11 +9,9 @@ use blindrelay_proto::{Manifest, ManifestHash};
 use clap::Args;
 
 use super::companion::find_companion_list;
+use super::discarded_forks::{filter_discarded_forks, save_discarded_forks};
 use crate::context::{Context, MANIFEST_PATH, ORGANIZATION_KEY_PATH, load_optional};
 use crate::failure::failure;
-
-/// The number of earlier manifests that a manifest names.
-const MAX_PREDECESSOR_COUNT: usize = 16;
 
 /// The options that select the organization's key and its list of credentials.
 #[derive(Args)]
@@ -78,6 +77,20 @@ impl Authority {
         self.manifest_file.as_ref().map(|file| file.manifest.get_unverified())
     }
 
+    /// Returns the manifests that the next one replaces. A fork that `manifest pull` has not discarded may be the one
+    /// in service, so it supplies only revocations.
+    fn list_predecessors(&self) -> Result<Vec<ManifestHash>> {
+        let Some(file) = &self.manifest_file else { return Ok(Vec::new()) };
+        let mut predecessors = Vec::new();
+        for parent in [&file.manifest].into_iter().chain(filter_discarded_forks(&self.manifest_path, &file.forks)?) {
+            predecessors.push(ManifestHash::compute(parent));
+            predecessors.extend(&parent.get_unverified().predecessors);
+        }
+        let mut distinct_hashes = BTreeSet::new();
+        predecessors.retain(|hash| distinct_hashes.insert(*hash));
+        Ok(predecessors)
+    }
+
     /// Writes the nodes and expiry of `manifest` as the next manifest, with every revocation so far.
     /// It also saves the list of credentials.
     pub fn sign_manifest(&mut self, mut manifest: Manifest) -> Result<Manifest> {
@@ -85,16 +98,14 @@ impl Authority {
             self.manifest_file.iter().flat_map(|file| [&file.manifest].into_iter().chain(&file.forks)).collect();
         let highest_version = known.iter().map(|signed| signed.get_unverified().version).max();
         manifest.version = highest_version.unwrap_or(0).saturating_add(1);
-        // A fork supplies only revocations. Naming it would let a push replace its nodes with outdated ones.
-        manifest.predecessors = self.manifest_file.iter().map(|file| ManifestHash::compute(&file.manifest)).collect();
+        manifest.predecessors = self.list_predecessors()?;
+        let history_start = known.first().map_or(manifest.version, |previous| previous.get_history_start());
         if let Some(previous) = self.manifest() {
-            manifest.predecessors.extend(&previous.predecessors);
             let [previous_keys, keys] =
                 [previous, &manifest].map(|manifest| manifest.roster.iter().map(|node| node.signing_key));
             let has_roster_changed = previous_keys.ne(keys);
             manifest.roster_generation = previous.roster_generation.saturating_add(has_roster_changed.into());
         }
-        manifest.predecessors.truncate(MAX_PREDECESSOR_COUNT);
 
         manifest.revoked.extend(known.iter().flat_map(|signed| &signed.get_unverified().revoked));
         let revoked_entries = self.credentials.entries.values().filter(|entry| entry.is_revoked);
@@ -105,12 +116,13 @@ impl Authority {
             entry.is_revoked = manifest.revoked.binary_search(&entry.credential.identity.signing).is_ok();
         }
 
-        let file = self.key.sign_manifest(manifest.clone());
+        let file = self.key.sign_manifest_with_history(manifest.clone(), history_start);
         let staged_manifest = StagedFile::with_line(&self.manifest_path, &file.to_text())?;
         staged_manifest.share_with_directory_group()?;
         self.credentials.save(&self.credentials_path)?;
         staged_manifest.replace()?;
         self.manifest_file = Some(file);
+        save_discarded_forks(&self.manifest_path, &[])?;
         Ok(manifest)
     }
 }

@@ -3,49 +3,46 @@
 use std::path::Path;
 
 use anyhow::Result;
-use blindrelay_client::discovery::{ManifestSources, fetch_trust};
+use blindrelay_client::admin::Admin;
+use blindrelay_client::discovery::{NodeSurvey, survey_nodes};
 use blindrelay_client::store::{DirectoryLock, ManifestFile, Record};
-use blindrelay_proto::{ManifestHash, Trust};
+use blindrelay_proto::Trust;
 use serde_json::json;
 
+use super::discarded_forks::save_discarded_forks;
 use super::status::{NodeReport, format_reports, list_node_reports};
-use crate::context::{AdminOptions, Context, ExpiryPolicy, read_trust};
+use crate::context::{AdminOptions, AdminSession, Context, ExpiryPolicy, FORK_REMEDY, read_trust};
 use crate::failure::failure;
 
-const FORK_REMEDY: &str = "run `blindrelay manifest pull`, sign your change again, and push that";
-
-/// Returns the manifests that the relays of `local` apply, or `None` if no relay answers.
-fn fetch_cluster_trust(local: &Trust) -> Result<Option<Trust>> {
-    Ok(fetch_trust(&Trust::new(*local.organization()), &ManifestSources::from_trust(local))?)
-}
-
-/// Returns whether the manifest of `local` is that of `cluster` or was signed with knowledge of it.
-fn is_successor(local: &Trust, cluster: &Trust) -> bool {
-    let (Some(local_signed), Some(cluster_signed)) = (local.signed_manifest(), cluster.signed_manifest()) else {
-        return true;
-    };
-    let predecessors = &local_signed.get_unverified().predecessors;
-    // A manifest names only its most recent predecessors, and none in format version 1.
-    let oldest_named_version = local.manifest_version().saturating_sub(predecessors.len() as u64);
-    let is_descendant = local_signed == cluster_signed
-        || predecessors.contains(&ManifestHash::compute(cluster_signed))
-        || cluster.manifest_version() < oldest_named_version;
-    is_descendant && cluster.list_revoked_keys().all(|key| local.is_revoked(key))
+/// Asks the nodes of `local`, and then those of any other manifest that they supply.
+fn survey_cluster(local: &Trust) -> Result<NodeSurvey> {
+    let survey = survey_nodes(local, None)?;
+    if survey.trust().manifest_id() == local.manifest_id() {
+        return Ok(survey);
+    }
+    Ok(survey_nodes(survey.trust(), None)?.with_earlier_answers(survey))
 }
 
 pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<()> {
-    let admin = context.create_admin(options, ExpiryPolicy::Refuse)?.admin;
-    let id = admin.trust().manifest_id();
-    let version = id.version;
-    if let Some(cluster) = fetch_cluster_trust(admin.trust())?.filter(|cluster| !is_successor(admin.trust(), cluster)) {
+    let AdminSession { mut admin, credential, .. } = context.create_admin(options, ExpiryPolicy::Refuse)?;
+    let local = admin.trust().clone();
+    let version = local.manifest_version();
+    // Each node checks the ancestry itself, but one that has missed a version cannot recognize a fork of it.
+    let survey = survey_cluster(&local)?;
+    if let Some(other) = survey.list_applied_ids().find(|id| !local.descends_from(*id)) {
         return Err(failure!(
             InvalidInput,
             "nothing was pushed: a node has manifest version {}, and {:?} (version {version}) was not signed from it; \
              {FORK_REMEDY}",
-            cluster.manifest_version(),
+            other.version,
             options.manifest
         ));
     }
+    // The identifier that a node confirms covers the forks that it keeps.
+    if survey.trust().manifest_id() != local.manifest_id() && local.descends_from(survey.trust().manifest_id()) {
+        admin = Admin::start(credential, survey.trust().clone())?.with_timeout(options.timeout);
+    }
+    let id = admin.trust().manifest_id();
 
     let reports = list_node_reports(&admin.push_manifest().await?);
     context.output.print_result(json!({ "version": version, "nodes": reports }), format_reports(&reports))?;
@@ -70,25 +67,41 @@ pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<
 }
 
 pub fn pull_manifest(context: &Context, path: &Path) -> Result<()> {
-    let cluster = fetch_cluster_trust(&read_trust(path)?)?;
-    let Some((mut file, cluster)) = cluster.and_then(|cluster| Some((ManifestFile::from_trust(&cluster)?, cluster)))
-    else {
-        return Err(failure!(Unavailable, "no relay of the manifest {path:?} answered; copy the file from any node"));
+    let survey = survey_cluster(&read_trust(path)?)?;
+    let Some(cluster_id) = survey.find_prevailing_id() else {
+        return Err(failure!(Unavailable, "no node of the manifest {path:?} answered; copy the file from any node"));
     };
     let lock = DirectoryLock::acquire(path)?;
-    let local = read_trust(path)?;
-    let version = cluster.manifest_version();
-    let is_changed = !is_successor(&local, &cluster);
-    let mut text = format!("The relays have manifest version {version}, and {path:?} already includes it.");
-    if is_changed {
-        text = format!("Wrote the relays' manifest version {version} to {path:?}.");
-        // The next signature takes its nodes from the relays' manifest, and its revocations from both.
-        if !is_successor(&cluster, &local) {
-            file.forks.extend_from_slice(local.signed_manifests());
-            text += " The revocations of the previous file were kept; sign again to combine both.";
-        }
+    let mut trust = read_trust(path)?;
+    let local_id = trust.manifest_id();
+    trust.merge(survey.trust());
+    trust.select_descendant(cluster_id);
+    let is_changed = trust.manifest_id() != local_id;
+    if let Some(file) = ManifestFile::from_trust(&trust).filter(|_| is_changed) {
         file.save(path)?;
     }
+    // A few nodes may have been started from a fork, so only the roster's answers show which manifest is in service.
+    let forks = &trust.list_heads()[1..];
+    let can_discard = trust.manifest().is_some_and(|manifest| survey.has_roster_majority(manifest));
+    save_discarded_forks(path, if can_discard { forks } else { &[] })?;
     drop(lock);
+
+    let version = cluster_id.version;
+    let mut text = if trust.manifest_id().hash() == local_id.hash() {
+        format!("The nodes have manifest version {version}, and {path:?} already includes it.")
+    } else {
+        format!("Wrote the nodes' manifest version {} to {path:?}.", trust.manifest_version())
+    };
+    if !trust.descends_from(local_id) {
+        text += " The revocations of the previous file were kept; sign again to combine both.";
+    } else if !forks.is_empty() {
+        text += " The revocations of a fork were kept; sign again to combine both.";
+    }
+    if !forks.is_empty() && !can_discard {
+        context.output.print_warning(
+            "no majority of the roster answered, so the next manifest does not replace a fork that a node applies; \
+             for that, pull again once the roster is reachable",
+        );
+    }
     Ok(context.output.print_result(json!({ "version": version, "changed": is_changed }), text)?)
 }

@@ -7,6 +7,7 @@ pub mod credential;
 mod delivery;
 pub mod dev;
 mod dev_player;
+mod discarded_forks;
 pub mod invite;
 mod invite_revocations;
 pub mod invite_store;

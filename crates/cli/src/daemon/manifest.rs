@@ -1,5 +1,10 @@
-//! Keeps a node, its manifest file and the other relays at the same manifest.
+//! Keeps a node, its manifest file and the other nodes at the same manifest.
 
+use std::collections::VecDeque;
+use std::fs::{File, Metadata};
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,28 +12,53 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use blindrelay_client::store::{StagedFile, save_trust};
+use blindrelay_client::discovery::{ManifestSources, fetch_trust};
+use blindrelay_client::store::{StagedFile, save_applied_trust};
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
-use blindrelay_proto::{Entropy, ManifestId, Reachable, Trust};
+use blindrelay_proto::{Entropy, Instant, Manifest, ManifestId, Reachable, Trust};
 use signal_hook::consts::SIGHUP;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use super::Service;
-use crate::context::{ExpiryPolicy, load_trust, read_trust, refresh_trust};
+use crate::context::{ExpiryPolicy, FORK_REMEDY, load_trust, read_trust};
 
-/// The relays that a node asks in each round. A new manifest then reaches 1,000 relays in about nine rounds.
-const POLLED_RELAY_COUNT: usize = 2;
+/// The nodes that a node asks in each round. A new manifest then reaches 1,000 nodes in about nine rounds.
+const POLLED_NODE_COUNT: usize = 2;
+/// A missing or invalid file may be a copy in progress, so it is repaired only after this long without a change.
+const REPAIR_DELAY: Duration = Duration::from_secs(2);
+const MAX_REPLACED_FILE_COUNT: usize = 8;
 
 /// Reads the manifest with which a node starts. A file that the node cannot replace may lack the manifests that the
-/// node applied before its restart, so the relays are asked for them first.
+/// node applied before its restart, so the other nodes are asked for them first.
 pub fn load_node_trust(path: &Path) -> Result<Trust> {
     let trust = load_trust(path, ExpiryPolicy::Refuse)?;
     if StagedFile::new(path).is_ok() { Ok(trust) } else { refresh_trust(trust) }
 }
 
+/// Returns `trust` with the manifests of its roster nodes and a sample of its relays, if any of them answers.
+pub fn refresh_trust(trust: Trust) -> Result<Trust> {
+    let roster = trust.manifest().into_iter().flat_map(|manifest| &manifest.roster);
+    let addresses = roster.flat_map(Reachable::list_contacts).map(|contact| contact.address).collect();
+    let mut sources = ManifestSources { addresses, names: Vec::new() };
+    sources.merge(ManifestSources::from_trust(&trust));
+    Ok(fetch_trust(&trust, &sources)?.unwrap_or(trust))
+}
+
+/// Returns the addresses of the node at `index`, where the roster nodes follow the relays.
+fn list_node_addresses(manifest: &Manifest, index: usize) -> Vec<SocketAddr> {
+    match index.checked_sub(manifest.relays.len()) {
+        None => manifest.relays[index].list_contacts().map(|contact| contact.address).collect(),
+        Some(slot) => manifest.roster[slot].list_contacts().map(|contact| contact.address).collect(),
+    }
+}
+
 /// The inode, length and modification time of a file.
 type FileStamp = (u64, u64, SystemTime);
+
+fn get_stamp(metadata: io::Result<Metadata>) -> Option<FileStamp> {
+    metadata.ok().and_then(|metadata| Some((metadata.ino(), metadata.len(), metadata.modified().ok()?)))
+}
 
 pub struct ManifestKeeper {
     path: PathBuf,
@@ -38,6 +68,10 @@ pub struct ManifestKeeper {
     stored_id: ManifestId,
     /// The manifest whose failure to be stored was logged.
     unstored_id: Option<ManifestId>,
+    /// When a missing or invalid file may be replaced.
+    repair_time: Instant,
+    /// The files that the node has replaced, oldest first. A copy that had one open continues to write to it.
+    replaced_files: VecDeque<(File, Option<FileStamp>)>,
     is_reload_requested: Arc<AtomicBool>,
     fetcher: ManifestFetcher,
     event_loop: EventLoop,
@@ -55,6 +89,8 @@ impl ManifestKeeper {
             stamp: None,
             stored_id: ManifestId::default(),
             unstored_id: None,
+            repair_time: Instant::ZERO,
+            replaced_files: VecDeque::new(),
             is_reload_requested,
             fetcher: ManifestFetcher::new(trust, entropy.fork()),
             event_loop: EventLoop::new(Socket::bind_ephemeral()?)?,
@@ -72,14 +108,16 @@ impl ManifestKeeper {
         self.stored_id == self.trust().manifest_id()
     }
 
-    /// Asks random relays for their manifests, and returns after `duration` or as soon as one was new.
+    /// Asks random relays and roster nodes for their manifests, and returns after `duration` or as soon as one was new.
     pub fn poll_relays(&mut self, duration: Duration) {
         let now = get_now().instant;
         let trust = self.trust().clone();
-        let relays = trust.manifest().map_or(&[][..], |manifest| &manifest.relays);
-        for _ in 0..POLLED_RELAY_COUNT.min(relays.len()) {
-            let relay = &relays[self.entropy.generate_u64() as usize % relays.len()];
-            relay.list_contacts().for_each(|contact| self.fetcher.add_source(now, contact.address));
+        if let Some(manifest) = trust.manifest() {
+            let node_count = manifest.relays.len() + manifest.roster.len();
+            for _ in 0..POLLED_NODE_COUNT.min(node_count) {
+                let addresses = list_node_addresses(manifest, self.entropy.generate_u64() as usize % node_count);
+                addresses.into_iter().for_each(|address| self.fetcher.add_source(now, address));
+            }
         }
         let deadline = now + duration;
         while self.trust().manifest_id() == trust.manifest_id() && get_now().instant < deadline {
@@ -87,13 +125,15 @@ impl ManifestKeeper {
         }
     }
 
-    /// Gives each of `service` and the file what the other, or a relay, has supplied.
+    /// Gives each of `service` and the file what the other, or another node, has supplied.
     pub fn synchronize(&mut self, service: &impl Service) {
         let previous_stored_id = self.stored_id;
-        self.fetcher.merge_trust(&service.get_trust());
+        self.fetcher.merge_applied_trust(&service.get_trust());
         self.read_changed_file();
+        self.read_replaced_files();
         service.merge_trust(self.trust());
-        if !self.is_stored() {
+        let may_be_incomplete = self.stored_id == ManifestId::default() && get_now().instant < self.repair_time;
+        if !self.is_stored() && !may_be_incomplete {
             self.write_file();
         }
         if self.stored_id != previous_stored_id {
@@ -102,29 +142,51 @@ impl ManifestKeeper {
     }
 
     fn read_changed_file(&mut self) {
-        let metadata = self.path.metadata().ok();
-        let stamp = metadata.and_then(|metadata| Some((metadata.ino(), metadata.len(), metadata.modified().ok()?)));
+        let stamp = get_stamp(self.path.metadata());
         let is_requested = self.is_reload_requested.swap(false, Ordering::Relaxed);
         if stamp == self.stamp && !is_requested {
             return;
         }
         self.stamp = stamp;
+        self.repair_time = get_now().instant + REPAIR_DELAY;
         self.stored_id = ManifestId::default();
         match read_trust(&self.path) {
             Ok(trust) if trust.organization() == self.trust().organization() => {
                 self.stored_id = trust.manifest_id();
                 self.fetcher.merge_trust(&trust);
+                if self.trust().find_fork(self.stored_id.hash()).is_some() {
+                    warn!(
+                        file_version = self.stored_id.version,
+                        "the manifest file is a fork, so only its revocations apply; {FORK_REMEDY}"
+                    );
+                }
             }
             Ok(_) => error!("the manifest file belongs to another organization"),
             Err(cause) => error!(cause = format!("{cause:#}"), "cannot read the manifest"),
         }
     }
 
+    fn read_replaced_files(&mut self) {
+        for (file, previous_stamp) in &mut self.replaced_files {
+            let stamp = get_stamp(file.metadata());
+            if std::mem::replace(previous_stamp, stamp) != stamp
+                && let Ok(trust) = read_trust(Path::new(&format!("/proc/self/fd/{}", file.as_raw_fd())))
+            {
+                self.fetcher.merge_trust(&trust);
+            }
+        }
+    }
+
     /// A failed write is logged once, and retried in every round.
     fn write_file(&mut self) {
         let id = self.trust().manifest_id();
-        match save_trust(self.trust(), &self.path) {
-            Ok(_) => {
+        let previous_file = File::open(&self.path).ok();
+        match save_applied_trust(self.trust(), &self.path) {
+            Ok(is_replaced) => {
+                self.replaced_files.extend(previous_file.filter(|_| is_replaced).map(|file| (file, None)));
+                if self.replaced_files.len() > MAX_REPLACED_FILE_COUNT {
+                    self.replaced_files.pop_front();
+                }
                 info!(manifest_version = id.version, "stored a newer manifest");
                 self.is_reload_requested.store(true, Ordering::Relaxed);
                 self.read_changed_file();

@@ -6,6 +6,7 @@ use blindrelay_relay::server::{Server, ServerConfig};
 use clap::Args;
 use tracing::info;
 
+use super::manifest::refresh_trust;
 use super::metrics::{Health, Sample};
 use super::{Monitor, NodeOptions, Service};
 use crate::context::Context;
@@ -91,9 +92,11 @@ impl Service for RelayService {
 }
 
 pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
-    let setup = options
+    let mut setup = options
         .node
         .load_setup("relay", |manifest| manifest.relays.iter().flat_map(Reachable::list_contacts).collect())?;
+    // The file may be a backup, or lack a revocation that was pushed while the relay was down.
+    setup.trust = refresh_trust(setup.trust)?;
     let default_viewer_count = DEFAULT_VIEWERS_PER_THREAD * usize::from(options.threads);
     let max_viewer_count = options.max_viewers.map_or(default_viewer_count, |count| count as usize);
     let server = Server::start(ServerConfig {

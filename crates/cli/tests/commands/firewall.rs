@@ -206,3 +206,23 @@ fn gateway_refuses_unusable_flags_and_files() {
     workspace.assert_failure("gateway --no-tls --listen 0.0.0.0:0", 2, "needs a loopback address");
     workspace.assert_failure("gateway --no-tls --listen 127.0.0.1:0 --node 127.0.0.1:0", 2, "with a port");
 }
+
+#[test]
+fn fork_is_refused_and_manifests_are_fetched_without_udp() {
+    let blocked = BlockedCluster::start("127.0.0.1", true);
+    let cluster = &blocked.cluster;
+    cluster.run_command("manifest sign hosts.txt --valid-for 1s");
+    for name in ["expired", "fork"] {
+        cluster.write_file(name, cluster.read_file("manifest"));
+    }
+    cluster.run_command("manifest sign hosts.txt");
+    blocked.spawn_with_variables("manifest push", &[]).assert_exit(0);
+
+    for _ in 0..2 {
+        cluster.run_command("manifest sign hosts.txt --manifest fork --valid-for 100d");
+    }
+    blocked.spawn_with_variables("manifest push --manifest fork", &[]).assert_exit(2);
+    blocked.spawn_with_variables("manifest pull --manifest fork", &[]).assert_exit(0);
+    assert_eq!(cluster.run_json("manifest show --manifest fork")["version"], 4);
+    blocked.spawn_with_variables("publish --manifest expired", &[]).wait_for_state("live");
+}

@@ -85,6 +85,9 @@ impl PublisherNode {
                 (WatcherEvent::Refused(refusal), _) => self.end(now.instant, PublisherEnd::NotRegistered(refusal)),
             }
         }
+        if self.connection.trust.select_fork(self.watcher.get_roster_manifest()) {
+            self.handle_manifest_change(now);
+        }
     }
 
     fn start_broadcast(&mut self, now: Now, incarnation_number: u64) {

@@ -1,6 +1,7 @@
 //! Finding an organization's newest manifest through DNS names and relays' addresses, trusting only its key.
 
 pub(crate) mod fallback;
+mod survey;
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -10,6 +11,9 @@ use std::time::Duration;
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
 use blindrelay_proto::{Bootstrap, Entropy, HostName, Reachable, Trust};
+
+pub use self::survey::{NodeSurvey, survey_nodes};
+use crate::sdk::tunnels::Tunnels;
 
 /// The most known addresses that are asked. It leaves room in the fetcher for the addresses of names.
 const MAX_ADDRESS_COUNT: usize = 32;
@@ -63,6 +67,18 @@ impl ManifestSources {
 pub fn fetch_trust(trust: &Trust, sources: &ManifestSources) -> io::Result<Option<Trust>> {
     let mut event_loop = EventLoop::new(Socket::bind_ephemeral()?)?;
     let mut fetcher = ManifestFetcher::new(trust.clone(), Entropy::from_system());
+    run_fetch(&mut event_loop, &mut fetcher, sources, None, |fetcher| fetcher.answer_count() > 0)?;
+    Ok((fetcher.answer_count() > 0).then(|| fetcher.trust().clone()))
+}
+
+/// Adds `sources` to `fetcher`, and runs it until it is idle, or until shortly after `is_sufficient` holds.
+fn run_fetch(
+    event_loop: &mut EventLoop,
+    fetcher: &mut ManifestFetcher,
+    sources: &ManifestSources,
+    mut tunnels: Option<&mut Tunnels>,
+    is_sufficient: impl Fn(&ManifestFetcher) -> bool,
+) -> io::Result<()> {
     let start = get_now().instant;
     sources.addresses.iter().take(MAX_ADDRESS_COUNT).for_each(|address| fetcher.add_source(start, *address));
 
@@ -82,12 +98,15 @@ pub fn fetch_trust(trust: &Trust, sources: &ManifestSources) -> io::Result<Optio
     let mut straggler_deadline = None;
     let mut wake_time = start;
     while wake_time <= start + FETCH_TIMEOUT {
-        let now = event_loop.run_once(&mut fetcher, Some(wake_time)).instant;
+        let now = match &mut tunnels {
+            Some(tunnels) => event_loop.run_once(&mut tunnels.wrap_fetcher(fetcher), Some(wake_time)).instant,
+            None => event_loop.run_once(fetcher, Some(wake_time)).instant,
+        };
         for addresses in lookups.try_iter() {
             pending_lookup_count -= 1;
             addresses.into_iter().for_each(|address| fetcher.add_source(now, address));
         }
-        if fetcher.answer_count() > 0 {
+        if is_sufficient(fetcher) {
             straggler_deadline.get_or_insert(now + STRAGGLER_TIMEOUT);
         }
         let is_settled = straggler_deadline.is_some_and(|deadline| now >= deadline) && !fetcher.is_downloading();
@@ -96,7 +115,7 @@ pub fn fetch_trust(trust: &Trust, sources: &ManifestSources) -> io::Result<Optio
         }
         wake_time = now + STRAGGLER_TIMEOUT / 4;
     }
-    Ok((fetcher.answer_count() > 0).then(|| fetcher.trust().clone()))
+    Ok(())
 }
 
 /// Looks `name` up with the system's resolver, and returns a random sample of its addresses.

@@ -7,7 +7,7 @@ mod linked_node;
 mod port_rotation;
 mod publisher;
 mod shared_node;
-mod tunnels;
+pub(crate) mod tunnels;
 mod viewer;
 
 use std::net::SocketAddr;

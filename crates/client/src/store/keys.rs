@@ -1,8 +1,7 @@
 //! Keys and credentials, as they are stored.
 
 use blindrelay_proto::{
-    Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signed, Signer, StreamId, UnixTime, VerifyingKey,
-    codec,
+    Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signer, StreamId, UnixTime, VerifyingKey, codec,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -48,9 +47,15 @@ impl OrganizationKey {
         }
     }
 
-    /// Signs `manifest`.
+    /// Signs `manifest` so that it replaces every manifest of a lower version.
     pub fn sign_manifest(&self, manifest: Manifest) -> ManifestFile {
-        let manifest = Signed::new(manifest, &self.identity);
+        let history_start = manifest.version;
+        self.sign_manifest_with_history(manifest, history_start)
+    }
+
+    /// Signs `manifest` so that it replaces only its `predecessors` and the versions below `history_start`.
+    pub fn sign_manifest_with_history(&self, manifest: Manifest, history_start: u64) -> ManifestFile {
+        let manifest = manifest.sign_with_history(history_start, &self.identity);
         ManifestFile { organization: self.public_key(), manifest, forks: Vec::new() }
     }
 

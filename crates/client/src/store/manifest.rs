@@ -59,14 +59,26 @@ impl ManifestFile {
 
 /// Adds the manifests of `trust` to the file at `path`, and returns whether the file changed.
 ///
-/// A newer manifest or further revocations in the file are kept. A missing or invalid file is replaced.
+/// The file's manifest is replaced only by a successor, and its revocations are kept. A missing or invalid file is
+/// replaced.
 pub fn save_trust(trust: &Trust, path: &Path) -> Result<bool, FileError> {
+    merge_into_file(trust, path, false)
+}
+
+/// Like [`save_trust`], but if the manifests of `trust` and the file are forks of each other, that of `trust` applies.
+pub fn save_applied_trust(trust: &Trust, path: &Path) -> Result<bool, FileError> {
+    merge_into_file(trust, path, true)
+}
+
+fn merge_into_file(trust: &Trust, path: &Path, replaces_fork: bool) -> Result<bool, FileError> {
     // `None` if the file lacks nothing.
     let merge_stored = || {
         let stored = ManifestFile::load(path).ok().filter(|file| file.organization == *trust.organization());
         let stored = stored.and_then(|file| file.to_trust_ignoring_expiry().ok());
         let mut merged = stored.unwrap_or_else(|| Trust::new(*trust.organization()));
-        if merged.merge(trust) { ManifestFile::from_trust(&merged) } else { None }
+        let has_merged = merged.merge(trust);
+        let has_selected = replaces_fork && merged.select_fork(trust.manifest_id().hash());
+        if has_merged || has_selected { ManifestFile::from_trust(&merged) } else { None }
     };
     if merge_stored().is_none() {
         return Ok(false);

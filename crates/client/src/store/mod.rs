@@ -35,7 +35,7 @@ pub use envelope::{Envelope, ListKey};
 pub use file::{FileError, read_text};
 pub use keys::{CredentialFile, OrganizationKey, PrivateKey};
 pub use lists::{CredentialEntry, CredentialList, InviteEntry, InviteList, SubscriberEntry, SubscriberList};
-pub use manifest::{ManifestFile, save_trust};
+pub use manifest::{ManifestFile, save_applied_trust, save_trust};
 pub use staging::{DirectoryLock, StagedFile, resolve_link};
 
 use self::envelope::{Secret, encode_record};

@@ -30,7 +30,10 @@ pub struct ManifestFetcher {
     cipher: Cipher,
     entropy: Entropy,
     sources: BTreeMap<Token, Source>,
+    source_timeout: Duration,
     answer_count: usize,
+    /// What the first `MAX_SOURCE_COUNT` sources that answered have.
+    answers: BTreeMap<SocketAddr, ManifestId>,
     counters: Counters,
 }
 
@@ -85,7 +88,21 @@ impl ManifestFetcher {
     /// Returns an idle fetcher that starts from `trust`.
     pub fn new(trust: Trust, entropy: Entropy) -> Self {
         let cipher = Cipher::new(trust.organization());
-        Self { trust, cipher, entropy, sources: BTreeMap::new(), answer_count: 0, counters: Counters::default() }
+        Self {
+            trust,
+            cipher,
+            entropy,
+            sources: BTreeMap::new(),
+            source_timeout: SOURCE_TIMEOUT,
+            answer_count: 0,
+            answers: BTreeMap::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Sets how long a source may give no useful response. The default is 1.5 s.
+    pub fn set_source_timeout(&mut self, timeout: Duration) {
+        self.source_timeout = timeout;
     }
 
     /// Starts to ask the relay at `address`, unless that is under way.
@@ -94,7 +111,7 @@ impl ManifestFetcher {
             self.counters.increment("manifest_source_limit");
         } else if self.sources.values().all(|source| source.address != address) {
             let state = SourceState::Probing { next_request: now };
-            let source = Source { address, deadline: now + SOURCE_TIMEOUT, exclusive_until: None, state };
+            let source = Source { address, deadline: now + self.source_timeout, exclusive_until: None, state };
             self.sources.insert(self.entropy.generate_array(), source);
         }
     }
@@ -107,6 +124,12 @@ impl ManifestFetcher {
     /// Adds manifests that were learned in another way, so that they are not fetched.
     pub fn merge_trust(&mut self, trust: &Trust) {
         self.trust.merge(trust);
+    }
+
+    /// Like [`merge_trust`](Self::merge_trust), but between forks, the manifest that `trust` applies is chosen.
+    pub fn merge_applied_trust(&mut self, trust: &Trust) {
+        self.trust.merge(trust);
+        self.trust.select_descendant(trust.manifest_id());
     }
 
     /// Returns whether every source has answered or timed out.
@@ -122,6 +145,18 @@ impl ManifestFetcher {
     /// Returns the number of sources that have delivered their manifests or had nothing new.
     pub fn answer_count(&self) -> usize {
         self.answer_count
+    }
+
+    /// Returns what each of those sources claims to have, for at most 64 addresses.
+    pub fn answers(&self) -> &BTreeMap<SocketAddr, ManifestId> {
+        &self.answers
+    }
+
+    fn record_answer(&mut self, address: SocketAddr, id: ManifestId) {
+        self.answer_count += 1;
+        if self.answers.len() < MAX_SOURCE_COUNT {
+            self.answers.insert(address, id);
+        }
     }
 
     /// Returns the counts of dropped input by reason.
@@ -151,12 +186,13 @@ impl ManifestFetcher {
             (SourceState::Downloading(download), Some(index)) if download.retry_times.contains_key(&index) => {
                 download.retry_times.remove(&index);
                 download.chunks.insert(index, response.chunk.to_vec());
-                source.deadline = now + SOURCE_TIMEOUT;
+                source.deadline = now + self.source_timeout;
                 if download.chunks.len() == usize::from(download.chunk_count) {
                     let bytes: Vec<u8> = download.chunks.values().flatten().copied().collect();
+                    let address = source.address;
                     self.sources.remove(&response.token);
                     match self.trust.update_from_encoded(&bytes, UnixTime(0)) {
-                        Ok(_) => self.answer_count += 1,
+                        Ok(_) => self.record_answer(address, response.id),
                         Err(_) => self.counters.increment("invalid_manifest"),
                     }
                 }
@@ -173,9 +209,9 @@ impl ManifestFetcher {
         for (token, source) in std::mem::take(&mut self.sources) {
             match &source.state {
                 SourceState::Queued(download) | SourceState::Downloading(download)
-                    if !download.id.has_news_for(self.trust.manifest_id()) =>
+                    if !self.trust.needs_download(download.id) =>
                 {
-                    self.answer_count += 1;
+                    self.record_answer(source.address, download.id);
                     continue;
                 }
                 SourceState::Probing { .. } | SourceState::Downloading(_) if now >= source.deadline => continue,
@@ -195,7 +231,7 @@ impl ManifestFetcher {
                     let exclusive_until = *source.exclusive_until.get_or_insert(now + duration);
                     exclusive_ids.extend((now < exclusive_until).then_some(download.id));
                     active_ids.push(download.id);
-                    source.deadline = now + SOURCE_TIMEOUT;
+                    source.deadline = now + self.source_timeout;
                     SourceState::Downloading(download)
                 }
                 state => state,

@@ -1,7 +1,7 @@
-//! Fetching the newest manifests from a relay whose key is not known, without a link.
+//! Fetching the newest manifests from a node whose key is not known, without a link.
 //!
 //! Clients use this when none of their relays answers, and nodes use it to pass manifests among themselves. The
-//! organization's signatures authenticate the result. A relay keeps no state for a request, and never sends more bytes
+//! organization's signatures authenticate the result. A node keeps no state for a request, and never sends more bytes
 //! than it received, so a forged source address amplifies nothing.
 //!
 //! A datagram is a type byte, a zero byte, a nonce and an AES-256-GCM ciphertext. The key is derived from the
@@ -27,7 +27,7 @@ const REQUEST_TYPE: u8 = 0x20;
 /// The first byte of a response.
 const RESPONSE_TYPE: u8 = 0x21;
 /// The length of a request for the identifier alone. It is at least the length of the response.
-const PROBE_LENGTH: usize = 80;
+const PROBE_LENGTH: usize = 100;
 const CHUNK_LENGTH: usize = MAX_DATAGRAM_LENGTH - PROBE_LENGTH;
 /// The type, the steering byte and the nonce.
 const HEADER_LENGTH: usize = 2 + NONCE_LENGTH;
@@ -89,7 +89,7 @@ pub fn is_response(datagram: &[u8]) -> bool {
     datagram.first() == Some(&RESPONSE_TYPE)
 }
 
-/// Answers the requests of [`ManifestFetcher`]s on a relay's socket.
+/// Answers the requests of [`ManifestFetcher`]s on a node's socket.
 pub struct ManifestResponder {
     cipher: Cipher,
     responses: Vec<(SocketAddr, Vec<u8>)>,

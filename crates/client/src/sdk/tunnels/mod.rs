@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_net::{Waker, get_now};
+use blindrelay_proto::manifest_fetch::ManifestFetcher;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Bootstrap, Counters, Entropy, Gateway, Instant, Node, Now, Outbox, Trust};
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio_tungstenite::tungstenite::Message;
 
-pub(super) use self::connector::Confinement;
+pub(crate) use self::connector::Confinement;
 use self::connector::Connector;
 use crate::node::tunnel::{Carrier, CarrierEvent, TunnelAction, TunnelFault, TunnelId, TunnelRouter};
 
@@ -56,7 +57,7 @@ struct Tunnel {
 }
 
 /// A client's tunnels.
-pub(super) struct Tunnels {
+pub(crate) struct Tunnels {
     router: TunnelRouter,
     confinement: Confinement,
     runtime: Option<(Runtime, Arc<Connector>)>,
@@ -89,7 +90,12 @@ impl Tunnels {
 
     /// Returns `node`, with its datagrams going through tunnels while UDP fails.
     pub fn wrap_node<N: Node>(&mut self, node: N) -> impl Node {
-        TunneledNode { node, tunnels: self }
+        TunneledNode { node, tunnels: self, is_fetcher: false }
+    }
+
+    /// Like [`wrap_node`](Self::wrap_node), but passes on manifest responses, which otherwise only show that UDP works.
+    pub fn wrap_fetcher(&mut self, fetcher: &mut ManifestFetcher) -> impl Node {
+        TunneledNode { node: fetcher, tunnels: self, is_fetcher: true }
     }
 
     pub fn update_directory(&mut self, trust: &Trust) {
@@ -224,11 +230,12 @@ async fn run_tunnel(
 struct TunneledNode<'a, N> {
     node: N,
     tunnels: &'a mut Tunnels,
+    is_fetcher: bool,
 }
 
 impl<N: Node> Node for TunneledNode<'_, N> {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        if self.tunnels.router.handle_udp_datagram(now.instant, source, datagram) {
+        if self.tunnels.router.handle_udp_datagram(now.instant, source, datagram) || self.is_fetcher {
             self.node.handle_datagram(now, source, datagram);
         }
     }
