@@ -252,19 +252,20 @@ impl BroadcastReceiver {
     /// Verifies a bundle and releases its frames, or keeps them for up to 5 s until their keys arrive.
     /// Returns the bundle's authenticated incarnation and sequence number, also for a fresh heartbeat or a duplicate.
     pub fn handle_bundle(&mut self, now: Now, bytes: Bytes) -> Result<(Incarnation, u64), BundleError> {
-        self.accept_bundle(now.instant, &bytes).inspect_err(|error| self.context.output.counters.increment(*error))
+        self.accept_bundle(now, &bytes).inspect_err(|error| self.context.output.counters.increment(*error))
     }
 
-    fn accept_bundle(&mut self, now: Instant, bytes: &Bytes) -> Result<(Incarnation, u64), BundleError> {
+    fn accept_bundle(&mut self, now: Now, bytes: &Bytes) -> Result<(Incarnation, u64), BundleError> {
         let bundle = decode_in_counter_order(bytes).map_err(|_| BundleError::Malformed)?;
         let mut error = BundleError::UnknownIncarnation;
-        self.expire_superseded_incarnation(now);
+        self.expire_superseded_incarnation(now.instant);
         let superseded = self.superseded.as_mut().map(|superseded| &mut superseded.subscription);
         for subscription in self.announced.iter_mut().chain(&mut self.adopted).chain(superseded) {
-            if subscription.header.incarnation.number == bundle.incarnation {
+            let has_expired = subscription.signed_header.credential.get_unverified().expiry <= now.wall;
+            if subscription.header.incarnation.number == bundle.incarnation && !has_expired {
                 if subscription.verify_bundle(&bundle, bytes, &self.context) {
                     return subscription
-                        .accept_bundle(now, &bundle, bytes, &mut self.context)
+                        .accept_bundle(now.instant, &bundle, bytes, &mut self.context)
                         .map(|()| (subscription.header.incarnation, bundle.sequence));
                 }
                 error = BundleError::BadSignature;

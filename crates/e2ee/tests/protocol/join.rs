@@ -241,6 +241,22 @@ fn revoked_incarnation_is_not_accepted_again_and_its_successor_is() {
 }
 
 #[test]
+fn viewer_accepts_no_frame_after_the_expiry_of_the_publishers_credential() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    let (organization, publisher) =
+        (&broadcast.organization.identity, broadcast.organization.publisher.identity.clone());
+    let expiry = broadcast.now().wall + std::time::Duration::from_secs(3);
+    let signer = Signer::issue(organization, publisher, Role::Publisher(CHANNEL), expiry);
+    broadcast.header = signer.sign(broadcast.sender.header());
+    let index = broadcast.add_viewer(0);
+    broadcast.run(3000);
+    let frame_count = broadcast.viewers[index].frames.len();
+    assert!(frame_count > 0);
+    broadcast.run(2000);
+    assert_eq!(broadcast.viewers[index].frames.len(), frame_count);
+}
+
+#[test]
 fn joiner_starts_at_a_keyframe_that_is_9_seconds_old() {
     let mut broadcast = Broadcast::with_viewers(0);
     broadcast.keyframe_interval_ms = 9200;
