@@ -495,6 +495,7 @@ impl Node for RosterNode {
         self.advance_time = now;
         self.handle_events(now);
         self.send_completions(now.instant);
+        self.replica.update_generation(self.peers.membership().generation);
         self.peers.advance(now.instant, &mut self.endpoint);
         while let Some((slot, request)) = self.replica.poll_sync(now.instant) {
             self.peers.send_request(&mut self.endpoint, slot, &Request::Sync(request));

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::daemon::NODE_KEY_PATH;
+use crate::daemon::roster::mark_key_as_original;
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -38,6 +39,7 @@ impl KeyCommand {
             Self::Create { file } => {
                 let key = PrivateKey(Identity::generate(&mut Entropy::from_system()));
                 StagedFile::with_line(&file, &key.to_text())?.create()?;
+                mark_key_as_original(&file)?;
                 key
             }
             Self::Show { file } => PrivateKey::load(file)?,

@@ -114,6 +114,33 @@ fn node_exits_when_its_database_is_replaced() {
     node.process().wait_for_stderr("was moved, replaced or deleted");
 }
 
+#[test]
+fn backup_of_a_directory_from_before_or_after_the_first_start_does_not_serve() {
+    let mut cluster = Cluster::create(1, 1);
+    let unused_backup = cluster.roster[0].workspace.copy_files();
+    cluster.start_nodes("");
+    cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
+    cluster.roster[0].kill_process();
+    let used_backup = cluster.roster[0].workspace.copy_files();
+    for backup in [unused_backup, used_backup] {
+        cluster.roster[0].workspace = backup;
+        cluster.copy_manifest(&cluster.roster[0]);
+        cluster.roster[0].start_process("");
+        wait_for_roster_state(&cluster, "data-loss");
+        cluster.roster[0].kill_process();
+    }
+}
+
+#[test]
+fn node_exits_when_its_directory_is_replaced() {
+    let mut cluster = Cluster::start(1, 1);
+    let (node, other_workspace) = (&mut cluster.roster[0], Workspace::new());
+    std::fs::rename(node.workspace.get_path(""), other_workspace.get_path("old")).unwrap();
+    std::fs::create_dir(node.workspace.get_path("")).unwrap();
+    node.process().assert_exit(1);
+    node.process().wait_for_stderr("was moved, replaced or deleted");
+}
+
 /// The publisher would need five minutes to receive this history, so it must look the subscribers up.
 #[test]
 fn new_publisher_refuses_a_ticket_that_was_removed_long_before_its_start() {

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use blindrelay_proto::codec::{decode, encode};
@@ -11,10 +11,11 @@ use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinitio
 use serde::de::DeserializeOwned;
 
 use super::Records;
+use super::commit_marker::{CommitMarker, MarkerFiles};
 use super::migration::take_version_1_records;
 use crate::message::Provenance;
 
-const FORMAT_VERSION: u64 = 2;
+const FORMAT_VERSION: u64 = 3;
 const VERSION_KEY: &str = "version";
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 /// One row with the encoded header.
@@ -25,6 +26,10 @@ const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const INCARNATIONS: TableDefinition<[u8; 16], &[u8]> = TableDefinition::new("incarnations");
 /// One row with the node's encoded manifests, so that a restored manifest file undoes no revocation.
 const MANIFESTS: TableDefinition<(), &[u8]> = TableDefinition::new("manifests");
+/// One row with the encoded [`CommitMarker`].
+const MARKER: TableDefinition<(), &[u8]> = TableDefinition::new("marker");
+/// The length of redb's super-header, which has the ID and the root checksum of the latest transaction.
+const SUPER_HEADER_LENGTH: usize = 320;
 /// The node reads the whole file only when it starts, so the cache has to hold little.
 const CACHE_LENGTH: usize = 16 << 20;
 const TEMPORARY_FILE_PREFIX: &str = ".roster-incomplete-";
@@ -41,9 +46,12 @@ pub enum StorageError {
     /// A record does not decode.
     #[error("a stored record is malformed")]
     Malformed,
-    /// The path no longer leads to the open file, so the next start would lack what is written to that.
+    /// The path no longer leads to the open file, or that was overwritten, so the next start would lack what is written.
     #[error("the file was moved, replaced or deleted while the node ran")]
     Replaced,
+    /// The stored manifests are not signed by the node's organization.
+    #[error("it belongs to another organization; start the node with its own database, or move this file away")]
+    Foreign,
 }
 
 impl<E: Into<redb::Error>> From<E> for StorageError {
@@ -59,6 +67,14 @@ pub struct DiskStorage {
     file: File,
     /// `None` after a failed write, because redb refuses transactions until it is reopened.
     database: Option<Database>,
+    /// The start of the file after the latest commit.
+    super_header: [u8; SUPER_HEADER_LENGTH],
+    marker_files: MarkerFiles,
+    /// The marker that the database records, if it `is_current`.
+    marker: Option<CommitMarker>,
+    /// Whether the database has every commit that was made at `path`, or has recovered since. Until then it leaves the
+    /// marker files unchanged, so that the right database can still be returned.
+    is_current: bool,
 }
 
 impl DiskStorage {
@@ -68,12 +84,23 @@ impl DiskStorage {
     }
 
     /// Opens the file at `path`, migrates it if it has an earlier format, and returns its contents, which are durable.
+    ///
+    /// Their provenance is [`Provenance::Lost`] unless the file has all that was ever committed at `path`.
     pub fn open(path: &Path) -> Result<(Self, Records), StorageError> {
-        let file = File::open(path)?;
-        let database = open_database(path)?;
-        let records = read_records(&database)?;
-        let storage = Self { path: path.to_owned(), file, database: Some(database) };
-        storage.check_path()?;
+        // A relative path would follow the working directory when that is moved.
+        let path = std::path::absolute(path)?;
+        let file = File::open(&path)?;
+        let (database, marker) = open_database(&path)?;
+        let mut records = read_records(&database)?;
+        let marker_files = MarkerFiles::new(&path)?;
+        let is_current = marker_files.is_current(marker)?;
+        let (marker, super_header) = (marker.filter(|_| is_current), read_super_header(&file)?);
+        let mut storage = Self { path, file, database: Some(database), super_header, marker_files, marker, is_current };
+        storage.run_transaction(|_| Ok(false))?;
+        if !is_current {
+            tracing::warn!("the roster database is not the one that was last written here, so it counts as lost");
+            records.header.iter_mut().for_each(|header| header.provenance = Provenance::Lost);
+        }
         Ok((storage, records))
     }
 
@@ -89,37 +116,77 @@ impl DiskStorage {
 
     /// Applies `records` atomically, and returns once they are durable. After an error they may or may not be stored.
     pub fn append(&mut self, records: &Records) -> Result<(), StorageError> {
-        self.run_transaction(|transaction| write_records(transaction, records))
+        self.is_current |= records.header.as_ref().is_some_and(|header| header.provenance != Provenance::Lost);
+        self.run_transaction(|transaction| write_records(transaction, records).map(|()| !records.entries.is_empty()))
     }
 
-    /// Adds the stored manifests to `trust`, and durably stores the result. Those of another organization are replaced.
+    /// Adds the stored manifests to `trust`, and durably stores the result.
     pub fn merge_manifests(&mut self, trust: &mut Trust) -> Result<(), StorageError> {
         self.run_transaction(|transaction| {
             let mut table = transaction.open_table(MANIFESTS)?;
-            if let Some(stored) = table.get(())?
-                && let Err(error) = trust.update_from_encoded(stored.value(), UnixTime(0))
-            {
-                tracing::warn!(%error, "the manifests in the roster database are not valid for this organization");
+            if let Some(stored) = table.get(())? {
+                trust.update_from_encoded(stored.value(), UnixTime(0)).map_err(|_| StorageError::Foreign)?;
             }
-            table.insert((), trust.encoded_manifests())?;
-            Ok(())
+            let old_manifests = table.insert((), trust.encoded_manifests())?;
+            Ok(old_manifests.is_none_or(|old| old.value() != trust.encoded_manifests()))
         })
     }
 
+    /// Fails with [`StorageError::Replaced`] if another program has overwritten the file since the latest commit.
+    fn check_contents(&mut self) -> Result<(), StorageError> {
+        if self.database.is_none() || read_super_header(&self.file)? == self.super_header {
+            return Ok(());
+        }
+        // Closing the database would write to the file, and damage its new contents.
+        std::mem::forget(self.database.take());
+        Err(StorageError::Replaced)
+    }
+
+    /// Returns the database, which is reopened if a write has failed.
+    fn take_database(&mut self) -> Result<Database, StorageError> {
+        self.check_contents()?;
+        if let Some(database) = self.database.take() {
+            return Ok(database);
+        }
+        self.check_path()?;
+        let (database, marker) = open_database(&self.path)?;
+        let [actual_count, min_count] = [marker, self.marker].map(|marker| marker.map(|marker| marker.commit_count));
+        if actual_count < min_count { Err(StorageError::Replaced) } else { Ok(database) }
+    }
+
+    /// `write` returns whether it has changed subscribers or manifests.
     fn run_transaction(
         &mut self,
-        write: impl FnOnce(&WriteTransaction) -> Result<(), StorageError>,
+        write: impl FnOnce(&WriteTransaction) -> Result<bool, StorageError>,
     ) -> Result<(), StorageError> {
-        let database = match self.database.take() {
-            Some(database) => database,
-            None => self.check_path().and_then(|()| open_database(&self.path))?,
-        };
+        let database = self.take_database()?;
         let transaction = begin_durable_write(&database)?;
-        write(&transaction)?;
+        let has_changes = write(&transaction)?;
+        let marker = self.is_current.then(|| self.marker_files.prepare_commit(self.marker, has_changes)).transpose()?;
+        if let Some(marker) = &marker {
+            transaction.open_table(MARKER)?.insert((), encode(marker).as_slice())?;
+        }
         transaction.commit()?;
+        self.marker = marker;
+        self.super_header = read_super_header(&self.file)?;
         self.database = Some(database);
-        self.check_path()
+        self.check_path()?;
+        Ok(marker.map_or(Ok(()), |marker| self.marker_files.finish_commit(marker))?)
     }
+}
+
+impl Drop for DiskStorage {
+    fn drop(&mut self) {
+        // The check keeps the database from being closed into an overwritten file.
+        _ = self.check_contents();
+    }
+}
+
+/// The result is padded with zeros if the file was truncated.
+fn read_super_header(file: &File) -> Result<[u8; SUPER_HEADER_LENGTH], StorageError> {
+    let mut bytes = [0; SUPER_HEADER_LENGTH];
+    file.read_at(&mut bytes, 0)?;
+    Ok(bytes)
 }
 
 /// After a one-phase commit, redb takes a damaged page for an interrupted commit, and silently rolls that back.
@@ -160,19 +227,20 @@ fn sync_directory_entry(path: &Path) -> Result<(), StorageError> {
 }
 
 /// The commit here also syncs whatever a killed process left in the page cache, which the node will treat as durable.
-fn open_database(path: &Path) -> Result<Database, StorageError> {
+fn open_database(path: &Path) -> Result<(Database, Option<CommitMarker>), StorageError> {
     let database = Database::builder().set_cache_size(CACHE_LENGTH).set_check_integrity_on_open(true).open(path)?;
     let transaction = begin_durable_write(&database)?;
     let stored_version = transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?.map(|old| old.value());
     match stored_version {
-        Some(FORMAT_VERSION) => {}
+        Some(2 | FORMAT_VERSION) => {}
         Some(1) => write_records(&transaction, &take_version_1_records(&transaction)?)?,
         Some(version) => return Err(StorageError::UnsupportedVersion(version)),
         None => return Err(StorageError::Malformed),
     }
+    let marker = transaction.open_table(MARKER)?.get(())?.map(|row| decode_row(row.value())).transpose()?;
     transaction.commit()?;
     sync_directory_entry(path)?;
-    Ok(database)
+    Ok((database, marker))
 }
 
 fn write_records(transaction: &WriteTransaction, records: &Records) -> Result<(), StorageError> {

@@ -1,5 +1,6 @@
 //! Where a node's registers survive a restart: a redb file, or memory in a simulator.
 
+mod commit_marker;
 mod disk;
 mod memory;
 mod migration;
@@ -11,6 +12,7 @@ use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Incarnation, Serial, StreamId, SubscriberId, UnixTime};
 use serde::{Deserialize, Serialize};
 
+pub use commit_marker::FileIdentity;
 pub use disk::{DiskStorage, StorageError};
 pub use memory::MemoryStorage;
 

@@ -87,3 +87,14 @@ fn removal_and_registration_after_a_loss_exceed_the_lost_values() {
     assert!(publisher.revoked[&create_subscribers(0..1)[0]] >= Serial(3));
     assert!(publisher.incarnation.unwrap().number > lost_incarnation.unwrap().number);
 }
+
+#[test]
+fn roster_change_that_was_reverted_before_its_push_is_no_data_loss() {
+    let mut cluster = Cluster::start(3);
+    cluster.remove_subscribers(0..1);
+    cluster.organization.manifest.roster_generation += 2;
+    let request = cluster.push_manifest();
+    cluster.wait_for_result(request);
+    cluster.start_all_nodes();
+    assert_eq!(cluster.issue_serials(0..1), [None]);
+}

@@ -1,5 +1,5 @@
-//! The roster through its public interface. All but `server` run on virtual time, where every step also checks that no
-//! publisher's view time passes a confirmed removal of an admitted subscriber that it lacks.
+//! The roster through its public interface. All but `server` and `restores` run on virtual time, where every step also
+//! checks that no publisher's view time passes a confirmed removal of an admitted subscriber that it lacks.
 
 mod access;
 mod cluster;
@@ -10,6 +10,7 @@ mod history;
 mod manifests;
 mod operations;
 mod reads;
+mod restores;
 mod rollbacks;
 mod server;
 mod standby;

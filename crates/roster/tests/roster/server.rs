@@ -18,13 +18,13 @@ use blindrelay_roster::{
 use crate::cluster::{Cluster, get_address};
 use crate::fixture::{CHANNEL, NEVER, Organization, create_records, create_subscribers};
 
-fn create_database(path: &Path) -> Result<DiskStorage, StorageError> {
+pub fn create_database(path: &Path) -> Result<DiskStorage, StorageError> {
     DiskStorage::create_if_absent(path, Provenance::New)?;
     Ok(DiskStorage::open(path)?.0)
 }
 
 /// Returns a temporary directory with a copy of the sample `name`, and the path of that copy.
-fn copy_sample(name: &str) -> (tempfile::TempDir, PathBuf) {
+pub fn copy_sample(name: &str) -> (tempfile::TempDir, PathBuf) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("roster.redb");
     std::fs::copy(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(name), &path).unwrap();
@@ -153,7 +153,7 @@ fn new_database_is_never_visible_without_its_magic_number() {
                 }
             }
         });
-        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+        assert_eq!(directory.path().read_dir().unwrap().count(), 2, "the database and its commit marker");
     }
 }
 
@@ -165,7 +165,7 @@ fn concurrent_creators_do_not_replace_each_others_database() {
         [(); 8].map(|()| scope.spawn(|| create_database(&path))).map(|creator| creator.join().unwrap())
     });
     assert_eq!(results.iter().flatten().count(), 1, "exactly one creator holds the lock");
-    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 2, "the database and its commit marker");
 }
 
 #[test]
@@ -188,11 +188,11 @@ fn foreign_file_and_unknown_format_version_are_refused() {
     let path = directory.path().join("roster.redb");
     let database = redb::Database::create(&path).unwrap();
     let transaction = database.begin_write().unwrap();
-    transaction.open_table(redb::TableDefinition::<&str, u64>::new("metadata")).unwrap().insert("version", 3).unwrap();
+    transaction.open_table(redb::TableDefinition::<&str, u64>::new("metadata")).unwrap().insert("version", 4).unwrap();
     transaction.commit().unwrap();
     drop(database);
     for _ in 0..2 {
-        assert!(matches!(DiskStorage::open(&path), Err(StorageError::UnsupportedVersion(3))));
+        assert!(matches!(DiskStorage::open(&path), Err(StorageError::UnsupportedVersion(4))));
     }
 }
 

@@ -136,6 +136,18 @@ impl<T> Replica<T> {
         self.check_recovery();
     }
 
+    /// Records that a serving node's membership has `generation`, as after a change that was reverted before its push.
+    pub fn update_generation(&mut self, generation: u32) {
+        if let Some(assignment) = &mut self.assignment
+            && self.phase == Phase::Serving
+            && assignment.generation < generation
+        {
+            assignment.generation = generation;
+            self.provenance = Provenance::Recovered(*assignment);
+            self.store_header();
+        }
+    }
+
     fn get_log_end(&self) -> Cursor {
         Cursor { boot: self.boot, index: self.table.log_length() }
     }

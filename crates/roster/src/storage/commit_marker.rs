@@ -1,0 +1,119 @@
+//! Evidence outside a database of what the node has written to it.
+//!
+//! The marker is an empty file beside the database, whose name ends with the number of commits. A restored database has
+//! a lower count than the marker. A restored marker is another file than the one that the database names.
+
+use std::ffi::OsString;
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+/// Tells a file from its copies. A change of its name, owner, mode or contents keeps the value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileIdentity {
+    inode: u64,
+    /// The birth time since the Unix epoch, or zero if the file system records none.
+    creation_time: Duration,
+}
+
+impl From<&Metadata> for FileIdentity {
+    fn from(metadata: &Metadata) -> Self {
+        let creation_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Self { inode: metadata.ino(), creation_time: creation_time.unwrap_or_default() }
+    }
+}
+
+impl std::fmt::Display for FileIdentity {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}-{}", self.inode, self.creation_time.as_nanos())
+    }
+}
+
+/// What a marker says, and what a database records of its marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitMarker {
+    pub identity: FileIdentity,
+    /// The commits that changed a subscriber, the manifests or the marker's identity. 0 until a database names it.
+    pub commit_count: u64,
+}
+
+/// The markers of one database. There are several only after a crash or a restore.
+pub struct MarkerFiles {
+    directory: PathBuf,
+    name_prefix: OsString,
+}
+
+impl MarkerFiles {
+    pub fn new(database_path: &Path) -> io::Result<Self> {
+        let mut directory = database_path.canonicalize()?;
+        let mut name_prefix = directory.file_name().unwrap_or_default().to_owned();
+        name_prefix.push(".commit-");
+        directory.pop();
+        Ok(Self { directory, name_prefix })
+    }
+
+    fn get_path(&self, commit_count: u64) -> PathBuf {
+        let mut name = self.name_prefix.clone();
+        name.push(commit_count.to_string());
+        self.directory.join(name)
+    }
+
+    fn list_markers(&self) -> io::Result<Vec<CommitMarker>> {
+        let mut markers = Vec::new();
+        for entry in self.directory.read_dir()? {
+            let path = entry?.path();
+            let suffix = path
+                .file_name()
+                .and_then(|name| name.as_encoded_bytes().strip_prefix(self.name_prefix.as_encoded_bytes()));
+            if let Some(commit_count) = suffix.and_then(|suffix| str::from_utf8(suffix).ok()?.parse().ok())
+                && path == self.get_path(commit_count)
+            {
+                markers.push(CommitMarker { identity: FileIdentity::from(&path.metadata()?), commit_count });
+            }
+        }
+        Ok(markers)
+    }
+
+    /// Returns whether a database that records the marker `recorded` has every commit that was made at its path.
+    pub fn is_current(&self, recorded: Option<CommitMarker>) -> io::Result<bool> {
+        let markers = self.list_markers()?;
+        let commit_count = recorded.map_or(0, |recorded| recorded.commit_count);
+        Ok(markers.iter().all(|marker| marker.commit_count <= commit_count)
+            && recorded.is_none_or(|recorded| markers.iter().any(|marker| marker.identity == recorded.identity)))
+    }
+
+    /// Returns the marker that the next commit must record instead of `recorded`, and creates its file if there is none.
+    pub fn prepare_commit(&self, recorded: Option<CommitMarker>, has_changes: bool) -> io::Result<CommitMarker> {
+        let markers = self.list_markers()?;
+        if let Some(recorded) =
+            recorded.filter(|recorded| markers.iter().any(|marker| marker.identity == recorded.identity))
+        {
+            return Ok(CommitMarker {
+                commit_count: recorded.commit_count.saturating_add(has_changes.into()),
+                ..recorded
+            });
+        }
+        let file = File::options().append(true).create(true).mode(0o600).open(self.get_path(0))?;
+        file.sync_all()?;
+        File::open(&self.directory)?.sync_all()?;
+        let max_count = markers.iter().chain(&recorded).map(|marker| marker.commit_count).max().unwrap_or(0);
+        Ok(CommitMarker { identity: FileIdentity::from(&file.metadata()?), commit_count: max_count.saturating_add(1) })
+    }
+
+    /// Makes `committed` the only marker, durably.
+    pub fn finish_commit(&self, committed: CommitMarker) -> io::Result<()> {
+        let markers = self.list_markers()?;
+        // A backup that consists of hard links can bring back a second name of the same file.
+        let own_markers = markers.iter().filter(|marker| marker.identity == committed.identity);
+        let old_count = own_markers.map(|marker| marker.commit_count).max().ok_or(io::ErrorKind::NotFound)?;
+        for marker in markers.iter().filter(|marker| marker.commit_count != old_count) {
+            std::fs::remove_file(self.get_path(marker.commit_count))?;
+        }
+        std::fs::rename(self.get_path(old_count), self.get_path(committed.commit_count))?;
+        File::open(&self.directory)?.sync_all()
+    }
+}
