@@ -5,11 +5,12 @@
 
 use std::path::{Path, PathBuf};
 
+use blindrelay_client::admin::{Register, SubscriberState};
 use blindrelay_client::store::{
     CredentialFile, CredentialList, Envelope, FormatError, InviteList, Kind, ManifestFile, OrganizationKey, PrivateKey,
     Record, SubscriberList, TicketFile, read_text,
 };
-use blindrelay_client::{Invite, PublicIdentity, Role, SubscriberId, Trust, UnixTime, ViewerAccess};
+use blindrelay_client::{Invite, PublicIdentity, Role, Serial, SubscriberId, Trust, UnixTime, ViewerAccess};
 use strum::IntoEnumIterator;
 
 /// A time before any sample's expiry.
@@ -85,6 +86,21 @@ fn version_2_subscriber_and_reporter_samples_open() {
     let list: InviteList = load_envelope("invite-list").open_sealed(&reporter.derive_list_key()).unwrap();
     let invite = load_current_sample::<Invite>("invite");
     assert_eq!(trust.verify(&invite.pass, WALL).unwrap().invite, list.entries["source"].id);
+}
+
+/// The commands added, removed and readmitted one subscriber, and removed another.
+#[test]
+fn version_3_subscriber_list_opens() {
+    let key = load_sample::<OrganizationKey>();
+    let envelope = Envelope::load(&get_sample_path(3, "subscriber-list")).unwrap();
+    let list: SubscriberList = envelope.open_sealed(&key.derive_list_key()).unwrap();
+    let get_register = |name| list.get_register(&SubscriberId::for_name(&key.name_key, name));
+    assert_eq!(get_register("ada@example.org"), Register { revoked_serial: Serial(1), state: SubscriberState::Active });
+    assert_eq!(get_register("ben@example.org"), Register::removed(Serial(1)));
+    let (entry, ticket) = (&list.entries["ada@example.org"], list.entries["ada@example.org"].tickets[0]);
+    assert_eq!((ticket.serial, Some(ticket.expiry)), (Serial(2), entry.expiry));
+    assert_eq!((ticket.issuer_index, list.issuers.len()), (0, 1));
+    assert!(list.entries["ben@example.org"].is_removed && !entry.is_removed);
 }
 
 #[test]

@@ -59,12 +59,12 @@ impl Kind {
     pub fn get_version(self) -> u32 {
         match self {
             Self::OrganizationKey | Self::Key | Self::PublicKey | Self::KeylessTicket => 1,
+            Self::SubscriberList => 3,
             Self::Credential
             | Self::Manifest
             | Self::Ticket
             | Self::Invite
             | Self::CredentialList
-            | Self::SubscriberList
             | Self::InviteList => 2,
         }
     }

@@ -30,7 +30,7 @@ pub enum SubscriberState {
     Removed,
     /// A ticket was issued after the latest removal.
     Active,
-    /// A removal has begun, and a minority may hold its result. [`AdminNode`](crate::AdminNode) reports it as `Unknown`.
+    /// A removal has begun, and a minority may hold its result. Outside a [`Register`], it is reported as `Unknown`.
     Removing,
 }
 

@@ -88,7 +88,7 @@ pub fn create_records() -> Vec<Vec<u8>> {
         encode_text_and_body(&key.issue_credential(Role::Administrator, EXPIRY, entropy)),
         encode_text_and_body(&ManifestFile::from_trust(&FIXTURE.trust).unwrap()),
         encode_text_and_body(&CredentialList::default()),
-        encode_text_and_body(&SubscriberList { organization, channel_name: "briefing".into(), entries }),
+        encode_text_and_body(&SubscriberList { entries, ..SubscriberList::new(organization, "briefing".into()) }),
         encode_text_and_body(&InviteList { entries: [("source".into(), FIXTURE.invite_entry.clone())].into() }),
     ]
     .into_iter()

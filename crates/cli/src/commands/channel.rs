@@ -52,7 +52,7 @@ impl ChannelCommand {
 
 /// Writes the subscriber list of a new channel. It is empty, so it needs no encryption yet.
 pub fn create_channel(organization: VerifyingKey, name: &str) -> Result<()> {
-    let list = SubscriberList { organization, channel_name: name.to_owned(), entries: Default::default() };
+    let list = SubscriberList::new(organization, name.to_owned());
     let file = StagedFile::with_line(&get_list_path(name), &list.to_text())?;
     file.share_with_directory_group()?;
     Ok(file.create()?)

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::authority::{Authority, AuthorityOptions, OrganizationOptions};
 use super::subscriber::store::SubscriberStore;
-use crate::context::{Context, EncryptionOptions, check_absent, get_role_name};
+use crate::context::{Context, EncryptionOptions, MANIFEST_PATH, check_absent, get_role_name, read_trust};
 use crate::expiry::{describe_state, format_time, is_expired, parse_duration};
 use crate::failure::failure;
 use crate::input::names::{parse_label, quote_with_suggestion};
@@ -32,7 +32,13 @@ pub enum CredentialCommand {
     /// List the credentials that the organization has issued
     #[command(after_help = "Examples:
   blindrelay credential list")]
-    List(OrganizationOptions),
+    List {
+        #[command(flatten)]
+        organization: OrganizationOptions,
+        /// The signed manifest, whose revocations count too
+        #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
+        manifest: PathBuf,
+    },
     /// Sign a new manifest that revokes a credential, with the tickets or invites that it issued
     #[command(after_help = "Examples:
   blindrelay credential revoke desk-2 && blindrelay manifest push
@@ -81,7 +87,7 @@ impl CredentialCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Create(options) => run_create(context, options),
-            Self::List(options) => list_credentials(context, &options),
+            Self::List { organization, manifest } => list_credentials(context, &organization, &manifest),
             Self::Revoke { name, authority } => revoke_credential(context, &name, &authority),
         }
     }
@@ -149,14 +155,18 @@ pub fn create_credential(
     Ok(file)
 }
 
-fn list_credentials(context: &Context, options: &OrganizationOptions) -> Result<()> {
+fn list_credentials(context: &Context, options: &OrganizationOptions, manifest_path: &Path) -> Result<()> {
+    // A restored list lacks the later revocations. No manifest exists before the first `manifest sign`.
+    let trust = manifest_path.exists().then(|| read_trust(manifest_path)).transpose()?;
     let (mut values, mut rows) = (Vec::new(), Vec::new());
     for (name, entry) in options.load_credential_list()?.entries {
         let (role, expiry) = (get_role_name(entry.credential.role), entry.credential.expiry);
-        if !entry.is_revoked {
+        let is_revoked = entry.is_revoked
+            || trust.as_ref().is_some_and(|trust| trust.is_revoked(&entry.credential.identity.signing));
+        if !is_revoked {
             context.warn_about_expiry(&format!("the credential {name}"), expiry);
         }
-        let (state, expiry) = (describe_state(expiry, entry.is_revoked.then_some("revoked")), format_time(expiry));
+        let (state, expiry) = (describe_state(expiry, is_revoked.then_some("revoked")), format_time(expiry));
         values.push(
             json!({ "name": name, "role": role, "channel": entry.channel_name, "state": state, "expiry": expiry }),
         );

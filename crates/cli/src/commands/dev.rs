@@ -148,7 +148,8 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
     };
     let mut ticket = SecretDestination::new(Some(TICKET_PATH.into()))?;
     let subscriber = Subscriber { name: SUBSCRIBER_NAME.to_owned(), public_key: None };
-    Issuer::open(context, &options)?.deliver_ticket(context, &subscriber, false, |text| ticket.stage(text)).await?;
+    let issuer = Issuer::open(context, &options).await?;
+    issuer.deliver_ticket(context, &subscriber, false, |text| ticket.stage(text)).await?;
     ticket.commit_file()?;
 
     let options = ReporterOptions { credential: "reporter.key".into(), invites: None };

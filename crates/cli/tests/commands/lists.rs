@@ -66,7 +66,7 @@ fn lists_with_names_are_encrypted_and_keep_their_mode() {
     let list_path = cluster.get_path("news.subscribers");
     std::fs::set_permissions(&list_path, std::fs::Permissions::from_mode(0o660)).unwrap();
     cluster.run_command("subscriber add ada@example.org --channel news");
-    assert!(cluster.read_file("news.subscribers").starts_with("blindrelay-subscriber-list-2-sealed-"));
+    assert!(cluster.read_file("news.subscribers").starts_with("blindrelay-subscriber-list-3-sealed-"));
     assert_eq!(list_path.metadata().unwrap().permissions().mode() & 0o777, 0o660);
     cluster.run_command("credential create administrator --name second");
     let rows = cluster.run_json("subscriber list --channel news --credential second.key");

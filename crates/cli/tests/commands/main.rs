@@ -10,7 +10,9 @@ mod manifests;
 mod media;
 mod monitoring;
 mod operations;
+mod recovery;
 mod roster;
+mod states;
 mod subscribers;
 #[path = "../support/mod.rs"]
 mod support;

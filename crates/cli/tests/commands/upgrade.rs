@@ -5,8 +5,11 @@
 
 use std::net::TcpListener;
 
+use blindrelay_client::store::{CredentialFile, Record, SubscriberList, TicketFile};
+use blindrelay_proto::{Serial, SubscriberId, Ticket};
 use serde_json::json;
 
+use crate::recovery::{is_ticket_admitted, prepare_sync, remove_subscriber};
 use crate::support::{Process, Workspace, wait_until};
 
 /// The signed files fix the nodes' addresses, so concurrent runs take turns with a listener as their lock.
@@ -114,6 +117,57 @@ fn sync_voids_a_ticket_of_the_release_whose_holder_got_another_after_the_upgrade
     other.run_command("subscriber sync members.csv --channel news --yes -o second.csv");
     let _publisher = workspace.spawn_process("publish");
     workspace.spawn_process("watch international.ticket").assert_exit(4);
+}
+
+/// Writes the file `ticket_name` as the release did, which hashed `email` as given and told the roster nothing.
+fn write_unrecorded_ticket(workspace: &Workspace, ticket_name: &str, email: &str, serial: Serial) {
+    let credential = CredentialFile::load(workspace.get_path("administrator.key")).unwrap();
+    let mut file = TicketFile::load(workspace.get_path("ada.ticket")).unwrap();
+    let subscriber = SubscriberId::for_name(credential.name_key.as_ref().unwrap(), email);
+    file.ticket = credential.signer.sign(Ticket { subscriber, serial, ..*file.ticket.get_unverified() });
+    file.save(workspace.get_path(ticket_name)).unwrap();
+}
+
+#[test]
+fn sync_voids_a_ticket_that_the_release_issued_to_a_removed_member() {
+    let deployment = start_deployment();
+    let workspace = &deployment.workspace;
+    write_unrecorded_ticket(workspace, "imported", "removed@example.org", Serial(2));
+    let _publisher = workspace.spawn_process("publish");
+    let mut viewer = workspace.spawn_process("watch imported");
+    viewer.wait_for_frames();
+    workspace.run_command(&prepare_sync(workspace, "ada ben removed", "--record-local-list --yes"));
+    assert_eq!(workspace.list_states()[2], "removed@example.org removed");
+    viewer.assert_exit(4);
+}
+
+#[test]
+fn subscribers_in_the_state_unknown_count_towards_the_confirmation() {
+    let deployment = start_deployment();
+    let workspace = &deployment.workspace;
+    std::fs::remove_file(workspace.get_path("news.subscribers")).unwrap();
+    workspace.run_command("channel create news");
+    workspace.assert_failure(&prepare_sync(workspace, "ada", "--record-local-list"), 2, "would remove 1 of 1");
+}
+
+#[test]
+fn spelling_of_the_release_is_covered_in_a_directory_that_cannot_derive_it() {
+    const SPELLING: &str = "\u{fb01}ona@example.org";
+    let deployment = start_deployment();
+    let workspace = &deployment.workspace;
+    let other = workspace.copy_files();
+    std::fs::remove_file(other.get_path("news.subscribers")).unwrap();
+    write_unrecorded_ticket(workspace, "fiona", SPELLING, Serial(1));
+    let mut list = SubscriberList::load(workspace.get_path("news.subscribers")).unwrap();
+    list.insert_entry(SPELLING);
+    list.save(workspace.get_path("news.subscribers")).unwrap();
+    workspace.run_command(&prepare_sync(workspace, "ada fiona", "--record-local-list --yes"));
+
+    assert_eq!(other.run_json("status --channel news")["channel"]["subscriber_count"], 2);
+    assert_eq!(other.run_json(&prepare_sync(&other, "ada fiona", ""))["removed_count"], 0);
+    remove_subscriber(&other, "fiona");
+    let _publisher = workspace.spawn_process("publish");
+    assert!(!is_ticket_admitted(workspace, "fiona"));
 }
 
 #[test]

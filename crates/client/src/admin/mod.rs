@@ -1,6 +1,8 @@
 //! Administration: issuing tickets, removing subscribers, monitoring nodes and distributing manifests.
 
 mod aliases;
+mod auxiliary;
+mod registers;
 mod relay_probe;
 mod roster;
 mod subscribers;
@@ -14,7 +16,7 @@ use blindrelay_proto::{Bootstrap, Role, Signer, StreamId, Trust, TrustError, Uni
 use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 pub use blindrelay_roster::{
     NodeReport as RosterReport, NodeState as RosterState, NodeStatus as RosterStatus, PublisherStatus,
-    Refusal as RosterRefusal, RequestError, SubscriberState,
+    Refusal as RosterRefusal, Register, RequestError, SubscriberState,
 };
 pub use blindrelay_session::message::{Refusal as RelayRefusal, RelayStatus};
 use zeroize::Zeroizing;
@@ -22,8 +24,8 @@ use zeroize::Zeroizing;
 use self::aliases::Aliases;
 pub use self::relay_probe::RelayReport;
 use self::relay_probe::{ProbeConfig, RelayProbe};
-pub use self::roster::Holders;
 use self::roster::RosterClient;
+pub use self::roster::{Holders, combine_states};
 pub use self::tickets::Subscriber;
 use crate::sdk::driver::Driver;
 use crate::store::CredentialFile;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_net::get_now;
 use blindrelay_proto::{Instant, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust};
 use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_completeness_marker};
 use blindrelay_roster::{AdminEvent, AdminNode, Issuance, NodeReport, Register, RequestId, SubscriberState};
@@ -12,6 +13,9 @@ use tokio::sync::oneshot;
 use super::AdminError;
 use crate::sdk::driver::{Driven, Driver, QueuedEvent};
 use crate::{Error, NetworkOptions};
+
+/// The longest that an issue waits for the Unix time to reach a serial. A larger lead comes from a wrong clock.
+const MAX_SERIAL_LEAD: Duration = Duration::from_secs(30);
 
 /// The ID of a name, and the other IDs that an earlier release may have stored for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,10 +50,11 @@ pub struct Holders {
 /// Returns the state of a subscriber whose IDs have `states`, with the canonical ID first.
 ///
 /// Every issue and removal by name writes the canonical ID, so the aliases decide only until the first of those.
-fn combine_states(states: &[SubscriberState]) -> SubscriberState {
-    use SubscriberState::{Absent, Active, Removed, Unknown};
+pub fn combine_states(states: &[SubscriberState]) -> SubscriberState {
+    use SubscriberState::{Absent, Active, Removed, Removing, Unknown};
     match states.first() {
         Some(&state @ (Active | Removed)) => state,
+        _ if states.contains(&Removing) => Unknown,
         _ => [Unknown, Removed, Active].into_iter().find(|state| states.contains(state)).unwrap_or(Absent),
     }
 }
@@ -140,21 +145,82 @@ impl RosterClient {
         Ok(issuances)
     }
 
-    /// Voids every ticket of `subscribers`, under each of their IDs and each ID of `channel`.
+    /// Returns the lowest serial that a new ticket may have, for `subscribers` with their next serials.
+    ///
+    /// That is the gap serial: a running publisher or another administrator may know a lower serial as revoked.
+    pub async fn reserve_min_serial(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        subscribers: &[(SubscriberId, Serial)],
+    ) -> Result<Serial, AdminError> {
+        let Some(max_serial) = subscribers.iter().map(|(_, serial)| *serial).max() else { return Ok(Serial(0)) };
+        let gap_serial = self.read_gap_serial(timeout).await?;
+        let raised_ids = subscribers.iter().filter(|(_, serial)| *serial < gap_serial).map(|(id, _)| *id).collect();
+        self.record_gap_issues(timeout, channel, raised_ids, gap_serial).await?;
+        // The next accepted loss takes its gap serial from the Unix time, so no ticket's serial may be ahead of that.
+        let lead = Duration::from_secs(u64::from(max_serial.max(gap_serial).0).saturating_sub(get_now().wall.0));
+        if !lead.is_zero() && lead <= MAX_SERIAL_LEAD {
+            tokio::time::sleep(lead).await;
+        }
+        Ok(gap_serial)
+    }
+
+    /// Voids every ticket of `subscribers`, under each of their IDs, their recorded aliases and each ID of `channel`.
+    /// Returns the registers that it wrote in the canonical channel.
     pub async fn remove_subscribers(
         &self,
         timeout: Duration,
         channel: &Aliased<StreamId>,
         subscribers: &[Aliased<SubscriberId>],
-    ) -> Result<(), AdminError> {
-        for channel in channel.iterate_ids() {
-            let ids = list_all_ids(subscribers);
-            self.submit_request(timeout, move |node, now| node.start_removal(now, channel, ids)).await?;
+    ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
+        if subscribers.is_empty() {
+            return Ok(BTreeMap::new());
         }
-        Ok(())
+        let recorded = self.read_aliases(timeout, channel.canonical).await?;
+        let mut ids = BTreeSet::from_iter(list_all_ids(subscribers));
+        ids.extend(subscribers.iter().flat_map(|subscriber| recorded.get_aliases(&subscriber.canonical)));
+        let ids = Vec::from_iter(ids);
+        let registers = self.remove_ids(timeout, channel.canonical, ids.clone()).await?;
+        for alias in &channel.aliases {
+            self.remove_ids(timeout, *alias, ids.clone()).await?;
+        }
+        Ok(ids.into_iter().zip(registers).collect())
     }
 
-    async fn read_registers(
+    async fn remove_ids(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        ids: Vec<SubscriberId>,
+    ) -> Result<Vec<Register>, AdminError> {
+        let event = self.submit_request(timeout, move |node, now| node.start_removal(now, channel, ids)).await?;
+        let AdminEvent::Removed { registers, .. } = event else { unreachable!("a removal ends with registers") };
+        Ok(registers)
+    }
+
+    /// Raises the registers of `channel` to at least `entries`.
+    pub async fn merge_registers(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        entries: Vec<(SubscriberId, Register)>,
+    ) -> Result<(), AdminError> {
+        self.submit_request(timeout, move |node, now| node.start_merge(now, channel, entries)).await.map(drop)
+    }
+
+    pub async fn read_gap_serial(&self, timeout: Duration) -> Result<Serial, AdminError> {
+        Ok(self.read_registers(timeout, METADATA_CHANNEL, vec![GAP_SUBSCRIBER]).await?[0].revoked_serial)
+    }
+
+    /// Returns every recorded holder of `channel`, and perhaps some whose removal a node has missed.
+    pub async fn list_candidates(&self, timeout: Duration, channel: StreamId) -> Result<Vec<SubscriberId>, AdminError> {
+        let event = self.submit_request(timeout, move |node, now| node.start_listing(now, channel)).await?;
+        let AdminEvent::Listed { subscribers, .. } = event else { unreachable!("a listing ends with subscribers") };
+        Ok(subscribers)
+    }
+
+    pub async fn read_registers(
         &self,
         timeout: Duration,
         channel: StreamId,
@@ -208,8 +274,7 @@ impl RosterClient {
         if subscribers.is_empty() {
             return Ok(Vec::new());
         }
-        let gap_register = self.read_registers(timeout, METADATA_CHANNEL, vec![GAP_SUBSCRIBER]).await?[0];
-        let min_serial = gap_register.revoked_serial.max(Serial(1));
+        let min_serial = self.read_gap_serial(timeout).await?.max(Serial(1));
         let has_removal =
             |registers: Vec<Register>| registers.iter().any(|register| register.revoked_serial >= min_serial);
         self.read_combined(timeout, channel, subscribers, has_removal).await
@@ -221,22 +286,23 @@ impl RosterClient {
         let markers = self.read_registers(timeout, METADATA_CHANNEL, markers).await?;
         let mut candidates = BTreeSet::new();
         for channel in channel.iterate_ids() {
-            let event = self.submit_request(timeout, move |node, now| node.start_listing(now, channel)).await?;
-            let AdminEvent::Listed { subscribers, .. } = event else { unreachable!("a listing ends with subscribers") };
-            candidates.extend(subscribers);
+            candidates.extend(self.list_candidates(timeout, channel).await?);
         }
         let ids: Vec<_> = candidates.iter().copied().map(Aliased::from).collect();
         let states = self.read_states(timeout, channel, &ids).await?;
-        Ok(Holders {
-            subscribers: candidates.into_iter().zip(states).filter(|(_, state)| state.may_hold_ticket()).collect(),
-            is_complete: markers[1].revoked_serial >= markers[0].revoked_serial,
-        })
+        let mut subscribers: Vec<_> =
+            candidates.into_iter().zip(states).filter(|(_, state)| state.may_hold_ticket()).collect();
+        // A canonical ID stands for its recorded aliases, which its removal covers.
+        let recorded = self.read_aliases(timeout, channel.canonical).await?;
+        let aliases: BTreeSet<_> = subscribers.iter().flat_map(|(id, _)| recorded.get_aliases(id)).collect();
+        subscribers.retain(|(id, _)| !aliases.contains(id));
+        Ok(Holders { subscribers, is_complete: markers[1].revoked_serial >= markers[0].revoked_serial })
     }
 
     /// Records the operator's statement that the roster knows every ticket holder of `channel`.
     pub async fn mark_complete(&self, timeout: Duration, channel: &Aliased<StreamId>) -> Result<(), AdminError> {
         let marker = get_completeness_marker(channel.canonical);
-        self.remove_subscribers(timeout, &METADATA_CHANNEL.into(), &[marker.into()]).await
+        self.remove_ids(timeout, METADATA_CHANNEL, vec![marker]).await.map(drop)
     }
 
     /// Asks every node for its state, and about the publisher of `channel`.

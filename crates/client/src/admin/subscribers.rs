@@ -1,11 +1,13 @@
 //! The operations of an [`Admin`] on subscribers. Every spelling of a name means the same subscriber; see
 //! [`names`](crate::names).
 
+use std::collections::BTreeMap;
+
 use blindrelay_proto::{StreamId, SubscriberId, TicketFile, UnixTime};
 
 use super::roster::Aliased;
 use super::tickets::{Batch, TicketRequest};
-use super::{Admin, AdminError, Holders, Subscriber, SubscriberState};
+use super::{Admin, AdminError, Holders, Register, Subscriber, SubscriberState};
 
 impl Admin {
     /// Returns a ticket for each of `subscribers`, in order. It signs on all cores.
@@ -51,11 +53,17 @@ impl Admin {
     /// Voids every ticket of the subscribers `names`, and returns once a majority of the roster has stored that.
     /// They cannot decrypt a frame that is sent more than 3 s later.
     pub async fn remove_subscribers(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
-        self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &self.resolve_names(names)?).await
+        let subscribers = self.resolve_names(names)?;
+        self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &subscribers).await.map(drop)
     }
 
     /// Like [`remove_subscribers`](Self::remove_subscribers), for [`Holders`] whose names are not known.
-    pub async fn remove_pseudonyms(&self, channel: StreamId, ids: &[SubscriberId]) -> Result<(), AdminError> {
+    /// Returns the registers that it wrote, for [`restore_registers`](Self::restore_registers).
+    pub async fn remove_pseudonyms(
+        &self,
+        channel: StreamId,
+        ids: &[SubscriberId],
+    ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
         self.get_name_key()?;
         let ids: Vec<_> = ids.iter().copied().map(Aliased::from).collect();
         self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &ids).await
@@ -85,6 +93,7 @@ impl Admin {
     /// [`Holders::is_complete`] holds again. Each name must be spelled as when its ticket was issued.
     pub async fn complete_holders(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
         let name_key = self.get_name_key()?;
+        self.record_spellings(channel, names).await?;
         let channel = self.resolve_channel(channel);
         let subscribers = self.resolve_names(names)?;
         let states = self.roster.read_states(self.timeout, &channel, &subscribers).await?;
@@ -147,8 +156,18 @@ impl Admin {
         } else {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?
         };
+        let (mut issued, mut renewed) = (Vec::new(), Vec::new());
+        for (id, issuance) in ids.iter().zip(&issuances) {
+            let subscriber = issuance.serial.map(|serial| (id.canonical, serial));
+            issued.extend(subscriber);
+            renewed.extend(subscriber.filter(|_| issuance.previous_state != SubscriberState::Absent));
+        }
+        let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued).await?;
+        let issuer = &self.signer.credential.get_unverified().identity.signing;
+        self.roster.record_renewals(self.timeout, channel, issuer, &renewed, expiry).await?;
         let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {
-            Some(TicketRequest { id: id.canonical, serial: issuance.serial?, public_key: subscriber.public_key })
+            let serial = issuance.serial?.max(min_serial);
+            Some(TicketRequest { id: id.canonical, serial, public_key: subscriber.public_key })
         });
         let batch = Batch {
             requests: requests.collect(),

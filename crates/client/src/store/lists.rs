@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use blindrelay_proto::id::normalize_name;
-use blindrelay_proto::{Credential, InviteId, PublicIdentity, StreamId, UnixTime, VerifyingKey, codec};
+use blindrelay_proto::{
+    Credential, InviteId, PublicIdentity, Serial, StreamId, SubscriberId, UnixTime, VerifyingKey, codec,
+};
+use blindrelay_roster::{Register, SubscriberState};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -43,21 +46,40 @@ pub struct SubscriberList {
     pub channel_name: String,
     /// The subscribers by [canonical name](normalize_subscriber_name).
     pub entries: BTreeMap<String, SubscriberEntry>,
+    /// The highest register that the roster has confirmed for each pseudonym that was ever removed, with or without an
+    /// entry. It is never lowered or deleted, so it can be restored after a loss of the roster's data.
+    pub registers: BTreeMap<SubscriberId, Register>,
+    /// The highest gap serial that the roster has reported.
+    pub gap_serial: Serial,
+    /// The signing keys of the administrators who issued the listed tickets.
+    pub issuers: Vec<VerifyingKey>,
 }
 
 /// The expiry, whether the subscriber was removed, and the subscriber's own key.
 type SubscriberEntryVersion1 = (UnixTime, bool, Option<PublicIdentity>);
+/// The fields of [`SubscriberEntry`] up to `spellings`.
+type SubscriberEntryVersion2 = (Option<UnixTime>, bool, bool, Option<PublicIdentity>, Vec<String>);
 
 impl Record for SubscriberList {
     const KIND: Kind = Kind::SubscriberList;
 
     fn decode_body(_kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
-        if version > 1 {
+        if version > 2 {
             return Ok(codec::decode(body)?);
+        }
+        if version == 2 {
+            let (organization, channel_name, entries): (_, _, Vec<(String, SubscriberEntryVersion2)>) =
+                codec::decode(body)?;
+            let entries =
+                entries.into_iter().map(|(name, (expiry, is_removed, is_undelivered, public_key, spellings))| {
+                    let defaults = SubscriberEntry::default();
+                    (name, SubscriberEntry { expiry, is_removed, is_undelivered, public_key, spellings, ..defaults })
+                });
+            return Ok(Self { entries: entries.collect(), ..Self::new(organization, channel_name) });
         }
         let (organization, channel_name, entries): (_, _, Vec<(String, SubscriberEntryVersion1)>) =
             codec::decode(body)?;
-        let mut list = Self { organization, channel_name, entries: BTreeMap::new() };
+        let mut list = Self::new(organization, channel_name);
         // Version 1 has an entry for each spelling of a name. The subscriber is removed only if all of them are.
         for (name, (expiry, is_removed, public_key)) in entries {
             let is_first_spelling = list.find_entry(&name).is_none();
@@ -71,6 +93,12 @@ impl Record for SubscriberList {
 }
 
 impl SubscriberList {
+    /// Returns an empty list.
+    pub fn new(organization: VerifyingKey, channel_name: String) -> Self {
+        let (entries, registers, gap_serial, issuers) = Default::default();
+        Self { organization, channel_name, entries, registers, gap_serial, issuers }
+    }
+
     /// Returns the channel's identifier.
     pub fn get_channel(&self) -> StreamId {
         StreamId::for_channel(&self.organization, &normalize_channel_name(&self.channel_name))
@@ -92,6 +120,53 @@ impl SubscriberList {
         entry
     }
 
+    /// Returns the recorded register of `id`, or the lowest one.
+    pub fn get_register(&self, id: &SubscriberId) -> Register {
+        self.registers.get(id).copied().unwrap_or_default()
+    }
+
+    /// Raises the recorded register of `id` to `register`, if that has a revoked serial.
+    pub fn merge_register(&mut self, id: SubscriberId, mut register: Register) {
+        // An interrupted removal is not confirmed, so only the earlier ones count.
+        if register.state == SubscriberState::Removing {
+            register.state = SubscriberState::Unknown;
+        }
+        if register.revoked_serial > Serial(0) && register > self.get_register(&id) {
+            self.registers.insert(id, register);
+        }
+    }
+
+    /// Like [`merge_register`](Self::merge_register), and updates the entry of `name`, whose pseudonym is `id`.
+    /// A `register` below the recorded one changes nothing, so concurrent commands may record theirs in any order.
+    pub fn record_register(&mut self, name: &str, id: SubscriberId, register: Register) {
+        let previous = self.get_register(&id);
+        if register <= previous {
+            return;
+        }
+        self.merge_register(id, register);
+        let Some(entry) = self.entries.get_mut(&normalize_subscriber_name(name)) else { return };
+        let is_removed = register.state == SubscriberState::Removed;
+        // An entry of an earlier format has no tickets. Its serial is at most the next one of the previous register.
+        let implied_serial = (previous != Register::default()).then(|| previous.get_next_serial());
+        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max().or(implied_serial);
+        entry.tickets.retain(|ticket| ticket.serial > register.revoked_serial);
+        if is_removed || entry.is_removed || max_serial.is_some_and(|serial| serial <= register.revoked_serial) {
+            entry.expiry = entry.expiry.filter(|_| is_removed);
+            entry.public_key = None;
+            entry.has_unlisted_ticket = false;
+        }
+        entry.is_removed = is_removed || (entry.is_removed && register.state != SubscriberState::Active);
+        entry.is_undelivered &= !is_removed;
+    }
+
+    /// Returns the index of `key` in [`issuers`](Self::issuers), after adding it if necessary.
+    pub fn insert_issuer(&mut self, key: VerifyingKey) -> usize {
+        self.issuers.iter().position(|issuer| *issuer == key).unwrap_or_else(|| {
+            self.issuers.push(key);
+            self.issuers.len() - 1
+        })
+    }
+
     /// Iterates over the entries, each with its name as it was first spelled.
     pub fn iterate_entries(&self) -> impl Iterator<Item = (&String, &SubscriberEntry)> {
         self.entries.iter().map(|(name, entry)| (entry.spellings.first().unwrap_or(name), entry))
@@ -107,10 +182,36 @@ pub struct SubscriberEntry {
     pub is_removed: bool,
     /// Whether an issue has started and its ticket may not have been written.
     pub is_undelivered: bool,
-    /// The subscriber's own public key, if they brought one.
+    /// The subscriber's own public key, if they brought one since the last removal.
     pub public_key: Option<PublicIdentity>,
     /// The spellings of the name, other than the canonical one, under which tickets were issued.
     pub spellings: Vec<String>,
+    /// For each issuer, the ticket with the latest expiry that was issued with this list since the last removal.
+    /// Format versions 1 and 2 recorded only `expiry`.
+    pub tickets: Vec<ListedTicket>,
+    /// Whether the subscriber already had a ticket from another list when the first of `tickets` was issued.
+    pub has_unlisted_ticket: bool,
+}
+
+impl SubscriberEntry {
+    /// Adds a [`ListedTicket`] to `tickets`, unless its issuer has one there with a later expiry.
+    pub fn record_ticket(&mut self, serial: Serial, expiry: UnixTime, issuer_index: usize) {
+        let replaced = self.tickets.extract_if(.., |ticket| ticket.issuer_index == issuer_index);
+        let latest = replaced.chain([ListedTicket { serial, expiry, issuer_index }]).max_by_key(|ticket| ticket.expiry);
+        self.tickets.extend(latest);
+        self.expiry = self.expiry.max(Some(expiry));
+    }
+}
+
+/// One ticket of a [`SubscriberEntry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedTicket {
+    /// The ticket is void once the subscriber's revoked serial reaches this one.
+    pub serial: Serial,
+    /// The first second at which the ticket is invalid.
+    pub expiry: UnixTime,
+    /// An index into [`SubscriberList::issuers`].
+    pub issuer_index: usize,
 }
 
 /// The invites of one reporter that have not been revoked.

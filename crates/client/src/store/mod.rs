@@ -34,7 +34,9 @@ pub use blindrelay_proto::text::{FormatError, Kind};
 pub use envelope::{Envelope, ListKey};
 pub use file::{FileError, read_text};
 pub use keys::{CredentialFile, OrganizationKey, PrivateKey};
-pub use lists::{CredentialEntry, CredentialList, InviteEntry, InviteList, SubscriberEntry, SubscriberList};
+pub use lists::{
+    CredentialEntry, CredentialList, InviteEntry, InviteList, ListedTicket, SubscriberEntry, SubscriberList,
+};
 pub use manifest::{ManifestFile, save_applied_trust, save_trust};
 pub use staging::{DirectoryLock, StagedFile, resolve_link};
 

@@ -43,12 +43,18 @@ impl StagedFile {
         Ok(staged)
     }
 
-    /// Stages `line` and a line terminator for `path`. It refuses a line that would be too long to read again.
-    pub fn with_line(path: &Path, line: &str) -> Result<Self, FileError> {
-        if line.len() as u64 >= MAX_FILE_LENGTH {
+    /// Fails if a line of `length` bytes in `path` would be too long to read again.
+    pub fn check_line_length(path: &Path, length: usize) -> Result<(), FileError> {
+        if length as u64 >= MAX_FILE_LENGTH {
             let cause = io::Error::new(io::ErrorKind::FileTooLarge, "it would exceed the limit of 256 MiB");
             return Err(FileError::write(path, cause));
         }
+        Ok(())
+    }
+
+    /// Stages `line` and a line terminator for `path`. It refuses a line that would be too long to read again.
+    pub fn with_line(path: &Path, line: &str) -> Result<Self, FileError> {
+        Self::check_line_length(path, line.len())?;
         let mut file = Self::new(path)?;
         file.append(line.as_bytes())?;
         file.append(b"\n")?;

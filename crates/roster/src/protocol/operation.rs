@@ -154,6 +154,7 @@ impl BatchOperation {
             let new_register = self.kind.get_new_register(register, self.gap_serial).unwrap_or(register);
             match (self.kind, register.state) {
                 (Kind::Removal, _) => new_register,
+                (Kind::Read, _) => register,
                 (_, SubscriberState::Removing) => Register { state: SubscriberState::Unknown, ..new_register },
                 _ => register,
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_net::{Direction, Impairment};
 use blindrelay_proto::{Role, Serial};
-use blindrelay_roster::SubscriberState::{Active, Removed, Unknown};
+use blindrelay_roster::SubscriberState::{Active, Removed, Removing};
 use blindrelay_roster::{AdminEvent, Register};
 
 use crate::cluster::{Cluster, get_address};
@@ -169,7 +169,7 @@ fn interrupted_removal_never_voids_a_later_ticket() {
 fn readmission_completes_an_interrupted_removal() {
     let mut cluster = start_with_minority_removal();
     connect_client(&mut cluster, Role::Administrator, &[0]);
-    assert_eq!(cluster.read_states(0..1), [Unknown]);
+    assert_eq!(cluster.read_states(0..1), [Removing]);
     assert_listed(&mut cluster);
     assert_eq!(cluster.readmit_subscribers(0..1), [Serial(2)]);
     assert_eq!(list_stored_registers(&cluster)[1..], [Register { revoked_serial: Serial(1), state: Active }; 2]);

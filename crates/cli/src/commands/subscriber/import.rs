@@ -35,7 +35,7 @@ pub struct ImportOptions {
 
 pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Result<()> {
     let spreadsheet = options.rows.load_members(context, &options.file, options.ignore_status)?;
-    let issuer = Issuer::open(context, &options.ticket)?;
+    let issuer = Issuer::open(context, &options.ticket).await?;
     let table = TicketTable::new(&options.output, &spreadsheet.other_headings)?;
 
     let names: Vec<_> = spreadsheet.members.iter().map(|member| &member.subscriber).collect();

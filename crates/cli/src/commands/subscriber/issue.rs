@@ -6,17 +6,18 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::admin::Subscriber;
+use blindrelay_client::admin::{Register, Subscriber, SubscriberState};
 use blindrelay_client::store::{Record, SubscriberList, TicketFile};
 use blindrelay_net::job_pool::map_in_parallel;
-use blindrelay_proto::UnixTime;
+use blindrelay_proto::{PublicIdentity, Serial, SubscriberId, UnixTime, VerifyingKey};
 use url::Url;
 use zeroize::Zeroizing;
 
 use super::export::TicketTable;
+use super::records::{Comparison, Repair, SubscriberRecord};
+use super::remove::remove_names;
 use super::store::{
-    Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error,
-    find_lost_removals, read_standings,
+    Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error, read_standings,
 };
 use super::{SingleTicketOptions, TicketOptions};
 use crate::commands::delivery::SecretDestination;
@@ -30,6 +31,18 @@ const BATCH_SIZE: usize = 8192;
 pub const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const NO_TICKET: &str = "no ticket was issued";
 
+/// What the list records about a ticket once it is written.
+struct Delivery<'a> {
+    name: &'a str,
+    id: SubscriberId,
+    /// At most the register that the issue wrote.
+    register: Register,
+    serial: Serial,
+    gap_serial: Serial,
+    public_key: Option<PublicIdentity>,
+    is_renewal: bool,
+}
+
 /// Issues tickets for one channel and records them in its subscriber list.
 pub struct Issuer {
     pub session: AdminSession,
@@ -42,12 +55,13 @@ pub struct Issuer {
 }
 
 impl Issuer {
-    /// Fails if the channel has no list.
-    pub fn open(context: &Context, options: &TicketOptions) -> Result<Self> {
+    /// Fails if the channel has no list, or one that anyone could have written.
+    pub async fn open(context: &Context, options: &TicketOptions) -> Result<Self> {
         let issuer = Self::open_with_optional_list(context, options)?;
         if !issuer.has_list_file {
             return Err(create_unknown_channel_error(&options.target.channel));
         }
+        issuer.store.check_encryption(&issuer.session.admin).await?;
         Ok(issuer)
     }
 
@@ -70,55 +84,116 @@ impl Issuer {
         read_standings(&self.session.admin, &self.list, names).await.context(NO_TICKET)
     }
 
+    fn get_signing_key(&self) -> VerifyingKey {
+        self.session.credential.credential().identity.signing
+    }
+
     fn record_start(&self, subscribers: &[&Subscriber]) -> Result<()> {
         let change = |list: &mut SubscriberList| {
+            list.insert_issuer(self.get_signing_key());
             for subscriber in subscribers {
                 let entry = list.insert_entry(&subscriber.name);
                 entry.is_undelivered = true;
                 entry.public_key = subscriber.public_key.or(entry.public_key);
             }
         };
-        self.store.update_list(LOCK_TIMEOUT, change).context(NO_TICKET)
+        self.store.reserve_deliveries(LOCK_TIMEOUT, change).context(NO_TICKET)
     }
 
-    fn record_delivery(&self, subscribers: &[&Subscriber]) -> Result<()> {
+    fn record_delivery(&self, deliveries: &[Delivery<'_>]) -> Result<()> {
         let change = |list: &mut SubscriberList| {
-            for subscriber in subscribers {
-                let entry = list.insert_entry(&subscriber.name);
-                entry.expiry = entry.expiry.filter(|_| !entry.is_removed).max(Some(self.expiry));
-                entry.is_removed = false;
+            let issuer_index = list.insert_issuer(self.get_signing_key());
+            for delivery in deliveries {
+                list.gap_serial = list.gap_serial.max(delivery.gap_serial);
+                list.record_register(delivery.name, delivery.id, delivery.register);
+                let is_void = delivery.serial <= list.get_register(&delivery.id).revoked_serial;
+                let entry = list.insert_entry(delivery.name);
                 entry.is_undelivered = false;
+                // Another command has removed the subscriber since the issue.
+                if is_void {
+                    continue;
+                }
+                entry.has_unlisted_ticket |= delivery.is_renewal && entry.expiry.is_none();
+                entry.record_ticket(delivery.serial, self.expiry, issuer_index);
+                entry.public_key = delivery.public_key;
             }
         };
         self.store.update_list(LOCK_TIMEOUT, change).context("the tickets were written, but the list does not show it")
     }
 
-    /// Returns the text of each ticket, or `None` for a subscriber who was removed unless `is_readmission`.
-    async fn create_texts(
+    /// Returns the subscriber's own key from the list, unless a removal has voided the tickets for it: the key may have
+    /// been the reason.
+    fn find_stored_key(&self, name: &str, record: &SubscriberRecord) -> Option<PublicIdentity> {
+        let entry = self.list.find_entry(name).filter(|entry| !entry.is_removed)?;
+        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max();
+        entry.public_key.filter(|_| max_serial.is_none_or(|serial| serial > record.register.revoked_serial))
+    }
+
+    /// Gives the roster what it has lost about `subscribers`, and returns their records.
+    async fn repair_records(
         &self,
+        context: &Context,
         subscribers: &[&Subscriber],
         is_readmission: bool,
-    ) -> Result<Vec<Option<Zeroizing<String>>>> {
-        let apply_stored_key = |subscriber: &&Subscriber| Subscriber {
-            name: subscriber.name.clone(),
-            public_key: subscriber.public_key.or_else(|| self.list.find_entry(&subscriber.name)?.public_key),
+    ) -> Result<Comparison> {
+        let admin = &self.session.admin;
+        let comparison = Comparison::read_records(admin, &self.list, subscribers).await?;
+        comparison.restore_registers(admin, &self.list).await?;
+        // Otherwise the tickets from before a lost or interrupted removal would stay valid.
+        let is_lost = |(_, record): &(_, &SubscriberRecord)| {
+            let is_interrupted = record.register.state == SubscriberState::Removing;
+            is_readmission
+                && (is_interrupted || record.standing == Standing::RemovalLost || record.repair == Repair::Removal)
         };
-        let subscribers: Vec<_> = subscribers.iter().map(apply_stored_key).collect();
+        let lost = subscribers.iter().zip(&comparison.records).filter(is_lost);
+        let lost_names: Vec<_> = lost.map(|(subscriber, _)| subscriber.name.clone()).collect();
+        if lost_names.is_empty() {
+            return Ok(comparison);
+        }
+        remove_names(context, admin, &self.list, &lost_names, &[]).await?;
+        Comparison::read_records(admin, &self.list, subscribers).await
+    }
+
+    /// Returns the text and record of each ticket, or `None` for a subscriber who was removed unless `is_readmission`.
+    async fn create_texts<'a>(
+        &self,
+        context: &Context,
+        subscribers: &[&'a Subscriber],
+        is_readmission: bool,
+    ) -> Result<Vec<Option<(Zeroizing<String>, Delivery<'a>)>>> {
+        let Comparison { records, gap_serial } =
+            self.repair_records(context, subscribers, is_readmission).await.context(NO_TICKET)?;
+        let apply_stored_key = |(subscriber, record): (&&Subscriber, _)| {
+            let stored_key = self.find_stored_key(&subscriber.name, record).filter(|_| !is_readmission);
+            Subscriber { name: subscriber.name.clone(), public_key: subscriber.public_key.or(stored_key) }
+        };
+        let requests: Vec<_> = subscribers.iter().zip(&records).map(apply_stored_key).collect();
         let admin = &self.session.admin;
         let channel = self.list.get_channel();
         let tickets = if is_readmission {
-            // Otherwise the tickets from before a lost removal would stay valid.
-            let lost_names = find_lost_removals(admin, &self.list, &subscribers).await.context(NO_TICKET)?;
-            admin.remove_subscribers(channel, &Vec::from_iter(lost_names)).await.context(NO_TICKET)?;
-            let tickets = admin.readmit_subscribers(channel, &subscribers, self.expiry).await;
+            let tickets = admin.readmit_subscribers(channel, &requests, self.expiry).await;
             tickets.map(|tickets| tickets.into_iter().map(Some).collect())
         } else {
-            admin.issue_or_skip(channel, &subscribers, self.expiry).await
+            admin.issue_or_skip(channel, &requests, self.expiry).await
         };
+        let tickets = tickets.context(NO_TICKET)?;
         let player_url = self.player_url.as_ref();
         let format_optional =
             |ticket: &Option<TicketFile>| ticket.as_ref().map(|ticket| format_ticket(ticket, player_url));
-        Ok(map_in_parallel(&tickets.context(NO_TICKET)?, format_optional))
+        let add_delivery = |(index, text): (usize, Option<_>)| {
+            let (file, record) = (tickets[index].as_ref()?, &records[index]);
+            let delivery = Delivery {
+                name: &subscribers[index].name,
+                id: record.id,
+                register: Register { state: SubscriberState::Active, ..record.register },
+                serial: file.ticket.get_unverified().serial,
+                gap_serial,
+                public_key: requests[index].public_key,
+                is_renewal: record.standing == Standing::Active,
+            };
+            Some((text?, delivery))
+        };
+        Ok(map_in_parallel(&tickets, format_optional).into_iter().enumerate().map(add_delivery).collect())
     }
 
     /// Writes the tickets of `issued` and `readmitted` to `table`, and commits it. Returns those of `issued` who got
@@ -138,16 +213,16 @@ impl Issuer {
         for (members, is_readmission) in [(issued, false), (readmitted, true)] {
             for batch in members.chunks(BATCH_SIZE) {
                 let subscribers: Vec<_> = batch.iter().map(|member| &member.subscriber).collect();
-                let texts = self.create_texts(&subscribers, is_readmission).await?;
+                let texts = self.create_texts(context, &subscribers, is_readmission).await?;
                 let mut rows = Vec::new();
                 for (member, text) in batch.iter().zip(&texts) {
                     match text {
-                        Some(text) => rows.push((*member, text.as_str())),
+                        Some((text, _)) => rows.push((*member, text.as_str())),
                         None => skipped.push(*member),
                     }
                 }
-                delivered.extend(rows.iter().map(|(member, _)| &member.subscriber));
                 table.append_tickets(rows.into_iter())?;
+                delivered.extend(texts.into_iter().flatten().map(|(_, delivery)| delivery));
                 progress.inc(batch.len() as u64);
             }
         }
@@ -166,9 +241,13 @@ impl Issuer {
         deliver: impl FnOnce(Zeroizing<String>) -> Result<()>,
     ) -> Result<()> {
         self.record_start(&[subscriber])?;
-        let text = self.create_texts(&[subscriber], is_readmission).await?.pop().flatten();
-        deliver(text.ok_or_else(|| create_removed_error(&subscriber.name))?)?;
-        self.record_delivery(&[subscriber])?;
+        let ticket = self.create_texts(context, &[subscriber], is_readmission).await?.pop().flatten();
+        let (text, delivery) = ticket.ok_or_else(|| create_removed_error(&subscriber.name))?;
+        if self.player_url.is_some() && delivery.public_key.is_some() {
+            context.output.print_warning("the ticket is for the subscriber's own key, so it is not a link");
+        }
+        deliver(text)?;
+        self.record_delivery(&[delivery])?;
         self.session.store_manifest(context);
         Ok(())
     }
@@ -205,7 +284,7 @@ fn create_removed_error(email: &str) -> anyhow::Error {
 }
 
 pub async fn add_subscriber(context: &Context, options: SingleTicketOptions, is_reissue: bool) -> Result<()> {
-    let issuer = Issuer::open(context, &options.ticket)?;
+    let issuer = Issuer::open(context, &options.ticket).await?;
     let email = &options.email;
     match issuer.read_standings(&[email]).await?[0] {
         standing if standing.requires_readmission() => Err(create_removed_error(email)),
@@ -217,7 +296,7 @@ pub async fn add_subscriber(context: &Context, options: SingleTicketOptions, is_
 }
 
 pub async fn readmit_subscriber(context: &Context, options: SingleTicketOptions) -> Result<()> {
-    let issuer = Issuer::open(context, &options.ticket)?;
+    let issuer = Issuer::open(context, &options.ticket).await?;
     let email = &options.email;
     match issuer.read_standings(&[email]).await?[0] {
         Standing::New => Err(create_unknown_names_error(&issuer.list, &[email])),

@@ -6,15 +6,22 @@ use anyhow::{Context as _, Result};
 use blindrelay_client::admin::{Admin, SubscriberState};
 use blindrelay_client::store::{CredentialFile, SubscriberEntry, SubscriberList};
 use blindrelay_net::Blocking;
+use blindrelay_proto::{Serial, Trust, UnixTime};
 use clap::Args;
 use serde::Serialize;
 
 use super::ChannelOptions;
-use super::store::{Standing, SubscriberStore, add_spellings, read_standings};
-use crate::context::{Context, ExpiryPolicy};
+use super::records::{Comparison, SubscriberRecord, UPGRADE_GAP_SERIAL};
+use super::store::{Standing, SubscriberStore, add_spellings};
+use crate::context::{Context, ExpiryPolicy, read_trust};
 use crate::expiry::{format_time, is_expired, is_expiring};
 use crate::failure::failure;
 use crate::output::{escape_cell, format_count, format_table};
+
+const EXPIRED: &str = "expired";
+const ISSUER_REVOKED: &str = "issuer-revoked";
+const READMISSION_LOST: &str = "readmission-lost";
+const UNVERIFIED: &str = "unverified";
 
 #[derive(Args)]
 pub struct ListOptions {
@@ -35,6 +42,55 @@ struct Row<'a> {
     expiry: String,
 }
 
+/// What is known about one entry of the list.
+struct EntryState {
+    label: &'static str,
+    expiry: Option<UnixTime>,
+}
+
+/// Decides which tickets of a list are valid.
+struct TicketChecker<'a> {
+    list: &'a SubscriberList,
+    /// `None` if no manifest is available.
+    trust: Option<&'a Trust>,
+    gap_serial: Serial,
+}
+
+impl TicketChecker<'_> {
+    /// `renewal_expiry` is the latest expiry that the roster has recorded for the subscriber.
+    fn get_state(
+        &self,
+        entry: &SubscriberEntry,
+        standing: Standing,
+        revoked_serial: Serial,
+        renewal_expiry: Option<UnixTime>,
+    ) -> EntryState {
+        if standing != Standing::Active {
+            return EntryState { label: standing.get_label(), expiry: entry.expiry };
+        }
+        let is_revoked =
+            |index| self.trust.zip(self.list.issuers.get(index)).is_some_and(|(trust, key)| trust.is_revoked(key));
+        let tickets = || entry.tickets.iter().filter(|ticket| ticket.serial > revoked_serial);
+        let expiries = tickets().filter(|ticket| !is_revoked(ticket.issuer_index)).map(|ticket| ticket.expiry);
+        let migrated_expiry = get_migrated_expiry(entry);
+        let expiry = expiries.chain(migrated_expiry).chain(renewal_expiry).max();
+        // The roster records every ticket but a subscriber's first, unless it has lost data since that one.
+        let min_serial = tickets().map(|ticket| ticket.serial).chain(migrated_expiry.map(|_| UPGRADE_GAP_SERIAL)).min();
+        let knows_all_tickets = !entry.has_unlisted_ticket && min_serial >= Some(self.gap_serial);
+        match expiry {
+            Some(time) if !is_expired(time) => EntryState { label: standing.get_label(), expiry },
+            _ if !knows_all_tickets => EntryState { label: UNVERIFIED, expiry: None },
+            Some(_) => EntryState { label: EXPIRED, expiry },
+            None => EntryState { label: ISSUER_REVOKED, expiry },
+        }
+    }
+}
+
+/// Returns the expiry of a ticket that format version 1 or 2 recorded, without its serial and issuer.
+fn get_migrated_expiry(entry: &SubscriberEntry) -> Option<UnixTime> {
+    entry.expiry.filter(|expiry| !entry.is_removed && entry.tickets.iter().all(|ticket| ticket.expiry < *expiry))
+}
+
 pub async fn list_subscribers(context: &Context, options: ListOptions) -> Result<()> {
     let ChannelOptions { channel, admin: admin_options } = &options.target;
     if options.offline {
@@ -43,60 +99,84 @@ pub async fn list_subscribers(context: &Context, options: ListOptions) -> Result
             return Err(failure!(InvalidInput, "{:?} is not an administrator's credential", admin_options.credential));
         }
         let list = SubscriberStore::for_credential(&credential, channel).load_list()?;
-        let get_standing = |entry: &SubscriberEntry| {
-            Standing::new(
-                if entry.is_removed { SubscriberState::Removed } else { SubscriberState::Active },
-                Some(entry),
-            )
+        let trust = read_trust(&admin_options.manifest).ok();
+        let checker = TicketChecker { list: &list, trust: trust.as_ref(), gap_serial: list.gap_serial };
+        let get_state = |entry: &SubscriberEntry| {
+            let state = if entry.is_removed { SubscriberState::Removed } else { SubscriberState::Active };
+            checker.get_state(entry, Standing::new(state, Some(entry)), Serial(0), None)
         };
-        return print_list(context, &list, &list.entries.values().map(get_standing).collect::<Vec<_>>(), options.csv);
+        return print_list(context, &list, &list.entries.values().map(get_state).collect::<Vec<_>>(), options.csv);
     }
     let session = context.create_admin(admin_options, ExpiryPolicy::Accept)?;
-    let list = SubscriberStore::for_credential(&session.credential, channel).load_list()?;
-    let standings = query_roster(context, &session.admin, &list).await;
-    let standings = standings.context("the roster did not answer; --offline prints the local list")?;
-    print_list(context, &list, &standings, options.csv)
+    let store = SubscriberStore::for_credential(&session.credential, channel);
+    let list = store.load_list()?;
+    store.check_encryption(&session.admin).await?;
+    let states = query_roster(context, &session.admin, &list).await;
+    let states = states.context("the roster did not answer; --offline prints the local list")?;
+    print_list(context, &list, &states, options.csv)
 }
 
-/// Returns the standing of each entry of `list`, and warns about subscribers whom it lacks.
-async fn query_roster(context: &Context, admin: &Admin, list: &SubscriberList) -> Result<Vec<Standing>> {
+/// Returns the state of each entry of `list`, and warns about what the list lacks.
+async fn query_roster(context: &Context, admin: &Admin, list: &SubscriberList) -> Result<Vec<EntryState>> {
     add_spellings(admin, list);
     let names: Vec<_> = list.entries.keys().collect();
-    let standings = read_standings(admin, list, &names).await?;
-    let mut listed_ids = HashSet::new();
-    for name in names {
-        listed_ids.extend(admin.list_pseudonyms(name)?);
-    }
+    let comparison = Comparison::read_records(admin, list, &names).await?;
+    let listed_ids: HashSet<_> = comparison.records.iter().flat_map(SubscriberRecord::iterate_ids).collect();
     let holders = admin.list_holders(list.get_channel()).await?.subscribers;
     let is_unlisted = |(id, state): &&(_, _)| *state == SubscriberState::Active && !listed_ids.contains(id);
     if let count @ 1.. = holders.iter().filter(is_unlisted).count() {
         let subscribers = format_count(count, "more subscriber");
         context.output.print_warning(format_args!("the roster has {subscribers}, whose names are not in this list"));
     }
-    Ok(standings)
+    let lost_ids = comparison.find_lost_ids(admin, list).await?;
+    if !lost_ids.is_empty() {
+        let removals = format_count(lost_ids.len(), "removal");
+        context.output.print_warning(format_args!(
+            "the roster lacks {removals} of other names or spellings; run `subscriber sync`"
+        ));
+    }
+
+    let trust = admin.get_newest_trust();
+    let migrated_count =
+        list.entries.values().filter_map(get_migrated_expiry).filter(|time| !is_expired(*time)).count();
+    if migrated_count > 0 && trust.list_revoked_keys().next().is_some() {
+        context.output.print_warning(format_args!(
+            "an earlier release recorded {} without the issuer; those of a revoked administrator are void",
+            format_count(migrated_count, "ticket")
+        ));
+    }
+    let subscribers: Vec<_> = comparison.records.iter().map(|record| (record.id, record.register)).collect();
+    let renewal_expiries = admin.read_renewals(list.get_channel(), &subscribers).await?;
+    let checker = TicketChecker { list, trust: Some(&trust), gap_serial: comparison.gap_serial };
+    let get_state = |((entry, record), renewal_expiry): ((_, &SubscriberRecord), _)| {
+        let state = checker.get_state(entry, record.standing, record.register.revoked_serial, renewal_expiry);
+        let is_readmission_lost = record.is_history_lost() && record.standing != Standing::RemovalLost;
+        if is_readmission_lost { EntryState { label: READMISSION_LOST, ..state } } else { state }
+    };
+    Ok(list.entries.values().zip(&comparison.records).zip(renewal_expiries).map(get_state).collect())
 }
 
-fn print_list(context: &Context, list: &SubscriberList, standings: &[Standing], is_csv: bool) -> Result<()> {
-    let entries = || list.iterate_entries().zip(standings.iter().copied());
-    let is_due = |((_, entry), standing): &((_, &SubscriberEntry), Standing)| {
-        *standing == Standing::Active && entry.expiry.is_some_and(is_expiring)
-    };
-    if let count @ 1.. = entries().filter(is_due).count() {
+fn print_list(context: &Context, list: &SubscriberList, states: &[EntryState], is_csv: bool) -> Result<()> {
+    let select_states = |labels: [&'static str; 2]| states.iter().filter(move |state| labels.contains(&state.label));
+    let is_due = |state: &&EntryState| state.expiry.is_some_and(is_expiring);
+    if let count @ 1.. = select_states([Standing::Active.get_label(), EXPIRED]).filter(is_due).count() {
         let tickets = format_count(count, "ticket");
         context
             .output
             .print_warning(format_args!("{tickets} expired or expiring within 30 days; renew with --reissue"));
     }
-    if let count @ 1.. = standings.iter().filter(|standing| **standing == Standing::RemovalLost).count() {
-        let removals = format_count(count, "removal");
-        context.output.print_warning(format_args!("the roster has lost {removals}; remove these subscribers again"));
+    if let count @ 1.. = select_states([Standing::RemovalLost.get_label(), READMISSION_LOST]).count() {
+        let records = format_count(count, "record");
+        context.output.print_warning(format_args!(
+            "the roster has lost {records}, so removed tickets may play; run `subscriber sync`"
+        ));
     }
-    let create_row = |((email, entry), standing): ((_, &SubscriberEntry), Standing)| {
-        let has_expired = standing == Standing::Active && entry.expiry.is_some_and(is_expired);
-        let state = if has_expired { "expired" } else { standing.get_label() };
-        Row { email: String::as_str(email), state, expiry: entry.expiry.map(format_time).unwrap_or_default() }
+    let create_row = |((email, _), state): (_, &EntryState)| Row {
+        email: String::as_str(email),
+        state: state.label,
+        expiry: state.expiry.map(format_time).unwrap_or_default(),
     };
-    let rows: Vec<_> = entries().map(create_row).collect();
+    let rows: Vec<_> = list.iterate_entries().zip(states).map(create_row).collect();
     if is_csv {
         let mut writer = csv::Writer::from_writer(Blocking(std::io::stdout().lock()));
         writer.write_record(["email", "state", "expiry"])?;

@@ -1,11 +1,12 @@
 //! `subscriber`: the arguments of the commands that issue tickets and remove subscribers.
 //!
-//! The roster decides who is a subscriber. The local list supplies names and detects typos.
+//! The roster decides who is a subscriber. The local list supplies names, detects typos and restores lost records.
 
 mod export;
 mod import;
 pub mod issue;
 mod list;
+mod records;
 mod remove;
 pub mod store;
 mod sync;

@@ -5,18 +5,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::admin::{Admin, SubscriberState};
+use blindrelay_client::admin::{Admin, Register, SubscriberState};
 use blindrelay_client::names::normalize_subscriber_name;
 use blindrelay_client::store::SubscriberList;
-use blindrelay_proto::StreamId;
+use blindrelay_proto::SubscriberId;
 use clap::Args;
 use serde_json::json;
 
 use super::ChannelOptions;
 use super::export::RowOptions;
 use super::store::{
-    Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error, mark_removed,
-    read_standings,
+    Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error, read_standings,
 };
 use crate::context::{Context, ExpiryPolicy};
 use crate::input::names::parse_address;
@@ -91,8 +90,14 @@ pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Re
         return Ok(());
     }
 
-    remove_names(context, admin, list.get_channel(), &names).await?;
-    if is_list_readable && let Err(error) = store.update_list(LOCK_TIMEOUT, |list| mark_removed(list, &names)) {
+    let removals = remove_names(context, admin, &list, &names, &[]).await?;
+    let record_removals = async {
+        store.check_encryption(admin).await?;
+        store.update_list(LOCK_TIMEOUT, |list| removals.record_in_list(list, !options.include_unknown))
+    };
+    if (is_list_readable || is_list_missing)
+        && let Err(error) = record_removals.await
+    {
         context.output.print_warning(format_args!("the local subscriber list does not show the removal: {error:#}"));
     }
     session.store_manifest(context);
@@ -114,14 +119,55 @@ fn deduplicate_names(admin: &Admin, names: Vec<String>) -> Vec<String> {
     first_spellings.into_values().collect()
 }
 
-/// Removes `names` whatever their state, since another administrator may have readmitted them a moment ago.
-pub async fn remove_names(context: &Context, admin: &Admin, channel: StreamId, names: &[String]) -> Result<()> {
-    let progress = context.output.create_progress_bar("Removing", names.len());
-    for batch in names.chunks(BATCH_SIZE) {
-        admin.remove_subscribers(channel, batch).await.context(NOT_CONFIRMED)?;
+/// Removals that the roster has confirmed.
+pub struct Removals<'a> {
+    /// Each name with its canonical pseudonym.
+    names: Vec<(&'a String, SubscriberId)>,
+    registers: BTreeMap<SubscriberId, Register>,
+}
+
+impl Removals<'_> {
+    /// Records the register of every pseudonym. Only with `adds_names` does a name without an entry get one.
+    pub fn record_in_list(&self, list: &mut SubscriberList, adds_names: bool) {
+        for (name, id) in &self.names {
+            if adds_names && list.find_entry(name).is_none() {
+                list.insert_entry(name);
+            }
+            list.record_register(name, *id, self.registers[id]);
+        }
+        self.registers.iter().for_each(|(id, register)| list.merge_register(*id, *register));
+    }
+}
+
+/// Removes `names` and `unnamed_ids` whatever their state, since another administrator may have readmitted them a
+/// moment ago.
+pub async fn remove_names<'a>(
+    context: &Context,
+    admin: &Admin,
+    list: &SubscriberList,
+    names: &'a [String],
+    unnamed_ids: &[SubscriberId],
+) -> Result<Removals<'a>> {
+    let mut removals = Removals { names: Vec::new(), registers: BTreeMap::new() };
+    let mut ids = unnamed_ids.to_vec();
+    for name in names {
+        let pseudonyms = admin.list_pseudonyms(name)?;
+        removals.names.push((name, pseudonyms[0]));
+        ids.extend(pseudonyms);
+    }
+    // The removal then exceeds every serial that the list has seen, whatever the roster has lost. The state makes an
+    // interruption after this step visible.
+    let channel = list.get_channel();
+    let announce_removal =
+        |id: &SubscriberId| Some((*id, Register { state: SubscriberState::Removing, ..*list.registers.get(id)? }));
+    let listed_registers = ids.iter().filter_map(announce_removal).collect();
+    admin.restore_registers(channel, list.gap_serial, listed_registers).await.context(NOT_CONFIRMED)?;
+    let progress = context.output.create_progress_bar("Removing", ids.len());
+    for batch in ids.chunks(BATCH_SIZE) {
+        removals.registers.extend(admin.remove_pseudonyms(channel, batch).await.context(NOT_CONFIRMED)?);
         progress.inc(batch.len() as u64);
     }
-    Ok(())
+    Ok(removals)
 }
 
 /// Returns those of `names` that neither `list` nor the roster has a record of.

@@ -1,18 +1,18 @@
 //! A channel's subscriber list on disk, and its combination with the roster's record.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::admin::{Admin, SubscriberState};
-use blindrelay_client::names::normalize_subscriber_name;
 use blindrelay_client::store::{
     CredentialFile, DirectoryLock, Envelope, FileError, FormatError, ListKey, Record, StagedFile, SubscriberEntry,
     SubscriberList,
 };
 use blindrelay_proto::VerifyingKey;
 
+use super::records::{Comparison, UPGRADE_GAP_SERIAL};
 use crate::failure::failure;
 use crate::input::names::quote_with_suggestion;
 use crate::output::format_count;
@@ -20,6 +20,8 @@ use crate::output::format_count;
 const LIST_SUFFIX: &str = ".subscribers";
 /// The most unknown names that an error message lists.
 const MAX_REPORTED_NAME_COUNT: usize = 5;
+/// The most characters that a delivery adds to the list: 40 bytes in Base32, for an expiry, a ticket and a register.
+const MAX_DELIVERY_LENGTH: usize = 64;
 
 /// Returns the path of the subscriber list of the channel `name`.
 pub fn get_list_path(name: &str) -> PathBuf {
@@ -62,11 +64,13 @@ pub struct SubscriberStore {
     organization: VerifyingKey,
     channel_name: String,
     key: ListKey,
+    /// Whether the list that was last read has entries and is not encrypted.
+    is_plain: Cell<bool>,
 }
 
 impl SubscriberStore {
     pub fn new(organization: VerifyingKey, channel_name: &str, key: ListKey) -> Self {
-        Self { organization, channel_name: channel_name.to_owned(), key }
+        Self { organization, channel_name: channel_name.to_owned(), key, is_plain: Cell::new(false) }
     }
 
     pub fn for_credential(credential: &CredentialFile, channel_name: &str) -> Self {
@@ -74,8 +78,7 @@ impl SubscriberStore {
     }
 
     pub fn create_empty_list(&self) -> SubscriberList {
-        let channel_name = self.channel_name.clone();
-        SubscriberList { organization: self.organization, channel_name, entries: Default::default() }
+        SubscriberList::new(self.organization, self.channel_name.clone())
     }
 
     /// Reads the list, or returns `None` if it does not exist.
@@ -95,7 +98,34 @@ impl SubscriberStore {
         if list.channel_name != self.channel_name {
             return Err(failure!(InvalidInput, "{path:?} is the list of the channel {:?}", list.channel_name));
         }
-        Ok(Some(list))
+        self.is_plain.set(!envelope.is_sealed() && !list.entries.is_empty());
+        // Registers are written to the roster, so only authenticated ones count.
+        Ok(Some(if envelope.is_sealed() {
+            list
+        } else {
+            SubscriberList { entries: list.entries, ..self.create_empty_list() }
+        }))
+    }
+
+    /// Fails if the list that was read is not encrypted, except during the channel's upgrade from the release 0.1.0.
+    /// Anyone can write such a list, and it would choose the public keys of renewed tickets.
+    pub async fn check_encryption(&self, admin: &Admin) -> Result<()> {
+        if self.is_plain.get()
+            && (admin.read_gap_serial().await? != UPGRADE_GAP_SERIAL
+                || admin.list_holders(self.create_empty_list().get_channel()).await?.is_complete)
+        {
+            return Err(self.create_plain_list_error());
+        }
+        Ok(())
+    }
+
+    fn create_plain_list_error(&self) -> anyhow::Error {
+        failure!(
+            InvalidInput,
+            "{:?} is not encrypted, so anyone could have written it; restore it from a backup, or, if the release 0.1.0 \
+             wrote it, run `subscriber sync --record-local-list`",
+            get_list_path(&self.channel_name)
+        )
     }
 
     /// Reads the list, which must exist.
@@ -105,11 +135,32 @@ impl SubscriberStore {
 
     /// Reads the list again under the directory's lock, applies `change`, and writes the result.
     pub fn update_list(&self, lock_timeout: Duration, change: impl FnOnce(&mut SubscriberList)) -> Result<()> {
+        self.write_list(lock_timeout, 0, change)
+    }
+
+    /// Like [`update_list`](Self::update_list), but fails unless every undelivered ticket can be recorded later.
+    pub fn reserve_deliveries(&self, lock_timeout: Duration, change: impl FnOnce(&mut SubscriberList)) -> Result<()> {
+        self.write_list(lock_timeout, MAX_DELIVERY_LENGTH, change)
+    }
+
+    fn write_list(
+        &self,
+        lock_timeout: Duration,
+        delivery_length: usize,
+        change: impl FnOnce(&mut SubscriberList),
+    ) -> Result<()> {
         let path = get_list_path(&self.channel_name);
         let _lock = DirectoryLock::acquire_within(&path, lock_timeout)?;
+        let was_plain = self.is_plain.get();
         let mut list = self.load_optional()?.unwrap_or_else(|| self.create_empty_list());
+        if self.is_plain.replace(was_plain) && !was_plain {
+            return Err(self.create_plain_list_error());
+        }
         change(&mut list);
-        let file = StagedFile::with_line(&path, &list.to_sealed_text(&self.key))?;
+        let text = list.to_sealed_text(&self.key);
+        let undelivered_count = list.entries.values().filter(|entry| entry.is_undelivered).count();
+        StagedFile::check_line_length(&path, text.len() + undelivered_count * delivery_length)?;
+        let file = StagedFile::with_line(&path, &text)?;
         file.share_with_directory_group()?;
         Ok(file.replace()?)
     }
@@ -118,16 +169,6 @@ impl SubscriberStore {
 /// Makes the operations of `admin` cover every spelling that `list` records.
 pub fn add_spellings(admin: &Admin, list: &SubscriberList) {
     list.entries.values().flat_map(|entry| &entry.spellings).for_each(|spelling| admin.add_spelling(spelling));
-}
-
-/// Sets the entries of `names` to removed. A name without an entry gets none, so that a removal never grows the list.
-pub fn mark_removed(list: &mut SubscriberList, names: &[String]) {
-    for name in names {
-        if let Some(entry) = list.entries.get_mut(&normalize_subscriber_name(name)) {
-            entry.is_removed = true;
-            entry.is_undelivered = false;
-        }
-    }
 }
 
 /// What a command may do for a name.
@@ -139,9 +180,9 @@ pub enum Standing {
     Undelivered,
     Active,
     Removed,
-    /// The list shows a removal, and the roster has stored none since it last lost data.
+    /// The list shows a removal that the roster lacks.
     RemovalLost,
-    /// The roster's record is from the release 0.1.0, which did not record whether a readmission followed a removal.
+    /// A removal was interrupted, or an unrecorded readmission may have followed it, under 0.1.0 or before a data loss.
     Unknown,
 }
 
@@ -179,23 +220,28 @@ impl Standing {
 
 /// Returns the standing of each of `names`, in order.
 pub async fn read_standings(admin: &Admin, list: &SubscriberList, names: &[impl AsRef<str>]) -> Result<Vec<Standing>> {
-    let states = admin.read_states(list.get_channel(), names).await?;
-    let lost_names = find_lost_removals(admin, list, names).await?;
-    let get_standing = |(name, state): (&str, _)| {
-        if lost_names.contains(name) { Standing::RemovalLost } else { Standing::new(state, list.find_entry(name)) }
-    };
-    Ok(names.iter().map(AsRef::as_ref).zip(states).map(get_standing).collect())
+    let comparison = Comparison::read_records(admin, list, names).await?;
+    Ok(comparison.records.iter().map(|record| record.standing).collect())
 }
 
-/// Returns those of `names` whose removal is in `list` and may be missing from the roster. A restored database has an
-/// earlier state of such a subscriber, which can be any.
-pub async fn find_lost_removals<'a>(
-    admin: &Admin,
-    list: &SubscriberList,
-    names: &'a [impl AsRef<str>],
-) -> Result<BTreeSet<&'a str>> {
-    let is_removed = |name: &&str| list.find_entry(name).is_some_and(|entry| entry.is_removed);
-    let removed_names: Vec<_> = names.iter().map(AsRef::as_ref).filter(is_removed).collect();
-    let results = admin.check_removals(list.get_channel(), &removed_names).await?;
-    Ok(removed_names.into_iter().zip(results).filter(|(_, is_stored)| !is_stored).map(|(name, _)| name).collect())
+#[cfg(test)]
+mod tests {
+    use blindrelay_client::store::OrganizationKey;
+    use blindrelay_proto::Entropy;
+
+    use super::*;
+
+    #[test]
+    fn issue_is_refused_if_its_deliveries_would_exceed_the_size_limit() {
+        let directory = tempfile::tempdir().unwrap();
+        let key = OrganizationKey::generate(&mut Entropy::from_seed(1));
+        let channel_path = directory.path().join("news");
+        let store = SubscriberStore::new(key.public_key(), channel_path.to_str().unwrap(), key.derive_list_key());
+        // The limit is 160 MiB before Base32. These entries take 1.4 MB, and their deliveries as much again.
+        let result = store.reserve_deliveries(Duration::ZERO, |list| {
+            list.entries.insert("a".repeat((160 << 20) - 2_000_000), SubscriberEntry::default());
+            (0..100_000).for_each(|index| list.insert_entry(&format!("{index:06}")).is_undelivered = true);
+        });
+        assert!(result.unwrap_err().to_string().contains("limit of 256 MiB"));
+    }
 }

@@ -1,21 +1,23 @@
 //! `subscriber sync`: makes a channel match an export, by the roster's record of who holds tickets.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use blindrelay_client::admin::{Holders, SubscriberState};
+use blindrelay_client::names::normalize_subscriber_name;
 use blindrelay_client::store::SubscriberList;
-use blindrelay_proto::SubscriberId;
+use blindrelay_proto::{Serial, SubscriberId};
 use clap::Args;
 use serde_json::{Value, json};
 
 use super::TicketOptions;
 use super::export::{RowOptions, TicketTable};
 use super::issue::{Issuer, LOCK_TIMEOUT};
+use super::records::{Comparison, Repair, SubscriberRecord, UPGRADE_GAP_SERIAL};
 use super::remove::{NOT_CONFIRMED, remove_names};
-use super::store::{Standing, create_unknown_channel_error, find_lost_removals, mark_removed};
+use super::store::{Standing, create_unknown_channel_error};
 use crate::context::Context;
 use crate::expiry::format_time;
 use crate::failure::failure;
@@ -50,8 +52,8 @@ pub struct SyncOptions {
     /// Do not ask before removing more than a fifth of the channel
     #[arg(long, short)]
     yes: bool,
-    /// State that the local list has every ticket holder whom the roster lacks, after an upgrade or a loss of its data
-    #[arg(long, conflicts_with = "dry_run")]
+    /// Go on although the roster lacks ticket holders, after an upgrade or a loss of its data; run it in every directory
+    #[arg(long)]
     record_local_list: bool,
     #[command(flatten)]
     ticket: TicketOptions,
@@ -60,6 +62,8 @@ pub struct SyncOptions {
 #[derive(Default)]
 struct Plan<'a> {
     new: Vec<&'a Member>,
+    /// Members without any record, of whom another directory may have one that the roster has lost.
+    deferred: Vec<&'a Member>,
     /// Members who need a readmission.
     returning: Vec<&'a Member>,
     /// Members who keep their tickets.
@@ -68,8 +72,16 @@ struct Plan<'a> {
     absent_names: Vec<String>,
     /// Holders who are not members and whom the local list does not name.
     absent_ids: Vec<SubscriberId>,
-    /// Those of the absent holders who are known to be subscribers; the others have a removal from the release 0.1.0.
+    /// Those of the absent holders who may be subscribers; the others were removed before.
     active_absent_count: usize,
+    /// Those of the returning members who are subscribers by the local list.
+    active_returning_count: usize,
+    /// Returning members whose earlier removal is repeated, which voids all of their tickets.
+    repeated_names: Vec<String>,
+    /// Pseudonyms without a name, and aliases, whose earlier removal is repeated.
+    repeated_ids: BTreeSet<SubscriberId>,
+    /// The number of members whose removal or readmission is restored from the local list.
+    restored_count: usize,
 }
 
 pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) -> Result<()> {
@@ -77,8 +89,15 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     let issuer = Issuer::open_with_optional_list(context, &options.ticket)?;
     let output = options.output.as_ref().filter(|_| !options.dry_run);
     let table = output.map(|path| TicketTable::new(path, &spreadsheet.other_headings)).transpose()?;
-    let holders = read_holders(context, &issuer, options.record_local_list).await?;
-    let plan = create_plan(&issuer, &spreadsheet.members, &holders).await?;
+    let (admin, channel) = (&issuer.session.admin, issuer.list.get_channel());
+    let holders = read_holders(&issuer, options.record_local_list).await?;
+    let names = list_compared_names(&issuer.list, &spreadsheet.members);
+    let comparison = Comparison::read_records(admin, &issuer.list, &names).await.context(UNKNOWN_HOLDERS)?;
+    let is_recovery = options.record_local_list
+        && comparison.gap_serial > UPGRADE_GAP_SERIAL
+        && (!holders.is_complete || issuer.list.gap_serial < comparison.gap_serial);
+    let mut plan = create_plan(&issuer.list, &spreadsheet.members, &names, &comparison.records, &holders, is_recovery);
+    plan.repeated_ids = comparison.find_lost_ids(admin, &issuer.list).await.context(UNKNOWN_HOLDERS)?;
 
     let mut value = plan.to_json(options.readmit);
     value["filtered_count"] = spreadsheet.filtered_count.into();
@@ -105,14 +124,25 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
         confirm_removals(&plan)?;
     }
 
-    let admin = &issuer.session.admin;
-    let channel = issuer.list.get_channel();
-    remove_names(context, admin, channel, &plan.absent_names).await?;
-    admin.remove_pseudonyms(channel, &plan.absent_ids).await.context(NOT_CONFIRMED)?;
+    let removed_names = [&plan.absent_names[..], &plan.repeated_names].concat();
+    let removed_ids: Vec<_> = plan.absent_ids.iter().chain(&plan.repeated_ids).copied().collect();
+    let removals = remove_names(context, admin, &issuer.list, &removed_names, &removed_ids).await?;
+    comparison.restore_registers(admin, &issuer.list).await.context(NOT_CONFIRMED)?;
+    if comparison.gap_serial > Serial(0) {
+        let spellings: Vec<_> = issuer.list.entries.values().flat_map(|entry| &entry.spellings).collect();
+        admin.record_spellings(channel, &spellings).await.context(NO_TICKETS)?;
+    }
+    if options.record_local_list {
+        admin.complete_holders(channel, &[""; 0]).await.context(NO_TICKETS)?;
+    }
     let change = |list: &mut SubscriberList| {
-        mark_removed(list, &plan.absent_names);
-        // The list learns the names of members whom another administrator added.
-        plan.unchanged.iter().for_each(|member| list.insert_entry(&member.subscriber.name).is_removed = false);
+        removals.record_in_list(list, false);
+        // The list learns the names of members whom another administrator added, and every removal of a name in it.
+        plan.unchanged.iter().for_each(|member| _ = list.insert_entry(&member.subscriber.name));
+        for (name, record) in names.iter().zip(&comparison.records) {
+            list.record_register(name, record.id, record.register);
+        }
+        list.gap_serial = list.gap_serial.max(comparison.gap_serial);
     };
     issuer.store.update_list(LOCK_TIMEOUT, change).context(NO_TICKETS)?;
     let readmitted = if options.readmit { &plan.returning[..] } else { &[] };
@@ -122,12 +152,18 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
             .output
             .print_warning(format_args!("{} has just been removed, and got no ticket", member.subscriber.name));
     }
+    if !plan.deferred.is_empty() {
+        context.output.print_warning(format_args!(
+            "{} got no ticket; run `subscriber sync` again once every directory has recorded its list",
+            format_count(plan.deferred.len(), "unrecorded member")
+        ));
+    }
 
     let issued_count = plan.new.len() + readmitted.len() - skipped.len();
     let expiry = format_time(issuer.expiry);
     let text = format!(
         "Removed {}; the roster has confirmed it. Wrote {} to {path:?}, valid until {expiry}.",
-        format_count(plan.get_absent_count(), "subscriber"),
+        format_count(plan.get_removed_count(), "subscriber"),
         format_count(issued_count, "ticket"),
     );
     value["issued_count"] = issued_count.into();
@@ -136,66 +172,80 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     Ok(context.output.print_result(value, text)?)
 }
 
-/// Returns the roster's complete record of the channel's ticket holders.
-async fn read_holders(context: &Context, issuer: &Issuer, records_local_list: bool) -> Result<Holders> {
+/// Returns the roster's record of the channel's ticket holders, which must be complete unless `records_local_list`.
+async fn read_holders(issuer: &Issuer, records_local_list: bool) -> Result<Holders> {
     let admin = &issuer.session.admin;
     let channel = issuer.list.get_channel();
     let holders = admin.list_holders(channel).await.context(UNKNOWN_HOLDERS)?;
     if !issuer.has_list_file && (holders.subscribers.is_empty() || records_local_list) {
         return Err(create_unknown_channel_error(&issuer.list.channel_name));
     }
-    if holders.is_complete {
+    if records_local_list {
         return Ok(holders);
     }
-    if !records_local_list {
+    if !holders.is_complete {
         return Err(failure!(
             Unavailable,
             "{UNKNOWN_HOLDERS}: the roster has no record of tickets from before its upgrade or a loss of its data. \
-             Run this once with --record-local-list, where the subscriber list has everyone who got a ticket"
+             Run this once with --record-local-list in every administrator's directory"
         ));
     }
-    let names: Vec<_> = issuer.list.entries.keys().collect();
-    let lost_names = find_lost_removals(admin, &issuer.list, &names).await.context(UNKNOWN_HOLDERS)?;
-    remove_names(context, admin, channel, &lost_names.into_iter().map(str::to_owned).collect::<Vec<_>>()).await?;
-    let subscribed = issuer.list.entries.iter().filter(|(_, entry)| !entry.is_removed);
-    let spellings = subscribed.flat_map(|(name, entry)| entry.spellings.iter().chain([name]));
-    admin.complete_holders(channel, &spellings.collect::<Vec<_>>()).await.context(UNKNOWN_HOLDERS)?;
-    admin.list_holders(channel).await.context(UNKNOWN_HOLDERS)
+    issuer.store.check_encryption(admin).await?;
+    Ok(holders)
 }
 
-async fn create_plan<'a>(issuer: &Issuer, members: &'a [Member], holders: &Holders) -> Result<Plan<'a>> {
-    let admin = &issuer.session.admin;
-    let holder_ids: HashSet<_> = holders.subscribers.iter().map(|(id, _)| id).collect();
-    let subscribers: Vec<_> = members.iter().map(|member| &member.subscriber).collect();
-    let mut member_ids = HashSet::new();
+/// Returns the names of `members`, followed by the other names in `list`.
+fn list_compared_names<'a>(list: &'a SubscriberList, members: &'a [Member]) -> Vec<&'a String> {
+    let member_names = members.iter().map(|member| &member.subscriber.name);
+    let canonical_names: HashSet<_> = member_names.clone().map(|name| normalize_subscriber_name(name)).collect();
+    let others = list.entries.keys().zip(list.iterate_entries()).filter(|(name, _)| !canonical_names.contains(*name));
+    member_names.chain(others.map(|(_, (name, _))| name)).collect()
+}
+
+/// `names` is the result of [`list_compared_names`], and `records` has one element for each.
+fn create_plan<'a>(
+    list: &SubscriberList,
+    members: &'a [Member],
+    names: &[&String],
+    records: &[SubscriberRecord],
+    holders: &Holders,
+    is_recovery: bool,
+) -> Plan<'a> {
     let mut plan = Plan::default();
-    for (member, standing) in members.iter().zip(issuer.read_standings(&subscribers).await?) {
-        let ids = admin.list_pseudonyms(&member.subscriber.name)?;
-        match standing {
-            _ if standing.requires_readmission() => plan.returning.push(member),
-            Standing::Active if ids.iter().any(|id| holder_ids.contains(id)) => plan.unchanged.push(member),
+    for (member, record) in members.iter().zip(records) {
+        let name = &member.subscriber.name;
+        match record.standing {
+            standing if standing.requires_readmission() => plan.returning.push(member),
+            Standing::Active if record.register.state == SubscriberState::Active => plan.unchanged.push(member),
+            Standing::Active if record.has_holding_alias() => plan.unchanged.push(member),
+            Standing::New if is_recovery => plan.deferred.push(member),
             _ => plan.new.push(member),
         }
-        member_ids.extend(ids);
+        if record.repair == Repair::Removal {
+            plan.repeated_names.push(name.clone());
+        }
+        if record.standing == Standing::Unknown && list.find_entry(name).is_some_and(|entry| !entry.is_removed) {
+            plan.active_returning_count += 1;
+        }
+        plan.restored_count += usize::from(record.is_history_lost());
     }
-
-    let mut listed_names = HashMap::new();
-    for (name, _) in issuer.list.iterate_entries() {
-        listed_names.extend(admin.list_pseudonyms(name)?.into_iter().map(|id| (id, name)));
-    }
-    let mut absent_names = BTreeSet::new();
-    for (id, state) in holders.subscribers.iter().filter(|(id, _)| !member_ids.contains(id)) {
-        let is_first_id = match listed_names.get(id) {
-            Some(name) => absent_names.insert(*name),
-            None => {
-                plan.absent_ids.push(*id);
-                true
-            }
+    for (name, record) in names.iter().zip(records).skip(members.len()) {
+        let (needs_removal, may_be_subscriber) = match record.standing {
+            Standing::Removed => (record.has_holding_alias(), false),
+            Standing::RemovalLost => (true, false),
+            Standing::Unknown => (true, list.find_entry(name).is_some_and(|entry| !entry.is_removed)),
+            Standing::Active => (true, true),
+            Standing::New | Standing::Undelivered => (record.register.state.may_hold_ticket(), true),
         };
-        plan.active_absent_count += usize::from(is_first_id && *state == SubscriberState::Active);
+        if needs_removal {
+            plan.absent_names.push(name.to_string());
+            plan.active_absent_count += usize::from(may_be_subscriber);
+        }
     }
-    plan.absent_names = absent_names.into_iter().cloned().collect();
-    Ok(plan)
+    let named_ids: HashSet<_> = records.iter().flat_map(SubscriberRecord::iterate_ids).collect();
+    plan.absent_ids = holders.subscribers.iter().map(|(id, _)| *id).filter(|id| !named_ids.contains(id)).collect();
+    plan.active_absent_count += plan.absent_ids.len();
+    plan
 }
 
 fn list_names<'a>(members: &[&'a Member]) -> Vec<&'a str> {
@@ -203,18 +253,21 @@ fn list_names<'a>(members: &[&'a Member]) -> Vec<&'a str> {
 }
 
 impl Plan<'_> {
-    fn get_absent_count(&self) -> usize {
-        self.absent_names.len() + self.absent_ids.len()
+    fn get_removed_count(&self) -> usize {
+        self.absent_names.len() + self.absent_ids.len() + self.repeated_names.len()
     }
 
     fn to_json(&self, is_readmitting: bool) -> Value {
         json!({
             "new": list_names(&self.new),
+            "deferred": list_names(&self.deferred),
             "returning": list_names(&self.returning),
             "absent": self.absent_names,
             "unnamed_absent_count": self.absent_ids.len(),
+            "removed_again": self.repeated_names,
+            "restored_count": self.restored_count + self.repeated_ids.len(),
             "unchanged_count": self.unchanged.len(),
-            "removed_count": self.get_absent_count(),
+            "removed_count": self.get_removed_count(),
             "readmitted_count": if is_readmitting { self.returning.len() } else { 0 },
         })
     }
@@ -222,11 +275,14 @@ impl Plan<'_> {
     fn describe(&self, is_readmitting: bool, max_name_count: usize) -> String {
         let returning_action = if is_readmitting { "Readmit" } else { "Without --readmit, skip" };
         let absent_names = self.absent_names.iter().map(String::as_str).collect();
+        let repeated_names = self.repeated_names.iter().map(String::as_str).collect();
         let mut lines = vec![format!("Keep {}.", format_count(self.unchanged.len(), "subscriber"))];
         // Returning members need the administrator's decision, so all of them are named.
         for (action, noun, names, max_count) in [
             ("Issue tickets to", "new member", list_names(&self.new), max_name_count),
+            ("Defer", "unrecorded member", list_names(&self.deferred), max_name_count),
             ("Remove", "absent subscriber", absent_names, max_name_count),
+            ("Repeat the earlier removal of", "member", repeated_names, usize::MAX),
             (returning_action, "returning member", list_names(&self.returning), usize::MAX),
         ] {
             if !names.is_empty() {
@@ -241,13 +297,16 @@ impl Plan<'_> {
             let subscribers = format_count(self.absent_ids.len(), "absent subscriber");
             lines.push(format!("Remove {subscribers} whom the local list does not name."));
         }
+        if let count @ 1.. = self.restored_count + self.repeated_ids.len() {
+            lines.push(format!("Restore {} from the local list.", format_count(count, "lost record")));
+        }
         lines.join("\n")
     }
 }
 
 /// Asks at the terminal if the plan removes a large share of the channel, as a truncated export would.
 fn confirm_removals(plan: &Plan<'_>) -> Result<()> {
-    let subscriber_count = plan.unchanged.len() + plan.active_absent_count;
+    let subscriber_count = plan.unchanged.len() + plan.active_returning_count + plan.active_absent_count;
     if plan.active_absent_count * CONFIRMATION_DIVISOR <= subscriber_count {
         return Ok(());
     }

@@ -1,0 +1,279 @@
+//! What the subscriber lists record, and how they restore the roster after an accepted data loss.
+
+use blindrelay_client::Entropy;
+use blindrelay_client::store::{Record, TicketFile};
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, Workspace};
+
+/// Runs `subscriber COMMAND` for `NAME@example.org`, and writes the ticket file `ticket_name`: `NAME` or `NAME-SUFFIX`.
+#[track_caller]
+pub fn issue_ticket(workspace: &Workspace, command: &str, ticket_name: &str) {
+    let name = ticket_name.split('-').next().unwrap();
+    workspace.run_command(&format!("subscriber {command} {name}@example.org --channel news -o {ticket_name}"));
+}
+
+#[track_caller]
+pub fn remove_subscriber(workspace: &Workspace, name: &str) {
+    workspace.run_command(&format!("subscriber remove {name}@example.org --channel news"));
+}
+
+/// Writes an export of `names`, and returns the arguments of a `sync` with it.
+pub fn prepare_sync(workspace: &Workspace, names: &str, flags: &str) -> String {
+    workspace
+        .write_file("members.csv", names.split(' ').map(|name| format!("{name}@example.org\n")).collect::<String>());
+    let _ = std::fs::remove_file(workspace.get_path("new.csv"));
+    format!("subscriber sync members.csv --channel news -o new.csv {flags}")
+}
+
+#[track_caller]
+pub fn format_states(workspace: &Workspace) -> String {
+    workspace.list_states().join(", ").replace("@example.org", "")
+}
+
+#[track_caller]
+fn record_local_list(workspace: &Workspace, names: &str) -> Value {
+    workspace.run_json(&prepare_sync(workspace, names, "--record-local-list --yes"))
+}
+
+fn back_up_database(cluster: &mut Cluster) -> Workspace {
+    cluster.roster[0].kill_process();
+    let backup = cluster.roster[0].workspace.copy_files();
+    cluster.roster[0].start_process("");
+    backup
+}
+
+/// Replaces the only node's database with that of `backup`, or deletes it, and accepts the loss.
+fn lose_database(cluster: &mut Cluster, backup: Option<&Workspace>) {
+    let node = &mut cluster.roster[0];
+    node.kill_process();
+    std::fs::remove_file(node.workspace.get_path("roster.redb")).unwrap();
+    if let Some(backup) = backup {
+        std::fs::copy(backup.get_path("roster.redb"), node.workspace.get_path("roster.redb")).unwrap();
+    }
+    node.workspace.run_command("roster --accept-data-loss");
+    node.start_process("");
+}
+
+/// Returns whether the publisher admits the ticket `ticket_name`.
+#[track_caller]
+pub fn is_ticket_admitted(workspace: &Workspace, ticket_name: &str) -> bool {
+    let viewer = workspace.spawn_process(&format!("watch {ticket_name}"));
+    let is_decided = || ["\"playing\"", "removed you"].iter().any(|text| viewer.get_stderr().contains(text));
+    crate::support::wait_until(is_decided, || viewer.get_stderr());
+    viewer.get_stderr().contains("\"playing\"")
+}
+
+#[test]
+fn replaced_ticket_is_void_and_its_replacement_plays_after_the_recovery() {
+    for is_restored in [false, true] {
+        let mut cluster = Cluster::start(1, 1);
+        issue_ticket(&cluster, "add", "ada");
+        remove_subscriber(&cluster, "ada");
+        let backup = is_restored.then(|| back_up_database(&mut cluster));
+        issue_ticket(&cluster, "readmit", "ada-2");
+        lose_database(&mut cluster, backup.as_ref());
+        let states = format_states(&cluster);
+        let result = record_local_list(&cluster, "ada");
+        let _publisher = cluster.start_publisher("");
+        assert_eq!(["ada", "ada-2"].map(|name| is_ticket_admitted(&cluster, name)), [false, true]);
+        assert_eq!([states, format_states(&cluster)], ["ada readmission-lost", "ada active"]);
+        assert_eq!((&result["restored_count"], &result["removed_count"]), (&json!(1), &json!(0)));
+    }
+}
+
+#[test]
+fn lists_restore_the_roster_in_either_order() {
+    for is_reversed in [false, true] {
+        let mut cluster = Cluster::start(1, 1);
+        let [first, second] = [(); 2].map(|()| cluster.copy_files());
+        issue_ticket(&first, "add", "ada");
+        let backup = back_up_database(&mut cluster);
+        remove_subscriber(&first, "ada");
+        issue_ticket(&second, "readmit", "ada-2");
+        issue_ticket(&second, "add", "absent");
+        // The list that removes Ben has never had his name, and he stays in the export.
+        issue_ticket(&second, "add", "ben");
+        remove_subscriber(&first, "ben");
+        lose_database(&mut cluster, Some(&backup));
+        for workspace in if is_reversed { [&second, &first] } else { [&first, &second] } {
+            record_local_list(workspace, "ada ben");
+        }
+        let _publisher = cluster.start_publisher("");
+        assert!(!is_ticket_admitted(&first, "ada"));
+        assert_eq!(["ada-2", "absent", "ben"].map(|name| is_ticket_admitted(&second, name)), [true, false, false]);
+    }
+}
+
+#[test]
+fn removal_without_a_name_is_restored() {
+    let mut cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_ticket(&other, "add", "absent");
+    cluster.run_command(&prepare_sync(&cluster, "ada", "--yes"));
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&other, "absent"));
+}
+
+#[test]
+fn lost_removal_voids_a_ticket_that_was_issued_since_the_loss() {
+    let mut cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    remove_subscriber(&cluster, "ada");
+    lose_database(&mut cluster, None);
+    assert_eq!(record_local_list(&other, "ada")["deferred"], json!(["ada@example.org"]));
+    assert_eq!(record_local_list(&other, "ada")["issued_count"], 1);
+    let result = record_local_list(&cluster, "ada");
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&other, "new.csv"));
+    assert_eq!(result["removed_again"], json!(["ada@example.org"]));
+}
+
+#[test]
+fn refused_sync_changes_nothing() {
+    let mut cluster = Cluster::start(1, 1);
+    ["ada", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add", name));
+    remove_subscriber(&cluster, "ada");
+    lose_database(&mut cluster, None);
+    cluster.assert_failure(&prepare_sync(&cluster, "ada", "--record-local-list"), 2, "nothing was changed");
+    assert_eq!(format_states(&cluster), "ada removal-lost, ben active");
+    let plan = cluster.run_json(&prepare_sync(&cluster, "ada", "--record-local-list --dry-run"));
+    assert_eq!(plan["absent"], json!(["ben@example.org"]));
+    cluster.assert_failure(&prepare_sync(&cluster, "ada", "--yes"), 3, "--record-local-list");
+}
+
+#[test]
+fn sync_records_a_removal_that_the_list_has_missed() {
+    let mut cluster = Cluster::start(1, 1);
+    ["ada", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add", name));
+    remove_subscriber(&cluster.copy_files(), "ben");
+    cluster.run_command(&prepare_sync(&cluster, "ada", ""));
+    lose_database(&mut cluster, None);
+    assert_eq!(format_states(&cluster), "ada active, ben removal-lost");
+}
+
+#[test]
+fn sync_keeps_the_record_of_a_removal_that_follows_its_plan() {
+    let cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    // The lock stops the sync after its plan. It would stop the removal too, so that one changes a copy of the list.
+    let (lock, copy) = (cluster.lock_directory(), cluster.copy_files());
+    let mut sync = cluster.spawn_process(&prepare_sync(&cluster, "ada", ""));
+    sync.wait_for_stderr("\"plan\"");
+    remove_subscriber(&copy, "ada");
+    cluster.write_file("news.subscribers", copy.read_file("news.subscribers"));
+    drop(lock);
+    sync.assert_exit(0);
+    assert_eq!(cluster.run_json("subscriber list --channel news --offline")[0]["state"], "removed");
+}
+
+#[test]
+fn ticket_from_after_a_loss_exceeds_the_serials_that_the_publisher_and_the_lists_know() {
+    let mut cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    remove_subscriber(&cluster, "ada");
+    issue_ticket(&cluster, "readmit", "ada-2");
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&cluster, "ada"));
+    lose_database(&mut cluster, None);
+    issue_ticket(&other, "add", "ada-3");
+    record_local_list(&cluster, "ada");
+    assert!(is_ticket_admitted(&other, "ada-3"));
+}
+
+#[test]
+fn removal_after_a_second_loss_voids_a_ticket_from_between_the_losses() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    let other = cluster.copy_files();
+    lose_database(&mut cluster, None);
+    // Each removal raises the serial by 1, which is faster than the Unix time.
+    (0..6).for_each(|_| remove_subscriber(&cluster, "ada"));
+    issue_ticket(&cluster, "readmit", "ada-2");
+    lose_database(&mut cluster, None);
+    remove_subscriber(&other, "ada");
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&cluster, "ada-2"));
+}
+
+#[test]
+fn own_key_is_kept_by_a_renewal_and_ends_with_a_removal() {
+    let cluster = Cluster::start(1, 1);
+    let public_key = cluster.run_command("key create own.key");
+    issue_ticket(&cluster, &format!("add --public-key {}", public_key.trim()), "ada");
+    issue_ticket(&cluster, "add --reissue", "ada-renewed");
+    let other = cluster.copy_files();
+    remove_subscriber(&cluster, "ada");
+    issue_ticket(&cluster, "readmit", "ada-2");
+    issue_ticket(&other, "add --reissue", "ada-3");
+    let paths = [cluster.get_path("ada-renewed"), cluster.get_path("ada-2"), other.get_path("ada-3")];
+    assert_eq!(paths.map(|path| TicketFile::load(path).unwrap().identity.is_some()), [false, true, true]);
+}
+
+/// A ticket that a command has confirmed.
+struct ExpectedTicket {
+    name: &'static str,
+    text: String,
+    is_void: bool,
+}
+
+/// Runs random commands in three directories, with two losses and their recoveries, and then checks every ticket.
+fn run_random_history(seed: u64) {
+    const NAMES: [&str; 5] = ["ada", "ben", "cy", "dee", "eve"];
+    let mut entropy = Entropy::from_seed(seed);
+    let mut draw_index = |count: usize| usize::from(entropy.generate_array::<1>()[0]) % count;
+    let mut cluster = Cluster::start(1, 1);
+    let directories = [(); 3].map(|()| cluster.copy_files());
+    let mut tickets: Vec<ExpectedTicket> = Vec::new();
+    let is_subscribed =
+        |tickets: &[ExpectedTicket], name| tickets.iter().any(|ticket| ticket.name == name && !ticket.is_void);
+    let mut backup = None;
+    for step in 1..=50 {
+        let (directory, name) = (&directories[draw_index(3)], NAMES[draw_index(NAMES.len())]);
+        let is_known = |name| tickets.iter().any(|ticket| ticket.name == name);
+        // An export has every subscriber, and some who were removed.
+        let is_exported =
+            |name: &&'static str| is_subscribed(&tickets, *name) || (is_known(*name) && draw_index(2) == 0);
+        let mut export: Vec<_> = NAMES.into_iter().filter(is_exported).chain(["permanent"]).collect();
+        if step % 25 == 0 {
+            lose_database(&mut cluster, backup.as_ref().filter(|_| draw_index(2) == 0));
+            let mut order: Vec<_> = directories.iter().collect();
+            while !order.is_empty() {
+                record_local_list(order.swap_remove(draw_index(order.len())), &export.join(" "));
+            }
+            continue;
+        }
+        match draw_index(8) {
+            0 => backup = Some(back_up_database(&mut cluster)),
+            action @ 1..=3 if is_known(name) => {
+                if action == 1 && is_subscribed(&tickets, name) {
+                    export.retain(|member| *member != name);
+                    directory.run_command(&prepare_sync(directory, &export.join(" "), "--yes"));
+                } else {
+                    remove_subscriber(directory, name);
+                }
+                tickets.iter_mut().for_each(|ticket| ticket.is_void |= ticket.name == name);
+            }
+            _ => {
+                let command =
+                    if is_known(name) && !is_subscribed(&tickets, name) { "readmit" } else { "add --reissue" };
+                let text = directory.run_command(&format!("subscriber {command} {name}@example.org --channel news"));
+                tickets.push(ExpectedTicket { name, text, is_void: false });
+            }
+        }
+    }
+    let _publisher = cluster.start_publisher("");
+    for (index, ExpectedTicket { name, text, is_void }) in tickets.iter().enumerate() {
+        cluster.write_file("ticket", text);
+        assert_eq!(is_ticket_admitted(&cluster, "ticket"), !is_void, "seed {seed}, ticket {index}, for {name}");
+    }
+}
+
+#[test]
+fn recoveries_void_exactly_the_removed_tickets_of_a_random_history() {
+    (0..3).for_each(run_random_history);
+}

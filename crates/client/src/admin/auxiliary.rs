@@ -1,0 +1,162 @@
+//! What the roster records about a channel's tickets besides the subscribers' registers.
+//!
+//! Each table is a channel with a derived ID that no publisher uses, so nodes store and replicate it like any other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindrelay_proto::id::{hash_parts, truncate};
+use blindrelay_proto::{Serial, StreamId, SubscriberId, Trust, UnixTime, VerifyingKey};
+use blindrelay_roster::{Register, SubscriberState};
+
+use super::AdminError;
+use super::roster::RosterClient;
+
+/// For each subscriber, the highest ticket serial that was taken from the gap serial.
+const GAP_ISSUES: &str = "blindrelay gap issues";
+/// The set of alias IDs, and of their links: the first halves of a canonical ID and of an alias.
+const ALIASES: &str = "blindrelay aliases";
+/// The set of the first 16 bytes of the signing keys that have renewed a ticket.
+const ISSUERS: &str = "blindrelay issuers";
+/// One table for each issuer: the latest expiry of a renewal, by [`get_renewal_key`].
+const RENEWALS: &str = "blindrelay renewals";
+/// A member of every set that is not empty. Reading it saves the listing of an empty set, which scans a node's log.
+const SENTINEL: SubscriberId = SubscriberId([0; 16]);
+const HALF_ID_LENGTH: usize = 8;
+
+fn get_table_id(context: &str, parts: &[&[u8]]) -> StreamId {
+    StreamId(truncate(&hash_parts(context, parts)))
+}
+
+fn get_issuer_id(key: &VerifyingKey) -> SubscriberId {
+    SubscriberId(truncate(&key.0))
+}
+
+/// The key depends on `next_serial`, the lowest serial that is not revoked, so a removal ends the earlier renewals.
+fn get_renewal_key(&(id, next_serial): &(SubscriberId, Serial)) -> SubscriberId {
+    SubscriberId(truncate(&hash_parts("blindrelay renewal", &[&id.0, &next_serial.0.to_be_bytes()])))
+}
+
+fn create_value(number: u32) -> Register {
+    Register { revoked_serial: Serial(number), state: SubscriberState::Active }
+}
+
+impl RosterClient {
+    async fn extend_set(
+        &self,
+        timeout: Duration,
+        table: StreamId,
+        members: BTreeSet<SubscriberId>,
+    ) -> Result<(), AdminError> {
+        let sentinel = (!members.is_empty()).then_some(SENTINEL);
+        let entries = members.into_iter().chain(sentinel).map(|id| (id, create_value(0)));
+        self.merge_registers(timeout, table, entries.collect()).await
+    }
+
+    async fn read_set(&self, timeout: Duration, table: StreamId) -> Result<Vec<SubscriberId>, AdminError> {
+        if self.read_registers(timeout, table, vec![SENTINEL]).await?[0] == Register::default() {
+            return Ok(Vec::new());
+        }
+        Ok(self.list_candidates(timeout, table).await?.into_iter().filter(|id| *id != SENTINEL).collect())
+    }
+
+    /// Records that the subscribers `ids` get tickets with `gap_serial`.
+    pub async fn record_gap_issues(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        ids: Vec<SubscriberId>,
+        gap_serial: Serial,
+    ) -> Result<(), AdminError> {
+        let entries = ids.into_iter().map(|id| (id, create_value(gap_serial.0))).collect();
+        self.merge_registers(timeout, get_table_id(GAP_ISSUES, &[&channel.0]), entries).await
+    }
+
+    /// Returns the highest serial of [`record_gap_issues`](Self::record_gap_issues) for each of `ids`, or 0.
+    pub async fn read_gap_issues(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        ids: Vec<SubscriberId>,
+    ) -> Result<Vec<Serial>, AdminError> {
+        let values = self.read_registers(timeout, get_table_id(GAP_ISSUES, &[&channel.0]), ids).await?;
+        Ok(values.into_iter().map(|value| value.revoked_serial).collect())
+    }
+
+    /// Records `links`, each a canonical ID and one of its aliases.
+    pub async fn record_aliases(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        links: Vec<(SubscriberId, SubscriberId)>,
+    ) -> Result<(), AdminError> {
+        let list_members = |(mut link, alias): (SubscriberId, SubscriberId)| {
+            link.0[HALF_ID_LENGTH..].copy_from_slice(&alias.0[..HALF_ID_LENGTH]);
+            [link, alias]
+        };
+        let members = links.into_iter().flat_map(list_members).collect();
+        self.extend_set(timeout, get_table_id(ALIASES, &[&channel.0]), members).await
+    }
+
+    pub async fn read_aliases(&self, timeout: Duration, channel: StreamId) -> Result<RecordedAliases, AdminError> {
+        let members = self.read_set(timeout, get_table_id(ALIASES, &[&channel.0])).await?;
+        let by_prefix: BTreeMap<_, _> = members.iter().map(|id| (&id.0[..HALF_ID_LENGTH], *id)).collect();
+        let mut aliases = RecordedAliases(BTreeMap::new());
+        for link in &members {
+            if let Some(alias) = by_prefix.get(&link.0[HALF_ID_LENGTH..]) {
+                aliases.0.entry(truncate(&link.0)).or_default().push(*alias);
+            }
+        }
+        Ok(aliases)
+    }
+
+    /// Records that `issuer` gives further tickets until `expiry` to `subscribers`, each with its next serial.
+    pub async fn record_renewals(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        issuer: &VerifyingKey,
+        subscribers: &[(SubscriberId, Serial)],
+        expiry: UnixTime,
+    ) -> Result<(), AdminError> {
+        if subscribers.is_empty() {
+            return Ok(());
+        }
+        let issuer = get_issuer_id(issuer);
+        self.extend_set(timeout, get_table_id(ISSUERS, &[&channel.0]), [issuer].into()).await?;
+        let value = create_value(expiry.0.try_into().unwrap_or(u32::MAX));
+        let entries = subscribers.iter().map(|subscriber| (get_renewal_key(subscriber), value)).collect();
+        self.merge_registers(timeout, get_table_id(RENEWALS, &[&channel.0, &issuer.0]), entries).await
+    }
+
+    /// Returns the latest expiry of a renewal for each of `subscribers`, among the issuers that `trust` does not revoke.
+    pub async fn read_renewals(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        trust: &Trust,
+        subscribers: &[(SubscriberId, Serial)],
+    ) -> Result<Vec<Option<UnixTime>>, AdminError> {
+        let revoked_issuers: BTreeSet<_> = trust.list_revoked_keys().map(get_issuer_id).collect();
+        let mut issuers = self.read_set(timeout, get_table_id(ISSUERS, &[&channel.0])).await?;
+        issuers.retain(|issuer| !revoked_issuers.contains(issuer));
+        let mut expiries = vec![None; subscribers.len()];
+        for issuer in issuers {
+            let keys = subscribers.iter().map(get_renewal_key).collect();
+            let values = self.read_registers(timeout, get_table_id(RENEWALS, &[&channel.0, &issuer.0]), keys).await?;
+            for (expiry, value) in expiries.iter_mut().zip(values).filter(|(_, value)| *value != Register::default()) {
+                *expiry = Some(UnixTime(value.revoked_serial.0.into())).max(*expiry);
+            }
+        }
+        Ok(expiries)
+    }
+}
+
+/// The aliases that administrators have recorded, by the first half of the canonical ID.
+pub(super) struct RecordedAliases(BTreeMap<[u8; HALF_ID_LENGTH], Vec<SubscriberId>>);
+
+impl RecordedAliases {
+    pub fn get_aliases(&self, canonical: &SubscriberId) -> &[SubscriberId] {
+        self.0.get(&canonical.0[..HALF_ID_LENGTH]).map_or(&[], Vec::as_slice)
+    }
+}
