@@ -147,3 +147,29 @@ fn key_agreement_agrees_and_rejects_points_of_small_order() {
         assert_eq!(secret.is_err(), seed < special_points.len());
     }
 }
+
+#[test]
+fn aes_gcm_siv_agrees_and_rejects_altered_input() {
+    for (key_length, length) in
+        [16, 32].into_iter().flat_map(|key_length| (0..300).map(move |length| (key_length, length)))
+    {
+        let (key, nonce, plaintext) =
+            (generate_bytes(length, key_length), generate_array(1), generate_bytes(2, length));
+        let sealed = assert_backends_agree!(backend => {
+            let mut buffer = plaintext.clone();
+            let tag = backend::AesGcmSivKey::new(&key).seal_in_place(nonce, b"data", &mut buffer);
+            [&buffer[..], &tag].concat()
+        });
+        let open_sealed = |associated_data: &[u8], sealed: &[u8]| {
+            assert_backends_agree!(backend => {
+                let key = backend::AesGcmSivKey::new(&key);
+                key.open_in_place(nonce, associated_data, &mut sealed.to_vec()).map(|plaintext| plaintext.to_vec())
+            })
+        };
+        assert_eq!(open_sealed(b"data", &sealed), Ok(plaintext));
+        let mut altered = sealed.clone();
+        altered[length / 2] ^= 1;
+        assert!(open_sealed(b"data", &altered).is_err() && open_sealed(b"other", &sealed).is_err());
+        assert!(open_sealed(b"data", &sealed[..length]).is_err());
+    }
+}

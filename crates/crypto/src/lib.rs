@@ -2,8 +2,6 @@
 //!
 //! This crate holds no keys and defines no protocol, so relays and roster nodes may depend on it.
 
-#[cfg(not(target_family = "wasm"))]
-mod aegis_key;
 #[cfg(test)]
 mod backend_tests;
 mod kem;
@@ -17,7 +15,7 @@ mod portable;
 mod signature_batch;
 
 pub use kem::{DecapsulationKey, encapsulate};
-pub use link_cipher::{LinkCipher, LinkKey};
+pub use link_cipher::LinkCipher;
 #[cfg(not(target_family = "wasm"))]
 pub use native::*;
 #[cfg(feature = "passphrase")]

@@ -1,6 +1,6 @@
 //! The authenticated signals of one end-to-end session.
 
-use blindrelay_crypto::AesGcmKey;
+use blindrelay_crypto::AesGcmSivKey;
 use blindrelay_proto::codec;
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{SessionSecrets, encode_nonce};
@@ -48,6 +48,7 @@ impl SignalChannel {
     ///
     /// The counter is at least `elapsed_ms`, which counts from before this side's handshake message was written. A process
     /// that is restored from a memory snapshot therefore skips the counters that the original used in the meantime (P2).
+    /// If its clock was restored too, AES-GCM-SIV still gives different messages different keystreams.
     pub fn seal(&mut self, elapsed_ms: u64, message: &impl Serialize, auditor: &Auditor) -> Vec<u8> {
         self.sent_counter = elapsed_ms.max(self.sent_counter + 1);
         let nonce = encode_nonce(self.sent_counter);
@@ -55,7 +56,7 @@ impl SignalChannel {
             key_log.log_signal_seal(compute_fingerprint(&*self.sending_key), nonce);
         }
         let mut body = codec::encode(message);
-        let tag = AesGcmKey::new(&*self.sending_key).seal_in_place(nonce, &[], &mut body);
+        let tag = AesGcmSivKey::new(&*self.sending_key).seal_in_place(nonce, &[], &mut body);
         [&codec::encode(&self.sent_counter)[..], &body, &tag].concat()
     }
 
@@ -77,7 +78,7 @@ impl SignalChannel {
             return Err(SignalError::Unauthentic);
         }
         let mut buffer = Zeroizing::new(ciphertext.to_vec());
-        let length = AesGcmKey::new(&*self.receiving_key)
+        let length = AesGcmSivKey::new(&*self.receiving_key)
             .open_in_place(encode_nonce(counter), &[], &mut buffer)
             .map_err(|_| SignalError::Unauthentic)?
             .len();

@@ -2,7 +2,7 @@
 
 use blindrelay_sframe::{BaseKey, CipherSuite, KeyMaterial};
 
-const SUITE: CipherSuite = CipherSuite::Aes128GcmSha256;
+const SUITE: CipherSuite = CipherSuite::Aes128GcmSivSha256;
 /// The number of low key ID bits that hold the ratchet step. A generation never lives for 2^5 steps.
 const STEP_BITS: u32 = 5;
 

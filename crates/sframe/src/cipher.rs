@@ -1,30 +1,43 @@
 //! Sealing and opening (RFC 9605, sections 4.4.3 and 4.4.4).
 
-use blindrelay_crypto::{AesGcmKey, NONCE_LENGTH, TAG_LENGTH};
+use blindrelay_crypto::{AesGcmKey, AesGcmSivKey, NONCE_LENGTH, TAG_LENGTH};
 use zeroize::Zeroizing;
 
-use crate::{Error, Header, KeyMaterial};
+use crate::{CipherSuite, Error, Header, KeyMaterial};
 
 /// The longest plaintext that AES-GCM encrypts under one nonce.
 const MAX_PLAINTEXT_LENGTH: u64 = (1 << 36) - 32;
 /// Associated data up to this length is assembled without an allocation.
 const INLINE_AAD_LENGTH: usize = 96;
 
+enum AeadKey {
+    Gcm(AesGcmKey),
+    GcmSiv(AesGcmSivKey),
+}
+
 /// An expanded AEAD key with its salt.
 struct Cipher {
     key_id: u64,
-    key: AesGcmKey,
+    key: AeadKey,
     salt: Zeroizing<[u8; NONCE_LENGTH]>,
 }
 
 impl Cipher {
     fn new(material: &KeyMaterial) -> Self {
-        Self { key_id: material.key_id, key: AesGcmKey::new(material.key()), salt: material.salt.clone() }
+        let key = match material.suite {
+            CipherSuite::Aes128GcmSha256 | CipherSuite::Aes256GcmSha512 => AeadKey::Gcm(AesGcmKey::new(material.key())),
+            CipherSuite::Aes128GcmSivSha256 => AeadKey::GcmSiv(AesGcmSivKey::new(material.key())),
+        };
+        Self { key_id: material.key_id, key, salt: material.salt.clone() }
     }
 
-    fn compute_nonce(&self, counter: u64) -> [u8; NONCE_LENGTH] {
+    fn compute_nonce(&self, counter: u64, metadata: &[u8]) -> [u8; NONCE_LENGTH] {
+        let prefix = match self.key {
+            AeadKey::Gcm(_) => [0; 4],
+            AeadKey::GcmSiv(_) => metadata.last_chunk().copied().unwrap_or_default(),
+        };
         let mut nonce = *self.salt;
-        nonce[NONCE_LENGTH - 8..].iter_mut().zip(counter.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        nonce.iter_mut().zip(prefix.into_iter().chain(counter.to_be_bytes())).for_each(|(byte, mask)| *byte ^= mask);
         nonce
     }
 }
@@ -69,19 +82,37 @@ impl SealingKey {
 
     /// Appends the header, the ciphertext of `plaintext` and the tag to `output`. The tag also covers `metadata`.
     pub fn seal(&mut self, metadata: &[u8], plaintext: &[u8], output: &mut Vec<u8>) -> Result<SealInfo, Error> {
+        self.seal_with_encoder(metadata, plaintext, output, Header::encode)
+    }
+
+    /// Like [`seal`](Self::seal), but `encode_header` appends the header, whose encoding need not be the shortest.
+    pub fn seal_with_encoder(
+        &mut self,
+        metadata: &[u8],
+        plaintext: &[u8],
+        output: &mut Vec<u8>,
+        encode_header: impl FnOnce(&Header, &mut Vec<u8>),
+    ) -> Result<SealInfo, Error> {
         if plaintext.len() as u64 > MAX_PLAINTEXT_LENGTH {
             return Err(Error::TooLong);
         }
         let counter = self.next_counter.ok_or(Error::CounterExhausted)?;
         self.next_counter = counter.checked_add(1);
         let header = Header { key_id: self.cipher.key_id, counter };
-        let nonce = self.cipher.compute_nonce(counter);
+        let nonce = self.cipher.compute_nonce(counter, metadata);
         let start = output.len();
-        header.encode(output);
+        encode_header(&header, output);
         let header_length = output.len() - start;
         output.resize(output.len() + plaintext.len() + TAG_LENGTH, 0);
         let (header_bytes, body) = output[start..].split_at_mut(header_length);
-        call_with_aad(header_bytes, metadata, |aad| self.cipher.key.seal(nonce, aad, plaintext, body));
+        call_with_aad(header_bytes, metadata, |aad| match &self.cipher.key {
+            AeadKey::Gcm(key) => key.seal(nonce, aad, plaintext, body),
+            AeadKey::GcmSiv(key) => {
+                let (ciphertext, tag) = body.split_at_mut(plaintext.len());
+                ciphertext.copy_from_slice(plaintext);
+                tag.copy_from_slice(&key.seal_in_place(nonce, aad, ciphertext));
+            }
+        });
         Ok(SealInfo { header, nonce })
     }
 }
@@ -102,12 +133,14 @@ impl OpeningKey {
         if header.key_id != self.0.key_id {
             return Err(Error::Unauthentic);
         }
-        let nonce = self.0.compute_nonce(header.counter);
-        let mut plaintext = vec![0; plaintext_length];
-        call_with_aad(&frame[..frame.len() - body.len()], metadata, |aad| {
-            self.0.key.open(nonce, aad, body, &mut plaintext)
+        let nonce = self.0.compute_nonce(header.counter, metadata);
+        let mut plaintext = body.to_vec();
+        call_with_aad(&frame[..frame.len() - body.len()], metadata, |aad| match &self.0.key {
+            AeadKey::Gcm(key) => key.open_in_place(nonce, aad, &mut plaintext).map(drop),
+            AeadKey::GcmSiv(key) => key.open_in_place(nonce, aad, &mut plaintext).map(drop),
         })
         .map_err(|_| Error::Unauthentic)?;
+        plaintext.truncate(plaintext_length);
         Ok(plaintext)
     }
 }

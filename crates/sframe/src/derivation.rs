@@ -3,26 +3,29 @@
 use blindrelay_crypto::{HashAlgorithm, NONCE_LENGTH, derive_hkdf};
 use zeroize::Zeroizing;
 
-/// A cipher suite of RFC 9605. Both have 16-byte tags.
+/// A cipher suite. All have 16-byte tags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CipherSuite {
     /// `AES_128_GCM_SHA256_128`.
     Aes128GcmSha256 = 4,
     /// `AES_256_GCM_SHA512_128`.
     Aes256GcmSha512 = 5,
+    /// A private-use suite for senders whose counter a restored memory snapshot can repeat: suite 4 with AES-128-GCM-SIV
+    /// (RFC 8452). The last four bytes of the metadata, which should be a timestamp, are XORed into the nonce's first four.
+    Aes128GcmSivSha256 = 0xf000,
 }
 
 impl CipherSuite {
     fn key_length(self) -> usize {
         match self {
-            Self::Aes128GcmSha256 => 16,
+            Self::Aes128GcmSha256 | Self::Aes128GcmSivSha256 => 16,
             Self::Aes256GcmSha512 => 32,
         }
     }
 
     fn hash_algorithm(self) -> HashAlgorithm {
         match self {
-            Self::Aes128GcmSha256 => HashAlgorithm::Sha256,
+            Self::Aes128GcmSha256 | Self::Aes128GcmSivSha256 => HashAlgorithm::Sha256,
             Self::Aes256GcmSha512 => HashAlgorithm::Sha512,
         }
     }
@@ -57,7 +60,7 @@ impl BaseKey {
 
 /// The AEAD key and the salt of one key ID. They are erased on drop.
 pub struct KeyMaterial {
-    suite: CipherSuite,
+    pub(crate) suite: CipherSuite,
     pub(crate) key_id: u64,
     key: Zeroizing<[u8; 32]>,
     pub(crate) salt: Zeroizing<[u8; NONCE_LENGTH]>,

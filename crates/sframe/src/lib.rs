@@ -1,4 +1,4 @@
-//! SFrame (RFC 9605) with cipher suites 4 and 5, and the ratchet of section 5.1.
+//! SFrame (RFC 9605) with cipher suites 4 and 5, a private-use suite with AES-GCM-SIV, and the ratchet of section 5.1.
 //!
 //! Key distribution, replay protection and sender authentication are the application's job.
 //!

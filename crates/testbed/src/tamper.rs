@@ -20,7 +20,7 @@ use rand::{RngExt, SeedableRng};
 use crate::check::keyring::EpochKeyring;
 use crate::record::lock;
 use crate::scenario::{ControlFault, Tamper, TamperMode};
-use crate::tamper_mark::{TAG_LENGTH, TAMPER_MARK};
+use crate::tamper_mark::{TAG_LENGTH, TAMPER_MARK, encode_marked_header};
 
 /// How late the `delay` mode sends its copy.
 const DELAY: Duration = Duration::from_secs(15);
@@ -252,18 +252,18 @@ impl Adversary {
     /// Seals another payload under the key and counter of `ciphertext`, if the colluder has that key.
     fn forge_frame(&mut self, header: FrameHeader, ciphertext: &[u8]) -> Option<Vec<u8>> {
         let (sframe_header, _) = Header::decode(ciphertext).ok()?;
-        let (metadata, material, mut plaintext) = self.keyring.open_frame(header, ciphertext)?;
-        let payload_length = decode_plaintext(plaintext.clone().into())?.1.len();
-        // In counter mode, the same difference turns the plaintext into the one whose ciphertext has the mark.
-        let marked = add_mark(ciphertext.to_vec());
-        let differences =
-            ciphertext.iter().zip(&marked).map(|(original, marked)| original ^ marked).rev().skip(TAG_LENGTH);
-        plaintext.iter_mut().rev().zip(differences).for_each(|(byte, difference)| *byte ^= difference);
-        // Inverting the rest of the payload makes it the forger's own, and not a damaged copy of the sender's. The
-        // framing before it stays valid, so that only the signature exposes the forgery.
-        plaintext.iter_mut().rev().take(payload_length).skip(TAMPER_MARK.len()).for_each(|byte| *byte = !*byte);
+        let (metadata, material, genuine) = self.keyring.open_frame(header, ciphertext)?;
+        let (description, payload, _) = decode_plaintext(genuine.clone().into())?;
+        // Inverting the payload makes it the forger's own, and not a damaged copy of the sender's. It loses the byte that
+        // the header gains. The framing stays valid, so that only the signature exposes the forgery.
+        let payload: Vec<_> = payload.iter().skip(1).map(|byte| !byte).collect();
+        let mut plaintext =
+            blindrelay_proto::codec::encode(&(description.presentation_time_us, description.codec_parameters, payload));
+        plaintext.resize(plaintext.len().max(genuine.len() - 1), 0);
         let mut forgery = Vec::new();
-        SealingKey::new(&material, sframe_header.counter).seal(&metadata, &plaintext, &mut forgery).ok()?;
+        SealingKey::new(&material, sframe_header.counter)
+            .seal_with_encoder(&metadata, &plaintext, &mut forgery, encode_marked_header)
+            .ok()?;
         self.keyed_forgery_count += 1;
         Some(forgery)
     }

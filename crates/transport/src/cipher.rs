@@ -1,6 +1,9 @@
-//! Encryption of data packets: the negotiated cipher with explicit counters and a replay window.
+//! Encryption of data packets: AES-128-GCM-SIV with explicit counters and a replay window.
+//!
+//! The header is the nonce, and so is authenticated. A sender that is restored from a memory snapshot repeats counters.
+//! Its nonces differ by their timestamps if its clock has advanced, and otherwise its keystreams differ by the plaintexts.
 
-use blindrelay_crypto::{LinkCipher, LinkKey, Nonce};
+use blindrelay_crypto::AesGcmSivKey;
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::SessionSecrets;
 use zeroize::Zeroizing;
@@ -12,15 +15,14 @@ const WINDOW_WORD_COUNT: usize = 16;
 /// One word of the ring is being reused, so it does not count.
 const WINDOW_LENGTH: u32 = (WINDOW_WORD_COUNT as u32 - 1) * 64;
 
-/// The secret of one direction of a link, and the cipher that it is for.
-pub struct DirectionSecret {
-    cipher: LinkCipher,
-    secret: Zeroizing<[u8; 32]>,
-}
+/// The secret of one direction of a link.
+pub struct DirectionSecret(Zeroizing<[u8; 32]>);
 
 impl DirectionSecret {
-    fn derive_key(&self) -> LinkKey {
-        LinkKey::new(self.cipher, derive_secret(&*self.secret, "blindrelay link key"))
+    /// Returns the key, and the offset that hides the sender's clock in the headers' timestamps.
+    fn derive_key(&self) -> (Box<AesGcmSivKey>, u16) {
+        let material = derive_secret::<18>(&*self.0, "blindrelay link key");
+        (Box::new(AesGcmSivKey::new(&material[..16])), u16::from_be_bytes([material[16], material[17]]))
     }
 }
 
@@ -32,32 +34,27 @@ pub struct LinkSecrets {
 }
 
 impl LinkSecrets {
-    pub fn new(cipher: LinkCipher, secrets: SessionSecrets) -> Self {
+    pub fn new(secrets: SessionSecrets) -> Self {
         Self {
-            sending: DirectionSecret { cipher, secret: secrets.sending },
-            receiving: DirectionSecret { cipher, secret: secrets.receiving },
+            sending: DirectionSecret(secrets.sending),
+            receiving: DirectionSecret(secrets.receiving),
             transcript_hash: secrets.transcript_hash,
         }
     }
 }
 
-/// Extends `header` with zeros. It contains the counter, so it is unique, and as the nonce it is authenticated.
-fn encode_nonce(header: &[u8]) -> Nonce {
-    let mut nonce = Nonce::default();
-    nonce[..DATA_HEADER_LENGTH].copy_from_slice(header);
-    nonce
-}
-
 /// The sending key. It owns its counter and cannot be copied (I2).
 pub struct PacketSealer {
-    key: LinkKey,
+    key: Box<AesGcmSivKey>,
+    timestamp_offset: u16,
     prefix: [u8; PREFIX_LENGTH],
     next_counter: u32,
 }
 
 impl PacketSealer {
     pub fn new(secret: &DirectionSecret, receiver: ConnectionId) -> Self {
-        Self { key: secret.derive_key(), prefix: encode_prefix(PacketType::Data, receiver), next_counter: 0 }
+        let (key, timestamp_offset) = secret.derive_key();
+        Self { key, timestamp_offset, prefix: encode_prefix(PacketType::Data, receiver), next_counter: 0 }
     }
 
     /// Returns whether the link must close. The margin covers all that a link sends before it checks again.
@@ -66,25 +63,28 @@ impl PacketSealer {
     }
 
     /// Fills `datagram` with the header, the encryption of the concatenated `parts`, and the tag.
-    pub fn seal(&mut self, parts: &[&[u8]], datagram: &mut [u8]) {
+    pub fn seal(&mut self, timestamp: u16, parts: &[&[u8]], datagram: &mut [u8]) {
         let counter = self.next_counter;
         self.next_counter = counter.checked_add(1).expect("a link closes before its counter wraps");
-        let (header, remainder) = datagram.split_at_mut(DATA_HEADER_LENGTH);
+        let (header, remainder) =
+            datagram.split_first_chunk_mut::<DATA_HEADER_LENGTH>().expect("datagram has room for the header");
         header[..PREFIX_LENGTH].copy_from_slice(&self.prefix);
-        header[PREFIX_LENGTH..].copy_from_slice(&counter.to_be_bytes());
+        header[PREFIX_LENGTH..][..2].copy_from_slice(&timestamp.wrapping_add(self.timestamp_offset).to_le_bytes());
+        header[PREFIX_LENGTH + 2..].copy_from_slice(&counter.to_le_bytes());
         let mut length = 0;
         for part in parts {
             remainder[length..length + part.len()].copy_from_slice(part);
             length += part.len();
         }
         let (plaintext, tag) = remainder.split_at_mut(length);
-        tag.copy_from_slice(&self.key.seal_in_place(encode_nonce(header), plaintext));
+        tag.copy_from_slice(&self.key.seal_in_place(*header, &[], plaintext));
     }
 }
 
 /// The receiving key and the counters that it has accepted.
 pub struct PacketOpener {
-    key: LinkKey,
+    key: Box<AesGcmSivKey>,
+    timestamp_offset: u16,
     highest_counter: u32,
     /// A ring of bits, indexed by counter.
     window: [u64; WINDOW_WORD_COUNT],
@@ -92,17 +92,19 @@ pub struct PacketOpener {
 
 impl PacketOpener {
     pub fn new(secret: &DirectionSecret) -> Self {
-        Self { key: secret.derive_key(), highest_counter: 0, window: [0; WINDOW_WORD_COUNT] }
+        let (key, timestamp_offset) = secret.derive_key();
+        Self { key, timestamp_offset, highest_counter: 0, window: [0; WINDOW_WORD_COUNT] }
     }
 
-    /// Decrypts `datagram` in place, and returns its counter and plaintext. Each counter is accepted once.
-    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<(u32, &'a [u8]), DropReason> {
+    /// Decrypts `datagram` in place, and returns its counter, timestamp and plaintext. Each counter is accepted once.
+    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<(u32, u16, &'a [u8]), DropReason> {
         let (header, ciphertext) = datagram
             .split_first_chunk_mut::<DATA_HEADER_LENGTH>()
             .filter(|(_, ciphertext)| ciphertext.len() > TAG_LENGTH)
             .ok_or(DropReason::MalformedDatagram)?;
-        let [.., first, second, third, fourth] = *header;
-        let counter = u32::from_be_bytes([first, second, third, fourth]);
+        let [.., timestamp_low, timestamp_high, first, second, third, fourth] = *header;
+        let timestamp = u16::from_le_bytes([timestamp_low, timestamp_high]).wrapping_sub(self.timestamp_offset);
+        let counter = u32::from_le_bytes([first, second, third, fourth]);
         let (word_index, bit) = ((counter / 64) as usize, 1 << (counter % 64));
         if counter <= self.highest_counter
             && (self.highest_counter - counter >= WINDOW_LENGTH
@@ -110,16 +112,14 @@ impl PacketOpener {
         {
             return Err(DropReason::ReplayedDatagram);
         }
-        let plaintext = self
-            .key
-            .open_in_place(encode_nonce(header), ciphertext)
-            .map_err(|_| DropReason::UnauthenticatedDatagram)?;
+        let plaintext =
+            self.key.open_in_place(*header, &[], ciphertext).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         for reused_index in ((self.highest_counter / 64) as usize + 1..=word_index).take(WINDOW_WORD_COUNT) {
             self.window[reused_index % WINDOW_WORD_COUNT] = 0;
         }
         self.window[word_index % WINDOW_WORD_COUNT] |= bit;
         self.highest_counter = self.highest_counter.max(counter);
-        Ok((counter, plaintext))
+        Ok((counter, timestamp, plaintext))
     }
 }
 
@@ -128,14 +128,14 @@ mod tests {
     use super::*;
 
     fn create_secret() -> DirectionSecret {
-        DirectionSecret { cipher: LinkCipher::detect_fastest(), secret: Zeroizing::new([7; 32]) }
+        DirectionSecret(Zeroizing::new([7; 32]))
     }
 
     fn seal_datagrams(count: usize) -> Vec<Vec<u8>> {
         let mut sealer = PacketSealer::new(&create_secret(), ConnectionId::default());
         let seal_datagram = |_| {
             let mut datagram = vec![0; DATA_HEADER_LENGTH + 3 + TAG_LENGTH];
-            sealer.seal(&[b"a", b"bc"], &mut datagram);
+            sealer.seal(0, &[b"a", b"bc"], &mut datagram);
             datagram
         };
         (0..count).map(seal_datagram).collect()
@@ -146,12 +146,36 @@ mod tests {
         let datagrams = seal_datagrams(3000);
         let mut opener = PacketOpener::new(&create_secret());
         let mut open =
-            |index: usize| opener.open(&mut datagrams[index].clone()).map(|(_, plaintext)| plaintext.to_vec());
+            |index: usize| opener.open(&mut datagrams[index].clone()).map(|(.., plaintext)| plaintext.to_vec());
         for index in [0, 5, 3, 1029, 1027, 100, 2999] {
             assert_eq!(open(index), Ok(b"abc".to_vec()), "counter {index}");
             assert_eq!(open(index), Err(DropReason::ReplayedDatagram), "counter {index}");
         }
         assert_eq!(open(2000), Err(DropReason::ReplayedDatagram));
+    }
+
+    /// Returns the first datagram of one copy of a sealer.
+    fn seal_first_datagram(timestamp: u16, last_byte: u8) -> Vec<u8> {
+        let mut datagram = vec![0; DATA_HEADER_LENGTH + 17 + TAG_LENGTH];
+        PacketSealer::new(&create_secret(), ConnectionId::default()).seal(
+            timestamp,
+            &[&[0; 16], &[last_byte]],
+            &mut datagram,
+        );
+        datagram
+    }
+
+    #[test]
+    fn copies_of_a_sealer_share_no_keystream() {
+        let [first, second] = [0, 1].map(|last_byte| seal_first_datagram(5, last_byte));
+        assert_eq!(first[..DATA_HEADER_LENGTH], second[..DATA_HEADER_LENGTH]);
+        assert_ne!(first[DATA_HEADER_LENGTH..][..16], second[DATA_HEADER_LENGTH..][..16]);
+    }
+
+    #[test]
+    fn copy_of_a_sealer_with_an_advanced_clock_repeats_no_nonce() {
+        let [first, second] = [5, 6].map(|timestamp| seal_first_datagram(timestamp, 0));
+        assert_ne!(first[..DATA_HEADER_LENGTH], second[..DATA_HEADER_LENGTH]);
     }
 
     #[test]

@@ -10,10 +10,10 @@ pub const PROTOCOL_VERSION: u8 = 3;
 pub const TAG_LENGTH: usize = 16;
 /// Packet type and connection ID.
 pub const PREFIX_LENGTH: usize = 6;
-/// The prefix and the counter. It is the nonce of a data packet.
-pub const DATA_HEADER_LENGTH: usize = PREFIX_LENGTH + 4;
-/// The timestamp and two bytes of flags, at the start of the plaintext.
-pub const PREAMBLE_LENGTH: usize = 4;
+/// The prefix, the timestamp and the counter. It is the nonce of a data packet.
+pub const DATA_HEADER_LENGTH: usize = PREFIX_LENGTH + 2 + 4;
+/// Two bytes of flags at the start of the plaintext.
+pub const PREAMBLE_LENGTH: usize = 2;
 /// Everything in a data packet but its feedback and body.
 pub const DATA_OVERHEAD: usize = DATA_HEADER_LENGTH + PREAMBLE_LENGTH + TAG_LENGTH;
 pub const SYMBOL_HEADER_LENGTH: usize = 4;
@@ -111,7 +111,7 @@ impl BurstHalf {
     }
 }
 
-/// The start of every data packet's plaintext.
+/// A data packet's timestamp, which is in its header, and the flags that start its plaintext.
 #[derive(Clone, Copy, Debug)]
 pub struct Preamble {
     /// The sender's clock in milliseconds, modulo 65,536. The packets of one burst have the same.
@@ -147,18 +147,17 @@ impl Preamble {
     }
 
     pub fn encode(self) -> [u8; PREAMBLE_LENGTH] {
-        let [high, low] = self.timestamp.to_be_bytes();
         let flags =
             u8::from(self.has_feedback) << 7 | u8::from(self.requests_report) << 6 | u8::from(self.ends_block) << 5;
         let more_flags = u8::from(self.is_deferred) << 2 | u8::from(self.is_paced) << 1 | u8::from(self.is_overloaded);
-        [high, low, flags | (self.half as u8) << 3 | self.body_type as u8, more_flags]
+        [flags | (self.half as u8) << 3 | self.body_type as u8, more_flags]
     }
 
     /// Splits `plaintext` into the preamble and the rest.
-    pub fn decode(plaintext: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        let (&[high, low, flags, more_flags], remainder) = plaintext.split_first_chunk().ok_or(DecodeError)?;
+    pub fn decode(timestamp: u16, plaintext: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        let (&[flags, more_flags], remainder) = plaintext.split_first_chunk().ok_or(DecodeError)?;
         let preamble = Self {
-            timestamp: u16::from_be_bytes([high, low]),
+            timestamp,
             body_type: BodyType::from_repr(flags & 0x07).ok_or(DecodeError)?,
             has_feedback: flags & 0x80 != 0,
             requests_report: flags & 0x40 != 0,

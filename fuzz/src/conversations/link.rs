@@ -1,6 +1,6 @@
 //! Two endpoints exchange messages on all flows over a lossy link.
 
-use blindrelay_crypto::{LinkCipher, LinkKey};
+use blindrelay_crypto::{AesGcmSivKey, LinkCipher};
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{Handshake, Pattern};
@@ -16,7 +16,7 @@ use crate::fixture::{CHANNEL, FIXTURE, get_address, get_time};
 
 const CLIENT_SEED: u64 = 2;
 const PREFIX_LENGTH: usize = 6;
-const DATA_HEADER_LENGTH: usize = 10;
+const DATA_HEADER_LENGTH: usize = 12;
 /// One symbol, several symbols and several blocks.
 const MESSAGES: [(Flow, usize); 4] = [(Flow::Control, 1), (Flow::Control, 3000), (Flow::Bulk, 50_000), (Flow::Bulk, 9)];
 
@@ -122,7 +122,7 @@ pub fn run_with_edited_datagrams(mutator: &Mutator) -> bool {
 }
 
 /// Returns the key of each direction, by repeating the client's handshake with the client's entropy.
-fn recover_keys(initiation: &[u8], response: &[u8]) -> [LinkKey; 2] {
+fn recover_keys(initiation: &[u8], response: &[u8]) -> [AesGcmSivKey; 2] {
     let mut entropy = Entropy::from_seed(CLIENT_SEED);
     // An endpoint's first random value is its first link serial.
     entropy.generate_u64();
@@ -130,16 +130,15 @@ fn recover_keys(initiation: &[u8], response: &[u8]) -> [LinkKey; 2] {
     let pattern = Pattern::NkInitiator { responder: &FIXTURE.relays[0].1.key, psk: None };
     let mut handshake =
         Handshake::new(pattern, &[b"blindrelay link", version_and_connection_id].concat(), &mut entropy);
-    let cipher = LinkCipher::detect_fastest();
     // The feature bits, and an empty request.
-    handshake.write_message(&[u8::from(cipher != LinkCipher::AesGcm), 0]).unwrap();
+    handshake.write_message(&[u8::from(LinkCipher::detect_fastest() != LinkCipher::AesGcm), 0]).unwrap();
     handshake.read_message(&response[PREFIX_LENGTH..]).expect("recover_keys repeats the client's handshake");
     let secrets = handshake.split();
     [secrets.sending, secrets.receiving]
-        .map(|secret| LinkKey::new(cipher, derive_secret(&*secret, "blindrelay link key")))
+        .map(|secret| AesGcmSivKey::new(&*derive_secret::<16>(&*secret, "blindrelay link key")))
 }
 
-/// Edits the counter and plaintext of data packets and encrypts them again, as a hostile peer can.
+/// Edits the timestamp, counter and plaintext of data packets and encrypts them again, as a hostile peer can.
 pub fn run_with_edited_plaintext(mutator: &Mutator) -> bool {
     let (mut initiation, mut keys) = (Vec::new(), None);
     let peers = run_peers(|sender_index, mut datagram| {
@@ -151,17 +150,17 @@ pub fn run_with_edited_plaintext(mutator: &Mutator) -> bool {
         let Some(keys) = keys.as_ref().filter(|_| datagram[0] == 4) else { return vec![datagram] };
         let key = &keys[sender_index];
         let (header, ciphertext) = datagram.split_at_mut(DATA_HEADER_LENGTH);
-        let (prefix, counter) = header.split_last_chunk::<4>().unwrap();
-        let to_nonce = |counter: &[u8; 4]| [prefix, counter, &[0; 2]].concat().try_into().unwrap();
-        let plaintext = key.open_in_place(to_nonce(counter), ciphertext).unwrap();
+        let (prefix, suffix) = header.split_last_chunk::<6>().unwrap();
+        let to_nonce = |suffix: &[u8; 6]| [prefix, suffix].concat().try_into().unwrap();
+        let plaintext = key.open_in_place(to_nonce(suffix), &[], ciphertext).unwrap();
         let seal_packet = |edited: Vec<u8>| {
-            let (counter, plaintext) = edited.split_first_chunk()?;
-            let (header, mut body) = ([prefix, counter].concat(), plaintext.to_vec());
-            let tag = key.seal_in_place(to_nonce(counter), &mut body);
+            let (suffix, plaintext) = edited.split_first_chunk()?;
+            let (header, mut body) = ([prefix, suffix].concat(), plaintext.to_vec());
+            let tag = key.seal_in_place(to_nonce(suffix), &[], &mut body);
             body.extend(tag);
             Some([header, body].concat())
         };
-        mutator.edit_message(&[&counter[..], plaintext].concat()).into_iter().filter_map(seal_packet).collect()
+        mutator.edit_message(&[&suffix[..], plaintext].concat()).into_iter().filter_map(seal_packet).collect()
     });
     has_received_everything(&peers)
 }

@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use blindrelay_crypto::AesGcmKey;
+use blindrelay_crypto::AesGcmSivKey;
 use blindrelay_e2ee::audit::{Scope, SecretName};
 use blindrelay_e2ee::{
     AnswerMode, BroadcastReceiver, BroadcastSender, CallEvent, CallSession, KeyLog, PathProposal, ReceivedFrame,
@@ -19,12 +19,12 @@ use crate::fixture::{CHANNEL, FIXTURE, create_frame, get_time};
 
 /// The keys of all signal channels.
 #[derive(Default)]
-struct SignalKeys(Mutex<Vec<AesGcmKey>>);
+struct SignalKeys(Mutex<Vec<AesGcmSivKey>>);
 
 impl KeyLog for SignalKeys {
     fn log_secret(&self, _scope: Scope, name: SecretName, secret: &[u8]) {
         if name == SecretName::Session && matches!(secret.len(), 16 | 32) {
-            self.0.lock().unwrap().push(AesGcmKey::new(secret));
+            self.0.lock().unwrap().push(AesGcmSivKey::new(secret));
         }
     }
 }

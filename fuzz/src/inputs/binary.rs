@@ -82,7 +82,7 @@ pub fn create_key_updates() -> Vec<Vec<u8>> {
 }
 
 fn derive_key_material() -> KeyMaterial {
-    KeyMaterial::derive(CipherSuite::Aes128GcmSha256, 300, &BaseKey::new(&[9; 16]))
+    KeyMaterial::derive(CipherSuite::Aes128GcmSivSha256, 300, &BaseKey::new(&[9; 16]))
 }
 
 pub fn parse_sframe(input: &[u8]) -> bool {

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use blindrelay_crypto::{AesGcmKey, Nonce, derive_passphrase_key};
+use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::text::{Protection, TextRecord};
 use blindrelay_proto::{Entropy, codec};
@@ -52,11 +53,17 @@ impl Secret<'_> {
     }
 }
 
+/// Returns a random salt that also depends on the record, because a restored memory snapshot can repeat `entropy`.
+fn generate_salt(entropy: &mut Entropy, kind: Kind, body: &[u8]) -> Salt {
+    let randomness = Zeroizing::new(entropy.generate_array::<32>());
+    truncate(&hash_parts("blindrelay record salt", &[&*randomness, kind.to_string().as_bytes(), body]))
+}
+
 /// Encodes `record` as one line, encrypted under `secret` if that is set.
 pub(super) fn encode_record<T: Record>(record: &T, secret: Option<Secret<'_>>) -> Zeroizing<String> {
     let mut body = codec::encode(record);
     let Some(secret) = secret else { return TextRecord::new(T::KIND, Protection::None, body).encode() };
-    let salt = Entropy::from_system().generate_array();
+    let salt = generate_salt(&mut Entropy::from_system(), T::KIND, &body);
     let tag = secret.derive_key(&salt).seal_in_place(NONCE, T::KIND.to_string().as_bytes(), &mut body);
     TextRecord::new(T::KIND, secret.get_protection(), [&salt[..], &body, &tag].concat()).encode()
 }
@@ -146,6 +153,13 @@ mod tests {
         assert_eq!(open_key(None), Err(FormatError::PassphraseRequired));
         assert_eq!(open_key(Some("correct horsf")), Err(FormatError::PassphraseIncorrect));
         assert_eq!(open_key(Some("correct horse")), Ok(*key.0.public()));
+    }
+
+    #[test]
+    fn salt_differs_unless_randomness_and_record_both_repeat() {
+        let generate = |seed, body| generate_salt(&mut Entropy::from_seed(seed), PrivateKey::KIND, body);
+        assert_ne!(generate(1, b"one"), generate(1, b"two"));
+        assert_ne!(generate(1, b"one"), generate(2, b"one"));
     }
 
     #[test]

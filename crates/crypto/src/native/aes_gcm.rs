@@ -10,7 +10,10 @@ pub struct AesGcmKey(LessSafeKey);
 impl AesGcmKey {
     /// Expands `key`. Panics unless it has 16 or 32 bytes.
     pub fn new(key: &[u8]) -> Self {
-        let algorithm = if key.len() == 16 { &AES_128_GCM } else { &AES_256_GCM };
+        Self::with_algorithm(if key.len() == 16 { &AES_128_GCM } else { &AES_256_GCM }, key)
+    }
+
+    pub(super) fn with_algorithm(algorithm: &'static aead::Algorithm, key: &[u8]) -> Self {
         Self(LessSafeKey::new(UnboundKey::new(algorithm, key).expect("an AES key has 16 or 32 bytes")))
     }
 

@@ -1,12 +1,14 @@
 //! The primitives of `aws-lc-rs`.
 
 mod aes_gcm;
+mod aes_gcm_siv;
 mod ed25519;
 mod hash;
 mod key_wrap;
 mod x25519;
 
 pub use aes_gcm::AesGcmKey;
+pub use aes_gcm_siv::AesGcmSivKey;
 pub use ed25519::{SigningKey, verify_signature};
 pub use hash::{HmacKey, Sha256, derive_hkdf, is_equal_in_constant_time};
 pub use key_wrap::{unwrap_key, wrap_key};

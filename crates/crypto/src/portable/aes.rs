@@ -1,23 +1,32 @@
-//! AES-GCM and AES-KW from RustCrypto.
+//! AES-GCM, AES-GCM-SIV and AES-KW from RustCrypto.
 
+use aes_gcm::aead::consts::{U12, U16};
 use aes_gcm::{AeadInOut, Aes128Gcm, Aes256Gcm, KeyInit};
+use aes_gcm_siv::{Aes128GcmSiv, Aes256GcmSiv};
 use aes_kw::KwAes128;
 use zeroize::Zeroizing;
 
 use crate::{Nonce, TAG_LENGTH, Tag, Unauthentic};
 
-enum Cipher {
-    Aes128(Box<Aes128Gcm>),
-    Aes256(Box<Aes256Gcm>),
+enum Cipher<Aes128, Aes256> {
+    Aes128(Box<Aes128>),
+    Aes256(Box<Aes256>),
 }
 
-pub struct AesGcmKey(Cipher);
+pub struct AeadKey<Aes128, Aes256>(Cipher<Aes128, Aes256>);
 
-impl AesGcmKey {
+pub type AesGcmKey = AeadKey<Aes128Gcm, Aes256Gcm>;
+pub type AesGcmSivKey = AeadKey<Aes128GcmSiv, Aes256GcmSiv>;
+
+impl<Aes128, Aes256> AeadKey<Aes128, Aes256>
+where
+    Aes128: KeyInit + AeadInOut<NonceSize = U12, TagSize = U16>,
+    Aes256: KeyInit + AeadInOut<NonceSize = U12, TagSize = U16>,
+{
     pub fn new(key: &[u8]) -> Self {
-        Self(match Aes128Gcm::new_from_slice(key) {
+        Self(match Aes128::new_from_slice(key) {
             Ok(cipher) => Cipher::Aes128(Box::new(cipher)),
-            Err(_) => Cipher::Aes256(Box::new(Aes256Gcm::new_from_slice(key).expect("an AES key has 16 or 32 bytes"))),
+            Err(_) => Cipher::Aes256(Box::new(Aes256::new_from_slice(key).expect("an AES key has 16 or 32 bytes"))),
         })
     }
 

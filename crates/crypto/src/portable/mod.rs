@@ -6,6 +6,6 @@ mod aes;
 mod curve25519;
 mod hash;
 
-pub use aes::{AesGcmKey, unwrap_key, wrap_key};
+pub use aes::{AesGcmKey, AesGcmSivKey, unwrap_key, wrap_key};
 pub use curve25519::{AgreementKey, SigningKey, verify_signature};
 pub use hash::{HmacKey, Sha256, derive_hkdf, is_equal_in_constant_time};

@@ -8,3 +8,4 @@ mod organization;
 mod receiver;
 mod recorder;
 mod removal;
+mod snapshots;

@@ -10,7 +10,7 @@ use blindrelay_sframe::{BaseKey, CipherSuite, Header, KeyMaterial, OpeningKey};
 
 use crate::record::lock;
 
-const SUITE: CipherSuite = CipherSuite::Aes128GcmSha256;
+const SUITE: CipherSuite = CipherSuite::Aes128GcmSivSha256;
 /// A key is ratcheted this many steps ahead. A generation lasts for at most five.
 const CHAIN_LENGTH: usize = 8;
 /// An [`EpochKeyring`] keeps this many keys.

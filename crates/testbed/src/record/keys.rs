@@ -32,7 +32,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// The nonces `salt ^ counter` of consecutive counters under one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NonceRun {
-    /// Identifies the key and the first four bytes of the nonces.
+    /// Identifies the key.
     pub fingerprint: [u8; 8],
     /// The last eight bytes of the nonce with counter 0.
     pub salt: [u8; 8],
@@ -45,8 +45,8 @@ pub struct NonceRun {
 impl NonceRun {
     /// Returns the run of one `nonce`. The `counter` only affects how well runs coalesce.
     fn new(key: Fingerprint, nonce: [u8; 12], counter: u64) -> Self {
-        let mut fingerprint: [u8; 8] = truncate(&key);
-        fingerprint.iter_mut().zip(&nonce[..4]).for_each(|(byte, nonce_byte)| *byte ^= nonce_byte);
+        // The first four bytes vary with a frame's timestamp. Nonces that differ only there count as a reuse.
+        let fingerprint = truncate(&key);
         let salt = (u64::from_be_bytes(truncate(&nonce[4..])) ^ counter).to_be_bytes();
         Self { fingerprint, salt, first_counter: counter, count: 1 }
     }

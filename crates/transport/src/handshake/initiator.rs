@@ -125,10 +125,10 @@ impl Initiator {
         }
         let payload = self.handshake.read_message(body).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let payload: ResponsePayload<'_> = codec::decode(&payload).map_err(|_| DropReason::MalformedDatagram)?;
-        let cipher = LinkCipher::from_repr(payload.cipher)
+        LinkCipher::from_repr(payload.cipher)
             .filter(|cipher| select_cipher(get_features(LinkCipher::detect_fastest()), *cipher) == *cipher)
             .ok_or(DropReason::MalformedDatagram)?;
-        let secrets = LinkSecrets::new(cipher, self.handshake.split());
+        let secrets = LinkSecrets::new(self.handshake.split());
         // The first round trip includes any retries, so it is capped until the link has measured one.
         let rtt = (self.cookie_time.unwrap_or(now) - self.started).min(MAX_ROUND_TRIP);
         let mut link = Link::new(now, &secrets, self.contact.address, payload.responder_id, rtt, true);

@@ -190,7 +190,7 @@ impl Responder {
         let response = [&encode_prefix(PacketType::Response, initiation.initiator_id)[..], &noise_message].concat();
         self.responses.insert(key, Some(response.clone()));
         self.response_expiries.push_back((now + RESPONSE_LIFETIME, key));
-        let secrets = LinkSecrets::new(cipher, handshake.split());
+        let secrets = LinkSecrets::new(handshake.split());
         let link = Link::new(now, &secrets, source, initiation.initiator_id, INITIAL_RTT, false);
         Ok((source, response, Box::new(link)))
     }

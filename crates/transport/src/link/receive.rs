@@ -51,15 +51,14 @@ impl Link {
         deliver: &mut impl FnMut(Delivery),
     ) -> Result<(), DropReason> {
         let length = datagram.len();
-        let (counter, plaintext) = self.opener.open(datagram)?;
-        let (preamble, mut body) = Preamble::decode(plaintext).map_err(|_| DropReason::MalformedDatagram)?;
-        let Preamble { timestamp, half, .. } = preamble;
+        let (counter, timestamp, plaintext) = self.opener.open(datagram)?;
+        let (preamble, mut body) = Preamble::decode(timestamp, plaintext).map_err(|_| DropReason::MalformedDatagram)?;
         if !self.is_initiator && self.arrivals.is_empty() {
             // This packet answers the handshake response.
             self.controller.set_initial_rtt((now - self.last_received).min(MAX_ROUND_TRIP));
         }
         self.last_received = now;
-        let packet = ArrivedPacket { arrival: now, counter, timestamp, length: length as u16, half };
+        let packet = ArrivedPacket { arrival: now, counter, timestamp, length: length as u16, half: preamble.half };
         let was_overloaded = self.is_overloaded();
         let is_newest = self.arrivals.record_packet(packet);
         if self.is_overloaded() && !was_overloaded {

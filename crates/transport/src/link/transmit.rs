@@ -62,7 +62,7 @@ impl PacketWriter<'_> {
         preamble.is_overloaded = self.is_overloaded;
         let feedback = if preamble.has_feedback { std::mem::take(&mut self.feedback) } else { &[] };
         let datagram = self.outbox.append(self.destination, bare_length + feedback.len());
-        self.sealer.seal(&[&preamble.encode(), feedback, body[0], body[1]], datagram);
+        self.sealer.seal(preamble.timestamp, &[&preamble.encode(), feedback, body[0], body[1]], datagram);
         self.sent_length += datagram.len();
     }
 

@@ -1,11 +1,11 @@
 //! Calls between one listener and its callers.
 
 mod answers;
-mod line;
+pub mod line;
 
 use std::collections::HashSet;
 
-use blindrelay_crypto::AesGcmKey;
+use blindrelay_crypto::AesGcmSivKey;
 use blindrelay_e2ee::audit::{SecretName, split_key_id};
 use blindrelay_e2ee::{BundleError, CallEnd, CallEvent, Frame, SealError};
 use blindrelay_proto::{Bundle, Route, Track, UnixTime};
@@ -189,7 +189,7 @@ fn stolen_signal_keys_stop_working_after_a_renewal() {
         for (_, key) in secrets.iter().filter(|(name, key)| *name == SecretName::Session && key.len() == 16) {
             // Timestamp 0, generation 1, an accepted call and its closing `End(HungUp)`, under a counter above the peer's.
             let (counter, mut message) = (100_000, vec![0, 1, 2, 0, 5, 0, 0, 2]);
-            let tag = AesGcmKey::new(key).seal_in_place(encode_nonce(counter), &[], &mut message);
+            let tag = AesGcmSivKey::new(key).seal_in_place(encode_nonce(counter), &[], &mut message);
             message.extend(tag);
             let signal = codec::encode(&(3u8, [codec::encode(&counter), message].concat()));
             for party in &mut line.parties {
