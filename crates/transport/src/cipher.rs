@@ -57,6 +57,11 @@ impl PacketSealer {
         Self { key, timestamp_offset, prefix: encode_prefix(PacketType::Data, receiver), next_counter: 0 }
     }
 
+    /// Returns how many packets have been sealed.
+    pub fn sealed_count(&self) -> u32 {
+        self.next_counter
+    }
+
     /// Returns whether the link must close. The margin covers all that a link sends before it checks again.
     pub fn is_exhausted(&self) -> bool {
         self.next_counter > u32::MAX - (1 << 24)

@@ -51,4 +51,6 @@ enum DropReason {
     MediaBlockSkipped,
     RetryBudgetExhausted,
     LinkTimeout,
+    /// The peer has received packets that this side has not sent.
+    LinkRolledBack,
 }

@@ -65,6 +65,8 @@ pub struct Endpoint {
     next_serial: u64,
     /// Links with new input or output.
     ready: VecDeque<LinkId>,
+    /// The most recent links that ended with `DropReason::LinkRolledBack`.
+    rolled_back_links: VecDeque<LinkId>,
     timers: Timers,
     replies: Vec<(SocketAddr, Vec<u8>)>,
     output: Output,
@@ -92,6 +94,7 @@ impl Endpoint {
             defers_handshakes: false,
             slots: Slab::new(),
             ready: VecDeque::new(),
+            rolled_back_links: VecDeque::new(),
             timers: Timers::default(),
             replies: Vec::new(),
             output: Output { now: Instant::ZERO, events: VecDeque::new(), tap: None },

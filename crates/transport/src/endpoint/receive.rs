@@ -13,6 +13,7 @@ use crate::link::Delivery;
 use crate::packet::{PREFIX_LENGTH, PacketType, decode_prefix};
 
 const MAX_QUEUED_REPLY_COUNT: usize = 4096;
+const MAX_ROLLED_BACK_LINK_COUNT: usize = 64;
 
 impl Endpoint {
     fn handle_initiation(&mut self, now: Instant, source: SocketAddr, body: &[u8]) -> Result<(), DropReason> {
@@ -73,6 +74,12 @@ impl Endpoint {
     /// A refusal is not authenticated, so it ends no attempt.
     pub fn get_peer_versions(&self) -> Option<RangeInclusive<u8>> {
         self.peer_versions.clone()
+    }
+
+    /// Returns whether the recently closed `link` ended because its peer reported packets that this endpoint has not
+    /// sent. Unless the peer lies, this process was restored from a memory snapshot whose original kept running.
+    pub fn was_rolled_back(&self, link: LinkId) -> bool {
+        self.rolled_back_links.contains(&link)
     }
 
     pub(super) fn dispatch_datagram(
@@ -158,7 +165,13 @@ impl Endpoint {
             self.slots.insert(slot);
             self.output.events.insert(event_index, Event::Accepted { link: id });
         }
-        if has_peer_closed {
+        let is_rolled_back = result == Err(DropReason::LinkRolledBack);
+        if is_rolled_back {
+            self.rolled_back_links.truncate(MAX_ROLLED_BACK_LINK_COUNT - 1);
+            self.rolled_back_links.push_front(id);
+        }
+        // After a rollback the peer would discard new messages as repeats, and not repeat those that were acknowledged.
+        if has_peer_closed || is_rolled_back {
             self.end_link(id);
         }
         self.mark_ready(id);

@@ -31,6 +31,8 @@ const SPARE_RTT_SHARE: f64 = 0.2;
 const REQUEST_SHARE: f32 = 0.35;
 /// Long datagrams have stopped arriving when none has since a block of them, but a packet this much later has.
 const LONG_BLOCK_TIMEOUT: Duration = Duration::from_millis(300);
+/// A repeated counter is answered with a report once no new packet has arrived for this long. Duplicates arrive sooner.
+const ROLLBACK_REPORT_DELAY: Duration = Duration::from_millis(100);
 
 /// What a link hands to its endpoint.
 pub(crate) enum Delivery {
@@ -51,7 +53,15 @@ impl Link {
         deliver: &mut impl FnMut(Delivery),
     ) -> Result<(), DropReason> {
         let length = datagram.len();
-        let (counter, timestamp, plaintext) = self.opener.open(datagram)?;
+        let (counter, timestamp, plaintext) = self.opener.open(datagram).inspect_err(|reason| {
+            // A peer that was restored from a memory snapshot repeats counters, and learns that from the report.
+            if *reason == DropReason::ReplayedDatagram
+                && source == self.address
+                && now >= self.last_received + ROLLBACK_REPORT_DELAY
+            {
+                self.schedule_report(now, SHORT_REPORT_INTERVAL);
+            }
+        })?;
         let (preamble, mut body) = Preamble::decode(timestamp, plaintext).map_err(|_| DropReason::MalformedDatagram)?;
         if !self.is_initiator && self.arrivals.is_empty() {
             // This packet answers the handshake response.
@@ -73,6 +83,9 @@ impl Link {
         }
         if preamble.has_feedback {
             let (feedback, remainder) = Feedback::decode(body).map_err(|_| DropReason::MalformedDatagram)?;
+            if feedback.arrivals.totals.expected_count > self.sealer.sealed_count() {
+                return Err(DropReason::LinkRolledBack);
+            }
             body = remainder;
             self.handle_feedback(now, &feedback, timestamp, is_newest, counters, deliver);
         }

@@ -5,4 +5,5 @@ mod guards;
 mod harness;
 mod media;
 mod messages;
+mod rollback;
 mod saturation;
