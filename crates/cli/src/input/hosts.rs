@@ -50,7 +50,8 @@ pub fn parse_hosts(text: &str, resolve_name: Resolver<'_>) -> Result<Hosts, Stri
             for row in Rows::new(text, delimiter) {
                 let row = row?;
                 // A row above the header is a title, unless it has a key.
-                if row.line_number > header_number || row.cells.as_slice().contains("blindrelay-") {
+                let is_title = row.line_number <= header_number && !row.cells.as_slice().contains("blindrelay-");
+                if !is_title && !row.get_cell(0).starts_with('#') {
                     let cells: Vec<_> = column_indexes.iter().map(|index| row.get_cell(*index)).collect();
                     add_line(row.line_number, &cells.join(" "))?;
                 }
@@ -276,6 +277,13 @@ mod tests {
         );
         assert_eq!(parse_hosts(&reordered).unwrap(), plain);
         assert_eq!((plain.relays[0].zone.as_str(), plain.roster[0].contact.address.port()), ("west", 2));
+    }
+
+    #[test]
+    fn commented_row_is_ignored_whatever_the_first_column() {
+        let [first, second, third] = [1, 2, 3].map(create_public_key);
+        let text = format!("host,role,address,key\na,relay,[::1]:1,{first}\nb,roster,[::1]:2,{second}\n");
+        assert_eq!(parse_hosts(&format!("{text}# c,relay,[::1]:3,{third}")).unwrap(), parse_hosts(&text).unwrap());
     }
 
     #[test]
