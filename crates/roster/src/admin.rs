@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Entropy, Instant, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust, TrustError,
+    Counters, Entropy, Instant, Manifest, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust, TrustError,
+    UnixTime,
 };
 use blindrelay_transport::{Endpoint, EndpointConfig};
 
@@ -100,6 +101,8 @@ pub struct AdminNode {
     listings: BTreeMap<RequestId, Listing>,
     reports: Vec<AdminEvent>,
     last_request: u64,
+    /// The manifests that roster nodes have sent, without those that are not pushed yet.
+    received_trust: Trust,
 }
 
 impl AdminNode {
@@ -112,6 +115,7 @@ impl AdminNode {
             Coordinator::new(signer, links.membership().hash, links.get_node_count(), DEFAULT_REQUEST_TIMEOUT);
         Self {
             endpoint,
+            received_trust: Trust::new(*links.trust().organization()),
             links,
             coordinator,
             surveys: BTreeMap::new(),
@@ -129,6 +133,11 @@ impl AdminNode {
     /// Returns the manifests, which include those of the roster nodes.
     pub fn trust(&self) -> &Trust {
         self.links.trust()
+    }
+
+    /// Returns the manifest that the roster nodes apply, if one of them has ever had another than this client.
+    pub fn get_received_manifest(&self) -> Option<&Manifest> {
+        self.received_trust.manifest()
     }
 
     /// Installs `tap` beneath link encryption.
@@ -268,6 +277,10 @@ impl AdminNode {
                 self.reports.extend(requests.map(|request| AdminEvent::Failed { request, error }));
             }
             LinkEvent::Manifests(manifests) => {
+                if let Some(applied) = manifests.first() {
+                    // `verify_manifests` counts an invalid one.
+                    _ = self.received_trust.update_manifest(applied.clone(), UnixTime(0));
+                }
                 let trust = self.links.verify_manifests(now, &mut self.endpoint, manifests);
                 self.merge_trust(now, &trust);
             }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::codec::{decode, encode};
+use blindrelay_proto::manifest_fetch::ManifestResponder;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Counters, Delegated, Entropy, Identity, Instant, ManifestId, Node, Now, Outbox, Role, StreamId, Trust, TrustError,
@@ -101,6 +102,7 @@ pub struct RosterNode {
     sessions: BTreeMap<LinkId, Session>,
     presence: Presence,
     stored_manifest: ManifestId,
+    manifest_responder: ManifestResponder,
     /// The time of the latest `advance`. The sessions' credentials are checked whenever its second changes.
     advance_time: Now,
     /// The time of the latest check for a gap in the clock.
@@ -125,6 +127,7 @@ impl RosterNode {
             replica: Replica::new(BootId(entropy.generate_array()), assignment, stored, limits),
             entropy,
             stored_manifest: peers.trust().manifest_id(),
+            manifest_responder: ManifestResponder::new(peers.trust().organization()),
             peers,
             sessions: BTreeMap::new(),
             presence: Presence::default(),
@@ -279,6 +282,8 @@ impl RosterNode {
             has_same_membership: hello.membership == self.peers.membership().hash,
             exchange: ManifestExchange::new(trust.manifest_id(), hello.manifest),
         };
+        session.exchange.is_peer_withholding = matches!(&session.principal, Principal::Client(credential)
+            if matches!(credential.get_unverified().role, Role::Administrator | Role::Monitor));
         self.endpoint.set_authorized(link);
         send_message(&mut self.endpoint, link, &Reply::Welcome { manifest: trust.manifest_id() });
         session.send_manifest_update(&mut self.endpoint, link, trust);
@@ -482,6 +487,10 @@ impl AsMut<Self> for RosterNode {
 impl Node for RosterNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         self.check_clock_gap(now.instant);
+        if ManifestResponder::is_request(datagram) {
+            let counters = self.endpoint.counters_mut();
+            return self.manifest_responder.handle_request(self.peers.trust(), source, datagram, counters);
+        }
         self.endpoint.handle_datagram(now, source, datagram);
         self.handle_events(now);
     }
@@ -496,6 +505,10 @@ impl Node for RosterNode {
         self.handle_events(now);
         self.send_completions(now.instant);
         self.replica.update_generation(self.peers.membership().generation);
+        if self.peers.find_majority_fork().is_some() {
+            self.merge_trust(now, &self.trust().clone());
+        }
+        self.manifest_responder.flush_responses(outbox);
         self.peers.advance(now.instant, &mut self.endpoint);
         while let Some((slot, request)) = self.replica.poll_sync(now.instant) {
             self.peers.send_request(&mut self.endpoint, slot, &Request::Sync(request));
@@ -505,7 +518,9 @@ impl Node for RosterNode {
 
     fn poll_timeout(&self) -> Option<Instant> {
         let check_time = Some(self.clock_check_time + CLOCK_CHECK_INTERVAL);
+        let response_time = self.manifest_responder.has_responses().then_some(Instant::ZERO);
         find_earliest([
+            response_time,
             self.endpoint.poll_timeout(),
             self.peers.poll_timeout(),
             self.replica.poll_timeout(),

@@ -113,6 +113,7 @@ impl ServerHandle {
         let mut state = self.lock_state();
         let trust = state.merge_trust(node.trust());
         node.merge_trust(now, trust);
+        state.trust = Some(node.trust().clone());
         if state.stored_manifest.is_some_and(|id| id == state.database_manifest) {
             node.set_stored_manifest(state.database_manifest);
         }
@@ -186,6 +187,10 @@ pub fn run_with<W: Node + AsMut<RosterNode>>(
     Membership::new(&config.trust).find_assignment(&config.identity.public().signing)?;
     DiskStorage::create_if_absent(&path, Provenance::New).map_err(create_storage_error)?;
     let (mut storage, stored) = DiskStorage::open(&path).map_err(create_storage_error)?;
+    // The database's manifest comes first, so that a fork in the owner's file does not replace it.
+    let mut trust = storage.load_manifests(*config.trust.organization()).map_err(create_storage_error)?;
+    trust.merge(&config.trust);
+    config.trust = trust;
     storage.merge_manifests(&mut config.trust).map_err(create_storage_error)?;
     handle.lock_state().database_manifest = config.trust.manifest_id();
     let mut wrapper = wrap_node(RosterNode::new(config, stored, get_now(), Entropy::from_system())?);

@@ -29,6 +29,13 @@ pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<
     let version = local.manifest_version();
     // Each node checks the ancestry itself, but one that has missed a version cannot recognize a fork of it.
     let survey = survey_cluster(&local)?;
+    if survey.list_applied_ids().next().is_none() {
+        return Err(failure!(
+            Unavailable,
+            "nothing was pushed: no node of the manifest {:?} answered",
+            options.manifest
+        ));
+    }
     if let Some(other) = survey.list_applied_ids().find(|id| !local.descends_from(*id)) {
         return Err(failure!(
             InvalidInput,

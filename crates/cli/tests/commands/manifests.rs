@@ -1,5 +1,6 @@
 //! Signing, pushing and storing manifests, and finding one after the relays have moved.
 
+use std::io::Write as _;
 use std::net::Ipv4Addr;
 
 use crate::support::{Cluster, Node, Workspace, wait_until};
@@ -66,6 +67,133 @@ fn fork_that_reaches_one_node_adds_its_revocation_everywhere() {
     }
 }
 
+fn count_nodes(workspace: &Workspace) -> usize {
+    workspace.run_json("manifest show")["nodes"].as_array().unwrap().len()
+}
+
+/// Pushes version 2 to a cluster of three nodes. Returns a copy of version 1 that has then dropped the first relay and
+/// signed `revocation_count` further versions.
+fn create_fork(cluster: &Cluster, revocation_count: usize) -> Workspace {
+    let backup = cluster.copy_files();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    backup.write_file("fewer.txt", backup.read_file("hosts.txt").split_once('\n').unwrap().1);
+    backup.run_command("manifest sign fewer.txt");
+    for _ in 0..revocation_count {
+        backup.run_command("credential revoke reporter");
+    }
+    backup
+}
+
+#[track_caller]
+fn wait_for_revocation(workspace: &Workspace) {
+    wait_until(|| count_revocations(workspace) == 1, || "the manifest has no revocation".to_owned());
+}
+
+#[test]
+fn long_fork_is_refused_and_a_pull_restores_the_nodes() {
+    let cluster = Cluster::start(2, 1);
+    let backup = create_fork(&cluster, 20);
+    backup.assert_failure("manifest push", 2, "nothing was pushed");
+    backup.run_command("manifest pull");
+    assert_eq!((get_version(&backup), count_nodes(&backup), count_revocations(&backup)), (2, 3, 1));
+}
+
+#[test]
+fn fork_is_not_pushed_when_its_relays_do_not_answer() {
+    let mut cluster = Cluster::start(2, 1);
+    let backup = create_fork(&cluster, 1);
+    cluster.relays[1].kill_process();
+    backup.assert_failure("manifest push", 2, "nothing was pushed");
+    cluster.roster[0].kill_process();
+    backup.assert_failure("manifest push", 3, "nothing was pushed");
+}
+
+#[test]
+fn publisher_that_starts_from_a_fork_follows_the_roster_and_replaces_no_manifest() {
+    let cluster = Cluster::start(2, 1);
+    let backup = create_fork(&cluster, 1);
+    let publisher = backup.spawn_process("publish");
+    cluster.start_viewer("ada", "").wait_for_frames();
+    publisher.wait_for_stderr("was not signed from it");
+    for node in cluster.iter_nodes() {
+        wait_for_revocation(&node.workspace);
+        assert_eq!((get_version(&node.workspace), count_nodes(&node.workspace)), (2, 3));
+    }
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+}
+
+#[test]
+fn nodes_that_restart_from_a_fork_do_not_spread_it_and_a_pull_reconciles_them() {
+    let mut cluster = Cluster::start(2, 1);
+    let backup = create_fork(&cluster, 1);
+    for node in [&mut cluster.relays[1], &mut cluster.roster[0]] {
+        node.kill_process();
+        replace_manifest(&node.workspace, &backup.read_file("manifest"));
+        node.start_process("");
+    }
+    wait_for_revocation(&cluster.relays[0].workspace);
+    assert_eq!(get_version(&cluster.relays[0].workspace), 2);
+    wait_for_version(&cluster.roster[0].workspace, 2);
+
+    for arguments in ["manifest pull", "credential revoke reporter", "manifest push"] {
+        backup.run_command(arguments);
+    }
+    for node in cluster.iter_nodes() {
+        assert_eq!((get_version(&node.workspace), count_nodes(&node.workspace)), (4, 3));
+    }
+}
+
+#[test]
+fn subscriber_command_keeps_and_reports_a_signed_fork() {
+    let cluster = Cluster::start(2, 1);
+    let backup = create_fork(&cluster, 0);
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    // The fork's version is lower than, equal to and higher than the nodes'.
+    for name in ["ada", "ben", "cy"] {
+        let (exit_code, process) = backup.run_to_exit(&format!("subscriber add {name}@example.org --channel news"));
+        assert!(exit_code == 0 && process.get_stderr().contains("was not signed from it"), "{}", process.get_stderr());
+        assert_eq!(count_nodes(&backup), 2);
+        backup.assert_failure("manifest push", 2, "nothing was pushed");
+        backup.run_command("manifest sign fewer.txt");
+    }
+}
+
+#[test]
+fn relay_with_a_restored_file_gets_the_revocation_from_the_roster() {
+    let mut cluster = Cluster::start(1, 1);
+    let backup = cluster.read_file("manifest");
+    cluster.run_command("credential revoke reporter");
+    cluster.run_command("manifest push");
+    let (relay, roster_node) = (&mut cluster.relays[0], &mut cluster.roster[0]);
+    let restore_node = |node: &mut Node| {
+        node.kill_process();
+        replace_manifest(&node.workspace, &backup);
+        node.start_process("");
+    };
+    restore_node(relay);
+    assert!(!relay.process().get_stderr().contains("manifest_version=1"), "{}", relay.process().get_stderr());
+    assert_eq!(relay.get_metric("manifest_version"), 2);
+
+    roster_node.kill_process();
+    restore_node(relay);
+    restore_node(roster_node);
+    wait_for_revocation(&relay.workspace);
+}
+
+#[test]
+fn copy_that_continues_after_the_node_has_repaired_its_file_takes_effect() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("credential revoke publisher");
+    let workspace = &cluster.relays[0].workspace;
+    let mut destination = std::fs::File::create(workspace.get_path("manifest")).unwrap();
+    wait_until(|| !workspace.read_file("manifest").is_empty(), || "the empty file is not repaired".to_owned());
+    destination.write_all(cluster.read_file("manifest").as_bytes()).unwrap();
+    cluster.iter_nodes().for_each(|node| wait_for_revocation(&node.workspace));
+}
+
 #[test]
 fn push_confirms_only_what_nodes_have_stored() {
     let mut cluster = Cluster::start(1, 1);
@@ -116,6 +244,17 @@ fn only_a_push_puts_a_signed_manifest_into_effect() {
     let files = stale_copy.read_files();
     stale_copy.run_command("status");
     assert!(stale_copy.read_files() == files);
+}
+
+#[test]
+fn ticket_plays_although_a_manifest_with_other_relays_is_not_pushed_yet() {
+    let cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("");
+    let future_relay = Node::new("relay", Ipv4Addr::LOCALHOST.into());
+    let [old_address, new_address] = [&cluster.relays[0], &future_relay].map(|node| format!("{} ", node.address));
+    cluster.write_file("hosts.txt", cluster.read_file("hosts.txt").replace(&old_address, &new_address));
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.start_viewer("ada", "").wait_for_frames();
 }
 
 #[test]

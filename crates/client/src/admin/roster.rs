@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_net::get_now;
-use blindrelay_proto::{Instant, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust};
+use blindrelay_proto::{Instant, Manifest, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust};
 use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_completeness_marker};
 use blindrelay_roster::{AdminEvent, AdminNode, Issuance, NodeReport, Register, RequestId, SubscriberState};
 use tokio::sync::oneshot;
@@ -331,6 +331,10 @@ impl RosterClient {
 
     pub fn get_trust(&self) -> Trust {
         self.0.get_trust()
+    }
+
+    pub async fn get_received_manifest(&self) -> Result<Option<Manifest>, Error> {
+        self.0.call(|dispatcher, _| dispatcher.node.get_received_manifest().cloned()).await
     }
 }
 

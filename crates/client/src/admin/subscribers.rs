@@ -174,6 +174,7 @@ impl Admin {
             signer: self.signer.clone(),
             // The roster may have supplied a newer manifest, with the relays that exist now.
             trust: self.get_newest_trust(),
+            roster_manifest: self.roster.get_received_manifest().await?,
             channel,
             expiry,
         };

@@ -2,8 +2,8 @@
 
 use blindrelay_net::job_pool::map_in_parallel;
 use blindrelay_proto::{
-    Bootstrap, Entropy, Identity, PublicIdentity, Serial, Signer, StreamId, SubscriberId, Ticket, TicketFile, Trust,
-    UnixTime,
+    Bootstrap, Entropy, Identity, Manifest, PublicIdentity, Serial, Signer, StreamId, SubscriberId, Ticket, TicketFile,
+    Trust, UnixTime,
 };
 use tokio::sync::oneshot;
 
@@ -37,6 +37,8 @@ pub(super) struct TicketRequest {
 pub(super) struct Batch {
     pub signer: Signer,
     pub trust: Trust,
+    /// The manifest in service, if it may differ from that of `trust`.
+    pub roster_manifest: Option<Manifest>,
     pub channel: StreamId,
     pub expiry: UnixTime,
     /// `None` for a subscriber who gets no ticket.
@@ -54,10 +56,21 @@ impl Batch {
         receiver.await.map_err(|_| Error::Closed)
     }
 
+    /// A ticket that is issued between a signature and its push must work before and after that.
+    fn create_bootstrap(&self, entropy: &mut Entropy) -> Bootstrap {
+        let Some(manifest) = self.trust.manifest() else { return Bootstrap::default() };
+        let mut bootstrap = Bootstrap::for_ticket(manifest, entropy);
+        if let Some(in_service) = self.roster_manifest.as_ref().filter(|other| other.relays != manifest.relays) {
+            let mut relays = Bootstrap::for_ticket(in_service, entropy).relays;
+            relays.retain(|relay| !bootstrap.relays.contains(relay));
+            bootstrap.relays.extend(relays);
+        }
+        bootstrap
+    }
+
     fn sign_ticket(&self, TicketRequest { id: subscriber, serial, public_key }: TicketRequest) -> TicketFile {
         let mut entropy = Entropy::from_system();
-        let bootstrap =
-            self.trust.manifest().map(|manifest| Bootstrap::for_ticket(manifest, &mut entropy)).unwrap_or_default();
+        let bootstrap = self.create_bootstrap(&mut entropy);
         let (public_key, identity) = match public_key {
             Some(public_key) => (public_key, None),
             None => {

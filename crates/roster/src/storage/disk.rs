@@ -120,12 +120,21 @@ impl DiskStorage {
         self.run_transaction(|transaction| write_records(transaction, records).map(|()| !records.entries.is_empty()))
     }
 
+    /// Returns the stored manifests of `organization`.
+    pub fn load_manifests(&mut self, organization: blindrelay_proto::VerifyingKey) -> Result<Trust, StorageError> {
+        let mut trust = Trust::new(organization);
+        self.merge_manifests(&mut trust).map(|()| trust)
+    }
+
     /// Adds the stored manifests to `trust`, and durably stores the result.
     pub fn merge_manifests(&mut self, trust: &mut Trust) -> Result<(), StorageError> {
         self.run_transaction(|transaction| {
             let mut table = transaction.open_table(MANIFESTS)?;
             if let Some(stored) = table.get(())? {
                 trust.update_from_encoded(stored.value(), UnixTime(0)).map_err(|_| StorageError::Foreign)?;
+            }
+            if trust.manifest().is_none() {
+                return Ok(false);
             }
             let old_manifests = table.insert((), trust.encoded_manifests())?;
             Ok(old_manifests.is_none_or(|old| old.value() != trust.encoded_manifests()))
