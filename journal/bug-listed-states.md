@@ -2,7 +2,8 @@
 
 Model testers of the roster and of the operator's tools compared `subscriber list` with what each ticket decrypted. It showed `active`
 after the issuer's revocation and for another directory's expired ticket, and `expired` after another directory's renewal.
-`credential list` showed a revoked credential as `active` in a restored directory.
+`credential list` showed a revoked credential as `active` in a restored directory, and `sync` reported a member with an
+expired ticket as kept, without a word. Its plan now names such members.
 
 The state came from the roster's `active` and the local expiry alone, and a missing expiry counted as valid. Nothing recorded the
 issuer. `credential list` did not read the manifest, which it now does.

@@ -29,9 +29,12 @@ A ticket's serial is at least the gap serial, and the ticket is withheld until t
 | --- | --- |
 | Repeat every lost removal | The gap serial also voids the ticket of a readmission that only another list knows. A member's lost removal is restored as (r, unknown), which that list can raise to (r, active). Someone who is not in the export is removed anew |
 | Only merge | A ticket that another directory issued since the loss has the gap serial, and survives the merge. The roster records such issues, and then the removal is repeated |
-| Issue tickets in the same `sync` | The first version did, and failed 2 of 30 random histories: a list that lacked a readmitted member gave her a ticket, so a list that knew only her removal repeated it. A directory's first `sync` after a loss now defers members without a record |
+| Issue tickets in the same `sync` | A list that lacks a readmitted member would give her a ticket, and a list that knows only her removal would then repeat it. A directory's first `sync` after a loss defers members without a record |
 | Keep the serial r + 1 after a loss | A publisher, or a list that is merged later, may know it as revoked |
 | Record a removal before its request | Its serial is not known yet, and a later recovery would carry out a removal that was never confirmed |
+
+The first version failed 7 of 90 random histories, by voiding a good ticket in a second recovery. A list that copied a higher
+(r, unknown) kept its removal flag, which then looked like a removal of an earlier format. With that corrected, 100 of 100 passed.
 
 ## Cost
 

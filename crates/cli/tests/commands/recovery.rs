@@ -275,5 +275,5 @@ fn run_random_history(seed: u64) {
 
 #[test]
 fn recoveries_void_exactly_the_removed_tickets_of_a_random_history() {
-    (0..3).for_each(run_random_history);
+    [0, 6, 49].into_iter().for_each(run_random_history);
 }

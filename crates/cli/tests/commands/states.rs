@@ -1,6 +1,7 @@
 //! The states that `subscriber list` and `credential list` report, and the lists that commands refuse.
 
 use blindrelay_client::store::{Record, SubscriberList};
+use serde_json::json;
 
 use crate::recovery::{format_states, issue_ticket, prepare_sync, remove_subscriber};
 use crate::support::{Cluster, wait_until};
@@ -28,6 +29,8 @@ fn state_follows_the_tickets_of_every_directory() {
     other.run_command("manifest push");
     let expected = "foreign unverified, lapsed expired, renewed expired, replaced unverified, voided issuer-revoked";
     assert_eq!(format_states(&cluster), expected);
+    let plan = cluster.run_json(&prepare_sync(&cluster, "foreign lapsed renewed replaced voided", "--dry-run"));
+    assert_eq!(plan["expired"], json!(["lapsed@example.org", "renewed@example.org", "voided@example.org"]));
     cluster.run_command("manifest pull");
     let credentials = cluster.run_json("credential list");
     assert_eq!(credentials.as_array().unwrap().iter().find(|row| row["name"] == "second").unwrap()["state"], "revoked");

@@ -144,8 +144,8 @@ impl SubscriberList {
             return;
         }
         self.merge_register(id, register);
+        let is_removed = self.get_register(&id).state == SubscriberState::Removed;
         let Some(entry) = self.entries.get_mut(&normalize_subscriber_name(name)) else { return };
-        let is_removed = register.state == SubscriberState::Removed;
         // An entry of an earlier format has no tickets. Its serial is at most the next one of the previous register.
         let implied_serial = (previous != Register::default()).then(|| previous.get_next_serial());
         let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max().or(implied_serial);
@@ -155,7 +155,9 @@ impl SubscriberList {
             entry.public_key = None;
             entry.has_unlisted_ticket = false;
         }
-        entry.is_removed = is_removed || (entry.is_removed && register.state != SubscriberState::Active);
+        // A removal of an earlier format has no register, and only a readmission ends it.
+        let has_migrated_removal = entry.is_removed && previous.state != SubscriberState::Removed;
+        entry.is_removed = is_removed || (has_migrated_removal && register.state != SubscriberState::Active);
         entry.is_undelivered &= !is_removed;
     }
 

@@ -6,22 +6,20 @@ use anyhow::{Context as _, Result};
 use blindrelay_client::admin::{Admin, SubscriberState};
 use blindrelay_client::store::{CredentialFile, SubscriberEntry, SubscriberList};
 use blindrelay_net::Blocking;
-use blindrelay_proto::{Serial, Trust, UnixTime};
+use blindrelay_proto::Serial;
 use clap::Args;
 use serde::Serialize;
 
 use super::ChannelOptions;
-use super::records::{Comparison, SubscriberRecord, UPGRADE_GAP_SERIAL};
+use super::records::{Comparison, SubscriberRecord};
 use super::store::{Standing, SubscriberStore, add_spellings};
+use super::validity::{EXPIRED, EntryState, TicketChecker, get_migrated_expiry};
 use crate::context::{Context, ExpiryPolicy, read_trust};
 use crate::expiry::{format_time, is_expired, is_expiring};
 use crate::failure::failure;
 use crate::output::{escape_cell, format_count, format_table};
 
-const EXPIRED: &str = "expired";
-const ISSUER_REVOKED: &str = "issuer-revoked";
 const READMISSION_LOST: &str = "readmission-lost";
-const UNVERIFIED: &str = "unverified";
 
 #[derive(Args)]
 pub struct ListOptions {
@@ -40,55 +38,6 @@ struct Row<'a> {
     email: &'a str,
     state: &'static str,
     expiry: String,
-}
-
-/// What is known about one entry of the list.
-struct EntryState {
-    label: &'static str,
-    expiry: Option<UnixTime>,
-}
-
-/// Decides which tickets of a list are valid.
-struct TicketChecker<'a> {
-    list: &'a SubscriberList,
-    /// `None` if no manifest is available.
-    trust: Option<&'a Trust>,
-    gap_serial: Serial,
-}
-
-impl TicketChecker<'_> {
-    /// `renewal_expiry` is the latest expiry that the roster has recorded for the subscriber.
-    fn get_state(
-        &self,
-        entry: &SubscriberEntry,
-        standing: Standing,
-        revoked_serial: Serial,
-        renewal_expiry: Option<UnixTime>,
-    ) -> EntryState {
-        if standing != Standing::Active {
-            return EntryState { label: standing.get_label(), expiry: entry.expiry };
-        }
-        let is_revoked =
-            |index| self.trust.zip(self.list.issuers.get(index)).is_some_and(|(trust, key)| trust.is_revoked(key));
-        let tickets = || entry.tickets.iter().filter(|ticket| ticket.serial > revoked_serial);
-        let expiries = tickets().filter(|ticket| !is_revoked(ticket.issuer_index)).map(|ticket| ticket.expiry);
-        let migrated_expiry = get_migrated_expiry(entry);
-        let expiry = expiries.chain(migrated_expiry).chain(renewal_expiry).max();
-        // The roster records every ticket but a subscriber's first, unless it has lost data since that one.
-        let min_serial = tickets().map(|ticket| ticket.serial).chain(migrated_expiry.map(|_| UPGRADE_GAP_SERIAL)).min();
-        let knows_all_tickets = !entry.has_unlisted_ticket && min_serial >= Some(self.gap_serial);
-        match expiry {
-            Some(time) if !is_expired(time) => EntryState { label: standing.get_label(), expiry },
-            _ if !knows_all_tickets => EntryState { label: UNVERIFIED, expiry: None },
-            Some(_) => EntryState { label: EXPIRED, expiry },
-            None => EntryState { label: ISSUER_REVOKED, expiry },
-        }
-    }
-}
-
-/// Returns the expiry of a ticket that format version 1 or 2 recorded, without its serial and issuer.
-fn get_migrated_expiry(entry: &SubscriberEntry) -> Option<UnixTime> {
-    entry.expiry.filter(|expiry| !entry.is_removed && entry.tickets.iter().all(|ticket| ticket.expiry < *expiry))
 }
 
 pub async fn list_subscribers(context: &Context, options: ListOptions) -> Result<()> {

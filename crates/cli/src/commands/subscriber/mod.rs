@@ -10,6 +10,7 @@ mod records;
 mod remove;
 pub mod store;
 mod sync;
+mod validity;
 
 use std::path::PathBuf;
 use std::time::Duration;

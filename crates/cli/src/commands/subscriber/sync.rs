@@ -18,6 +18,7 @@ use super::issue::{Issuer, LOCK_TIMEOUT};
 use super::records::{Comparison, Repair, SubscriberRecord, UPGRADE_GAP_SERIAL};
 use super::remove::{NOT_CONFIRMED, remove_names};
 use super::store::{Standing, create_unknown_channel_error};
+use super::validity::find_expired_names;
 use crate::context::Context;
 use crate::expiry::format_time;
 use crate::failure::failure;
@@ -68,6 +69,8 @@ struct Plan<'a> {
     returning: Vec<&'a Member>,
     /// Members who keep their tickets.
     unchanged: Vec<&'a Member>,
+    /// Those of the unchanged members whose tickets have expired or are from a revoked administrator.
+    expired_names: Vec<&'a str>,
     /// Holders who are not members, by the names in the local list.
     absent_names: Vec<String>,
     /// Holders who are not members and whom the local list does not name.
@@ -98,6 +101,9 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
         && (!holders.is_complete || issuer.list.gap_serial < comparison.gap_serial);
     let mut plan = create_plan(&issuer.list, &spreadsheet.members, &names, &comparison.records, &holders, is_recovery);
     plan.repeated_ids = comparison.find_lost_ids(admin, &issuer.list).await.context(UNKNOWN_HOLDERS)?;
+    let member_names = &names[..spreadsheet.members.len()];
+    plan.expired_names =
+        find_expired_names(admin, &issuer.list, member_names, &comparison).await.context(UNKNOWN_HOLDERS)?;
 
     let mut value = plan.to_json(options.readmit);
     value["filtered_count"] = spreadsheet.filtered_count.into();
@@ -262,6 +268,7 @@ impl Plan<'_> {
             "new": list_names(&self.new),
             "deferred": list_names(&self.deferred),
             "returning": list_names(&self.returning),
+            "expired": self.expired_names,
             "absent": self.absent_names,
             "unnamed_absent_count": self.absent_ids.len(),
             "removed_again": self.repeated_names,
@@ -279,6 +286,12 @@ impl Plan<'_> {
         let mut lines = vec![format!("Keep {}.", format_count(self.unchanged.len(), "subscriber"))];
         // Returning members need the administrator's decision, so all of them are named.
         for (action, noun, names, max_count) in [
+            (
+                "Only `subscriber import --reissue` renews",
+                "expired or void ticket",
+                self.expired_names.clone(),
+                max_name_count,
+            ),
             ("Issue tickets to", "new member", list_names(&self.new), max_name_count),
             ("Defer", "unrecorded member", list_names(&self.deferred), max_name_count),
             ("Remove", "absent subscriber", absent_names, max_name_count),
