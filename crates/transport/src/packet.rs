@@ -220,12 +220,15 @@ pub struct Feedback {
     pub next_blocks: [u16; Flow::ALL.len()],
     /// The oldest block of the reporter's own media flow that it can still repair.
     pub oldest_media_block: u16,
-    /// Whether the reporter resends the contents of the earlier blocks, so that even complete ones must be discarded.
-    pub is_media_resent: bool,
+    pub media_flags: u8,
     pub requests: SmallVec<[RepairRequest; 4]>,
 }
 
 impl Feedback {
+    /// The reporter resends the contents of the earlier blocks, so that even complete ones must be discarded.
+    pub const MEDIA_RESENT_FLAG: u8 = 1;
+    /// See [`MediaDemand::has_data`](crate::MediaDemand::has_data).
+    pub const MEDIA_DATA_FLAG: u8 = 2;
     /// The longest encoding with `MAX_REQUEST_COUNT` requests.
     pub const MAX_LENGTH: usize = 80 + 5 * MAX_REQUEST_COUNT;
 

@@ -36,6 +36,8 @@ pub struct MediaDemand {
     pub layer_rates: [f32; MAX_LAYER_COUNT],
     /// The bytes that are due and not yet handed to the link.
     pub backlog_length: u32,
+    /// Whether the media has data frames, which are worth a longer repair than audio and video.
+    pub has_data: bool,
 }
 
 pub struct LayerInput<'a> {

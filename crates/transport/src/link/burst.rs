@@ -25,6 +25,8 @@ const MIN_REPEAT_LOSS: f64 = 0.02;
 const MAX_REPEAT_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// On an overloaded path the peer holds its acknowledgements back, and the round trip is growing.
 const OVERLOAD_PROBE_DELAY: Duration = Duration::from_millis(250);
+/// Exceeds the bundle interval of a call, so that a continuous stream causes no probe.
+const TAIL_PROBE_DELAY: Duration = Duration::from_millis(200);
 
 /// The packets of one send.
 #[derive(Default)]
@@ -133,8 +135,13 @@ impl Link {
     }
 
     fn get_probe_time(&self, flow: Flow) -> Option<Instant> {
-        if !self.sending_flows.contains(flow) || (flow == Flow::Media && !self.senders[flow as usize].is_urgent()) {
+        if !self.sending_flows.contains(flow) {
             return None;
+        }
+        if flow == Flow::Media && !self.senders[flow as usize].is_urgent() {
+            // A call has no heartbeats, so only a probe reveals the loss of a whole last block.
+            let delay = (self.config.is_interactive && self.media.sends_data).then_some(TAIL_PROBE_DELAY)?;
+            return self.senders[flow as usize].get_probe_time(delay, false);
         }
         let rtt = self.controller.rtt() + if self.is_overloaded() { OVERLOAD_PROBE_DELAY } else { Duration::ZERO };
         self.senders[flow as usize].get_probe_time(rtt, self.may_repeat(flow))

@@ -83,6 +83,9 @@ pub struct MediaState {
     pub is_padding_due: bool,
     pub is_size_probe_due: bool,
     pub needs_resend: bool,
+    /// Whether the media of each direction has data frames.
+    pub sends_data: bool,
+    pub receives_data: bool,
 }
 
 impl MediaState {
@@ -114,6 +117,9 @@ impl Link {
 
     pub fn update_media(&mut self, now: Instant, demand: &MediaDemand, interval_s: f64) -> MediaStatus {
         self.controller.set_demand(now, demand);
+        if !std::mem::replace(&mut self.media.sends_data, demand.has_data) && demand.has_data {
+            self.schedule_feedback(now);
+        }
         // Longer blocks need less repair for each byte.
         let is_in_debt = self.config.is_batched && self.media.repair_credit < -MAX_DEBT_LENGTH / 2.0;
         let interval_s = if is_in_debt { interval_s.max(LONG_INTERVAL_S.into()) } else { interval_s };

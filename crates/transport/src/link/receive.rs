@@ -226,6 +226,7 @@ impl Link {
             self.handle_requests(now, feedback, covered_time, counters);
         }
         if is_newest {
+            self.media.receives_data = feedback.media_flags & Feedback::MEDIA_DATA_FLAG != 0;
             let queued_length = self.get_queued_length(Flow::Media);
             let vote = self.controller.handle_report(now, &feedback.arrivals, timestamp, queued_length, self.config);
             vote.into_iter().for_each(|vote| deliver(Delivery::Vote(vote)));
@@ -236,7 +237,7 @@ impl Link {
                 self.media.needs_resend = !self.is_egress_overloaded;
             }
         }
-        if feedback.is_media_resent {
+        if feedback.media_flags & Feedback::MEDIA_RESENT_FLAG != 0 {
             // A later block that was delivered now would make the peer's earlier frames too old to accept (I6).
             self.receivers[Flow::Media as usize].discard_blocks_before(feedback.oldest_media_block);
         }

@@ -112,7 +112,7 @@ impl Link {
             self.skip_media_blocks(1, counters, deliver);
         }
         if self.sending_flows.contains(Flow::Media) {
-            let repair_duration = self.get_repair_timeout() + self.controller.rtt();
+            let repair_duration = self.get_repair_timeout(self.media.sends_data) + self.controller.rtt();
             self.senders[Flow::Media as usize].expire_blocks(now - repair_duration, BURST_ALLOWANCE);
         }
         let burst = self.plan_burst(now);
@@ -244,7 +244,9 @@ impl Link {
             return Instant::MAX;
         }
         let receiver = &self.receivers[Flow::Media as usize];
-        receiver.get_skip_time(self.get_repair_timeout(), BURST_ALLOWANCE).unwrap_or(Instant::MAX)
+        receiver
+            .get_skip_time(self.get_repair_timeout(self.media.receives_data), BURST_ALLOWANCE)
+            .unwrap_or(Instant::MAX)
     }
 
     /// Returns when the next ping is due, or `Instant::MAX`. A responder pings only while it `is_sending`.
@@ -279,7 +281,9 @@ impl Link {
             arrivals: self.arrivals.take_report(now),
             next_blocks: self.receivers.each_ref().map(|receiver| receiver.next_sequence()),
             oldest_media_block: self.senders[Flow::Media as usize].oldest_sequence(),
-            is_media_resent: self.senders[Flow::Media as usize].is_after_abandonment(),
+            media_flags: (u8::from(self.senders[Flow::Media as usize].is_after_abandonment())
+                * Feedback::MEDIA_RESENT_FLAG)
+                | (u8::from(self.media.sends_data) * Feedback::MEDIA_DATA_FLAG),
             requests: Default::default(),
         };
         let may_repeat = !self.is_overloaded() && self.request_credit > 0.0;

@@ -162,7 +162,7 @@ impl Feed {
         self.is_behind
             && find_offered_layer(cache.cumulative_rates(), self.layer) == 0
             && cache.cumulative_rates()[0] <= MAX_LIVE_AUDIO_RATE
-            && cache.last_data_arrival.is_none_or(|time| now >= time + RETENTION)
+            && !has_recent_data(now, cache)
     }
 
     /// Returns how many bundles it has skipped.
@@ -203,7 +203,7 @@ impl Feed {
         cache: &mut Cache,
         endpoint: &mut Endpoint,
     ) -> Turn {
-        let demand = self.get_demand(cache);
+        let demand = self.get_demand(now, cache);
         if !std::mem::replace(&mut self.is_started, true) {
             // The viewers of a failed relay arrive together, and their video backlogs would fill a shared queue
             // before the budget can react.
@@ -311,11 +311,11 @@ impl Feed {
         rates
     }
 
-    fn get_demand(&self, cache: &Cache) -> MediaDemand {
+    fn get_demand(&self, now: Instant, cache: &Cache) -> MediaDemand {
         let indexes = self.next_index.max(self.live_index)..cache.get_end_index();
         let backlog_length = if self.is_behind { cache.get_length(indexes, self.get_layers()) } else { 0 };
         let layer_rates = cache.offered_rates.unwrap_or_else(|| self.get_layer_rates(cache));
-        MediaDemand { layer_rates, backlog_length: backlog_length as u32 }
+        MediaDemand { layer_rates, backlog_length: backlog_length as u32, has_data: has_recent_data(now, cache) }
     }
 
     /// Returns the layer to which the feed switches at that layer's next keyframe.
@@ -437,6 +437,10 @@ impl Feed {
         self.next_index = end_index;
         batch.get_length()
     }
+}
+
+fn has_recent_data(now: Instant, cache: &Cache) -> bool {
+    cache.last_data_arrival.is_some_and(|time| now < time + RETENTION)
 }
 
 /// Returns the highest layer up to `max_layer` that `rates` offers, or 0.

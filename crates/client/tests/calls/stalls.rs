@@ -1,0 +1,73 @@
+//! An unpaced source on a lossless link loses no frame when a process is not scheduled for a moment.
+
+use std::time::Duration;
+
+use blindrelay_client::{CallEvent, Frame, LinkProfile, Track};
+use blindrelay_proto::Entropy;
+
+use crate::network::{LISTENER, Network};
+
+const FRAME_COUNT: usize = 250;
+/// The backlog up to which the SDK accepts frames.
+const MAX_BACKLOG: Duration = Duration::from_millis(500);
+
+/// Returns how many frames the listener accepts, and how many it rejects for their age, while random sets of
+/// processes stall for up to `max_stall_ms`, about twice a second.
+fn count_delivered_frames(seed: u64, max_stall_ms: u64) -> (usize, usize) {
+    let (mut network, mut entropy) = (Network::new(1, seed), Entropy::from_seed(seed));
+    let source = network.add_caller(LinkProfile { bandwidth_kbps: 1600.0, ..Default::default() });
+    while !network.events[source].iter().any(|event| matches!(event, CallEvent::RelayChanged { .. })) {
+        network.run_for(1);
+    }
+    let frame = Frame { track: Track::Data, is_keyframe: false, payload: vec![0; 4000].into() };
+    let mut sent_count = 0;
+    let mut run_for = |network: &mut Network, duration_ms| {
+        for _ in 0..duration_ms {
+            let (now, host) = (network.now, &mut network.parties[source]);
+            while !host.is_suspended
+                && sent_count < FRAME_COUNT
+                && host.node.node().get_backlog(now.instant) <= MAX_BACKLOG
+            {
+                host.node.node_mut().send_frame(now, frame.clone()).unwrap();
+                sent_count += 1;
+            }
+            network.run_for(1);
+        }
+    };
+    let end = network.now.instant + Duration::from_secs(20);
+    while network.now.instant < end {
+        let stall = (1 + entropy.generate_u64() % 7, entropy.generate_u64() % max_stall_ms);
+        for (process_mask, duration_ms) in [(0, 20 + entropy.generate_u64() % 800), stall] {
+            network.relays[0].is_suspended = process_mask & 1 != 0;
+            network.parties[LISTENER].is_suspended = process_mask & 2 != 0;
+            network.parties[source].is_suspended = process_mask & 4 != 0;
+            run_for(&mut network, duration_ms);
+        }
+    }
+    let accepted_count = network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count();
+    (accepted_count, network.parties[LISTENER].node.node().counters().get("frame_stale") as usize)
+}
+
+#[test]
+fn short_stalls_cost_an_unpaced_source_no_frame() {
+    for seed in 0..100 {
+        assert_eq!(count_delivered_frames(seed, 60), (FRAME_COUNT, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn links_repair_the_overflow_that_follows_a_long_stall() {
+    for seed in 0..60 {
+        let (accepted_count, stale_count) = count_delivered_frames(seed, 400);
+        assert_eq!(accepted_count + stale_count, FRAME_COUNT, "seed {seed}");
+    }
+}
+
+/// After a stall the sender can overestimate its rate, and accept more than the link carries in the freshness window.
+#[test]
+#[should_panic(expected = "frames arrived too late")]
+fn long_stalls_make_no_frame_stale() {
+    for seed in 0..2000 {
+        assert_eq!(count_delivered_frames(seed, 400).1, 0, "seed {seed}: frames arrived too late");
+    }
+}
