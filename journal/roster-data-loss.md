@@ -43,4 +43,4 @@ planted one-round recovery no longer failed: the refusal masked it. Wipes of a m
 
 - Restored backups of a majority, or of a key from before its first start, go unnoticed.
 - A key that has run only under format version 1 is unmarked until its first start with version 2.
-- Two accepted losses within a second or two, with a readmission between them, can leave that ticket's serial above the second value.
+- Two accepted losses within seconds could leave a ticket's serial above the second value, until [this fix](bug-recovery-from-lists.md).
