@@ -26,8 +26,8 @@ from a fork spread it without any check.
   file. A fork is kept and passed on, and adds its revocations. A manifest names all of its predecessors.
 - The set of kept manifests still converges in any order. The ID has the applied manifest and a digest of that set, so
   parties that apply different forks exchange revocations, and then stop sending.
-- A publisher, administrator or roster node that applies a fork follows a majority of the roster. A roster node starts from
-  the manifest in its database.
+- A publisher, administrator or roster node that applies a fork follows a majority of the roster, and a listener follows
+  its two relays if they agree. A roster node starts from the manifest in its database.
 - `push`, `pull` and the renewal of an expired file ask roster nodes too, through gateways if necessary. Without an
   answer nothing is pushed.
 - `pull` lists the forks that are out of service in `manifest.discarded`, if a roster majority answered. The next

@@ -125,6 +125,19 @@ fn publisher_that_starts_from_a_fork_follows_the_roster_and_replaces_no_manifest
 }
 
 #[test]
+fn listener_that_starts_from_a_fork_follows_its_relays_and_replaces_no_manifest() {
+    let cluster = Cluster::start(2, 1);
+    let backup = create_fork(&cluster, 0);
+    backup.run_command("credential revoke publisher");
+    let listener = backup.spawn_process("call listen");
+    listener.wait_for_stderr("the nodes have manifest version 2");
+    for node in cluster.iter_nodes() {
+        wait_for_revocation(&node.workspace);
+        assert_eq!(count_nodes(&node.workspace), 3);
+    }
+}
+
+#[test]
 fn nodes_that_restart_from_a_fork_do_not_spread_it_and_a_pull_reconciles_them() {
     let mut cluster = Cluster::start(2, 1);
     let backup = create_fork(&cluster, 1);

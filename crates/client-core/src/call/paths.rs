@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL, PathProposal};
 use blindrelay_proto::timeouts::{FAST_PING_DELAY, PING_INTERVAL};
-use blindrelay_proto::{ExchangeKey, Instant, Route};
+use blindrelay_proto::{ExchangeKey, Instant, ManifestHash, Route};
 use blindrelay_session::FailoverReason;
 use blindrelay_session::message::Presence;
 use blindrelay_transport::LinkId;
@@ -36,6 +36,8 @@ pub struct Path {
     pub link: LinkId,
     /// The relay's key.
     pub relay: ExchangeKey,
+    /// The manifest that the relay applied when it admitted this party.
+    pub manifest: Option<ManifestHash>,
     /// Leads to the peer, and ends with `link`.
     pub route: Route,
     /// What the relay has told a source. A reporter has `Direct` where a source has proposed the path.
@@ -73,6 +75,7 @@ impl PathSet {
         self.paths.push(Path {
             link,
             relay,
+            manifest: None,
             route: Route(vec![link.0]),
             presence,
             is_bridged: false,
@@ -80,6 +83,12 @@ impl PathSet {
             last_arrival: Instant::ZERO,
             failure_count: 0,
         });
+    }
+
+    /// Returns the manifest that all relays which have admitted this party apply, if they are at least `min_count`.
+    pub fn find_common_manifest(&self, min_count: usize) -> Option<ManifestHash> {
+        let hashes = || self.paths.iter().filter_map(|path| path.manifest);
+        hashes().next().filter(|first| hashes().count() >= min_count && hashes().all(|hash| hash == *first))
     }
 
     pub fn remove_link(&mut self, link: LinkId) {

@@ -65,7 +65,17 @@ impl CallNode {
         {
             return self.abort(CallEnd::Refused(error));
         }
+        self.leave_fork();
         self.connection.select_ranked_relays(&[]);
+    }
+
+    /// Makes a reporter whose file is a fork apply its relays' manifest, by which sources rank the relays.
+    /// Returns whether the manifest has changed.
+    fn leave_fork(&mut self) -> bool {
+        let trust = &mut self.connection.trust;
+        let relay_count = trust.manifest().map_or(0, |manifest| manifest.relays.len());
+        let hash = self.paths.find_common_manifest(relay_count.min(RANKED_POLICY.link_count));
+        matches!(self.role, Role::Listener(_)) && hash.is_some_and(|hash| trust.select_fork(hash))
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
@@ -75,7 +85,11 @@ impl CallNode {
             path.last_arrival = now.instant;
         }
         match (&self.role, message) {
-            (_, Message::Welcome { .. }) => {
+            (_, Message::Welcome { manifest }) => {
+                path.manifest = Some(manifest.hash());
+                if self.leave_fork() {
+                    self.handle_manifest_change(now);
+                }
                 self.connection.report_progress(now.instant, link);
                 self.update_state(now.instant);
             }
