@@ -7,6 +7,7 @@
 | `remove --file` exited 0 and removed nobody, because a cell held "Email" | Any of 50 rows could be the header under any delimiter, and the rows above it were skipped | A row with an address is no header. Addresses above the header are an error, except in one title row, which gets a warning |
 | `import` issued tickets to names such as `2\|ben@example.org\|sport` | The widest single row chose the delimiter, and `\|` was allowed in an address | The delimiter that yields the most addresses wins, and a file's address has no `\|` |
 | `sync --where` removed members whose row had an unquoted comma, or only an address | The filter ran before any check of the row's shape | Such a row is invalid |
+| An unquoted comma made `remove --file` remove the member in the neighboring column | A row could be wider than the header | Such a row is invalid if it has two addresses |
 | `--where 'paid_until>=...'` acted as `=` | Headings are compared without punctuation | Other operators are refused |
 | One missing quote in a fully quoted file hid the next row | The check skipped a cell's first line, and did not see an address followed by a quote | It covers every line, and splits at quotes |
 

@@ -11,12 +11,13 @@ use serde_json::json;
 
 use super::companion::find_companion_list;
 use super::delivery::SecretDestination;
+use super::invite_revocations::InviteStatus;
 use super::invite_store::InviteStore;
 use crate::context::{Context, MANIFEST_PATH};
 use crate::expiry::{describe_state, format_time, parse_duration};
 use crate::failure::failure;
 use crate::input::names::{parse_label, quote_with_suggestion};
-use crate::output::format_table;
+use crate::output::{format_count, format_table};
 
 /// The option that selects a reporter.
 #[derive(Args)]
@@ -104,6 +105,20 @@ pub enum InviteCommand {
         #[command(flatten)]
         reporter: ReporterOptions,
     },
+    /// Accept invites again after a restore, a copy or an upgrade; first repeat any revocation that `invite list` lacks
+    #[command(after_help = "Examples:
+  blindrelay invite confirm source-1
+  blindrelay invite confirm --all")]
+    Confirm {
+        /// The names of invites that were never revoked
+        #[arg(value_name = "NAME", value_parser = parse_label, required_unless_present = "all")]
+        names: Vec<String>,
+        /// Confirm every unconfirmed invite
+        #[arg(long, conflicts_with = "names")]
+        all: bool,
+        #[command(flatten)]
+        reporter: ReporterOptions,
+    },
 }
 
 impl InviteCommand {
@@ -119,8 +134,15 @@ impl InviteCommand {
             }
             Self::List(reporter) => {
                 let (mut values, mut rows) = (Vec::new(), Vec::new());
-                for (name, entry) in reporter.open_store(context)?.load_list()?.entries {
-                    let (state, expiry) = (describe_state(entry.expiry, None), format_time(entry.expiry));
+                let store = reporter.open_store(context)?;
+                store.load_list()?.1.into_iter().for_each(|warning| context.output.print_warning(warning));
+                for (name, entry, status) in store.load_invites()? {
+                    let state = match status {
+                        InviteStatus::Unconfirmed => "unconfirmed",
+                        InviteStatus::Foreign => "other-credential",
+                        _ => describe_state(entry.expiry, None),
+                    };
+                    let expiry = format_time(entry.expiry);
                     values.push(json!({ "name": name, "state": state, "expiry": expiry }));
                     rows.push([name, state.to_owned(), expiry]);
                 }
@@ -137,8 +159,42 @@ impl InviteCommand {
                 })?;
                 Ok(context.output.print_result(json!({ "revoked": name }), format!("Revoked the invite {name}."))?)
             }
+            Self::Confirm { names, all, reporter } => {
+                let confirmed = confirm_invites(&reporter.open_store(context)?, (!all).then_some(&names))?;
+                let text = format!("Confirmed {}.", format_count(confirmed.len(), "invite"));
+                Ok(context.output.print_result(json!({ "confirmed": confirmed }), text)?)
+            }
         }
     }
+}
+
+/// Confirms the unconfirmed invites among `names`, or all of them, and returns their names.
+fn confirm_invites(store: &InviteStore, names: Option<&[String]>) -> Result<Vec<String>> {
+    // A concurrent revocation has its own record, which takes precedence.
+    let invites = store.load_invites()?;
+    for name in names.into_iter().flatten() {
+        match invites.iter().find(|(listed_name, ..)| listed_name == name) {
+            None => {
+                let quoted_name = quote_with_suggestion(name, invites.iter().map(|(name, ..)| name));
+                return Err(failure!(UnknownName, "unknown invite {quoted_name}; nothing was confirmed"));
+            }
+            Some((.., InviteStatus::Foreign)) => {
+                return Err(failure!(
+                    InvalidInput,
+                    "another credential has issued {name:?}; revoke it and create a new one"
+                ));
+            }
+            Some(_) => {}
+        }
+    }
+    let mut confirmed = Vec::new();
+    for (name, entry, status) in &invites {
+        if *status == InviteStatus::Unconfirmed && names.is_none_or(|names| names.contains(name)) {
+            store.record_confirmation(name, entry)?;
+            confirmed.push(name.clone());
+        }
+    }
+    Ok(confirmed)
 }
 
 /// Adds an invite to the list of `reporter`, and stages its text in `destination`.
@@ -153,8 +209,8 @@ pub fn create_invite(
     let (invite, entry) =
         store::create_invite_in_zone(signer, &reporter.trust, zone, expiry, &mut Entropy::from_system());
     destination.stage(invite.to_text())?;
-    reporter.invites.update_list(|list| match list.entries.insert(name.to_owned(), entry) {
+    reporter.invites.update_list(|list| match list.entries.insert(name.to_owned(), entry.clone()) {
         Some(_) => Err(failure!(InvalidInput, "an invite named {name:?} exists; revoke it or choose another name")),
-        None => Ok(()),
+        None => reporter.invites.record_confirmation(name, &entry),
     })
 }

@@ -1,50 +1,148 @@
-//! A reporter's revoked invites: one empty file for each, in a directory beside the list.
+//! The records that decide whether a listed invite is valid: one file for each, in a directory beside the list.
 //!
-//! A backup that is restored over the list, or over the whole directory, replaces files and deletes none. So unlike a
-//! change of the list, these records outlast it.
+//! A revocation is an empty file, which outlasts a restore that only replaces files. A confirmation is bound to the
+//! identity of its own file, so no copy of it is valid: a backup cannot know of a later revocation.
 
-use std::fs::File;
-use std::os::unix::fs::{MetadataExt, chown};
+use std::fs::{File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use blindrelay_client::store::{FileError, InviteEntry};
 use blindrelay_proto::identity::derive_secret;
+use blindrelay_roster::storage::FileIdentity;
 use data_encoding::HEXLOWER;
+use nix::fcntl::{OFlag, open, openat};
+use nix::sys::stat::Mode;
+use nix::unistd::{UnlinkatFlags, unlinkat};
+use zeroize::Zeroizing;
 
-pub struct InviteRevocations {
-    directory: PathBuf,
+const TAG_LENGTH: usize = 16;
+
+/// What the records say about an invite.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum InviteStatus {
+    Confirmed,
+    /// The confirmation is missing or is a copy, so a revocation may be missing too.
+    Unconfirmed,
+    /// Another credential has issued the invite, so its source dials another line.
+    Foreign,
+    Revoked,
 }
 
-impl InviteRevocations {
-    /// Returns the revocations of the list at `list_path`.
-    pub fn new(list_path: &Path) -> Self {
-        Self { directory: list_path.with_added_extension("revoked") }
+pub struct InviteRevocations<'a> {
+    directory: PathBuf,
+    key: &'a [u8; 32],
+}
+
+/// The name is derived from the invite's secret, so it does not match the ID that relays see.
+fn get_revocation_name(entry: &InviteEntry) -> String {
+    HEXLOWER.encode(&*derive_secret::<16>(&*entry.psk, "blindrelay revoked invite"))
+}
+
+fn get_confirmation_name(entry: &InviteEntry) -> String {
+    get_revocation_name(entry) + ".confirmed"
+}
+
+impl<'a> InviteRevocations<'a> {
+    /// Returns the records of the list at `list_path`. `key` is a secret of the reporter's credential.
+    pub fn new(list_path: &Path, key: &'a [u8; 32]) -> Self {
+        Self { directory: list_path.with_added_extension("revoked"), key }
     }
 
-    /// The name is derived from the invite's secret, so it does not match the ID that relays see.
-    fn get_path(&self, entry: &InviteEntry) -> PathBuf {
-        self.directory.join(HEXLOWER.encode(&*derive_secret::<16>(&*entry.psk, "blindrelay revoked invite")))
+    /// Returns the contents of the confirmation `file`: a tag of the credential, and one of the entry and the file.
+    fn compute_tags(&self, name: &str, entry: &InviteEntry, file: &File) -> io::Result<Vec<u8>> {
+        let secret = Zeroizing::new([*self.key, *entry.psk]);
+        let (id, identity) = (HEXLOWER.encode(&entry.id.0), FileIdentity::from(&file.metadata()?));
+        let label = format!("blindrelay confirmed invite {identity} {id} {} {name}", entry.expiry.0);
+        Ok(["blindrelay invite issuer", &label]
+            .map(|label| *derive_secret::<TAG_LENGTH>(secret.as_flattened(), label))
+            .concat())
     }
 
-    pub fn contains(&self, entry: &InviteEntry) -> Result<bool, FileError> {
-        let path = self.get_path(entry);
-        path.try_exists().map_err(|cause| FileError::Read { path, cause })
+    pub fn get_status(&self, name: &str, entry: &InviteEntry) -> Result<InviteStatus, FileError> {
+        let read_status = || {
+            match self.directory.join(get_revocation_name(entry)).symlink_metadata() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => return result.map(|_| InviteStatus::Revoked),
+            }
+            let (file, mut tags) = (File::open(self.directory.join(get_confirmation_name(entry)))?, Vec::new());
+            let expected_tags = self.compute_tags(name, entry, &file)?;
+            file.take(expected_tags.len() as u64).read_to_end(&mut tags)?;
+            Ok(if tags == expected_tags {
+                InviteStatus::Confirmed
+            } else if tags.len() == expected_tags.len() && tags[..TAG_LENGTH] != expected_tags[..TAG_LENGTH] {
+                InviteStatus::Foreign
+            } else {
+                InviteStatus::Unconfirmed
+            })
+        };
+        match read_status() {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(InviteStatus::Unconfirmed),
+            result => result.map_err(|cause| FileError::Read { path: self.directory.clone(), cause }),
+        }
     }
 
     /// Records the revocation of `entry` durably. A new directory gets the owner of the file at `owner_path`.
     pub fn insert(&self, entry: &InviteEntry, owner_path: &Path) -> Result<(), FileError> {
-        let path = self.get_path(entry);
-        let write_record = || {
-            if !self.directory.try_exists()? {
+        self.update_directory(owner_path, |directory| {
+            // The second step alone refuses the invite, so it also runs on a full disk.
+            let result = create_record(directory, &get_revocation_name(entry)).and_then(|file| file.sync_all());
+            result.and(remove_record(directory, &get_confirmation_name(entry)))
+        })
+    }
+
+    /// Records durably that `entry` is not revoked. See [`insert`](Self::insert) for `owner_path`.
+    pub fn insert_confirmation(&self, name: &str, entry: &InviteEntry, owner_path: &Path) -> Result<(), FileError> {
+        self.update_directory(owner_path, |directory| {
+            let mut file = create_record(directory, &get_confirmation_name(entry))?;
+            file.write_all(&self.compute_tags(name, entry, &file)?)?;
+            file.sync_all()
+        })
+    }
+
+    /// Follows no symbolic link, since root may run the command in another user's directory.
+    fn update_directory(
+        &self,
+        owner_path: &Path,
+        change: impl FnOnce(&File) -> io::Result<()>,
+    ) -> Result<(), FileError> {
+        let update_durably = || {
+            let is_new = !self.directory.try_exists()?;
+            if is_new {
                 std::fs::create_dir(&self.directory)?;
+            }
+            let flags = OFlag::O_DIRECTORY | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC;
+            let directory = match open(&self.directory, flags, Mode::empty()) {
+                Err(_) if self.directory.is_symlink() => {
+                    return Err(io::Error::other("it is a symbolic link; replace it with the directory itself"));
+                }
+                result => File::from(result?),
+            };
+            if is_new {
                 // Root may run the command for a listener that runs as that owner. Nobody else may change an owner.
                 let owner = owner_path.metadata()?;
-                let _ = chown(&self.directory, Some(owner.uid()), Some(owner.gid()));
+                let _ = fchown(&directory, Some(owner.uid()), Some(owner.gid()));
                 File::open(self.directory.join(".."))?.sync_all()?;
             }
-            File::create(&path)?.sync_all()?;
-            File::open(&self.directory)?.sync_all()
+            change(&directory).and(directory.sync_all())
         };
-        write_record().map_err(|cause| FileError::Write { path: path.clone(), cause })
+        update_durably().map_err(|cause| FileError::Write { path: self.directory.clone(), cause })
     }
+}
+
+fn remove_record(directory: &File, name: &str) -> io::Result<()> {
+    match unlinkat(directory, name, UnlinkatFlags::NoRemoveDir) {
+        Err(nix::Error::ENOENT) => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+fn create_record(directory: &File, name: &str) -> io::Result<File> {
+    remove_record(directory, name)?;
+    let flags = OFlag::O_WRONLY | OFlag::O_CREAT | OFlag::O_EXCL | OFlag::O_CLOEXEC;
+    let file = File::from(openat(directory, name, flags, Mode::S_IRUSR | Mode::S_IWUSR)?);
+    // A record is no secret, and the listener may be another user. A file system without modes refuses the change.
+    let _ = file.set_permissions(Permissions::from_mode(0o644));
+    Ok(file)
 }

@@ -14,18 +14,23 @@ use blindrelay_client::store::{
     CredentialFile, DirectoryLock, Envelope, FileError, InviteEntry, InviteList, ListKey, Record, StagedFile,
     resolve_link,
 };
+use blindrelay_proto::codec;
+use blindrelay_proto::identity::derive_secret;
+use zeroize::Zeroizing;
 
-use super::invite_revocations::InviteRevocations;
+use super::invite_revocations::{InviteRevocations, InviteStatus};
 use crate::failure::failure;
+use crate::output::format_count;
 
 /// A reader that cannot see the copy tries an incomplete list this often, since a write may be under way.
 const READ_ATTEMPT_COUNT: usize = 10;
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct InviteStore {
+    /// Absolute and with its links unresolved, so that a listener follows a replaced directory or link.
     path: PathBuf,
     credential_path: PathBuf,
-    revocations: InviteRevocations,
+    confirmation_key: Zeroizing<[u8; 32]>,
     key: ListKey,
     /// Whether the list is written encrypted. It is if the credential is.
     is_sealed: bool,
@@ -34,23 +39,28 @@ pub struct InviteStore {
 impl InviteStore {
     /// Returns the store at `path` of the reporter `credential`, which was read from `credential_path`.
     pub fn new(path: &Path, credential: &CredentialFile, credential_path: &Path) -> Result<Self> {
-        let path = resolve_link(path);
+        let identity = Zeroizing::new(codec::encode(&credential.signer.identity));
         let store = Self {
-            revocations: InviteRevocations::new(&path),
-            path,
+            confirmation_key: derive_secret(&identity, "blindrelay invite confirmations"),
+            path: std::path::absolute(path)?,
             credential_path: credential_path.to_owned(),
             key: credential.derive_list_key(),
             is_sealed: Envelope::load(credential_path)?.is_encrypted(),
         };
         // The release 0.1.0 never encrypted the list. One on a read-only mount stays as it is.
+        // Anyone can write a plain list, but not the confirmations of its invites.
         if store.is_sealed && Envelope::load(&store.path).is_ok_and(|envelope| !envelope.is_sealed()) {
             let _ = store.update_list(|_| Ok(()));
         }
         Ok(store)
     }
 
-    /// Reads the list without its revoked invites. It is empty if its file does not exist.
-    pub fn load_list(&self) -> Result<InviteList> {
+    fn get_revocations(&self) -> InviteRevocations<'_> {
+        InviteRevocations::new(&resolve_link(&self.path), &self.confirmation_key)
+    }
+
+    /// Reads the invites that are not revoked. There are none if the list does not exist.
+    pub fn load_invites(&self) -> Result<Vec<(String, InviteEntry, InviteStatus)>> {
         if self.path.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
             return Err(failure!(
                 InvalidInput,
@@ -59,23 +69,50 @@ impl InviteStore {
             ));
         }
         let envelope = match self.read_envelope() {
-            Err(error) if error.is_not_found() => return Ok(InviteList::default()),
+            Err(error) if error.is_not_found() => return Ok(Vec::new()),
             result => result?,
         };
         let stored: InviteList =
             envelope.open_sealed(&self.key).map_err(|cause| FileError::format(&self.path, cause))?;
-        let mut list = InviteList::default();
+        let (revocations, mut invites) = (self.get_revocations(), Vec::with_capacity(stored.entries.len()));
         for (name, entry) in stored.entries {
-            if !self.revocations.contains(&entry)? {
-                list.entries.insert(name, entry);
+            let status = revocations.get_status(&name, &entry)?;
+            if status != InviteStatus::Revoked {
+                invites.push((name, entry, status));
             }
         }
-        Ok(list)
+        Ok(invites)
+    }
+
+    /// Returns the invites that a listener accepts, and a warning about the others if there are any.
+    pub fn load_list(&self) -> Result<(InviteList, Option<String>)> {
+        let invites = self.load_invites()?;
+        let count_invites = |expected| invites.iter().filter(|(.., status)| *status == expected).count();
+        let warning = match [InviteStatus::Unconfirmed, InviteStatus::Foreign].map(count_invites) {
+            [0, 0] => None,
+            [0, count] => Some(format!(
+                "another credential has issued {} of the list; those sources need new invites",
+                format_count(count, "invite")
+            )),
+            [count, _] => Some(format!(
+                "calls are refused for {}: the list or its directory {:?} is missing, copied, replaced or from an \
+                 earlier release, so revocations may be lost. Check `invite list`, repeat them, and run `invite confirm`",
+                format_count(count, "unconfirmed invite"),
+                resolve_link(&self.path).with_added_extension("revoked")
+            )),
+        };
+        let confirmed = invites.iter().filter(|(.., status)| *status == InviteStatus::Confirmed);
+        Ok((InviteList { entries: confirmed.map(|(name, entry, _)| (name.clone(), entry.clone())).collect() }, warning))
+    }
+
+    /// Makes listeners accept `entry` under `name`, until the records are replaced by a copy.
+    pub fn record_confirmation(&self, name: &str, entry: &InviteEntry) -> Result<()> {
+        Ok(self.get_revocations().insert_confirmation(name, entry, &self.credential_path)?)
     }
 
     /// Revokes `entry` also for older copies of the list that may be restored.
     pub fn record_revocation(&self, entry: &InviteEntry) -> Result<()> {
-        Ok(self.revocations.insert(entry, &self.credential_path)?)
+        Ok(self.get_revocations().insert(entry, &self.credential_path)?)
     }
 
     fn read_envelope(&self) -> Result<Envelope, FileError> {
@@ -95,7 +132,9 @@ impl InviteStore {
     /// Reads the list, applies `change`, and writes the result durably unless `change` fails.
     pub fn update_list(&self, change: impl FnOnce(&mut InviteList) -> Result<()>) -> Result<()> {
         let _lock = DirectoryLock::acquire(&self.path)?;
-        let mut list = self.load_list()?;
+        let invites = self.load_invites()?;
+        let mut list =
+            InviteList { entries: invites.iter().map(|(name, entry, _)| (name.clone(), entry.clone())).collect() };
         change(&mut list)?;
         let mut text = if self.is_sealed { list.to_sealed_text(&self.key) } else { list.to_text() };
         let describe_error = |cause| FileError::Write { path: self.path.clone(), cause };
@@ -109,6 +148,10 @@ impl InviteStore {
             return Ok(stage_text(&self.path)?.create()?);
         }
         let file = File::options().write(true).open(&self.path).map_err(describe_error)?;
+        // Readers ignore line breaks, so a full disk fails here, while the list is still whole.
+        let length = file.metadata().map_err(describe_error)?.len();
+        let padding = vec![b'\n'; (text.len() + 1).saturating_sub(length as usize)];
+        file.write_all_at(&padding, length).map_err(describe_error)?;
         stage_text(&self.get_copy_path())?.replace()?;
         text.push('\n');
         let overwrite_list = || {
@@ -121,6 +164,6 @@ impl InviteStore {
     }
 
     fn get_copy_path(&self) -> PathBuf {
-        self.path.with_added_extension("pending")
+        resolve_link(&self.path).with_added_extension("pending")
     }
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use blindrelay_client::store::{OrganizationKey, StagedFile};
+use blindrelay_client::store::{Envelope, OrganizationKey, StagedFile};
 use blindrelay_proto::Entropy;
 use clap::Subcommand;
 use serde_json::json;
@@ -29,6 +29,11 @@ impl OrganizationCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         let Self::Create { output, encryption } = self;
         let organization = create_organization(&output, &encryption)?.public_key().to_string();
+        if context.passphrase_file.is_some() && !Envelope::load(&output)?.is_encrypted() {
+            context.output.print_warning(format_args!(
+                "{output:?} is not encrypted: --passphrase-file only opens files, and a new one needs --new-passphrase-file"
+            ));
+        }
         let text = format!("Created the organization {organization} in {output:?}.");
         Ok(context
             .output

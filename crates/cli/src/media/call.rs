@@ -113,13 +113,17 @@ struct Party {
 
 impl CallCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
+        let (Self::Listen { media, .. } | Self::Dial { media, .. }) = &self;
+        media.source.check_exclusive_input(context.passphrase_file.as_deref(), "--passphrase-file")?;
         match self {
             Self::Listen { manifest, answer, zone, reporter: reporter_options, media } => {
                 let reporter = reporter_options.open_reporter(context, &manifest)?;
                 reporter.warn_of_unknown_zone(context, zone.as_deref());
                 let Reporter { credential, trust, invites: store } = reporter;
-                let invites = store.load_list()?;
-                if invites.entries.is_empty() {
+                let (invites, warning) = store.load_list()?;
+                if let Some(warning) = &warning {
+                    context.output.print_warning(warning);
+                } else if invites.entries.is_empty() {
                     context.output.print_warning(format_args!(
                         "no invite is listed beside {}, so no source can call",
                         reporter_options.credential.display()
@@ -139,11 +143,12 @@ impl CallCommand {
                 let session = run_session(context.output, &media.session, &party, Some(source), sink);
                 tokio::select! {
                     result = context.run_storing_manifests(&manifest, || party.call.get_trust(), session) => result,
-                    result = party.follow_invites(context, &store) => result,
+                    result = party.follow_invites(context, &store, warning) => result,
                     result = party.follow_answers(answers) => result,
                 }
             }
             Self::Dial { invite: path, media } => {
+                media.source.check_exclusive_input(Some(&path), "the invite")?;
                 let invite: Invite = context.open_envelope(&load_access_envelope(&path)?, &path)?;
                 context.check_access("the invite", invite.organization, &invite.pass, &invite.bootstrap)?;
                 let (source, sink) = media.open_media().await?;
@@ -189,12 +194,21 @@ impl Party {
     }
 
     /// Applies each change of the stored invites. An unreadable list is an error, since it could hide a revocation.
-    async fn follow_invites(&self, context: &Context, store: &InviteStore) -> Result<()> {
+    async fn follow_invites(
+        &self,
+        context: &Context,
+        store: &InviteStore,
+        mut last_warning: Option<String>,
+    ) -> Result<()> {
         let Some(invites) = &self.invites else { return Ok(()) };
         let list_ids = |list: &InviteList| list.entries.values().map(|entry| entry.id).collect::<Vec<_>>();
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            let list = store.load_list()?;
+            let (list, warning) = store.load_list()?;
+            if warning != last_warning {
+                warning.iter().for_each(|warning| context.output.print_warning(warning));
+                last_warning = warning;
+            }
             if list_ids(&invites.replace(list.clone())) != list_ids(&list) {
                 let invite_count = list.entries.len();
                 // This fails only if the client has ended, which the session reports.

@@ -38,6 +38,7 @@ pub struct PublishOptions {
 }
 
 pub async fn publish_channel(context: &Context, options: PublishOptions) -> Result<()> {
+    options.source.check_exclusive_input(context.passphrase_file.as_deref(), "--passphrase-file")?;
     let (credential, trust) = context.load_credential(&options.credential, &options.manifest, "publisher")?;
     let source = Source::open(&options.source).await?;
     let metrics = options.metrics.map(PublisherMetrics::start).transpose()?;

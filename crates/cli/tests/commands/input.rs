@@ -101,3 +101,19 @@ fn json_flag_applies_to_errors_and_reports() {
     assert!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["violations"].is_object());
     assert!(workspace.read_file("report.html").contains("<svg"));
 }
+
+#[test]
+fn standard_input_serves_only_one_purpose() {
+    let workspace = Workspace::new();
+    for command in ["publish --passphrase-file -", "call listen --passphrase-file -", "call dial -"] {
+        workspace.assert_failure(&format!("{command} --input -"), 2, "cannot both be standard input");
+    }
+}
+
+#[test]
+fn passphrase_that_does_not_encrypt_the_organization_key_causes_a_warning() {
+    let workspace = Workspace::new();
+    workspace.write_file("passphrase", "correct horse");
+    let (_, process) = workspace.run_to_exit("organization create --passphrase-file passphrase");
+    assert!(process.get_stderr().contains("is not encrypted"));
+}

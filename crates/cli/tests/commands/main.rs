@@ -5,6 +5,7 @@ mod calls;
 mod environment;
 mod firewall;
 mod input;
+mod invites;
 mod lists;
 mod manifests;
 mod media;

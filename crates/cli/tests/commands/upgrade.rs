@@ -52,8 +52,10 @@ fn files_of_the_release_work_unchanged() {
     let deployment = start_deployment();
     let workspace = &deployment.workspace;
     let _publisher = workspace.spawn_process("publish");
-    let _listeners = ["", "--credential encrypted.key --passphrase-file passphrase"]
-        .map(|flags| workspace.spawn_process(&format!("call listen {flags}")));
+    let _listeners = ["", "--credential encrypted.key --passphrase-file passphrase"].map(|flags| {
+        workspace.run_command(&format!("invite confirm --all {flags}"));
+        workspace.spawn_process(&format!("call listen {flags}"))
+    });
     let clients =
         ["watch ada.ticket", "watch ben.ticket --key ben.key", "call dial source.invite", "call dial encrypted.invite"]
             .map(|arguments| workspace.spawn_process(arguments));

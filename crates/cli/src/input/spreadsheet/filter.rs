@@ -106,7 +106,10 @@ impl<'a> RowSelector<'a> {
     /// Returns whether every filter accepts `row`, or why its cells may not be under their headings.
     pub fn select_row(&mut self, row: &Row, header: &Header) -> Result<bool, String> {
         let is_selected = self.apply_filters(row);
-        if self.columns.is_empty() || !row.cells.as_slice().contains('@') {
+        // Without a filter, only a second address can be read in the place of the right one.
+        let (min_address_count, width) =
+            if self.columns.is_empty() { (2, header.row.cells.len()) } else { (1, usize::MAX) };
+        if row.cells.iter().take(width).filter(|cell| cell.contains('@')).count() < min_address_count {
             return Ok(is_selected);
         }
         let (cell_count, heading_count) = (row.cells.len(), header.row.cells.len());
@@ -117,7 +120,7 @@ impl<'a> RowSelector<'a> {
             || (cell_count != heading_count && !is_address_cell(row.get_cell(header.address_index)));
         if is_shifted || (!is_selected && self.columns.iter().any(|column| column.index >= cell_count)) {
             return Err(format!(
-                "its cell count is {cell_count} and the header's is {heading_count}, so --where cannot find its value"
+                "its cell count is {cell_count} and the header's is {heading_count}, so its columns are ambiguous"
             ));
         }
         Ok(is_selected)

@@ -116,6 +116,7 @@ fn row_with_an_address_is_never_skipped_silently() {
         ("name,email\n\"A,a@x.org\n\"B\",b@x.org\n", "row 2: a quoted cell spans lines"),
         ("a@x.org\nname,email\nB,b@x.org\n", "row 1: \"a@x.org\" is above the header"),
         ("A,a@x.org\nB,b@x.org\nemail,name\nc@x.org,C\n", "row 2: \"b@x.org\" is above the header"),
+        ("name,referrer,email,plan\nDoe, A,b@x.org,a@x.org,gold\n", "row 2: its cell count is 5"),
         ("email,name\na@x.org|news,A\n", "row 2: \"a@x.org|news\" is not an email address"),
     ] {
         let error = parse_names(text, None).unwrap_err();

@@ -6,6 +6,7 @@ mod synthetic;
 mod udp;
 
 use std::cell::RefCell;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
@@ -46,6 +47,19 @@ pub struct SourceOptions {
     #[arg(long, value_name = "RATES", default_value = "1200", value_delimiter = ',')]
     #[arg(value_parser = clap::value_parser!(u32).range(..=20_000))]
     video_kbps: Vec<u32>,
+}
+
+impl SourceOptions {
+    /// Fails if both the media and the file at `path`, which is read to its end, are standard input.
+    pub fn check_exclusive_input(&self, path: Option<&Path>, description: &str) -> Result<()> {
+        if matches!(self.input, MediaEndpoint::Standard) && path == Some(Path::new("-")) {
+            return Err(failure!(
+                InvalidInput,
+                "--input - and {description} cannot both be standard input; name a file"
+            ));
+        }
+        Ok(())
+    }
 }
 
 /// One frame, or the renditions of one picture.
