@@ -276,6 +276,7 @@ fn clients_store_a_newer_manifest() {
     cluster.run_command("subscriber add ada@example.org --channel news");
     let [studio, desk, office] = [(); 3].map(|()| cluster.copy_files());
     let mut publisher = studio.spawn_process("publish");
+    desk.run_command("invite confirm --all");
     let _listener = desk.spawn_process("call listen");
     publisher.wait_for_state("live");
     cluster.run_command("credential revoke publisher");
@@ -336,6 +337,7 @@ fn old_ticket_invite_and_credentials_work_after_every_node_has_moved() {
     cluster.start_nodes("");
 
     let _publisher = studio.spawn_process("publish");
+    desk.run_command("invite confirm --all");
     let _listener = desk.spawn_process("call listen");
     let mut viewer = cluster.spawn_process("watch ada.ticket");
     cluster.spawn_process("call dial source.invite").wait_for_frames();
