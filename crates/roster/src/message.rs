@@ -238,6 +238,15 @@ pub enum Provenance {
     Recovered(Assignment),
 }
 
+/// How far a node has written its database. Within one membership it falls only if the disk is rolled back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StoredPosition {
+    /// Rises with every recovery, to above the value that the node's peers know.
+    pub recovery_count: u64,
+    /// The length of the log.
+    pub log_length: u64,
+}
+
 /// Asks a node for its state of all channels.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SyncRequest {
@@ -262,6 +271,8 @@ pub struct SyncReply {
     pub is_serving: bool,
     /// The provenance of the node's database.
     pub provenance: Provenance,
+    /// By slot, the highest positions that the node has stored, or none unless it has recovered in this membership.
+    pub positions: Vec<StoredPosition>,
     /// All incarnations, or none if the digests are equal.
     pub incarnations: BTreeMap<StreamId, Incarnation>,
     /// The first entries of the log that the requester may lack, in runs of one channel.
@@ -424,7 +435,7 @@ pub enum Reply {
     /// Answers [`Request::Write`] once the batch is durable, and [`Request::Confirm`] at once.
     Acknowledgement { tag: WriteTag, result: Result<BootId, Refusal> },
     /// Answers [`Request::Sync`].
-    Sync { manifest: ManifestId, reply: SyncReply },
+    Sync { manifest: ManifestId, reply: Box<SyncReply> },
     /// Answers [`Request::Status`].
     Status { operation: u64, status: NodeStatus },
     /// Answers [`Request::List`].

@@ -17,8 +17,8 @@ use crate::links::{Change, LinkEvent, NodeLinks, send_message, send_ordered_mess
 use crate::manifest_exchange::ManifestExchange;
 use crate::membership::MembershipError;
 use crate::message::{
-    Assignment, Batch, BootId, HELLO_CONTEXT, Heartbeat, Hello, MAX_BATCH_ENTRY_COUNT, ManifestUpdate, NodeStatus,
-    Principal, ProbeReply, ProbeRequest, Refusal, Reply, Request, Update, WriteTag,
+    Assignment, Batch, BootId, HELLO_CONTEXT, Heartbeat, Hello, MAX_BATCH_ENTRY_COUNT, ManifestUpdate, NodeState,
+    NodeStatus, Principal, ProbeReply, ProbeRequest, Refusal, Reply, Request, Update, WriteTag,
 };
 use crate::presence::Presence;
 use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
@@ -102,6 +102,7 @@ pub struct RosterNode {
     sessions: BTreeMap<LinkId, Session>,
     presence: Presence,
     stored_manifest: ManifestId,
+    has_manifest_write_failed: bool,
     manifest_responder: ManifestResponder,
     /// The time of the latest `advance`. The sessions' credentials are checked whenever its second changes.
     advance_time: Now,
@@ -129,6 +130,7 @@ impl RosterNode {
             stored_manifest: peers.trust().manifest_id(),
             manifest_responder: ManifestResponder::new(peers.trust().organization()),
             peers,
+            has_manifest_write_failed: false,
             sessions: BTreeMap::new(),
             presence: Presence::default(),
             advance_time: now,
@@ -148,12 +150,19 @@ impl RosterNode {
         self.stored_manifest = id;
     }
 
+    /// Reports whether the driver's latest attempt to write the manifests to the database has failed.
+    pub fn set_manifest_write_failed(&mut self, has_failed: bool) {
+        self.has_manifest_write_failed = has_failed;
+    }
+
     /// Returns what the node reports to administrators.
     pub fn get_status(&self) -> NodeStatus {
+        let status = self.replica.get_status(self.advance_time.instant);
         NodeStatus {
+            state: if self.has_manifest_write_failed { NodeState::StorageFailed } else { status.state },
             manifest: self.trust().manifest_id(),
             stored_manifest: self.stored_manifest,
-            ..self.replica.get_status(self.advance_time.instant)
+            ..status
         }
     }
 
@@ -351,7 +360,10 @@ impl RosterNode {
                     self.endpoint.counters_mut().increment(DropReason::RolledBack);
                     self.restart_replica();
                 }
-                Some(Reply::Sync { manifest: self.trust().manifest_id(), reply: self.replica.answer_sync(&request) })
+                Some(Reply::Sync {
+                    manifest: self.trust().manifest_id(),
+                    reply: Box::new(self.replica.answer_sync(&request)),
+                })
             }
             _ => return Err(DropReason::UnauthorizedRequest),
         };
@@ -448,7 +460,7 @@ impl RosterNode {
                 Some(LinkEvent::Reply { slot, reply: Reply::Sync { manifest, reply }, .. }) => {
                     // A recovered node must hold the revoked credentials too. The manifests are on their way.
                     if self.peers.has_manifests(manifest) {
-                        self.replica.handle_sync_reply(now.instant, slot, reply);
+                        self.replica.handle_sync_reply(now.instant, slot, *reply);
                     } else {
                         self.replica.handle_connection(slot);
                     }

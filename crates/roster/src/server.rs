@@ -61,6 +61,7 @@ struct SharedState {
     stored_manifest: Option<ManifestId>,
     /// The manifests in the database.
     database_manifest: ManifestId,
+    has_manifest_write_failed: bool,
 }
 
 impl SharedState {
@@ -117,6 +118,7 @@ impl ServerHandle {
         if state.stored_manifest.is_some_and(|id| id == state.database_manifest) {
             node.set_stored_manifest(state.database_manifest);
         }
+        node.set_manifest_write_failed(state.has_manifest_write_failed);
         state.stats = node.get_stats();
         state.stats.counters.merge(&socket.get_counters());
     }
@@ -162,6 +164,7 @@ fn run_storage(
         };
         if result.is_ok() && next_manifest_write <= get_now().instant {
             result = handle.store_manifests(&mut storage);
+            handle.lock_state().has_manifest_write_failed = result.is_err();
             if result.is_err() {
                 next_manifest_write = get_now().instant + MANIFEST_RETRY_INTERVAL;
             }

@@ -141,6 +141,22 @@ fn node_exits_when_its_directory_is_replaced() {
     node.process().wait_for_stderr("was moved, replaced or deleted");
 }
 
+#[test]
+fn node_that_cannot_write_a_manifest_to_its_database_reports_a_storage_error() {
+    let mut cluster = Cluster::start(1, 1);
+    let process_id = cluster.roster[0].process().id();
+    let limit_file_size = |limit: &str| {
+        let mut command = cluster.create_command("prlimit", &format!("--pid {process_id} --fsize={limit}:"));
+        assert!(command.status().unwrap().success());
+    };
+    limit_file_size("4096");
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.copy_manifest(&cluster.roster[0]);
+    wait_for_roster_state(&cluster, "storage-error");
+    limit_file_size("unlimited");
+    wait_for_roster_state(&cluster, "serving");
+}
+
 /// The publisher would need five minutes to receive this history, so it must look the subscribers up.
 #[test]
 fn new_publisher_refuses_a_ticket_that_was_removed_long_before_its_start() {

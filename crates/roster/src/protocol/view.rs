@@ -277,3 +277,18 @@ impl ViewTracker {
         std::mem::take(&mut self.has_completed_lookups).then_some(ViewEvent::LookupsCompleted)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::BootId;
+
+    #[test]
+    fn feed_with_lookups_that_the_publisher_has_no_record_of_covers_nobody() {
+        let (mut view, feed) = (ViewTracker::new(1, 0), FeedId { boot: BootId([0; 16]), number: 1 });
+        let page = FeedPage { feed, start: 0, length: 0, coverage: Coverage::Lookups(5), revocations: Vec::new() };
+        view.handle_page(0, Some(Instant::ZERO), page, false);
+        assert!(!view.check_subscriber(SubscriberId([1; 16]), Serial(1)));
+        assert_eq!(view.create_request(0, 1).rejected_feed, Some(feed));
+    }
+}

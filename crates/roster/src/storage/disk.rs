@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use super::Records;
 use super::commit_marker::{CommitMarker, MarkerFiles};
 use super::migration::take_version_1_records;
-use crate::message::Provenance;
+use crate::message::{Provenance, StoredPosition};
 
 const FORMAT_VERSION: u64 = 3;
 const VERSION_KEY: &str = "version";
@@ -241,7 +241,8 @@ fn open_database(path: &Path) -> Result<(Database, Option<CommitMarker>), Storag
     let transaction = begin_durable_write(&database)?;
     let stored_version = transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?.map(|old| old.value());
     match stored_version {
-        Some(2 | FORMAT_VERSION) => {}
+        Some(FORMAT_VERSION) => {}
+        Some(2) => add_empty_positions(&transaction)?,
         Some(1) => write_records(&transaction, &take_version_1_records(&transaction)?)?,
         Some(version) => return Err(StorageError::UnsupportedVersion(version)),
         None => return Err(StorageError::Malformed),
@@ -250,6 +251,15 @@ fn open_database(path: &Path) -> Result<(Database, Option<CommitMarker>), Storag
     transaction.commit()?;
     sync_directory_entry(path)?;
     Ok((database, marker))
+}
+
+/// Migrates the header of format version 2, which lacks its last field.
+fn add_empty_positions(transaction: &WriteTransaction) -> Result<(), StorageError> {
+    let mut table = transaction.open_table(HEADER)?;
+    let mut header = table.get(())?.ok_or(StorageError::Malformed)?.value().to_vec();
+    header.extend(encode(&Vec::<StoredPosition>::new()));
+    table.insert((), header.as_slice())?;
+    Ok(())
 }
 
 fn write_records(transaction: &WriteTransaction, records: &Records) -> Result<(), StorageError> {

@@ -16,7 +16,7 @@ pub use commit_marker::FileIdentity;
 pub use disk::{DiskStorage, StorageError};
 pub use memory::MemoryStorage;
 
-use crate::message::{BootId, Cursor, Provenance};
+use crate::message::{BootId, Cursor, Provenance, StoredPosition};
 use crate::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, Register};
 
 /// The highest gap serial that a clock can produce, which leaves serials for later readmissions.
@@ -40,6 +40,8 @@ pub struct Header {
     pub instances: Vec<Cursor>,
     /// The checkpoint of each peer, by slot.
     pub checkpoints: Vec<Option<Cursor>>,
+    /// The highest known position of each node, by slot of the membership in `provenance`.
+    pub positions: Vec<StoredPosition>,
 }
 
 /// One storage write, or all that a storage holds.
@@ -74,7 +76,7 @@ impl Records {
             registers.into_iter().map(|((channel, subscriber), register)| LogEntry { channel, subscriber, register });
         Self {
             entries: (0..).zip(entries).collect(),
-            header: Some(Header { provenance: Provenance::Accepted, instances, checkpoints: Vec::new() }),
+            header: Some(Header { provenance: Provenance::Accepted, instances, ..Header::default() }),
             ..Self::default()
         }
     }
@@ -84,7 +86,11 @@ impl Records {
     /// It raises the gap serial to `wall`, which is above the serial of every ticket whose record may be lost. A later
     /// removal therefore voids those tickets too.
     pub fn create_loss_acceptance(&self, wall: UnixTime) -> Self {
-        let header = Header { provenance: Provenance::Accepted, ..self.header.clone().unwrap_or_default() };
+        let header = Header {
+            provenance: Provenance::Accepted,
+            positions: Vec::new(),
+            ..self.header.clone().unwrap_or_default()
+        };
         let mut write = Self { header: Some(header), ..Self::default() };
         let mut gap_serial = Serial(wall.0.min(MAX_CLOCK_GAP_SERIAL.into()) as u32);
         for (index, entry) in self.entries.iter().filter(|(_, entry)| entry.channel == METADATA_CHANNEL) {

@@ -20,7 +20,7 @@ fn lose_database(cluster: &mut Cluster, slot: usize) {
     cluster.start_node(slot);
 }
 
-fn accept_data_loss(cluster: &mut Cluster, slot: usize) {
+pub fn accept_data_loss(cluster: &mut Cluster, slot: usize) {
     let mut records = cluster.machines[slot].disk.load();
     records.append(records.create_loss_acceptance(cluster.now.wall));
     cluster.machines[slot].disk = records.into();

@@ -1,9 +1,12 @@
-//! Nodes whose memory may be that of a snapshot.
+//! Nodes whose memory or disk may be that of a snapshot.
+
+use std::time::Duration;
 
 use blindrelay_net::{Direction, Impairment};
 use blindrelay_roster::NodeState;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, get_lossy_link};
+use crate::data_loss::accept_data_loss;
 
 /// Node 0 is set aside with a copy of its disk, and another instance of it confirms the removal with node 1.
 #[test]
@@ -51,4 +54,48 @@ fn view_resumes_within_500_ms_of_a_pause_of_all_nodes() {
     let resume_time = cluster.now.instant;
     let delay = cluster.wait_until(|cluster| cluster.publishers[0].node().view_time > Some(resume_time));
     assert!(delay.as_millis() < 500, "{delay:?}");
+}
+
+/// Node 2 has seen a write after the snapshots, and is down during the removal. It is blocked from node 1 at first, so
+/// that node 0 must judge node 1 by the positions of node 2.
+#[test]
+fn peer_detects_the_rollback_of_a_majority_of_disks() {
+    let mut cluster = Cluster::start(3);
+    let snapshots = [0, 1].map(|slot| cluster.machines[slot].disk.clone());
+    cluster.issue_serials(0..1);
+    cluster.run_for(500);
+    cluster.cut_power(2);
+    cluster.remove_subscribers(0..1);
+    [cluster.machines[0].disk, cluster.machines[1].disk] = snapshots;
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    for is_blocked in [true, false] {
+        cluster.set_blocked(1, 2, is_blocked);
+        cluster.run_for(3_000);
+        assert!((0..3).all(|slot| !cluster.is_serving(slot)));
+    }
+    assert!((0..3).all(|slot| cluster.get_state(slot) == NodeState::DataLoss));
+    accept_data_loss(&mut cluster, 0);
+    cluster.wait_until_serving();
+    cluster.start_all_nodes();
+}
+
+#[test]
+fn rollbacks_of_one_disk_at_a_time_and_power_losses_are_no_data_loss() {
+    for node_count in [3, 5] {
+        let mut cluster = Cluster::new(node_count, get_lossy_link(), 1);
+        cluster.fsync_duration = Duration::from_millis(150);
+        cluster.start_all_nodes();
+        let snapshots: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.clone()).collect();
+        for index in 0..30 {
+            cluster.start_removal(index..index + 1);
+            cluster.run_for(index as u64 * 40);
+            (0..node_count).for_each(|slot| cluster.cut_power(slot));
+            cluster.machines[index % node_count].disk = snapshots[index % node_count].clone();
+            (0..node_count).for_each(|slot| cluster.start_node(slot));
+            cluster.wait_until(|cluster| {
+                assert!((0..node_count).all(|slot| cluster.get_state(slot) != NodeState::DataLoss));
+                (0..node_count).all(|slot| cluster.is_serving(slot))
+            });
+        }
+    }
 }

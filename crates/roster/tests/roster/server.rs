@@ -71,10 +71,10 @@ fn migrated_removal_keeps_its_tickets_until_it_is_repeated_and_needs_a_readmissi
 }
 
 /// The release's binary wrote the first sample: it removed two subscribers, readmitted one, removed that one again,
-/// and ran a publisher. The second is that file after its migration.
+/// and ran a publisher. The others are that file after each migration.
 #[test]
 fn samples_of_the_binaries_open_whole() {
-    for name in ["roster-release-0.1.redb", "roster-v2.redb"] {
+    for name in ["roster-release-0.1.redb", "roster-v2.redb", "roster-v3.redb"] {
         let records = DiskStorage::open(&copy_sample(name).1).unwrap().1;
         let entries = records.entries.values().filter(|entry| entry.channel != METADATA_CHANNEL);
         let mut registers: Vec<_> = entries.map(|entry| entry.register).collect();

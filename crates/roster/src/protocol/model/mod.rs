@@ -3,6 +3,7 @@
 //! The model supplies only the network, the disks and the generation's `valid_until` rule. Each defect is injected
 //! there too, and shows that the model finds the fault that the corresponding rule prevents.
 
+mod reader;
 mod state;
 
 use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
@@ -29,6 +30,14 @@ enum Defect {
     NoRepeatedLookup,
     /// A wiped node takes itself for a new one.
     UndetectedLoss,
+    /// A read returns the highest register without writing it back.
+    NoWriteBack,
+    /// A node reports a register as stored before its fsync.
+    UnstoredRead,
+    /// A read trusts equal replies without a second round.
+    OneRoundRead,
+    /// A restored publisher skips the revocations that it acknowledged after its snapshot.
+    SkippedFeedGap,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +58,10 @@ struct RosterModel {
     /// With a value, the channel has earlier removals, of which an empty feed gets this many with each probe, and the
     /// subscriber joins at any time. Otherwise it joins at the start.
     history_page_count: Option<usize>,
+    /// Whether a read runs beside the write, and confirms the removal if it reports it.
+    has_reader: bool,
+    /// Whether the publisher's memory is saved once, and restored any number of times.
+    has_publisher_snapshot: bool,
     defect: Option<Defect>,
 }
 
@@ -74,6 +87,8 @@ impl Model for RosterModel {
                 Exchange::Idle => {}
                 _ => actions.push(Action::DeliverWrite(slot)),
             }
+            let has_read = state.reader.as_ref().is_some_and(|reader| reader.requests[slot].is_some());
+            actions.extend((has_read && machine.is_serving()).then_some(Action::DeliverRead(slot)));
             actions.extend(machine.unsynced.as_ref().map(|_| Action::Fsync(slot)));
             // All nodes start alike, so numbering them in the order of their first crash loses no history.
             let is_next = if self.is_confirmed { slot == state.crash_count } else { slot <= state.crash_count };
@@ -83,12 +98,14 @@ impl Model for RosterModel {
                     .extend((is_minority || self.has_majority_wipes).then_some(Action::Crash { slot, is_wiped: true }));
                 actions.extend(self.has_slow_disks.then_some(Action::Crash { slot, is_wiped: false }));
             }
-            if state.publisher.probes[slot].is_some() && !state.publisher.is_frozen {
+            if state.publisher.probes[slot].is_some() && (!state.publisher.is_frozen || self.has_publisher_snapshot) {
                 actions.extend([0, 3].map(|max_entry_count| Action::AnswerProbe { slot, max_entry_count }));
             }
         }
         actions.extend((state.publisher.probe_count < self.max_probe_count).then_some(Action::SendProbes));
         actions.extend((!state.publisher.has_joined).then_some(Action::Join));
+        let action = if state.publisher_snapshot.is_some() { Action::RestorePublisher } else { Action::SavePublisher };
+        actions.extend(self.has_publisher_snapshot.then_some(action));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -151,6 +168,8 @@ const THREE_NODES: RosterModel = RosterModel {
     is_confirmed: false,
     has_majority_wipes: false,
     history_page_count: None,
+    has_reader: false,
+    has_publisher_snapshot: false,
     defect: None,
 };
 const THREE_WIPES_OF_FIVE: RosterModel =
@@ -166,6 +185,9 @@ const RESTARTED: RosterModel = RosterModel {
     has_slow_disks: true,
     ..LOOKED_UP
 };
+const READ: RosterModel = RosterModel { has_reader: true, has_slow_disks: true, ..THREE_NODES };
+const RESTORED: RosterModel =
+    RosterModel { has_publisher_snapshot: true, max_crash_count: 0, max_probe_count: 5, ..RESTARTED };
 const MAJORITY_WIPES: RosterModel = RosterModel { max_crash_count: 2, has_majority_wipes: true, ..THREE_NODES };
 
 #[test]
@@ -269,4 +291,28 @@ fn roster_with_a_majority_of_wiped_disks_never_hides_a_removal() {
 #[test]
 fn undetected_loss_of_a_majority_hides_a_removal() {
     MAJORITY_WIPES.expect_violation(Defect::UndetectedLoss, DURABLE);
+}
+
+#[test]
+fn removal_that_a_read_reports_survives_a_crash_or_wipe() {
+    READ.check_all_states();
+}
+
+#[test]
+fn read_without_any_one_of_its_rules_reports_a_removal_that_is_not_durable() {
+    READ.expect_violation(Defect::NoWriteBack, DURABLE);
+    READ.expect_violation(Defect::UnstoredRead, DURABLE);
+    RosterModel { has_slow_disks: false, ..READ }.expect_violation(Defect::OneRoundRead, DURABLE);
+}
+
+#[test]
+fn restored_publisher_locks_out_the_subscriber() {
+    for history_page_count in [None, Some(0), Some(1)] {
+        RosterModel { history_page_count, ..RESTORED }.check_all_states();
+    }
+}
+
+#[test]
+fn skipped_gap_in_a_feed_hides_the_removal() {
+    RESTORED.expect_violation(Defect::SkippedFeedGap, LOCKED_OUT);
 }

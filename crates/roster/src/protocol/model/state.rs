@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::{Instant, Serial, StreamId, SubscriberId};
 
+use super::reader::{READER_TOKEN_OFFSET, Reader};
 use super::{Defect, RosterModel};
 use crate::message::{
     Assignment, BootId, Coverage, FeedRequest, MembershipHash, Provenance, SyncReply, SyncRequest, Update,
@@ -15,8 +16,8 @@ use crate::protocol::write::{QuorumWrite, Round};
 use crate::register::Register;
 use crate::storage::Records;
 
-const CHANNEL: StreamId = StreamId([1; 16]);
-const SUBSCRIBER: SubscriberId = SubscriberId([2; 16]);
+pub const CHANNEL: StreamId = StreamId([1; 16]);
+pub const SUBSCRIBER: SubscriberId = SubscriberId([2; 16]);
 /// Their IDs lie on both sides of `SUBSCRIBER`, so a feed can have part of the history, with or without it.
 const EARLIER_SUBSCRIBERS: [SubscriberId; 2] = [SubscriberId([1; 16]), SubscriberId([3; 16])];
 pub const VALIDITY: Duration = Duration::from_millis(2500);
@@ -124,6 +125,8 @@ pub struct State {
     pub confirmation_time: Option<Instant>,
     pub crash_count: usize,
     pub publisher: Arc<Publisher>,
+    pub publisher_snapshot: Option<Arc<Publisher>>,
+    pub reader: Option<Reader>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,6 +134,9 @@ pub enum Action {
     /// Delivers the request or reply of the exchange that the first node started with the second.
     DeliverSync(usize, usize),
     DeliverWrite(usize),
+    DeliverRead(usize),
+    SavePublisher,
+    RestorePublisher,
     Fsync(usize),
     Crash {
         slot: usize,
@@ -162,6 +168,8 @@ impl State {
             first_boots: vec![None; node_count],
             confirmation_time: None,
             crash_count: 0,
+            publisher_snapshot: None,
+            reader: model.has_reader.then(|| Reader::new(model)),
             publisher: Arc::new(Publisher {
                 view: ViewTracker::new(node_count, 0),
                 probe_count: 0,
@@ -201,6 +209,17 @@ impl State {
         match action {
             Action::DeliverSync(slot, peer) => self.deliver_sync(model, slot, peer),
             Action::DeliverWrite(slot) => self.deliver_write(model, slot),
+            Action::DeliverRead(slot) => {
+                let reader = self.reader.as_mut().expect("a read is in flight");
+                reader.deliver_request(model, slot, &mut Arc::make_mut(&mut self.machines[slot]).replica);
+                self.drain_outputs(model, slot);
+            }
+            Action::SavePublisher => self.publisher_snapshot = Some(self.publisher.clone()),
+            Action::RestorePublisher => {
+                let snapshot = self.publisher_snapshot.as_deref().expect("a snapshot exists").clone();
+                let (probe_count, probes) = (self.publisher.probe_count, vec![None; model.node_count]);
+                self.publisher = Arc::new(Publisher { probe_count, probes, ..snapshot });
+            }
             Action::Fsync(slot) => {
                 let machine = self.get_machine_mut(slot);
                 machine.disk.append(machine.unsynced.take().expect("a storage write is in flight"));
@@ -261,10 +280,25 @@ impl State {
         }
         for completion in machine.replica.take_completions() {
             match completion {
+                Completion::Write(token @ READER_TOKEN_OFFSET..) => {
+                    let boot = self.machines[slot].replica.get_serving_boot().expect("the node is serving");
+                    self.reader.iter_mut().for_each(|reader| {
+                        reader.handle_acknowledgement(model, slot, token - READER_TOKEN_OFFSET, boot)
+                    });
+                }
                 Completion::Write(nonce) => self.acknowledge_write(model, slot, nonce),
                 Completion::Recovery => self.finish_recovery(model, slot),
             }
         }
+        if self.reader.take_if(|reader| reader.result.is_some()).is_some_and(|reader| reader.result == Some(true)) {
+            self.confirm_removal();
+        }
+    }
+
+    fn confirm_removal(&mut self) {
+        self.confirmation_time = Some(self.get_probe_time() + Duration::from_millis(50));
+        (self.write, self.reader) = (None, None);
+        self.write_exchanges.fill(Exchange::Idle);
     }
 
     fn finish_recovery(&mut self, model: &RosterModel, slot: usize) {
@@ -274,7 +308,10 @@ impl State {
         if unsynced.is_none() {
             let boot = replica.get_serving_boot().expect("it has recovered");
             let mut disk = disk.clone();
-            disk.header.iter_mut().for_each(|header| header.checkpoints.clear());
+            if let Some(header) = &mut disk.header {
+                header.checkpoints.clear();
+                header.positions.clear();
+            }
             let mut machine = Machine::new(model, slot, *instance, disk.clone(), false);
             machine.replica = create_replica(model, boot, 0, 1, disk);
             machine.replica.poll_storage_write(NODE_TIME);
@@ -294,6 +331,8 @@ impl State {
         let reply = match std::mem::replace(&mut self.get_machine_mut(slot).syncs[peer], Exchange::Idle) {
             Exchange::Request(request) => {
                 let mut reply = self.machines[peer].replica.answer_sync(&request);
+                // No disk of the model has positions, and those of a canonical node are for another membership.
+                reply.positions.clear();
                 let machine = self.get_machine_mut(slot);
                 if model.defect == Some(Defect::OneRoundRecovery) {
                     reply = machine.first_replies[peer].get_or_insert(reply).clone();
@@ -329,9 +368,7 @@ impl State {
             Exchange::Reply((nonce, boot)) => {
                 let Some(write) = &mut self.write else { return };
                 if write.handle_acknowledgement(slot, nonce, Ok(boot)) == Some(Ok(())) {
-                    self.confirmation_time = Some(self.get_probe_time() + Duration::from_millis(50));
-                    self.write = None;
-                    self.write_exchanges.fill(Exchange::Idle);
+                    self.confirm_removal();
                 }
                 self.send_write_requests();
             }
@@ -358,6 +395,10 @@ impl State {
         let Some(mut page) = replica.read_feed(NODE_TIME, &CHANNEL, &request, max_entry_count) else { return };
         if model.defect == Some(Defect::NoRepeatedLookup) && publisher.is_admitted {
             page.coverage = page.coverage.max(Coverage::Lookups(1));
+        }
+        if model.defect == Some(Defect::SkippedFeedGap) {
+            let gap_length = page.start.saturating_sub(request.acknowledgement.map_or(0, |(_, count)| count));
+            (page.start, page.length) = (page.start - gap_length, page.length - gap_length);
         }
         publisher.view.handle_page(slot, Some(send_time), page, false);
         publisher.process_events(model);

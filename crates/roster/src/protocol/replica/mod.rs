@@ -2,6 +2,7 @@
 
 mod commit;
 mod feed;
+mod positions;
 mod progress;
 mod provenance;
 mod schedule;
@@ -14,6 +15,7 @@ use blindrelay_proto::{Incarnation, Instant, StreamId, SubscriberId};
 use self::commit::GroupCommit;
 use self::feed::Feeds;
 pub use self::feed::HistoryLimits;
+use self::positions::{Positions, is_behind};
 use self::progress::Progress;
 use self::schedule::SyncSchedule;
 use self::table::Table;
@@ -21,7 +23,7 @@ use super::quorum::{SlotSet, TwoRounds, get_blocking_count};
 use crate::MAX_CHANNEL_COUNT;
 use crate::message::{
     Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, HolderPage, LISTING_BUCKET_COUNT, NodeState, NodeStatus,
-    Provenance, Refusal, RegisterValues, SyncReply, SyncRequest, Update,
+    Provenance, Refusal, RegisterValues, StoredPosition, SyncReply, SyncRequest, Update,
 };
 use crate::register::Register;
 use crate::storage::{Header, Records};
@@ -60,6 +62,8 @@ struct Peer {
     cursor: Option<Cursor>,
     /// The provenance in the latest reply that reached the end of the peer's log.
     provenance: Option<Provenance>,
+    /// The positions in that reply.
+    positions: Vec<StoredPosition>,
 }
 
 /// What became durable.
@@ -84,6 +88,7 @@ pub struct Replica<T> {
     feeds: Feeds,
     commit: GroupCommit<Completion<T>>,
     progress: Progress,
+    positions: Positions,
     schedule: SyncSchedule,
     /// By slot. The element of this node's own slot is unused.
     peers: Vec<Peer>,
@@ -95,7 +100,7 @@ pub struct Replica<T> {
 impl<T> Replica<T> {
     /// Returns a node with the `stored` contents of its disk.
     pub fn new(boot: BootId, assignment: Assignment, stored: Records, limits: Limits) -> Self {
-        let Header { provenance, instances, checkpoints } = stored.header.unwrap_or_default();
+        let Header { provenance, instances, checkpoints, positions } = stored.header.unwrap_or_default();
         let mut replica = Self {
             boot,
             assignment: None,
@@ -106,6 +111,7 @@ impl<T> Replica<T> {
             feeds: Feeds::new(boot, limits.history),
             commit: GroupCommit::new(),
             progress: Progress::new(instances, checkpoints),
+            positions: Positions::new(positions),
             schedule: SyncSchedule::new(0),
             peers: Vec::new(),
             rounds: TwoRounds::new(0, 0),
@@ -148,6 +154,13 @@ impl<T> Replica<T> {
         }
     }
 
+    /// Returns the node's slot if its database has recovered in the current membership, to which `positions` then refer.
+    fn get_recovered_slot(&self) -> Option<usize> {
+        let assignment = self.assignment?;
+        matches!(self.provenance, Provenance::Recovered(old) if old.membership == assignment.membership)
+            .then_some(assignment.slot.into())
+    }
+
     fn get_log_end(&self) -> Cursor {
         Cursor { boot: self.boot, index: self.table.log_length() }
     }
@@ -167,7 +180,7 @@ impl<T> Replica<T> {
             _ if self.commit.is_stalled(now) => NodeState::StorageStalled,
             _ if self.commit.has_failed() => NodeState::StorageFailed,
             Phase::Serving => NodeState::Serving,
-            Phase::Merging if self.is_roster_intact() == Some(false) => NodeState::DataLoss,
+            Phase::Merging if self.is_roster_intact(false) == Some(false) => NodeState::DataLoss,
             Phase::Merging | Phase::Storing | Phase::Retired => NodeState::Recovering,
         };
         NodeStatus {
@@ -287,10 +300,14 @@ impl<T> Replica<T> {
 
     /// Adds the header to the next storage write, which also holds or follows every entry that the header refers to.
     fn store_header(&mut self) {
+        if let Some(slot) = self.get_recovered_slot().filter(|_| self.phase != Phase::Merging) {
+            self.positions.latest[slot].log_length = self.table.log_length();
+        }
         self.commit.records_mut().header = Some(Header {
             provenance: self.provenance,
             instances: self.progress.list_instances(self.get_log_end()),
             checkpoints: self.progress.checkpoints.clone(),
+            positions: self.positions.latest.clone(),
         });
     }
 
@@ -310,6 +327,7 @@ impl<T> Replica<T> {
             nonce: request.nonce,
             is_serving: self.phase == Phase::Serving,
             provenance: self.provenance,
+            positions: self.get_recovered_slot().map(|_| self.positions.stored.clone()).unwrap_or_default(),
             incarnations: if has_same_incarnations { Default::default() } else { self.table.get_incarnations() },
             entries,
             cursor: Cursor { index, ..log_end },
@@ -329,10 +347,24 @@ impl<T> Replica<T> {
     }
 
     /// Returns whether the databases of all nodes hold every confirmed write, or `None` until all peers have replied.
-    fn is_roster_intact(&self) -> Option<bool> {
+    ///
+    /// A peer that is behind its witnessed position counts as lost if `is_strict`. Its reply may merely be old, so that
+    /// delays a recovery, but a loss is reported only once the peer has seen the evidence itself.
+    fn is_roster_intact(&self, is_strict: bool) -> Option<bool> {
         let assignment = self.assignment?;
         let get_provenance = |(slot, peer): (usize, &Peer)| {
-            if slot == usize::from(assignment.slot) { Some(self.provenance) } else { peer.provenance }
+            let own_positions = self.get_recovered_slot().map(|_| &self.positions.latest);
+            let mut witnesses = self.peers.iter().map(|other| &other.positions).chain(own_positions);
+            if slot == usize::from(assignment.slot) {
+                Some(self.provenance)
+            } else if is_strict
+                && !self.serving_peers.contains(slot)
+                && witnesses.any(|witnessed| is_behind(slot, &peer.positions, witnessed))
+            {
+                Some(Provenance::Lost)
+            } else {
+                peer.provenance
+            }
         };
         let provenances: Vec<_> = self.peers.iter().enumerate().map(get_provenance).collect::<Option<_>>()?;
         Some(provenance::is_intact(&assignment, &provenances))
@@ -343,7 +375,7 @@ impl<T> Replica<T> {
         let node_count = self.peers.len();
         let serving_peers = self.serving_peers;
         let is_merging = self.phase == Phase::Merging;
-        let is_intact = is_merging && self.is_roster_intact() == Some(true);
+        let is_intact = is_merging && self.is_roster_intact(true) == Some(true);
         move |slots| {
             (is_intact && slots.len() + 1 == node_count)
                 || (is_merging && slots.intersect(serving_peers).len() >= get_blocking_count(node_count))
@@ -355,6 +387,13 @@ impl<T> Replica<T> {
             && self.rounds.is_complete(self.get_quorum_test())
         {
             self.phase = Phase::Storing;
+            if self.get_recovered_slot().is_none() {
+                self.positions = Positions::new(Vec::new());
+            }
+            let slot = usize::from(assignment.slot);
+            self.positions.latest.resize(self.peers.len(), StoredPosition::default());
+            self.peers.iter().for_each(|peer| _ = self.positions.merge_positions(slot, &peer.positions));
+            self.positions.latest[slot].recovery_count = self.positions.latest[slot].recovery_count.saturating_add(1);
             self.provenance = Provenance::Recovered(assignment);
             self.store_header();
             self.commit.add_waiter(Completion::Recovery);
@@ -380,7 +419,7 @@ impl<T> Replica<T> {
     }
 
     pub fn handle_sync_reply(&mut self, now: Instant, slot: usize, reply: SyncReply) {
-        let SyncReply { nonce, is_serving, provenance, incarnations, entries, cursor, checkpoints } = reply;
+        let SyncReply { nonce, is_serving, provenance, positions, incarnations, entries, cursor, checkpoints } = reply;
         let is_complete = checkpoints.is_some();
         if !self.rounds.finish_request(slot, nonce, is_complete.then_some(cursor.boot)) {
             return;
@@ -403,6 +442,8 @@ impl<T> Replica<T> {
             self.progress.checkpoints[slot] = Some(cursor);
             self.peers[slot].provenance = Some(provenance);
             self.serving_peers.set(slot, is_serving);
+            self.handle_positions(&positions);
+            self.peers[slot].positions = positions;
             if had_backlog {
                 // The stored checkpoint would make the next instance fetch the backlog again.
                 self.store_header();
@@ -412,13 +453,30 @@ impl<T> Replica<T> {
         self.update_pending_header();
     }
 
+    fn handle_positions(&mut self, witnessed: &[StoredPosition]) {
+        let Some(slot) = self.get_recovered_slot() else { return };
+        if self.phase == Phase::Merging && is_behind(slot, &self.positions.latest, witnessed) {
+            self.provenance = Provenance::Lost;
+            self.store_header();
+        } else if self.positions.merge_positions(slot, witnessed) {
+            self.store_header();
+        }
+    }
+
     /// Returns records to make durable. It returns no more until [`finish_storage_write`](Self::finish_storage_write).
     pub fn poll_storage_write(&mut self, now: Instant) -> Option<Records> {
-        self.commit.poll_write(now)
+        let records = self.commit.poll_write(now)?;
+        if let Some(header) = &records.header {
+            self.positions.writing.clone_from(&header.positions);
+        }
+        Some(records)
     }
 
     pub fn finish_storage_write(&mut self, now: Instant, is_durable: bool) {
         self.commit.finish_write(now, is_durable);
+        if is_durable {
+            self.positions.stored.clone_from(&self.positions.writing);
+        }
     }
 
     /// Returns what has become durable since the last call.
