@@ -41,6 +41,6 @@ planted one-round recovery no longer failed: the refusal masked it. Wipes of a m
 
 ## Known limits
 
-- Restored backups of a majority, or of a key from before its first start, go unnoticed.
+- Restored backups went unnoticed with this design alone; see [the later fix](bug-restored-roster-database.md).
 - A key that has run only under format version 1 is unmarked until its first start with version 2.
 - Two accepted losses within seconds could leave a ticket's serial above the second value, until [this fix](bug-recovery-from-lists.md).

@@ -113,8 +113,7 @@ the empty node 2. Changing the replica itself to one round also fails the five-n
 
 ## Known limits
 
-- A removal that reached only a minority may take effect later, and then voids a ticket issued in between. Issuing again
-  repairs it.
+- A removal that reached only a minority may take effect later. It [no longer voids](bug-interrupted-removal.md) a ticket issued in between.
 - A dead publisher's unconfirmed incarnation, on a node that is down throughout the successor's registration, can
   supersede that successor when the node returns.
 - A full disk is tested on the simulated storage only, not on redb.
