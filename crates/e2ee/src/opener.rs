@@ -24,7 +24,7 @@ pub enum OpenError {
     Unauthentic,
     /// Its sender did not encode the plaintext correctly.
     Malformed,
-    /// Its counter does not exceed the last accepted counter.
+    /// Its counter does not exceed the last accepted counter, or an earlier run may have accepted it.
     Duplicate,
     /// Another rendition of the same picture was accepted.
     RepeatedPicture,
@@ -43,6 +43,8 @@ pub struct FrameOpener {
     pub echo_origin: Option<Instant>,
     /// The greatest timestamp of an authentic frame, even a stale one.
     pub newest_timestamp_ms: Option<u64>,
+    /// An earlier run may have accepted the frames with a lower timestamp.
+    pub first_timestamp_ms: u64,
     incarnation: Incarnation,
     last_counter: Option<u64>,
     /// The header of the last accepted video frame.
@@ -63,6 +65,7 @@ impl FrameOpener {
             gaps: GapCounter::default(),
             echo_origin: None,
             newest_timestamp_ms: None,
+            first_timestamp_ms: 0,
             incarnation,
             last_counter,
             epochs: VecDeque::new(),
@@ -98,7 +101,8 @@ impl FrameOpener {
     /// Returns whether `bundle` has a new frame whose age only the answer to another challenge can decide.
     pub fn has_doubtful_frame(&self, now: Instant, bundle: &Bundle<'_>, request_delay: Duration) -> bool {
         bundle.frames().any(|(header, ciphertext)| {
-            self.anchor.is_doubtful(now, header.timestamp_ms, request_delay)
+            header.timestamp_ms >= self.first_timestamp_ms
+                && self.anchor.is_doubtful(now, header.timestamp_ms, request_delay)
                 && Header::decode(ciphertext).is_ok_and(|(header, _)| Some(header.counter) > self.last_counter)
         })
     }
@@ -111,7 +115,7 @@ impl FrameOpener {
         ciphertext: &[u8],
     ) -> Result<ReceivedFrame, OpenError> {
         let (Header { key_id, counter }, _) = Header::decode(ciphertext).map_err(|_| OpenError::Unauthentic)?;
-        if Some(counter) <= self.last_counter {
+        if Some(counter) <= self.last_counter || header.timestamp_ms < self.first_timestamp_ms {
             return Err(OpenError::Duplicate);
         }
         // The renditions of a picture are sealed at one instant, from the lowest.

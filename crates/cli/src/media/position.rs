@@ -1,39 +1,55 @@
-//! The position of the last frame that `watch` has output, so that a restarted `watch` outputs no frame again (P4).
+//! The position of the last frame that `watch` has output, so that a restarted `watch` continues exactly after it (P4).
 //!
-//! Each run writes a file of its own and holds its lock. A new run reads only unlocked files, so viewers that run side
-//! by side do not affect each other.
+//! Each run writes a file of its own and holds its lock. A new run takes over only unlocked files, so viewers that run
+//! side by side do not affect each other. A position that may be outdated is never used: without one, the publisher
+//! tells the viewer where to start.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use blindrelay_e2ee::{FRESHNESS_WINDOW, Position};
-use blindrelay_proto::id::truncate;
-use blindrelay_proto::{Instant, Signed, Ticket, codec};
+use blindrelay_proto::id::{hash_parts, truncate};
+use blindrelay_proto::{Instant, Ticket, codec};
 use serde::{Deserialize, Serialize};
 
 /// The next run deletes an unlocked file of this age.
-const FILE_LIFETIME: Duration = Duration::from_secs(60);
-/// Exceeds the length of an encoded [`Record`].
-const MAX_RECORD_LENGTH: u64 = 128;
+const FILE_LIFETIME: Duration = Duration::from_secs(90);
+/// The length of a file, which exceeds that of an encoded [`Record`].
+const FILE_LENGTH: usize = 128;
+/// How long a new run waits for the subscriber's other runs, which may have just been sent a signal.
+const EXIT_TIMEOUT: Duration = Duration::from_millis(250);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// Tells the files of different tickets apart.
-type TicketId = [u8; 16];
+/// A hash of the channel and the subscriber, which a renewed ticket keeps.
+type ViewerId = [u8; 16];
 
 #[derive(Serialize, Deserialize)]
 struct Record {
-    ticket: TicketId,
-    position: Position,
-    /// On the machine's monotonic clock, which no change of the wall clock affects.
+    viewer: ViewerId,
+    position: Option<Position>,
+    /// When `position` was output, on the machine's monotonic clock, which no change of the wall clock affects.
     saved_at: Instant,
+    /// Whether the writer has begun to exit. It may still output frames.
+    is_closing: bool,
+}
+
+/// What the files say about the previous run of a channel and subscriber.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PreviousRun {
+    Unknown,
+    /// Every frame that it output is stale by now.
+    Stale,
+    EndedAt(Position),
 }
 
 /// The file of this run.
 pub struct PositionFile {
     file: File,
-    ticket: TicketId,
+    path: PathBuf,
+    record: Record,
 }
 
 /// Returns the user's private directory for position files, which need not survive a reboot.
@@ -53,82 +69,93 @@ pub fn create_directory() -> io::Result<PathBuf> {
     runtime_directory.and_then(|parent| create_in(parent).ok()).map_or_else(|| create_in(std::env::temp_dir()), Ok)
 }
 
-/// Returns the record in the file at `path` if its writer has exited. Deletes the file after `FILE_LIFETIME`.
-fn read_record(path: &Path) -> Option<Record> {
-    let file = File::open(path).ok()?;
-    file.try_lock_shared().ok()?;
-    if file.metadata().ok()?.modified().ok()?.elapsed().is_ok_and(|age| age > FILE_LIFETIME) {
-        // Another run may have deleted it already.
-        let _ = fs::remove_file(path);
-    }
-    let mut bytes = Vec::new();
-    file.take(MAX_RECORD_LENGTH).read_to_end(&mut bytes).ok()?;
+fn read_record(file: &File) -> Option<Record> {
+    let mut bytes = [0; FILE_LENGTH];
+    file.read_exact_at(&mut bytes, 0).ok()?;
     codec::decode_prefix(&bytes).ok().map(|(record, _)| record)
 }
 
+/// Opens the file at `path` if it belongs to `viewer`. Deletes any unlocked file after `FILE_LIFETIME`.
+fn open_other_file(path: PathBuf, viewer: ViewerId) -> Option<(File, PathBuf)> {
+    let file = File::open(&path).ok()?;
+    if file.metadata().ok()?.modified().ok()?.elapsed().is_ok_and(|age| age > FILE_LIFETIME)
+        && file.try_lock_shared().is_ok()
+    {
+        // Another run may have deleted it already.
+        let _ = fs::remove_file(path);
+        return None;
+    }
+    (read_record(&file)?.viewer == viewer).then_some((file, path))
+}
+
+/// Deletes the files of the exited runs of `viewer`, so that no later run takes them for current, and returns their
+/// records. Returns none if a run is still closing after `EXIT_TIMEOUT`, because its position is not final.
+async fn take_records(directory: &Path, viewer: ViewerId) -> io::Result<Vec<Record>> {
+    let files: Vec<_> =
+        fs::read_dir(directory)?.filter_map(|entry| open_other_file(entry.ok()?.path(), viewer)).collect();
+    let deadline = tokio::time::Instant::now() + EXIT_TIMEOUT;
+    while files.iter().any(|(file, _)| file.try_lock_shared().is_err()) && tokio::time::Instant::now() < deadline {
+        tokio::time::sleep(LOCK_POLL_INTERVAL).await;
+    }
+    let (mut records, mut has_closing_run) = (Vec::new(), false);
+    for (file, path) in files {
+        if file.try_lock_shared().is_err() {
+            has_closing_run |= read_record(&file).is_none_or(|record| record.is_closing);
+        } else if fs::remove_file(path).is_ok() {
+            records.extend(read_record(&file));
+        }
+    }
+    Ok(if has_closing_run { Vec::new() } else { records })
+}
+
 impl PositionFile {
-    /// Creates this run's file in `directory`. Also returns the highest position that an earlier run with `ticket`
-    /// saved within the freshness window. A frame that was output before that is stale by now.
-    pub fn open(directory: &Path, ticket: &Signed<Ticket>, now: Instant) -> io::Result<(Self, Option<Position>)> {
-        let ticket = truncate(&ticket.compute_hash());
-        let last_position = fs::read_dir(directory)?
-            .filter_map(|entry| read_record(&entry.ok()?.path()))
-            .filter(|record| record.ticket == ticket && (now - FRESHNESS_WINDOW..=now).contains(&record.saved_at))
-            .map(|record| record.position)
-            .max();
-        let (file, _) = tempfile::Builder::new().prefix("position-").tempfile_in(directory)?.keep()?;
+    /// Creates this run's file in `directory`, with the highest position of the exited runs of `ticket`'s channel and
+    /// subscriber. `read_clock` reads the machine's monotonic clock.
+    pub async fn open(
+        directory: &Path,
+        ticket: &Ticket,
+        read_clock: impl FnOnce() -> Instant,
+    ) -> io::Result<(Self, PreviousRun)> {
+        let viewer = truncate(&hash_parts("blindrelay position", &[&ticket.channel.0, &ticket.subscriber.0]));
+        let records = take_records(directory, viewer).await?;
+        let now = read_clock();
+        let records = records.iter().filter(|record| record.position.is_some() && record.saved_at <= now);
+        let is_fresh = |saved_at| saved_at >= now - FRESHNESS_WINDOW;
+        let (position, saved_at) = records
+            .max_by_key(|record| (is_fresh(record.saved_at), record.position))
+            .map_or((None, now), |record| (record.position, record.saved_at));
+        let previous_run = match position {
+            Some(position) if is_fresh(saved_at) => PreviousRun::EndedAt(position),
+            Some(_) => PreviousRun::Stale,
+            None => PreviousRun::Unknown,
+        };
+        let (file, path) = tempfile::Builder::new().prefix("position-").tempfile_in(directory)?.keep()?;
         file.lock()?;
-        Ok((Self { file, ticket }, last_position))
+        let position_file = Self { file, path, record: Record { viewer, position, saved_at, is_closing: false } };
+        position_file.write_record()?;
+        Ok((position_file, previous_run))
     }
 
     /// Saves `position` with one write, which survives the process. Call it before the frame is output.
-    pub fn save(&self, position: Position, now: Instant) -> io::Result<()> {
-        self.file.write_all_at(&codec::encode(&Record { ticket: self.ticket, position, saved_at: now }), 0)
+    pub fn save(&mut self, position: Position, now: Instant) -> io::Result<()> {
+        (self.record.position, self.record.saved_at) = (Some(position), now);
+        self.write_record()
+    }
+
+    /// Tells a run that starts before this one has exited that it is a restart.
+    pub fn mark_closing(&mut self) -> io::Result<()> {
+        self.record.is_closing = true;
+        self.write_record()
+    }
+
+    /// Writes the record, or else deletes the outdated file.
+    fn write_record(&self) -> io::Result<()> {
+        let mut bytes = codec::encode(&self.record);
+        bytes.resize(FILE_LENGTH, 0);
+        // If the deletion fails too, so does that of the next run, which then ignores the file.
+        self.file.write_all_at(&bytes, 0).inspect_err(|_| drop(fs::remove_file(&self.path)))
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use blindrelay_proto::{Entropy, Identity, Incarnation, Serial, StreamId, SubscriberId, UnixTime, VerifyingKey};
-
-    use super::*;
-
-    const START: Instant = Instant::from_micros(100_000_000);
-
-    fn create_ticket(seed: u64) -> Signed<Ticket> {
-        let identity = Identity::generate(&mut Entropy::from_seed(seed));
-        let ticket = Ticket {
-            channel: StreamId([1; 16]),
-            subscriber: SubscriberId([2; 16]),
-            serial: Serial(1),
-            expiry: UnixTime(1),
-            identity: *identity.public(),
-        };
-        Signed::new(ticket, &identity)
-    }
-
-    fn create_position(counter: u64) -> Position {
-        Position { incarnation: Incarnation { number: 1, signing_key: VerifyingKey([3; 32]) }, counter }
-    }
-
-    #[test]
-    fn next_run_gets_the_highest_fresh_position_of_the_exited_runs_of_its_ticket() {
-        let directory = tempfile::tempdir().unwrap();
-        let open = |seed, now| PositionFile::open(directory.path(), &create_ticket(seed), now).unwrap();
-        fs::write(directory.path().join("damaged"), [0xff; 200]).unwrap();
-        let [first, second] = [700, 5].map(|counter| {
-            let (file, last_position) = open(1, START);
-            assert_eq!(last_position, None);
-            file.save(create_position(counter), START).unwrap();
-            file
-        });
-        drop(second);
-        assert_eq!(open(1, START).1, Some(create_position(5)));
-        drop(first);
-        assert_eq!(open(1, START + FRESHNESS_WINDOW).1, Some(create_position(700)));
-        assert_eq!(open(2, START).1, None);
-        assert_eq!(open(1, START + FRESHNESS_WINDOW + Duration::from_millis(1)).1, None);
-        // The monotonic clock starts again at a reboot.
-        assert_eq!(open(1, START - Duration::from_secs(1)).1, None);
-    }
-}
+mod tests;

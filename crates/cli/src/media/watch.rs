@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -12,12 +13,13 @@ use blindrelay_client::{Viewer, get_now};
 use blindrelay_proto::ViewerAccess;
 use clap::Args;
 
-use super::position::{PositionFile, create_directory};
+use super::position::{PositionFile, PreviousRun, create_directory};
 use super::session::{Client, SessionOptions, State, Update, poll_once, run_session};
 use super::sink::{Sink, SinkOptions};
 use crate::context::{Context, load_access_envelope};
 use crate::failure::{FailureKind, classify_refusal, failure};
 use crate::input::names::parse_label;
+use crate::output::Output;
 
 /// The most events that are read ahead of the output. A crash skips their frames.
 const MAX_BATCH_SIZE: usize = 32;
@@ -45,23 +47,36 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
     let access = load_access(context, &options.ticket, options.key.as_deref())?;
     context.check_access("the ticket", access.organization, &access.ticket, &access.bootstrap)?;
     let sink = Sink::open(&options.sink).await?;
-    // Where no file can be written, a restart may repeat the frames of the last seconds.
-    let (position_file, last_position) = create_directory()
-        .and_then(|directory| PositionFile::open(&directory, &access.ticket.record, get_now().instant))
-        .ok()
-        .unzip();
-    let config = ViewerConfig { access, trust: None, zone: options.zone, last_position: last_position.flatten() };
-    let viewer = Viewer::start(config, &options.session.get_network_options())?;
+    let open_position_file =
+        async { PositionFile::open(&create_directory()?, access.ticket.get_unverified(), || get_now().instant).await };
+    let (position_file, previous_run) =
+        open_position_file.await.inspect_err(|error| warn_about_position(context.output, error)).ok().unzip();
+    let last_position = if let Some(PreviousRun::EndedAt(position)) = previous_run { Some(position) } else { None };
+    let config = ViewerConfig { access, trust: None, zone: options.zone, last_position };
+    let start_viewer =
+        if previous_run == Some(PreviousRun::Stale) { Viewer::start_without_recent_run } else { Viewer::start };
+    let viewer = start_viewer(config, &options.session.get_network_options())?;
     // This fails only if the viewer has ended, which the session reports.
     let _ = viewer.set_max_rendition(options.max_rendition).await;
     run_session(
         context.output,
         &options.session,
-        &WatchClient { viewer, position_file, events: RefCell::default() },
+        &WatchClient {
+            viewer,
+            output: context.output,
+            position_file: position_file.into(),
+            events: RefCell::default(),
+        },
         None,
         sink,
     )
     .await
+}
+
+fn warn_about_position(output: Output, error: &io::Error) {
+    output.print_warning(format_args!(
+        "cannot save the position ({error}), so a restart will skip frames; set XDG_RUNTIME_DIR to a writable directory"
+    ));
 }
 
 fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Result<ViewerAccess> {
@@ -75,12 +90,22 @@ fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Resul
 
 struct WatchClient {
     viewer: Viewer,
-    position_file: Option<PositionFile>,
+    output: Output,
+    position_file: RefCell<Option<PositionFile>>,
     /// Events whose position is saved.
     events: RefCell<VecDeque<ViewerEvent>>,
 }
 
 impl WatchClient {
+    /// Applies `write` to the position file, and gives the file up if that fails. A full disk must not stop playback.
+    fn update_position_file(&self, write: impl FnOnce(&mut PositionFile) -> io::Result<()>) {
+        let mut position_file = self.position_file.borrow_mut();
+        if let Some(Err(error)) = position_file.as_mut().map(write) {
+            warn_about_position(self.output, &error);
+            *position_file = None;
+        }
+    }
+
     /// Waits for an event, takes those that are ready with it, and saves the position of all with one write.
     async fn read_batch(&self) -> Option<()> {
         let mut events = VecDeque::from([self.viewer.next_event().await?]);
@@ -93,9 +118,8 @@ impl WatchClient {
             ViewerEvent::Frame(received) => Some(received.position),
             _ => None,
         });
-        if let Some((file, position)) = self.position_file.as_ref().zip(position) {
-            // A full disk must not stop playback.
-            let _ = file.save(position, get_now().instant);
+        if let Some(position) = position {
+            self.update_position_file(|file| file.save(position, get_now().instant));
         }
         self.events.replace(events);
         Some(())
@@ -124,6 +148,7 @@ impl Client for WatchClient {
     }
 
     async fn close(&self) {
+        self.update_position_file(PositionFile::mark_closing);
         self.viewer.close().await;
     }
 }

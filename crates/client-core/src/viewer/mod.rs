@@ -40,7 +40,8 @@ pub struct ViewerConfig {
     pub trust: Option<Trust>,
     /// Relays of this zone are preferred.
     pub zone: Option<String>,
-    /// The last frame that an earlier run accepted. No frame up to it is accepted again.
+    /// The last frame that an earlier run accepted. No frame up to it is accepted again. Without it, the viewer skips
+    /// every frame that a device of the subscriber may have accepted before it exited.
     pub last_position: Option<Position>,
 }
 

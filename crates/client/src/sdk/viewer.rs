@@ -22,6 +22,18 @@ impl Viewer {
         Driver::spawn_client(options, None, bootstrap, |now, entropy| ViewerNode::new(config, now, entropy)).map(Self)
     }
 
+    /// Like [`start`](Self::start), for an application that knows that its last run ended more than 10 s ago. The viewer
+    /// starts at the cached keyframe even if that run crashed.
+    pub fn start_without_recent_run(config: ViewerConfig, options: &NetworkOptions) -> Result<Self, Error> {
+        let bootstrap = config.access.bootstrap.clone();
+        let create_node = |now, entropy| {
+            let mut node = ViewerNode::new(config, now, entropy);
+            node.receiver_mut().exclude_recent_run();
+            node
+        };
+        Driver::spawn_client(options, None, bootstrap, create_node).map(Self)
+    }
+
     /// Returns the next event, or `None` after the last. It is cancel safe.
     ///
     /// If the application falls 16 MiB behind, or both 1,024 events and 2 s, [`ViewerEvent::Gap`] replaces the oldest frames.

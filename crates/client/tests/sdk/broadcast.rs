@@ -179,3 +179,25 @@ async fn publisher_without_a_relay_says_so_and_does_not_end_the_current_one() {
     assert_eq!(second_publisher.get_status().await.unwrap().roster_view_age, None);
     assert_eq!(current.get_status().await.unwrap().state, PublisherState::Unreachable);
 }
+
+#[tokio::test]
+async fn viewer_that_restarts_without_its_position_gets_no_frame_again() {
+    let cluster = Cluster::start();
+    let publisher = start_publisher(&cluster).await;
+    let config = cluster.issue_ticket();
+    let body = async {
+        let mut last_position = None;
+        for _ in 0..3 {
+            let viewer = Viewer::start(config.clone(), &get_loopback_options()).unwrap();
+            let first_position = wait_for_event!(viewer, ViewerEvent::Frame(received) => received.position);
+            assert!(Some(first_position) > last_position, "{first_position:?} follows {last_position:?}");
+            // The relay starts the next run at this keyframe.
+            let counter = publisher.send_frame(build_frame(0)).await.unwrap();
+            last_position = wait_for_event!(
+                viewer,
+                ViewerEvent::Frame(received) if received.position.counter >= counter => Some(received.position)
+            );
+        }
+    };
+    run_while_sending(async |_| publisher.send_frame(build_frame(1)).await, FRAME_INTERVAL, body).await;
+}

@@ -6,7 +6,7 @@ use blindrelay_proto::{
     VerifyingKey, codec,
 };
 
-use super::signal::{JoinRequest, Refusal, ViewerSignal, derive_leaf_key, encode_prologue};
+use super::signal::{EarlierRun, JoinRequest, Refusal, ViewerSignal, derive_leaf_key, encode_prologue};
 use crate::channel::SignalChannel;
 use crate::wrap::SecretKey;
 
@@ -37,6 +37,8 @@ pub struct FinishedHandshake {
     pub channel: SignalChannel,
     pub leaf_key: SecretKey,
     pub ticket: Result<VerifiedTicket, Refusal>,
+    /// The grant's `first_timestamp_ms`, once the subscriber's other sessions have been checked.
+    pub first_timestamp_ms: Option<u64>,
 }
 
 /// A correctly signed ticket, and the device that has proved that it holds it. Revocations are checked later.
@@ -52,6 +54,7 @@ pub struct VerifiedTicket {
     pub device: u64,
     pub is_resuming: bool,
     pub attempt: u64,
+    pub earlier_run: EarlierRun,
 }
 
 impl HandshakeResult {
@@ -79,7 +82,7 @@ impl HandshakeJob {
         let reply = handshake.write_message(&[]).ok()?;
         let secrets = handshake.split();
         let (channel, leaf_key) = (SignalChannel::new(&secrets), derive_leaf_key(&secrets.receiving));
-        Some(FinishedHandshake { reply, channel, leaf_key, ticket })
+        Some(FinishedHandshake { reply, channel, leaf_key, ticket, first_timestamp_ms: None })
     }
 
     fn verify_request(
@@ -101,6 +104,7 @@ impl HandshakeJob {
             device: request.device,
             is_resuming: request.is_resuming,
             attempt: request.attempt,
+            earlier_run: request.earlier_run,
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::time::{MAX_CLOCK_RATE, find_earliest};
 use blindrelay_proto::{
     Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket, Trust,
     TrustError,
@@ -70,6 +70,7 @@ pub struct BroadcastReceiver {
 
 impl BroadcastReceiver {
     /// Returns a receiver for `ticket`, whose secret is `identity`. It accepts no frame up to `last_position` again.
+    /// Without that, it asks the publisher which frames an earlier run may have accepted.
     pub fn new(
         now: Now,
         ticket: Delegated<Ticket>,
@@ -84,6 +85,7 @@ impl BroadcastReceiver {
             device: entropy.generate_u64(),
             attempt: 0,
             initial_position: last_position,
+            earlier_run_expiry: now.instant + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE),
             entropy,
             signature_cache: None,
             key_log: None,
@@ -99,6 +101,11 @@ impl BroadcastReceiver {
             superseded: None,
             has_ended: false,
         }
+    }
+
+    /// States that no earlier run has accepted a frame that is still fresh. Call it before the first header.
+    pub fn exclude_recent_run(&mut self) {
+        self.context.earlier_run_expiry = Instant::ZERO;
     }
 
     /// Shares the results of signature checks with the other users of `cache`.

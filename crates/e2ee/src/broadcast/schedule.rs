@@ -15,7 +15,7 @@ use crate::frame::{OutgoingFrame, SealError};
 use crate::sealer::FrameSealer;
 
 /// A generation is valid for this long after the newest roster view that preceded its freezing.
-const VALIDITY: Duration = Duration::from_millis(2500);
+pub const VALIDITY: Duration = Duration::from_millis(2500);
 // The slowest clock still ends a generation within the 3 s of P3.
 const _: () = assert!(VALIDITY.as_secs_f64() / MIN_CLOCK_RATE < 3.0);
 /// From the storing of an update at the ingest relay to its activation, so that viewers have their slices.
@@ -63,6 +63,8 @@ pub struct KeySchedule {
     /// For each rendition, the newest keyframe that is between `MIN_HISTORY` and `MAX_HISTORY` old, and all younger ones.
     keyframe_times: [VecDeque<Instant>; MAX_LAYER_COUNT],
     next_keyframe_request: Instant,
+    /// Whether a restarted viewer waits for the next keyframe, which has not been requested yet.
+    is_keyframe_awaited: bool,
 }
 
 impl KeySchedule {
@@ -77,6 +79,7 @@ impl KeySchedule {
             last_video_at: None,
             keyframe_times: Default::default(),
             next_keyframe_request: Instant::ZERO,
+            is_keyframe_awaited: false,
         }
     }
 
@@ -169,6 +172,7 @@ impl KeySchedule {
         self.last_frame_at = now;
         if frame.frame.track == Track::Video {
             self.last_video_at = Some(now);
+            self.is_keyframe_awaited &= !frame.frame.is_keyframe;
             let times = &mut self.keyframe_times[usize::from(frame.rendition)];
             if frame.frame.is_keyframe && times.back().is_none_or(|&time| now - time >= KEYFRAME_RESOLUTION) {
                 times.push_back(now);
@@ -195,6 +199,19 @@ impl KeySchedule {
             .collect();
         epochs.dedup_by_key(|epoch| epoch.generation());
         epochs.into_iter().map(|epoch| (epoch.key_id, Zeroizing::new(epoch.base_key.as_bytes().to_vec()))).collect()
+    }
+
+    /// Records that a viewer was admitted that may refuse every keyframe so far.
+    pub fn defer_keyframe_request(&mut self) {
+        self.is_keyframe_awaited = true;
+    }
+
+    /// Returns whether a deferred request is due. It has the same conditions as that of an admission, so restarts do
+    /// not raise the rate of keyframes.
+    pub fn poll_deferred_keyframe_request(&mut self, now: Instant) -> bool {
+        let is_due = self.is_keyframe_awaited && self.poll_keyframe_request(now);
+        self.is_keyframe_awaited &= !is_due;
+        is_due
     }
 
     /// Returns whether an admission at `now` should ask the media source for a keyframe.

@@ -1,6 +1,7 @@
 //! The publisher's end of a broadcast.
 
 mod admission;
+mod earlier_runs;
 mod membership;
 mod relay_wait;
 
@@ -17,6 +18,7 @@ use blindrelay_proto::{
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::earlier_runs::EarlierRuns;
 use self::membership::ProbeRound;
 use self::relay_wait::RelayWait;
 use super::handshake::{FinishedHandshake, HelloId};
@@ -85,6 +87,7 @@ pub struct BroadcastSender {
     hellos: HelloTable,
     /// They wait for a fresh roster view, and for room on the uplink and in the next key update.
     finished_handshakes: VecDeque<(HelloId, Box<FinishedHandshake>)>,
+    earlier_runs: EarlierRuns,
     relay_wait: RelayWait,
     /// In the order of their deadlines, and at most one for each ticket.
     probe_rounds: VecDeque<ProbeRound>,
@@ -121,6 +124,7 @@ impl BroadcastSender {
             sessions: SessionTable::default(),
             hellos: HelloTable::default(),
             finished_handshakes: VecDeque::new(),
+            earlier_runs: EarlierRuns::default(),
             relay_wait: RelayWait::default(),
             probe_rounds: VecDeque::new(),
             revoked_serials: FxHashMap::default(),
@@ -281,12 +285,16 @@ impl BroadcastSender {
     /// Expires sessions, and creates a generation if one is due.
     pub fn advance(&mut self, now: Now) {
         self.expire_sessions(now);
+        self.advance_earlier_runs(now.instant);
         self.expire_hellos(now.instant);
         self.has_admission_queue = !self.get_admission_delay(now).is_zero();
         if self.get_generation_time().is_some_and(|time| time <= now.instant) {
             self.create_generation(now.instant);
         }
         self.schedule.refresh(now.instant);
+        if self.schedule.poll_deferred_keyframe_request(now.instant) {
+            self.output.push_event(SenderEvent::KeyframeRequested);
+        }
     }
 
     fn get_rotation_time(&self) -> Instant {
@@ -308,7 +316,11 @@ impl BroadcastSender {
 
     /// Returns when `advance` must run next. Expiries need no timer: they matter only to the next generation.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.get_generation_time(), self.probe_rounds.front().map(|round| round.deadline)])
+        find_earliest([
+            self.get_generation_time(),
+            self.probe_rounds.front().map(|round| round.deadline),
+            self.earlier_runs.poll_timeout(),
+        ])
     }
 
     /// Returns the current sizes and totals.

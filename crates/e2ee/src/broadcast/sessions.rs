@@ -1,6 +1,7 @@
 //! A publisher's viewer sessions, indexed by leaf, subscriber and expiry.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use blindrelay_proto::key_update::NodeName;
 use blindrelay_proto::{Instant, Route, SubscriberId, UnixTime};
@@ -28,6 +29,14 @@ pub struct Session {
     pub is_confirmed: bool,
     /// Whether the session owes the answer to a probe.
     pub is_probed: bool,
+    /// The arrival of the newest challenge, or else `admitted_at`.
+    pub challenged_at: Instant,
+    /// When the newest ping that the session has answered was sent.
+    pub running_at: Option<Instant>,
+    /// The time from the admission to the confirmation.
+    pub round_trip: Option<Duration>,
+    /// Whether the leave signal has arrived.
+    pub has_left: bool,
 }
 
 #[derive(Default)]
@@ -67,6 +76,11 @@ impl SessionTable {
     /// Iterates over the sessions of `subscriber`, oldest first.
     pub fn iter_subscriber(&self, subscriber: &SubscriberId) -> impl Iterator<Item = &Session> {
         self.by_subscriber.get(subscriber).into_iter().flatten().filter_map(|&leaf| self.get(leaf))
+    }
+
+    /// Iterates over the confirmed and unconfirmed sessions of the device that presented `ticket`.
+    pub fn iter_device(&self, ticket: &VerifiedTicket) -> impl Iterator<Item = &Session> {
+        self.iter_subscriber(&ticket.subscriber).filter(|session| session.ticket.device == ticket.device)
     }
 
     fn iter_ticket(&self, ticket: &VerifiedTicket, is_confirmed: bool) -> impl Iterator<Item = &Session> {

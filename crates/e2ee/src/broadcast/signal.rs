@@ -81,6 +81,18 @@ pub struct JoinRequest {
     pub is_resuming: bool,
     /// Increases with each handshake of the ticket, so that replays of earlier ones cannot occupy its sessions.
     pub attempt: u64,
+    pub earlier_run: EarlierRun,
+}
+
+/// What a viewer knows of an earlier run whose frames may still be fresh.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EarlierRun {
+    /// There is none, or this incarnation has admitted the viewer before.
+    Absent,
+    /// The viewer has that run's last position, so it may refuse the cached keyframe.
+    Known,
+    /// The viewer needs [`Grant::first_timestamp_ms`].
+    Unknown,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +102,10 @@ pub enum ViewerMessage {
         nonce: u64,
     },
     Leave,
+    /// Answers a [`PublisherMessage::Ping`].
+    Pong {
+        nonce: u64,
+    },
 }
 
 /// A signal from a publisher.
@@ -113,6 +129,8 @@ pub type Verdict = Result<Grant, Refusal>;
 pub struct Grant {
     pub cursor: KeyCursor,
     pub timestamp_ms: u64,
+    /// An earlier run of the viewer may have accepted the frames with a lower timestamp.
+    pub first_timestamp_ms: u64,
     /// A key ID and its base key for each readable generation before `cursor.next_generation`.
     pub epochs: Vec<(u64, Zeroizing<Vec<u8>>)>,
 }
@@ -126,6 +144,10 @@ pub enum PublisherMessage {
     Evicted(Refusal),
     /// Asks for a challenge, as proof that the device still exists.
     Probe,
+    /// Asks for a pong. Unlike a challenge, a pong cannot be a delayed signal of a device that has exited.
+    Ping {
+        nonce: u64,
+    },
 }
 
 /// Returns the Noise prologue, which binds a handshake to the protocol version, to `header` and to the cleartext

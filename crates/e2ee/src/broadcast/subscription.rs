@@ -20,7 +20,7 @@ use super::hello_schedule::{CONSTANT_RETRY_COUNT, HelloSchedule, Retry};
 use super::path::{KeyPath, SliceError};
 use super::receiver::ReceiverEvent;
 use super::signal::{
-    Grant, JoinRequest, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal,
+    EarlierRun, Grant, JoinRequest, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal,
     derive_leaf_key, encode_prologue,
 };
 use crate::anchor::Anchor;
@@ -37,6 +37,8 @@ pub const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
 /// A viewer challenges the publisher when the bound on a frame's age exceeds a value in this range, about every 30 s.
 /// It is drawn at random, so that the challenges of a crowd do not coincide.
 const CHALLENGE_AGE_RANGE_MS: Range<u64> = 4000..6500;
+/// A viewer challenges at least this often at any clock rates, because a publisher takes a long silence for an exit.
+const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_secs(50);
 /// How long frames wait for a tighter anchor. It covers the round trip to the publisher, and delays fresher frames.
 const ANCHOR_TIMEOUT: Duration = Duration::from_millis(800);
 /// After this long a hello anchors frame ages too loosely, so a retry replaces it.
@@ -59,6 +61,8 @@ pub struct Context {
     pub attempt: u64,
     /// The last frame that an earlier run accepted, while frames up to it can still be fresh.
     pub initial_position: Option<Position>,
+    /// Until when an earlier run may have accepted a frame that is still fresh.
+    pub earlier_run_expiry: Instant,
     pub entropy: Entropy,
     pub signature_cache: Option<Arc<dyn SignatureCache>>,
     pub key_log: Option<Arc<dyn KeyLog>>,
@@ -66,6 +70,14 @@ pub struct Context {
 }
 
 impl Context {
+    fn get_earlier_run(&self, now: Instant) -> EarlierRun {
+        match self.initial_position {
+            _ if now >= self.earlier_run_expiry => EarlierRun::Absent,
+            Some(_) => EarlierRun::Known,
+            None => EarlierRun::Unknown,
+        }
+    }
+
     /// Erases the keys of `subscription`, and counts the frames that still wait for one.
     pub fn erase_subscription(&mut self, subscription: Option<Box<Subscription>>) {
         if let Some(mut subscription) = subscription {
@@ -89,6 +101,8 @@ struct Membership {
     admitted_at: Instant,
     /// The counters of `channel` follow the time since this instant.
     hello_sent_at: Instant,
+    /// When the newest challenge was sent.
+    challenged_at: Instant,
     /// Until when frames wait for the answer to a challenge, because the anchor is too loose for one of them.
     anchor_deadline: Option<Instant>,
     /// How long the hello waited for its reply, or zero once a challenge has been answered.
@@ -205,6 +219,7 @@ impl Subscription {
                 self.release_backlog(now, context);
             }
             PublisherMessage::Probe => self.challenge_retry = Some(Retry::default()),
+            PublisherMessage::Ping { nonce } => self.send_message(now, &ViewerMessage::Pong { nonce }, context),
             PublisherMessage::Evicted(refusal) => return Ok(Some(refusal)),
         }
         Ok(None)
@@ -228,7 +243,7 @@ impl Subscription {
         let secrets = hello.handshake.split();
         let mut channel = SignalChannel::new(&secrets);
         channel.log_keys(&self.auditor);
-        let Grant { cursor, timestamp_ms, epochs } = match channel.open::<Verdict>(sealed)? {
+        let Grant { cursor, timestamp_ms, first_timestamp_ms, epochs } = match channel.open::<Verdict>(sealed)? {
             Ok(grant) => grant,
             Err(refusal) => return Ok(Some(refusal)),
         };
@@ -240,6 +255,7 @@ impl Subscription {
             let position = context.initial_position.filter(|position| position.incarnation == incarnation);
             let last_counter = position.map(|position| position.counter);
             let mut opener = FrameOpener::new(self.auditor.clone(), anchor, incarnation, last_counter);
+            opener.first_timestamp_ms = first_timestamp_ms;
             if self.is_successor {
                 opener.gaps = GapCounter::from_start();
             }
@@ -262,6 +278,7 @@ impl Subscription {
             path,
             opener,
             admitted_at: now,
+            challenged_at: now,
             hello_sent_at,
             anchor_deadline,
             hello_delay,
@@ -393,6 +410,7 @@ impl Subscription {
                 ticket: CompactTicket::new(&context.ticket.record),
                 device: context.device,
                 is_resuming: self.was_confirmed,
+                earlier_run: if self.membership.is_some() { EarlierRun::Absent } else { context.get_earlier_run(now) },
             };
             let Ok(message) = handshake.write_message(&codec::encode(&request)) else {
                 return context.output.counters.increment("header_exchange_key_invalid");
@@ -440,7 +458,7 @@ impl Subscription {
             self.send_hello(now, context);
         }
         let Some(membership) = &mut self.membership else { return };
-        if membership.opener.anchor.poll_challenge(now) {
+        if membership.opener.anchor.poll_challenge(now) || now >= membership.challenged_at + MAX_CHALLENGE_INTERVAL {
             self.challenge_retry.get_or_insert_default();
         }
         if let Some(retry) = &mut self.challenge_retry
@@ -450,6 +468,7 @@ impl Subscription {
             if !std::mem::take(&mut self.has_new_bundle) {
                 retry.send_count = retry.send_count.min(CONSTANT_RETRY_COUNT);
             }
+            membership.challenged_at = now;
             let nonce = (now - membership.admitted_at).as_millis() as u64;
             self.send_message(now, &ViewerMessage::Challenge { nonce }, context);
         }

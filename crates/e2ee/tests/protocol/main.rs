@@ -8,4 +8,5 @@ mod organization;
 mod receiver;
 mod recorder;
 mod removal;
+mod restarts;
 mod snapshots;

@@ -12,7 +12,7 @@ use crate::audit::SecretName;
 use crate::broadcast::handshake::{FinishedHandshake, HandshakeJob, HandshakeResult, HelloId, VerifiedTicket};
 use crate::broadcast::hello_table::HelloState;
 use crate::broadcast::sessions::Session;
-use crate::broadcast::signal::{Grant, PublisherSignal, Refusal, Verdict};
+use crate::broadcast::signal::{EarlierRun, Grant, PublisherSignal, Refusal, Verdict};
 use crate::output::SignalError;
 use crate::wrap::SecretKey;
 
@@ -99,6 +99,9 @@ impl BroadcastSender {
             if ticket.is_ok_and(|ticket| !is_covered(ticket.subscriber, ticket.serial)) {
                 return None;
             }
+            if ticket.is_ok_and(|ticket| !self.check_earlier_runs(now.instant, ticket)) {
+                continue;
+            }
             let (hello_id, handshake) = self.finished_handshakes.pop_front()?;
             let Some(route) = self.hellos.finish_running(&hello_id) else { continue };
             let handshake = FinishedHandshake { ticket, ..*handshake };
@@ -132,14 +135,15 @@ impl BroadcastSender {
         route: &Route,
         handshake: FinishedHandshake,
     ) -> Option<Bytes> {
-        let FinishedHandshake { reply, mut channel, leaf_key, ticket } = handshake;
+        let FinishedHandshake { reply, mut channel, leaf_key, ticket, first_timestamp_ms } = handshake;
         if let Ok(ticket) = ticket
             && !self.sessions.has_room(&ticket)
         {
             self.output.counters.increment("unconfirmed_sessions_full");
             self.evict(now, self.sessions.find_earlier_attempt(&ticket)?, None);
         }
-        let verdict: Verdict = ticket.map(|ticket| self.create_grant(now, &ticket, &leaf_key));
+        let verdict: Verdict =
+            ticket.map(|ticket| self.create_grant(now, &ticket, &leaf_key, first_timestamp_ms.unwrap_or(0)));
         channel.log_keys(&self.schedule.sealer.auditor);
         let sealed = channel.seal(self.schedule.sealer.get_timestamp_ms(now), &verdict, &self.schedule.sealer.auditor);
         let reply = Bytes::from(codec::encode(&PublisherSignal::Reply { handshake: &reply, sealed: &sealed }));
@@ -154,6 +158,10 @@ impl BroadcastSender {
                     admitted_at: now,
                     is_confirmed: false,
                     is_probed: false,
+                    challenged_at: now,
+                    running_at: None,
+                    round_trip: None,
+                    has_left: false,
                 });
                 self.hellos.insert_answered(now, hello_id, leaf, reply.clone());
             }
@@ -162,7 +170,13 @@ impl BroadcastSender {
         Some(reply)
     }
 
-    fn create_grant(&mut self, now: Instant, ticket: &VerifiedTicket, leaf_key: &SecretKey) -> Grant {
+    fn create_grant(
+        &mut self,
+        now: Instant,
+        ticket: &VerifiedTicket,
+        leaf_key: &SecretKey,
+        first_timestamp_ms: u64,
+    ) -> Grant {
         let leaf = self.tree.insert(leaf_key);
         let next_generation = self.generation + 1;
         let name = SecretName::Tree { node: NodeName::on_path(leaf, 0), generation: next_generation };
@@ -170,6 +184,8 @@ impl BroadcastSender {
         self.admission_count += 1;
         if self.schedule.poll_keyframe_request(now) {
             self.output.push_event(SenderEvent::KeyframeRequested);
+        } else if first_timestamp_ms > 0 || ticket.earlier_run == EarlierRun::Known {
+            self.schedule.defer_keyframe_request();
         }
         let member_since = (now < self.started_at + REJOIN_PERIOD)
             .then_some(self.started_at)
@@ -177,6 +193,7 @@ impl BroadcastSender {
         Grant {
             cursor: KeyCursor { incarnation: self.header.incarnation.number, leaf, next_generation },
             timestamp_ms: self.schedule.sealer.get_timestamp_ms(now),
+            first_timestamp_ms,
             epochs: self.schedule.collect_epochs(now, member_since),
         }
     }

@@ -63,10 +63,20 @@ impl BroadcastSender {
         sealed: &[u8],
     ) -> Result<(), SignalError> {
         let session = self.sessions.get_mut(leaf).ok_or(SignalError::Unauthentic)?;
-        let ViewerMessage::Challenge { nonce } = session.channel.open(sealed)? else {
-            self.evict(now, leaf, None);
-            return Ok(());
+        let nonce = match session.channel.open(sealed)? {
+            ViewerMessage::Challenge { nonce } => nonce,
+            ViewerMessage::Leave => {
+                session.has_left = true;
+                self.evict(now, leaf, None);
+                return Ok(());
+            }
+            ViewerMessage::Pong { nonce } => {
+                self.handle_pong(now, leaf, nonce);
+                return Ok(());
+            }
         };
+        session.challenged_at = now;
+        session.round_trip.get_or_insert(now - session.admitted_at);
         session.route = route;
         let ticket = session.ticket;
         let was_confirmed = session.is_confirmed;
@@ -134,13 +144,15 @@ impl BroadcastSender {
             self.output.counters.increment(reason);
             self.send_message(now, leaf, &PublisherMessage::Evicted(reason));
         }
-        if self.sessions.remove(leaf).is_some() {
+        if let Some(session) = self.sessions.remove(leaf) {
+            self.record_ended_session(now, &session);
+            self.release_answered_handshakes(session.ticket.subscriber);
             self.tree.remove(leaf);
             self.freeze_generations();
         }
     }
 
-    fn send_message(&mut self, now: Instant, leaf: u32, message: &PublisherMessage) {
+    pub(super) fn send_message(&mut self, now: Instant, leaf: u32, message: &PublisherMessage) {
         let Some(session) = self.sessions.get_mut(leaf) else { return };
         let timestamp_ms = self.schedule.sealer.get_timestamp_ms(now);
         let sealed = session.channel.seal(timestamp_ms, message, &self.schedule.sealer.auditor);
@@ -148,6 +160,6 @@ impl BroadcastSender {
     }
 }
 
-fn collect_leaves<'a>(sessions: impl Iterator<Item = &'a Session>) -> Vec<u32> {
+pub(super) fn collect_leaves<'a>(sessions: impl Iterator<Item = &'a Session>) -> Vec<u32> {
     sessions.map(|session| session.leaf).collect()
 }

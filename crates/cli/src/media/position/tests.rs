@@ -1,0 +1,84 @@
+use blindrelay_proto::{Entropy, Identity, Incarnation, Serial, StreamId, SubscriberId, UnixTime, VerifyingKey};
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+
+const START: Instant = Instant::from_micros(100_000_000);
+
+fn create_ticket(serial: u32) -> Ticket {
+    Ticket {
+        channel: StreamId([1; 16]),
+        subscriber: SubscriberId([2; 16]),
+        serial: Serial(serial),
+        expiry: UnixTime(serial.into()),
+        identity: *Identity::generate(&mut Entropy::from_seed(serial.into())).public(),
+    }
+}
+
+fn create_position(counter: u64) -> Position {
+    Position { incarnation: Incarnation { number: 1, signing_key: VerifyingKey([3; 32]) }, counter }
+}
+
+/// Starts a run that has output the frame with `counter` at `START`.
+async fn start_run(directory: &TempDir, counter: u64) -> PositionFile {
+    let (mut file, _) = PositionFile::open(directory.path(), &create_ticket(1), || START).await.unwrap();
+    file.save(create_position(counter), START).unwrap();
+    file
+}
+
+async fn find_previous_run(directory: &TempDir, ticket: Ticket, now: Instant) -> PreviousRun {
+    PositionFile::open(directory.path(), &ticket, || now).await.unwrap().1
+}
+
+#[tokio::test]
+async fn next_run_gets_the_highest_fresh_position_of_the_exited_runs_of_its_channel_and_subscriber() {
+    let directory = tempdir().unwrap();
+    let find = async |ticket, now| find_previous_run(&directory, ticket, now).await;
+    fs::write(directory.path().join("damaged"), [0xff; 200]).unwrap();
+    let runs = [start_run(&directory, 700).await, start_run(&directory, 5).await];
+    assert_eq!(find(create_ticket(1), START).await, PreviousRun::Unknown);
+    for (run, counter) in runs.into_iter().rev().zip([5, 700]) {
+        drop(run);
+        assert_eq!(find(create_ticket(1), START).await, PreviousRun::EndedAt(create_position(counter)));
+    }
+    let expiry = START + FRESHNESS_WINDOW;
+    assert_eq!(find(create_ticket(2), expiry).await, PreviousRun::EndedAt(create_position(700)));
+    assert_eq!(find(Ticket { channel: StreamId([9; 16]), ..create_ticket(1) }, START).await, PreviousRun::Unknown);
+    let other_ticket = Ticket { subscriber: SubscriberId([9; 16]), ..create_ticket(1) };
+    assert_eq!(find(other_ticket, START).await, PreviousRun::Unknown);
+    assert_eq!(find(create_ticket(1), expiry + Duration::from_millis(1)).await, PreviousRun::Stale);
+    // The monotonic clock starts again at a reboot.
+    assert_eq!(find(create_ticket(1), START - Duration::from_secs(1)).await, PreviousRun::Unknown);
+}
+
+#[tokio::test]
+async fn next_run_waits_for_the_final_position_of_an_exiting_run() {
+    let directory = tempdir().unwrap();
+    let mut exiting_run = start_run(&directory, 5).await;
+    let exit = async move {
+        exiting_run.save(create_position(6), START).unwrap();
+        drop(exiting_run);
+    };
+    let (previous_run, ()) = tokio::join!(biased; find_previous_run(&directory, create_ticket(1), START), exit);
+    assert_eq!(previous_run, PreviousRun::EndedAt(create_position(6)));
+}
+
+#[tokio::test]
+async fn no_position_is_used_while_another_run_is_closing() {
+    let directory = tempdir().unwrap();
+    let mut closing_run = start_run(&directory, 700).await;
+    drop(start_run(&directory, 5).await);
+    closing_run.mark_closing().unwrap();
+    assert_eq!(find_previous_run(&directory, create_ticket(1), START).await, PreviousRun::Unknown);
+}
+
+#[tokio::test]
+async fn failed_write_leaves_no_outdated_position() {
+    let directory = tempdir().unwrap();
+    drop(start_run(&directory, 5).await);
+    let mut run = start_run(&directory, 6).await;
+    run.file = File::open(&run.path).unwrap();
+    run.save(create_position(7), START).unwrap_err();
+    drop(run);
+    assert_eq!(find_previous_run(&directory, create_ticket(1), START).await, PreviousRun::Unknown);
+}
