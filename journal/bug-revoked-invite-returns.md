@@ -17,6 +17,9 @@ invite without a valid confirmation is refused until `invite confirm`. A second 
 resolved at each read, records are created relative to a directory that was opened without following links, and the list is
 extended with line breaks before it is overwritten.
 
+**A failed attempt.** With records only beside a link's target, a list that was moved and linked left valid confirmations behind, which a restore
+over the link revived. A revocation now reaches both directories.
+
 **Considered.** One marker for the directory's identity misses `rsync --delete`, which keeps the directory and removes the newer
 revocations, and it misses a list from before 0.2.0. [invite-revocation](invite-revocation.md) has the reasons against the roster.
 

@@ -19,14 +19,14 @@ use zeroize::Zeroizing;
 
 const TAG_LENGTH: usize = 16;
 
-/// What the records say about an invite.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What the records say about an invite. Of two directories, the one with the greater value decides.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum InviteStatus {
-    Confirmed,
     /// The confirmation is missing or is a copy, so a revocation may be missing too.
     Unconfirmed,
     /// Another credential has issued the invite, so its source dials another line.
     Foreign,
+    Confirmed,
     Revoked,
 }
 

@@ -59,6 +59,15 @@ impl InviteStore {
         InviteRevocations::new(&resolve_link(&self.path), &self.confirmation_key)
     }
 
+    /// Returns the records that were left beside the list's path when that became a symbolic link. A restore that
+    /// replaces the link makes them the only ones, so they must not miss a revocation.
+    fn find_link_revocations(&self) -> Option<InviteRevocations<'_>> {
+        let [beside_link, beside_target] = [self.path.clone(), resolve_link(&self.path)]
+            .map(|path| path.with_added_extension("revoked").canonicalize().ok());
+        (beside_link.is_some() && beside_link != beside_target)
+            .then(|| InviteRevocations::new(&self.path, &self.confirmation_key))
+    }
+
     /// Reads the invites that are not revoked. There are none if the list does not exist.
     pub fn load_invites(&self) -> Result<Vec<(String, InviteEntry, InviteStatus)>> {
         if self.path.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
@@ -75,8 +84,12 @@ impl InviteStore {
         let stored: InviteList =
             envelope.open_sealed(&self.key).map_err(|cause| FileError::format(&self.path, cause))?;
         let (revocations, mut invites) = (self.get_revocations(), Vec::with_capacity(stored.entries.len()));
+        let link_revocations = self.find_link_revocations();
         for (name, entry) in stored.entries {
-            let status = revocations.get_status(&name, &entry)?;
+            let mut status = revocations.get_status(&name, &entry)?;
+            if let Some(link_revocations) = &link_revocations {
+                status = status.max(link_revocations.get_status(&name, &entry)?);
+            }
             if status != InviteStatus::Revoked {
                 invites.push((name, entry, status));
             }
@@ -112,6 +125,9 @@ impl InviteStore {
 
     /// Revokes `entry` also for older copies of the list that may be restored.
     pub fn record_revocation(&self, entry: &InviteEntry) -> Result<()> {
+        if let Some(link_revocations) = self.find_link_revocations() {
+            link_revocations.insert(entry, &self.credential_path)?;
+        }
         Ok(self.get_revocations().insert(entry, &self.credential_path)?)
     }
 

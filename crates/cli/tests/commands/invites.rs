@@ -48,6 +48,16 @@ fn restore_that_deletes_the_revocation_leaves_the_invite_unconfirmed() {
 }
 
 #[test]
+fn revocation_through_a_link_reaches_the_records_that_stayed_beside_it() {
+    let cluster = Cluster::create(1, 1);
+    create_desk(&cluster);
+    run_shell(&cluster, "mkdir volume; mv desk/reporter.invites volume; ln -s ../volume/reporter.invites desk");
+    cluster.run_command("-C desk invite revoke source");
+    run_shell(&cluster, "mv backup/reporter.invites desk");
+    assert_eq!(list_invite_states(&cluster, "-C desk"), ["kept active"]);
+}
+
+#[test]
 fn listener_follows_a_replaced_link_or_directory() {
     let cluster = Cluster::start(1, 1);
     create_desk(&cluster);
