@@ -102,6 +102,8 @@ pub enum Message {
     KeepOpen,
     /// The sender has long lacked credit, after `sent_count` joins. The answer is a `JoinCredit`.
     JoinBlocked { sent_count: u64 },
+    /// The relay's newest bundle without its frames, for a publisher that has sent an older one.
+    NewestBundle(Bytes),
 }
 
 /// The start of a hello, or its index in the table that both ends of a link keep.

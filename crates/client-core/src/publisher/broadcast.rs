@@ -7,7 +7,8 @@ use blindrelay_e2ee::{BroadcastSender, OutgoingFrame, SealError, split_hello};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, HEARTBEAT_INTERVAL, MAX_REQUESTED_BUNDLE_INTERVAL};
 use blindrelay_proto::{
-    Counters, Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId, UpdateCache,
+    Bundle, Counters, Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId,
+    UpdateCache,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::join::{has_room_for_admissions, send_admission_message};
@@ -41,6 +42,8 @@ pub enum Obligation {
 pub struct Broadcast {
     pub sender: BroadcastSender,
     pub outgoing: Outgoing,
+    /// When this process learned that it is a restored memory snapshot, whose original continued the incarnation.
+    pub rollback_time: Option<Instant>,
     header: Box<Delegated<StreamHeader>>,
     /// Recent key updates, for a relay that subscribes.
     updates: UpdateCache,
@@ -59,6 +62,7 @@ impl Broadcast {
         Self {
             sender,
             outgoing: Outgoing::new(header.channel, BUNDLE_INTERVAL),
+            rollback_time: None,
             header: Box::new(signer.sign(header)),
             updates: UpdateCache::default(),
             requests: SubscriptionRequests::default(),
@@ -153,6 +157,11 @@ impl Broadcast {
                 }
             }
             Message::Unsubscribe => self.unsubscribe(link),
+            Message::NewestBundle(bytes) => {
+                if self.is_rollback_proof(&bytes) {
+                    self.record_rollback(now.instant);
+                }
+            }
             Message::KeyUpdateStored { generation } => self.sender.handle_update_stored(now, generation),
             Message::SetBundleInterval { interval_ms } => {
                 let interval = Duration::from_millis(interval_ms.into()).min(MAX_REQUESTED_BUNDLE_INTERVAL);
@@ -166,6 +175,21 @@ impl Broadcast {
             }
             _ => endpoint.counters_mut().increment("unexpected_message"),
         }
+    }
+
+    /// Returns whether `bytes` are a bundle of this incarnation that this process has not reached. No relay can forge one.
+    fn is_rollback_proof(&self, bytes: &[u8]) -> bool {
+        let header = self.header.get_unverified();
+        Bundle::decode(bytes).is_ok_and(|bundle| {
+            Some(bundle.sequence) > self.outgoing.fanout.get_last_sequence()
+                && bundle.verify(&header.channel, &header.incarnation.signing_key)
+        })
+    }
+
+    /// Freezes the keys, which the original may have given to viewers that this process does not know.
+    pub fn record_rollback(&mut self, now: Instant) {
+        self.rollback_time.get_or_insert(now);
+        self.sender.freeze_generations();
     }
 
     /// Sends the key updates from `next_generation` on, as far as they burden no uplink, because a relay that lacks them
@@ -265,4 +289,22 @@ fn send_signal(endpoint: &mut Endpoint, mut route: Route, payload: Bytes) {
         Some(link) => send_admission_message(endpoint, link, &Message::Reply { route, payload }),
         None => endpoint.counters_mut().increment("signal_queue_full"),
     }
+}
+
+#[test]
+fn only_an_authentic_later_bundle_proves_a_rollback() {
+    use blindrelay_proto::{Entropy, Identity, Role, StreamId, UnixTime};
+
+    let [restored, original] = [1, 2].map(|bundle_count| {
+        let (now, channel, mut entropy) = (Now::default(), StreamId([1; 16]), Entropy::from_seed(1));
+        let identity = Identity::generate(&mut entropy);
+        let signer = Signer::issue(&identity, identity.clone(), Role::Publisher(channel), UnixTime(1));
+        let mut broadcast = Broadcast::new(BroadcastSender::new(now, channel, 1, identity, entropy), &signer);
+        (0..bundle_count).for_each(|_| broadcast.finish_bundle(now));
+        broadcast
+    });
+    let bundle = original.outgoing.fanout.get_last_bundle().unwrap();
+    assert!(restored.is_rollback_proof(&bundle.encode()));
+    assert!(!original.is_rollback_proof(&bundle.encode()));
+    assert!(!original.is_rollback_proof(&Bundle { sequence: 3, ..bundle }.encode()));
 }

@@ -281,7 +281,13 @@ impl PublisherNode {
                 ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
                 ConnectionEvent::Refused(error) => self.end(now.instant, PublisherEnd::Refused(error)),
                 ConnectionEvent::Foreign(event) => {
-                    self.watcher.handle_event(now, &mut self.connection.endpoint, &event);
+                    // Only a roster node's report of a rollback is trusted. A relay has to prove its own.
+                    if self.watcher.handle_event(now, &mut self.connection.endpoint, &event)
+                        && self.connection.endpoint.was_rolled_back(event.link())
+                        && let Some(broadcast) = &mut self.broadcast
+                    {
+                        broadcast.record_rollback(now.instant);
+                    }
                 }
                 ConnectionEvent::Bundle(..) => self.connection.endpoint.counters_mut().increment("unexpected_bundle"),
             }

@@ -65,6 +65,13 @@ impl PublisherNode {
                 (WatcherEvent::Revocations(revocations), Some(broadcast)) => {
                     broadcast.sender.handle_revocations(now, &revocations)
                 }
+                // A view after the rollback shows that no successor has registered, which a new incarnation would end.
+                (WatcherEvent::ViewTime(view_time), Some(broadcast))
+                    if broadcast.rollback_time.is_some_and(|time| time <= view_time) && self.close_time.is_none() =>
+                {
+                    self.connection.endpoint.counters_mut().increment("incarnation_rolled_back");
+                    self.return_to_standby(now.instant);
+                }
                 (WatcherEvent::ViewTime(view_time), Some(broadcast)) => {
                     broadcast.sender.handle_view_time(now, view_time)
                 }

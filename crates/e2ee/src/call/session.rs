@@ -229,6 +229,12 @@ impl Session {
         missing_count
     }
 
+    /// Lapses the session, because the peer has heard more than this process has sent. The process was restored from a
+    /// memory snapshot, and the peer would discard its frames as repeats until a new handshake.
+    fn record_rollback(&mut self, now: Instant) {
+        self.sealer.valid_until = now;
+    }
+
     /// Tells the peer that this side has ended the call and waits for nothing.
     pub fn send_close(&mut self, now: Instant, reason: CallEnd, context: &mut Context) {
         self.send(now, Body::End { reason, sent_count: self.sent_count, stage: EndStage::Closed }, context);
@@ -277,6 +283,11 @@ impl Session {
             }
             _ => self.channel.open(sealed)?,
         };
+        // An `End` is still acted on, because no handshake follows it.
+        if message.received_count > self.sent_count && !matches!(message.body, Body::End { .. }) {
+            self.record_rollback(now);
+            return Err(SignalError::Stale);
+        }
         if let Body::Response { challenge_timestamp_ms } = message.body {
             self.opener.anchor.tighten(now, self.sealer.get_instant(challenge_timestamp_ms), message.timestamp_ms);
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));

@@ -115,6 +115,14 @@ impl Content {
         true
     }
 
+    /// Returns the signed proof that the incarnation has passed the sequence number of `bundle`, if it has.
+    pub fn create_rollback_proof(&self, bundle: &Bundle<'_>) -> Option<Message> {
+        self.fanout.get_last_sequence().filter(|sequence| *sequence > bundle.sequence)?;
+        let mut newest = self.fanout.get_last_bundle()?;
+        newest.remove_earlier_frames(&self.header.get_unverified().channel, &self.frame_counts);
+        Some(Message::NewestBundle(newest.encode().into()))
+    }
+
     /// Returns whether a keyframe after the cached one has probably been missed. A joiner gets no key for the older one.
     pub fn is_keyframe_superseded(&self, now: Instant) -> bool {
         self.has_gap && now >= self.keyframe_period.end

@@ -39,6 +39,8 @@ pub struct Neighbor {
     /// Whether this relay has forwarded a request to the neighbor. No other neighbor may send replies.
     pub has_received_request: bool,
     pub has_sent_bundle: bool,
+    /// Whether this relay has sent `NewestBundle` to the neighbor.
+    has_rollback_proof: bool,
     /// The bundle interval that this relay has asked of a publisher, or 0.
     pub bundle_interval_ms: u16,
     /// The neighbor owes no key update before this generation.
@@ -73,6 +75,7 @@ impl Neighbor {
             has_sent_announcement: false,
             has_received_request: false,
             has_sent_bundle: false,
+            has_rollback_proof: false,
             bundle_interval_ms: 0,
             next_generation: 0,
             has_sent_update: false,
@@ -182,6 +185,15 @@ impl Broadcast {
                 return context.count_drop("invalid_bundle");
             }
         };
+        // A publisher that was restored from a memory snapshot repeats sequence numbers, and so reaches nobody.
+        if let Some(neighbor) = self.neighbors.get_mut(&link)
+            && neighbor.role == PeerRole::Publisher
+            && !neighbor.has_rollback_proof
+            && let Some(proof) = content.create_rollback_proof(&bundle)
+        {
+            neighbor.has_rollback_proof = true;
+            context.endpoint.send(link, &proof);
+        }
         let status = context.endpoint.get_status(link);
         let rtt = status.map_or(Duration::ZERO, |status| status.rtt);
         let is_lossy = status.is_some_and(|status| status.receive_loss > HEAVY_LOSS);

@@ -86,6 +86,11 @@ impl Fanout {
         self.cache.get_last_sequence()
     }
 
+    /// Returns the newest bundle.
+    pub fn get_last_bundle(&self) -> Option<Bundle<'_>> {
+        self.cache.get_last_bundle()
+    }
+
     /// Returns whether `bytes` equal the cached bundle with this `sequence` number.
     pub fn contains(&self, sequence: u64, bytes: &[u8]) -> bool {
         self.cache.contains(sequence, bytes)

@@ -143,6 +143,10 @@ impl Cache {
         self.bundles.back().map(|bundle| bundle.sequence)
     }
 
+    pub fn get_last_bundle(&self) -> Option<Bundle<'_>> {
+        self.bundles.back().map(CachedBundle::decode)
+    }
+
     pub fn contains(&self, sequence: u64, bytes: &[u8]) -> bool {
         self.bundles
             .binary_search_by_key(&sequence, |bundle| bundle.sequence)

@@ -1,0 +1,213 @@
+//! A relay, a roster node, a broadcast and a call on virtual time. It is deterministic, so a second cluster that stops
+//! earlier holds an exact memory snapshot of each process, including its randomness.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_client::node::{
+    CallEvent, CallNode, PublisherConfig, PublisherNode, ViewerConfig, ViewerEvent, ViewerNode,
+};
+use blindrelay_e2ee::{Frame, ReceivedFrame};
+use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Track, UnixTime};
+use blindrelay_relay::{RelayConfig, RelayNode};
+use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
+use blindrelay_testbed::plan::{Deployment, Member, Topology};
+
+pub const RELAY: u16 = 1;
+pub const ROSTER: u16 = 2;
+pub const PUBLISHER: u16 = 3;
+pub const VIEWER: u16 = 4;
+pub const LISTENER: u16 = 5;
+pub const CALLER: u16 = 6;
+/// The one-way delay of every datagram.
+const STEP_MS: u64 = 5;
+
+fn get_address(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+fn get_now(time_ms: u64) -> Now {
+    Now { instant: Instant::ZERO + Duration::from_millis(time_ms), wall: UnixTime(time_ms / 1000) }
+}
+
+enum Role {
+    Relay(Box<RelayNode>),
+    Roster(Box<(RosterNode, MemoryStorage)>),
+    Publisher(Box<PublisherNode>),
+    Viewer(Box<ViewerNode>),
+    Party(Box<CallNode>),
+}
+
+impl Role {
+    fn get_node(&mut self) -> &mut dyn Node {
+        match self {
+            Self::Relay(node) => &mut **node,
+            Self::Roster(roster) => &mut roster.0,
+            Self::Publisher(node) => &mut **node,
+            Self::Viewer(node) => &mut **node,
+            Self::Party(node) => &mut **node,
+        }
+    }
+
+    /// Does the work of the node's driver, and returns the received frames.
+    fn drive_node(&mut self, now: Now, input: Option<&Frame>) -> Vec<ReceivedFrame> {
+        let mut frames = Vec::new();
+        match self {
+            Self::Relay(_) => {}
+            Self::Roster(roster) => {
+                let (node, disk) = &mut **roster;
+                if disk.start_write(now, node) {
+                    disk.finish_write(now, node);
+                }
+            }
+            Self::Publisher(node) => {
+                while let Some(job) = node.poll_job() {
+                    node.handle_job_result(now, job.run());
+                }
+                _ = input.map(|frame| node.send_frame(now, frame));
+            }
+            Self::Viewer(node) => {
+                while let Some(event) = node.poll_event() {
+                    if let ViewerEvent::Frame(frame) = event {
+                        frames.push(frame);
+                    }
+                }
+            }
+            Self::Party(node) => {
+                while let Some(event) = node.poll_event() {
+                    if let CallEvent::Frame(frame) = event {
+                        frames.push(frame);
+                    }
+                }
+                _ = input.map(|frame| node.send_frame(now, frame));
+            }
+        }
+        frames
+    }
+}
+
+struct Process {
+    role: Role,
+    clock_lag_ms: u64,
+}
+
+/// How processes are restored.
+#[derive(Clone, Copy, Debug)]
+pub struct Restore {
+    /// How long the originals run after the snapshot. With 0, the restore is a plain pause.
+    pub age_ms: u64,
+    /// How long neither the originals nor the copies run.
+    pub downtime_ms: u64,
+    /// Whether the copies' clocks continue from the time of the snapshot.
+    pub resumes_clock: bool,
+}
+
+pub struct Cluster {
+    pub time_ms: u64,
+    deployment: Deployment,
+    /// By port.
+    processes: BTreeMap<u16, Process>,
+    /// The source, the destination and the bytes.
+    in_flight: Vec<(u16, u16, Vec<u8>)>,
+    /// By the receiver's port, when each of its frames was sent.
+    pub send_times_ms: BTreeMap<u16, Vec<u64>>,
+}
+
+impl Cluster {
+    /// Returns a cluster whose frames have flowed for some seconds.
+    pub fn start() -> Self {
+        let (time_ms, mut entropy) = (100_000, Entropy::from_seed(1));
+        let topology = Topology { relays: vec![get_address(RELAY)], rosters: vec![get_address(ROSTER)], zone_count: 1 };
+        let (now, deployment) = (get_now(time_ms), Deployment::new(topology, 1));
+        let trust = &deployment.trust;
+        let relay = RelayConfig {
+            identity: deployment.derive_identity(Member::Relay(0)),
+            trust: trust.clone(),
+            worker_index: 0,
+            worker_count: 1,
+            local_address: get_address(RELAY),
+            max_viewer_count: 100,
+            max_egress_rate: None,
+        };
+        let mut disk = MemoryStorage::default();
+        let roster = RosterConfig::new(deployment.derive_identity(Member::Roster(0)), trust.clone());
+        let roster = RosterNode::new(roster, disk.load(), now, entropy.fork()).unwrap();
+        let viewer =
+            ViewerConfig { access: deployment.issue_ticket(0, 0), trust: None, zone: None, last_position: None };
+        let (reporter, invite, entry) = deployment.issue_invite(0, &mut entropy);
+        let mut listener = CallNode::new_listener(reporter, trust.clone(), now, entropy.fork());
+        listener.set_invites(vec![(entry.id, entry.psk.clone(), entry.expiry)]);
+        let roles = [
+            (RELAY, Role::Relay(RelayNode::new(relay, now, entropy.fork()).into())),
+            (ROSTER, Role::Roster((roster, disk).into())),
+            (VIEWER, Role::Viewer(ViewerNode::new(viewer, now, entropy.fork()).into())),
+            (LISTENER, Role::Party(listener.into())),
+            (CALLER, Role::Party(CallNode::new_caller(invite, now, entropy).into())),
+        ];
+        let processes = roles.map(|(port, role)| (port, Process { role, clock_lag_ms: 0 })).into();
+        let mut cluster =
+            Self { time_ms, deployment, processes, in_flight: Vec::new(), send_times_ms: BTreeMap::new() };
+        cluster.start_publisher(PUBLISHER);
+        cluster.run_for(5000);
+        cluster
+    }
+
+    pub fn start_publisher(&mut self, port: u16) {
+        let config = PublisherConfig {
+            signer: self.deployment.issue_publisher(0),
+            trust: self.deployment.trust.clone(),
+            audit: None,
+        };
+        let node = PublisherNode::new(config, self.get_now(), Entropy::from_seed(port.into()));
+        self.processes.insert(port, Process { role: Role::Publisher(node.into()), clock_lag_ms: 0 });
+    }
+
+    pub fn get_now(&self) -> Now {
+        get_now(self.time_ms)
+    }
+
+    pub fn get_publisher(&self, port: u16) -> &PublisherNode {
+        let Role::Publisher(node) = &self.processes[&port].role else { panic!("port {port} has no publisher") };
+        node
+    }
+
+    /// Replaces the processes at `ports` with their snapshots from the end of [`start`](Self::start).
+    pub fn restore_processes(&mut self, ports: &[u16], restore: Restore) {
+        self.run_for(restore.age_ms);
+        self.processes.retain(|port, _| !ports.contains(port));
+        self.run_for(restore.downtime_ms);
+        let snapshot = Self::start();
+        let clock_lag_ms = if restore.resumes_clock { self.time_ms - snapshot.time_ms } else { 0 };
+        let copies = snapshot.processes.into_iter().filter(|(port, _)| ports.contains(port));
+        self.processes.extend(copies.map(|(port, process)| (port, Process { clock_lag_ms, ..process })));
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        (0..duration_ms / STEP_MS).for_each(|_| self.run_step());
+    }
+
+    fn run_step(&mut self) {
+        self.time_ms += STEP_MS;
+        let payload = self.time_ms.to_be_bytes().to_vec().into();
+        let input =
+            self.time_ms.is_multiple_of(20).then_some(Frame { track: Track::Audio, is_keyframe: false, payload });
+        let mut arrivals = std::mem::take(&mut self.in_flight);
+        for (&port, Process { role, clock_lag_ms }) in &mut self.processes {
+            let (now, mut outbox) = (get_now(self.time_ms - *clock_lag_ms), Outbox::default());
+            for (source, _, datagram) in arrivals.iter_mut().filter(|(_, destination, _)| *destination == port) {
+                role.get_node().handle_datagram(now, get_address(*source), datagram);
+            }
+            let frames = role.drive_node(now, input.as_ref());
+            let send_times =
+                frames.iter().map(|received| u64::from_be_bytes(received.frame.payload[..].try_into().unwrap()));
+            self.send_times_ms.entry(port).or_default().extend(send_times);
+            role.get_node().advance(now, &mut outbox);
+            for transmit in outbox.iter() {
+                self.in_flight.extend(
+                    transmit.datagrams().map(|datagram| (port, transmit.destination.port(), datagram.to_vec())),
+                );
+            }
+        }
+    }
+}
