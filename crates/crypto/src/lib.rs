@@ -58,7 +58,8 @@ impl HashAlgorithm {
 #[error("the input is not authentic")]
 pub struct Unauthentic;
 
-/// Fills `destination` from the kernel's generator, which is reseeded after a virtual machine's snapshot is restored.
+/// Fills `destination` from the browser's generator.
+#[cfg(target_family = "wasm")]
 pub fn fill_random(destination: &mut [u8]) {
     getrandom::fill(destination).expect("the operating system supplies randomness");
 }
