@@ -2,8 +2,8 @@
 
 use std::sync::Mutex;
 
-use blindrelay_crypto::{AesGcmKey, NONCE_LENGTH, Nonce, TAG_LENGTH};
-use snow::params::{CipherChoice, DHChoice, HashChoice};
+use blindrelay_crypto::{AesGcmSivKey, NONCE_LENGTH, Nonce, TAG_LENGTH};
+use snow::params::{CipherChoice, DHChoice, HashChoice, NoiseParams};
 use snow::resolvers::CryptoResolver;
 use snow::types::{Cipher, Dh, Hash, Random};
 use zeroize::Zeroizing;
@@ -42,7 +42,7 @@ pub struct SessionSecrets {
     pub transcript_hash: [u8; 32],
 }
 
-/// One side of a two-message `Noise_*_25519_AESGCM_SHA256` handshake.
+/// One side of a two-message `Noise_*_25519_AESGCMSIV_SHA256` handshake.
 pub struct Handshake(Box<snow::HandshakeState>);
 
 impl Handshake {
@@ -57,7 +57,9 @@ impl Handshake {
         let modifier = if psk.is_some() { "psk0" } else { "" };
         let resolver = Resolver { identity: identity.cloned(), entropy: Mutex::new(entropy.fork()) };
         let build_state = || {
-            let parameters = format!("Noise_{name}{modifier}_25519_AESGCM_SHA256").parse()?;
+            // `snow` parses only standard cipher names. It hashes `name`, and takes the cipher from the resolver.
+            let mut parameters: NoiseParams = format!("Noise_{name}{modifier}_25519_AESGCM_SHA256").parse()?;
+            parameters.name = parameters.name.replace("AESGCM", "AESGCMSIV");
             let mut builder = snow::Builder::with_resolver(parameters, Box::new(resolver)).prologue(prologue)?;
             if identity.is_some() {
                 // `X25519::set` ignores these bytes and takes the key from the resolver, which avoids a copy.
@@ -134,7 +136,7 @@ impl CryptoResolver for Resolver {
     }
 
     fn resolve_cipher(&self, _: &CipherChoice) -> Option<Box<dyn Cipher>> {
-        Some(Box::new(AesGcm(Zeroizing::new([0; 32]))))
+        Some(Box::new(AesGcmSiv(Zeroizing::new([0; 32]))))
     }
 }
 
@@ -222,11 +224,12 @@ impl Hash for Sha256 {
     }
 }
 
-struct AesGcm(Zeroizing<[u8; 32]>);
+/// A restored memory snapshot whose kernel has not reseeded draws the same ephemeral key for another payload.
+struct AesGcmSiv(Zeroizing<[u8; 32]>);
 
-impl Cipher for AesGcm {
+impl Cipher for AesGcmSiv {
     fn name(&self) -> &'static str {
-        "AESGCM"
+        "AESGCMSIV"
     }
 
     fn set(&mut self, key: &[u8; 32]) {
@@ -234,9 +237,14 @@ impl Cipher for AesGcm {
     }
 
     fn encrypt(&self, counter: u64, associated_data: &[u8], plaintext: &[u8], output: &mut [u8]) -> usize {
-        let sealed_length = plaintext.len() + TAG_LENGTH;
-        AesGcmKey::new(&*self.0).seal(encode_nonce(counter), associated_data, plaintext, &mut output[..sealed_length]);
-        sealed_length
+        let (ciphertext, tag) = output[..plaintext.len() + TAG_LENGTH].split_at_mut(plaintext.len());
+        ciphertext.copy_from_slice(plaintext);
+        tag.copy_from_slice(&AesGcmSivKey::new(&*self.0).seal_in_place(
+            encode_nonce(counter),
+            associated_data,
+            ciphertext,
+        ));
+        plaintext.len() + TAG_LENGTH
     }
 
     fn decrypt(
@@ -246,9 +254,12 @@ impl Cipher for AesGcm {
         input: &[u8],
         output: &mut [u8],
     ) -> Result<usize, snow::Error> {
-        AesGcmKey::new(&*self.0)
-            .open(encode_nonce(counter), associated_data, input, output)
-            .map_err(|_| snow::Error::Decrypt)
+        let mut buffer = Zeroizing::new(input.to_vec());
+        let plaintext = AesGcmSivKey::new(&*self.0)
+            .open_in_place(encode_nonce(counter), associated_data, &mut buffer)
+            .map_err(|_| snow::Error::Decrypt)?;
+        output.get_mut(..plaintext.len()).ok_or(snow::Error::Decrypt)?.copy_from_slice(plaintext);
+        Ok(plaintext.len())
     }
 }
 
@@ -275,4 +286,17 @@ fn genuine_reply_is_accepted_after_altered_and_truncated_ones() {
         assert_eq!(*first.read_message(&reply).unwrap(), b"payload");
         assert_eq!(first.split().sending, second.split().receiving);
     }
+}
+
+#[test]
+fn repeated_ephemeral_key_repeats_no_keystream() {
+    let identity = Identity::generate(&mut Entropy::from_seed(1));
+    let responder = &identity.public().exchange;
+    let [first, second] = [0, 1].map(|last_byte| {
+        let mut handshake =
+            Handshake::new(Pattern::NkInitiator { responder, psk: None }, b"test", &mut Entropy::from_seed(2));
+        handshake.write_message(&[&[0; 16][..], &[last_byte]].concat()).unwrap()
+    });
+    assert_eq!(first[..32], second[..32]);
+    assert_ne!(first[32..48], second[32..48]);
 }
