@@ -40,6 +40,16 @@ fn restored_viewer_plays() {
     [false, true].into_iter().for_each(|resumes_clock| assert_recovery(&[VIEWER], &[VIEWER], resumes_clock));
 }
 
+/// The record of accepted frames is part of the restored memory.
+#[test]
+#[should_panic(expected = "a frame was output twice")]
+fn restored_viewer_repeats_no_frame_of_its_original() {
+    let mut cluster = Cluster::start();
+    cluster.restore_processes(&[VIEWER], Restore { age_ms: 1000, downtime_ms: 200, resumes_clock: false });
+    cluster.run_for(5000);
+    assert!(cluster.send_times_ms[&VIEWER].is_sorted_by(|earlier, later| earlier < later), "a frame was output twice");
+}
+
 #[test]
 fn restored_caller_continues_its_call() {
     [false, true].into_iter().for_each(|resumes_clock| assert_recovery(&[CALLER], &[LISTENER, CALLER], resumes_clock));
