@@ -12,7 +12,8 @@ sessions' signal keys, whose counters also repeated. Three ways were considered:
 | A random part in each nonce | 8 bytes a signal, and a source of entropy in every channel |
 | A counter of at least the session's age in milliseconds | 1 to 3 bytes a signal |
 
-The third was built. It relies on the clock, as the frame keys do, and viewers keep accepting the restored process.
+The third was built. It relies on the clock, which [was not enough](bug-snapshot-repeats-nonces.md), and relays
+[did not accept the restored process](bug-restored-publisher-reaches-nobody.md).
 
 ## Activation waits for a relay
 
