@@ -79,7 +79,9 @@ impl Caller {
             self.refused_since = None;
         }
         self.hellos.retain(|hello| now < hello.sent_at + LAPSE_TIMEOUT);
-        self.pending.take_if(|session| session.is_lapsed(now));
+        // A listener that still uses the current session, and does not answer the pending one, has dropped that.
+        let is_orphaned = |session: &Session| last_heard > session.last_heard + SILENCE_TIMEOUT + self.round_trip;
+        self.pending.take_if(|session| session.is_lapsed(now) || is_orphaned(session));
     }
 
     /// Returns when the listener was last heard in the pending session, if there is one.

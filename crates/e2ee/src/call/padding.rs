@@ -14,6 +14,8 @@ const MAX_TIME_LENGTH: usize = 10;
 pub struct AudioPadding {
     /// It doubles until the longest frame so far fits, and never shrinks.
     payload_length: usize,
+    /// The longest codec parameters so far.
+    parameter_length: usize,
 }
 
 impl Default for AudioPadding {
@@ -24,19 +26,34 @@ impl Default for AudioPadding {
 
 impl AudioPadding {
     pub fn new(payload_length: usize) -> Self {
-        Self { payload_length: payload_length.clamp(1, MAX_FRAME_LENGTH) }
+        Self { payload_length: payload_length.clamp(1, MAX_FRAME_LENGTH), parameter_length: 0 }
     }
 
     pub fn pad_frame(&mut self, frame: &mut OutgoingFrame) {
-        let length = frame.frame.payload.len() + frame.description.codec_parameters.len();
+        let length = frame.frame.payload.len();
         if frame.frame.track != Track::Audio || length > MAX_FRAME_LENGTH {
             return;
         }
         while self.payload_length < length {
             self.payload_length *= 2;
         }
+        self.parameter_length = self.parameter_length.max(frame.description.codec_parameters.len());
         let time_length = frame.description.presentation_time_us.map_or(0, |_| MAX_TIME_LENGTH);
-        let padded_length = (self.payload_length + FRAMING_LENGTH + time_length).min(MAX_FRAME_LENGTH);
+        let padded_length =
+            (self.payload_length + self.parameter_length + FRAMING_LENGTH + time_length).min(MAX_FRAME_LENGTH);
         frame.padded_length = frame.padded_length.max(padded_length);
     }
+}
+
+#[test]
+fn codec_parameters_do_not_count_against_the_longest_payload() {
+    let mut padding = AudioPadding::default();
+    let padded_lengths = [(10, "opus"), (160, "opus"), (160, "")].map(|(payload_length, parameters)| {
+        let payload = vec![0; payload_length].into();
+        let mut frame = OutgoingFrame::from(crate::Frame { track: Track::Audio, is_keyframe: false, payload });
+        frame.description.codec_parameters = parameters.into();
+        padding.pad_frame(&mut frame);
+        frame.padded_length
+    });
+    assert_eq!(padded_lengths, [160 + 4 + FRAMING_LENGTH; 3]);
 }

@@ -58,6 +58,22 @@ fn replaced_caller_learns_of_its_end_after_later_calls() {
 }
 
 #[test]
+fn handshake_that_the_listener_has_dropped_does_not_outlast_the_resumed_session() {
+    let mut line = Line::connect();
+    line.sends_media = false;
+    // The listener is not heard until it has replied to a new handshake.
+    while line.parties[1].session.get_last_answer().is_none() {
+        line.in_flight.retain(|packet| packet.source != LISTENER || packet.bytes.len() > 1000);
+        line.run(10);
+    }
+    line.parties[LISTENER].session.set_invites(Vec::new());
+    line.parties[LISTENER].session.set_invites(create_invites(&[(1, DISTANT_EXPIRY)]));
+    line.run(2000);
+    assert_eq!((line.parties[1].get_safety_codes().len(), line.parties[1].get_end()), (1, None));
+    assert_eq!(line.parties[1].session.get_last_answer(), None);
+}
+
+#[test]
 fn only_one_of_two_simultaneous_callers_is_connected() {
     let mut line = Line::new();
     let [first, second] = [line.add_caller(1, 1), line.add_caller(2, 2)];
