@@ -1,7 +1,8 @@
 //! Tells the user when this machine cannot use the address family of the relays.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 
+use blindrelay_net::has_route;
 use blindrelay_proto::Contact;
 
 use crate::output::Output;
@@ -20,12 +21,6 @@ fn describe_missing_family(relays: &[Contact], has_route: impl Fn(SocketAddr) ->
     }
     let family = if is_ipv4 { "IPv4" } else { "IPv6" };
     Some(format!("the relays have only {family} addresses, and this machine has no {family} route to them"))
-}
-
-/// Connecting a UDP socket looks up the route, and sends nothing.
-fn has_route(address: SocketAddr) -> bool {
-    let ip: IpAddr = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    UdpSocket::bind((ip, 0)).and_then(|socket| socket.connect(address)).is_ok()
 }
 
 #[cfg(test)]

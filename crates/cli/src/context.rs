@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use blindrelay_client::admin::Admin;
-use blindrelay_client::discovery::survey_nodes;
+use blindrelay_client::discovery::{NodeSurvey, survey_nodes};
 use blindrelay_client::store::{
     CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text, save_trust,
 };
@@ -127,17 +127,18 @@ impl Context {
         role_name: &str,
     ) -> Result<(CredentialFile, Trust)> {
         let trust = load_trust(manifest_path, ExpiryPolicy::Refuse)?;
-        Ok((self.verify_credential(path, &trust, manifest_path, &[role_name])?, trust))
+        Ok((self.verify_credential(self.load_secret(path)?, path, &trust, manifest_path, &[role_name])?, trust))
     }
 
-    fn verify_credential(
+    /// Verifies `file`, which was read from `path`, and warns if it or the manifest of `trust` expires soon.
+    pub fn verify_credential(
         &self,
+        file: CredentialFile,
         path: &Path,
         trust: &Trust,
         manifest_path: &Path,
         role_names: &[&str],
     ) -> Result<CredentialFile> {
-        let file: CredentialFile = self.load_secret(path)?;
         let found_role = get_role_name(file.credential().role);
         if !role_names.contains(&found_role) {
             let expected_roles = role_names.join(" or ");
@@ -170,7 +171,8 @@ impl Context {
 
     fn start_session(&self, options: &AdminOptions, policy: ExpiryPolicy, role_names: &[&str]) -> Result<AdminSession> {
         let trust = load_trust(&options.manifest, policy)?;
-        let credential = self.verify_credential(&options.credential, &trust, &options.manifest, role_names)?;
+        let file = self.load_secret(&options.credential)?;
+        let credential = self.verify_credential(file, &options.credential, &trust, &options.manifest, role_names)?;
         let admin = Admin::start(credential.clone(), trust)?.with_timeout(options.timeout);
         Ok(AdminSession { admin, credential, manifest_path: options.manifest.clone() })
     }
@@ -251,12 +253,24 @@ pub fn read_trust(path: &Path) -> Result<Trust> {
 
 /// Reads and verifies the manifest at `path`. If it has expired, the nodes are asked for its successor.
 pub fn load_trust(path: &Path, policy: ExpiryPolicy) -> Result<Trust> {
-    let has_expired = |trust: &Trust| trust.manifest().is_some_and(|manifest| is_expired(manifest.expiry));
     let stored = read_trust(path)?;
-    if !has_expired(&stored) || policy == ExpiryPolicy::Accept {
+    match policy {
+        ExpiryPolicy::Accept => Ok(stored),
+        ExpiryPolicy::Refuse => renew_expired_trust(stored, path, |stored| Ok(survey_nodes(stored, None)?)),
+    }
+}
+
+/// Returns `stored`, which was read from `path`, or the successor that `run_survey` finds if it has expired.
+pub fn renew_expired_trust(
+    stored: Trust,
+    path: &Path,
+    run_survey: impl FnOnce(&Trust) -> Result<NodeSurvey>,
+) -> Result<Trust> {
+    let has_expired = |trust: &Trust| trust.manifest().is_some_and(|manifest| is_expired(manifest.expiry));
+    if !has_expired(&stored) {
         return Ok(stored);
     }
-    let survey = survey_nodes(&stored, None)?;
+    let survey = run_survey(&stored)?;
     let Some(applied_id) = survey.find_prevailing_id() else {
         return Err(failure!(
             Expired,

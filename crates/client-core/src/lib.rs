@@ -7,12 +7,13 @@ mod call;
 mod manifest_download;
 mod publisher;
 mod relay_connection;
+mod relay_subset;
 mod sending;
 pub mod tunnel;
 mod viewer;
 
 pub use blindrelay_session::FailoverReason;
-pub use call::{CallEnd, CallEvent, CallNode, CallState, PolledCalls};
+pub use call::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, RelayBudget};
 pub use publisher::{
     InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState, PublisherStatus,
     UplinkStatus,

@@ -32,8 +32,8 @@ pub use bytes::Bytes;
 pub use node::tunnel::{Carrier, CarrierEvent, TunnelFault};
 pub use node::{
     CallEnd, CallEvent, CallState, FailoverReason, InputStats, PublisherConfig, PublisherEnd, PublisherEvent,
-    PublisherState, PublisherStatus, RelayFault, Rendition, UplinkStatus, ViewerConfig, ViewerEnd, ViewerEvent,
-    ViewerState,
+    PublisherState, PublisherStatus, RelayBudget, RelayFault, Rendition, UplinkStatus, ViewerConfig, ViewerEnd,
+    ViewerEvent, ViewerState,
 };
 pub use sdk::{Call, CallHandle, CallOptions, Error, NetworkOptions, Publisher, Viewer};
 pub use zeroize::Zeroizing;

@@ -60,7 +60,7 @@ impl ReporterOptions {
         self.create_store(&context.load_secret(&self.credential)?)
     }
 
-    fn create_store(&self, credential: &CredentialFile) -> Result<InviteStore> {
+    pub fn create_store(&self, credential: &CredentialFile) -> Result<InviteStore> {
         let path = find_companion_list(&self.credential, "invites", self.invites.as_deref())?;
         InviteStore::new(&path, credential, &self.credential)
     }

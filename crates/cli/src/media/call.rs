@@ -2,14 +2,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::pending;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use blindrelay_client::discovery::survey_line_relays;
 use blindrelay_client::node::{CallEnd, CallEvent, CallState};
-use blindrelay_client::store::InviteList;
-use blindrelay_client::{AnswerMode, Call, CallId, Error, OutgoingFrame, SessionEnd};
-use blindrelay_proto::{Invite, InviteId};
+use blindrelay_client::store::{CredentialFile, InviteList};
+use blindrelay_client::{AnswerMode, Call, CallId, Error, Interface, OutgoingFrame, RelayBudget, SessionEnd};
+use blindrelay_proto::{Invite, InviteId, StreamId};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -21,7 +22,7 @@ use super::sink::{Sink, SinkOptions};
 use super::source::{Source, SourceOptions};
 use crate::commands::invite::{Reporter, ReporterOptions};
 use crate::commands::invite_store::InviteStore;
-use crate::context::{Context, MANIFEST_PATH, load_access_envelope};
+use crate::context::{Context, MANIFEST_PATH, load_access_envelope, read_trust, renew_expired_trust};
 use crate::failure::{FailureKind, classify_refusal, failure};
 use crate::input::names::parse_label;
 use crate::output::{Output, format_count};
@@ -71,6 +72,10 @@ pub struct CallOptions {
     /// Send and receive only through this network interface, such as a VPN's, and fail when it is gone
     #[arg(long, value_name = "NAME")]
     interface: Option<String>,
+    /// How many relays may learn this device's IP address; beyond two, they are tried only after a failure
+    #[arg(long, value_name = "COUNT", default_value_t = RelayBudget::DEFAULT_MAX_COUNT as u16)]
+    #[arg(value_parser = clap::value_parser!(u16).range(2..=1000))]
+    max_relays: u16,
     /// The longest audio frame of the input; every audio frame is padded to it [default: 160]
     #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(1..))]
     max_audio_bytes: Option<u16>,
@@ -83,11 +88,11 @@ pub struct CallOptions {
 }
 
 impl CallOptions {
-    fn get_client_options(&self, answer_mode: AnswerMode) -> blindrelay_client::CallOptions {
+    fn get_client_options(&self) -> blindrelay_client::CallOptions {
         let mut options = blindrelay_client::CallOptions::from(&self.session.get_network_options());
         options.interface = self.interface.clone();
         options.max_audio_length = self.max_audio_bytes.map(usize::from);
-        options.answer_mode = answer_mode;
+        options.relay_budget = RelayBudget::new(self.max_relays.into());
         options
     }
 
@@ -117,8 +122,10 @@ impl CallCommand {
         media.source.check_exclusive_input(context.passphrase_file.as_deref(), "--passphrase-file")?;
         match self {
             Self::Listen { manifest, answer, zone, reporter: reporter_options, media } => {
-                let reporter = reporter_options.open_reporter(context, &manifest)?;
-                reporter.warn_of_unknown_zone(context, zone.as_deref());
+                let mut options = media.get_client_options();
+                options.zone = zone;
+                let reporter = open_listening_reporter(context, &reporter_options, &manifest, &mut options)?;
+                reporter.warn_of_unknown_zone(context, options.zone.as_deref());
                 let Reporter { credential, trust, invites: store } = reporter;
                 let (invites, warning) = store.load_list()?;
                 if let Some(warning) = &warning {
@@ -136,8 +143,7 @@ impl CallCommand {
                     };
                 let (source, sink) = media.open_media().await?;
                 let entries = invites.entries.values().cloned();
-                let mut options = media.get_client_options(answer_mode);
-                options.zone = zone;
+                options.answer_mode = answer_mode;
                 let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
                 let party = Party::new(call, context.output, Some(invites));
                 let session = run_session(context.output, &media.session, &party, Some(source), sink);
@@ -153,7 +159,7 @@ impl CallCommand {
                 context.check_access("the invite", invite.organization, &invite.pass, &invite.bootstrap)?;
                 let (source, sink) = media.open_media().await?;
                 let is_input_finite = source.supports_backpressure();
-                let call = Call::dial_with_options(invite, &media.get_client_options(AnswerMode::Automatic))?;
+                let call = Call::dial_with_options(invite, &media.get_client_options())?;
                 let party = Party::new(call, context.output, None);
                 run_session(context.output, &media.session, &party, Some(source), sink).await?;
                 match party.unconfirmed_frame_count.get() {
@@ -165,6 +171,37 @@ impl CallCommand {
             }
         }
     }
+}
+
+/// Opens the files of `reporter`. The search for an expired manifest's successor obeys the interface and the relay budget
+/// of `options`.
+fn open_listening_reporter(
+    context: &Context,
+    reporter: &ReporterOptions,
+    manifest_path: &Path,
+    options: &mut blindrelay_client::CallOptions,
+) -> Result<Reporter> {
+    let interface = options.interface.as_deref().map(Interface::find).transpose().map_err(Error::from)?;
+    let stored = read_trust(manifest_path)?;
+    let file: CredentialFile = context.load_secret(&reporter.credential)?;
+    let line = StreamId::for_line(&file.credential().identity.signing);
+    let trust = renew_expired_trust(stored, manifest_path, |stored| {
+        let budget = &mut options.relay_budget;
+        let survey = survey_line_relays(stored, &line, options.zone.as_deref(), interface.as_ref(), budget)?;
+        if let Some(max_count) = budget.get_binding_limit().filter(|_| survey.find_prevailing_id().is_none()) {
+            warn_of_relay_limit(context.output, max_count);
+        }
+        Ok(survey)
+    })?;
+    let credential = context.verify_credential(file, &reporter.credential, &trust, manifest_path, &["reporter"])?;
+    Ok(Reporter { invites: reporter.create_store(&credential)?, credential, trust })
+}
+
+fn warn_of_relay_limit(output: Output, max_count: usize) {
+    output.print_warning(format_args!(
+        "at most {max_count} relays may learn this device's address, so the others are not tried; \
+         if the network works, start again with a higher --max-relays"
+    ));
 }
 
 impl Party {
@@ -317,6 +354,7 @@ impl Client for Party {
                 CallEvent::RelayChanged { address } => return Some(Update::RelayChanged { address }),
                 CallEvent::Carrier(event) => return Some(Update::Carrier(event)),
                 CallEvent::Incoming { call, .. } => self.incoming_call.set(Some(call)),
+                CallEvent::RelayLimitReached { max_count } => warn_of_relay_limit(self.output, max_count),
                 CallEvent::BusyCaller { invite } => self.report_busy_caller(invite),
                 CallEvent::Unconfirmed { frame_count } => self.report_unconfirmed_frames(frame_count),
                 _ => {}

@@ -1,4 +1,6 @@
-use crate::support::{BINARY, Cluster, Process};
+use std::net::{Ipv4Addr, UdpSocket};
+
+use crate::support::{BINARY, Cluster, Node, Process};
 
 fn get_safety_code(process: &Process) -> String {
     let event = process.get_events("state").into_iter().rfind(|event| event["state"] == "connected").unwrap();
@@ -138,4 +140,52 @@ fn call_uses_the_named_interface_and_refuses_a_missing_one() {
     let (_listener, caller) = cluster.start_call("--interface lo", "--interface lo");
     caller.wait_for_frames();
     cluster.assert_failure("call dial source.invite --interface vpn-missing", 1, "does not exist or is down");
+}
+
+/// Binds the addresses of the nodes of `cluster`, and answers nothing.
+fn bind_silent_nodes(cluster: &Cluster) -> Vec<UdpSocket> {
+    let sockets = Vec::from_iter(cluster.iter_nodes().map(|node| UdpSocket::bind(node.address).unwrap()));
+    sockets.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    sockets
+}
+
+/// Drains `sockets`, and returns how many of them had a datagram.
+fn count_contacted_nodes(sockets: &[UdpSocket]) -> usize {
+    sockets.iter().filter(|socket| std::iter::from_fn(|| socket.recv(&mut [0; 2048]).ok()).count() > 0).count()
+}
+
+#[test]
+fn search_for_an_expired_manifests_successor_obeys_the_interface_and_the_relay_limit() {
+    let cluster = Cluster::create(12, 1);
+    cluster.run_command("manifest sign hosts.txt --valid-for 1s");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let sockets = bind_silent_nodes(&cluster);
+    cluster.assert_failure("call listen --interface vpn-missing", 1, "does not exist or is down");
+    assert_eq!(count_contacted_nodes(&sockets), 0);
+    let (exit_code, listener) = cluster.run_to_exit("call listen");
+    assert_eq!((exit_code, count_contacted_nodes(&sockets)), (5, 6));
+    listener.wait_for_stderr("--max-relays");
+}
+
+#[test]
+fn invite_with_a_bootstrap_name_outlives_twelve_relays_within_the_relay_limit() {
+    let mut cluster = Cluster::create(12, 1);
+    let new_relay = Node::new("relay", Ipv4Addr::LOCALHOST.into());
+    let bootstrap_line = format!("bootstrap localhost:{}\n", new_relay.address.port());
+    let sign_manifest = |cluster: &Cluster| {
+        cluster.write_hosts();
+        cluster.write_file("named.txt", cluster.read_file("hosts.txt") + &bootstrap_line);
+        cluster.run_command("manifest sign named.txt");
+        cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+    };
+    sign_manifest(&cluster);
+    cluster.run_command("invite create source --output source.invite");
+    let mut sockets = bind_silent_nodes(&cluster);
+    sockets.truncate(cluster.relays.len());
+    let _old_relays = std::mem::replace(&mut cluster.relays, vec![new_relay]);
+    sign_manifest(&cluster);
+    cluster.start_nodes("");
+    let _listener = cluster.spawn_process("call listen");
+    cluster.spawn_process("call dial source.invite").wait_for_state("connected");
+    assert_eq!(count_contacted_nodes(&sockets), 5);
 }

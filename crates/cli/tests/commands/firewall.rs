@@ -180,9 +180,12 @@ fn proxy_gets_the_name_and_the_credentials_and_the_certificate_is_checked() {
         .wait_for_stderr("HTTPS_PROXY");
 
     if cfg!(target_os = "linux") {
-        let caller = blocked.spawn_with_variables("call dial source.invite --interface lo", &[roots]);
-        caller.wait_for_state("connected");
-        wait_for_carrier(&caller, "websocket");
+        for variables in [&[roots][..], &[roots, ("HTTPS_PROXY", "http://proxy.invalid:3128")]] {
+            let mut caller = blocked.spawn_with_variables("call dial source.invite --interface lo", variables);
+            caller.wait_for_state("connected");
+            wait_for_carrier(&caller, "websocket");
+            caller.terminate();
+        }
     }
 }
 

@@ -65,6 +65,11 @@ pub enum CallEvent {
     State(CallState),
     /// The SDK has changed between UDP and TCP, or failed to. The state machine itself never reports this.
     Carrier(crate::tunnel::CarrierEvent),
+    /// Follows [`CallState::NoRelay`] if the party's [`RelayBudget`](super::RelayBudget) keeps it from trying other relays.
+    RelayLimitReached {
+        /// How many relays may learn the party's address.
+        max_count: usize,
+    },
     /// A reporter has a new call. All events up to the next `Ended` state belong to it.
     Incoming {
         /// Names the call.

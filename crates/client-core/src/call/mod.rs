@@ -8,6 +8,7 @@ mod event;
 mod listener;
 mod loss_monitor;
 mod paths;
+mod relay_budget;
 mod renditions;
 mod routing;
 mod sender;
@@ -21,7 +22,8 @@ use std::time::Duration;
 use blindrelay_e2ee::{AnswerMode, CallId, CallSession, OutgoingFrame, SealError};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Signer, StreamId, Track, Trust, UnixTime,
+    Bootstrap, Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Signer, StreamId, Track, Trust,
+    UnixTime,
 };
 use blindrelay_session::LinkRole;
 use blindrelay_session::message::Admission;
@@ -33,6 +35,7 @@ pub use self::event::{CallEnd, CallEvent, CallState};
 use self::listener::Listener;
 pub use self::listener::PolledCalls;
 use self::paths::PathSet;
+pub use self::relay_budget::RelayBudget;
 use self::sender::MediaSender;
 use crate::TrustHolder;
 use crate::relay_connection::{Membership, RANKED_POLICY, RelayConnection};
@@ -61,6 +64,11 @@ pub struct CallNode {
     role: Role,
     phase: Phase,
     connection: RelayConnection,
+    /// A source's invite lists these relays and names. It is empty for a reporter.
+    bootstrap: Bootstrap,
+    relay_budget: RelayBudget,
+    /// Whether the current `NoRelay` state has had its `RelayLimitReached` event.
+    has_reported_limit: bool,
     session: CallSession,
     paths: PathSet,
     sender: MediaSender,
@@ -90,8 +98,9 @@ impl CallNode {
             Membership { stream, admission: Admission::Pass(pass.clone()), identity, profile: LinkRole::Call };
         let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
         connection.first_zone = bootstrap.get_first_zone().map(str::to_owned);
-        connection.select_ranked_relays(&bootstrap.list_contacts());
         let mut node = Self::new(Role::Caller(Box::new(Caller::new(now.instant, pass))), connection, session, now);
+        node.bootstrap = bootstrap;
+        node.select_relays();
         if let Err(error) = validity {
             node.abort(CallEnd::Refused(error));
         }
@@ -115,9 +124,10 @@ impl CallNode {
         let stream = StreamId::for_line(&signer.identity.public().signing);
         let admission = Admission::Credential(signer.credential);
         let membership = Membership { stream, admission, identity: signer.identity, profile: LinkRole::Call };
-        let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
-        connection.select_ranked_relays(&[]);
-        Self::new(Role::Listener(Listener::default()), connection, session, now)
+        let connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
+        let mut node = Self::new(Role::Listener(Listener::default()), connection, session, now);
+        node.select_relays();
+        node
     }
 
     fn new(role: Role, connection: RelayConnection, session: CallSession, now: Now) -> Self {
@@ -126,6 +136,9 @@ impl CallNode {
             phase: Phase::Running,
             sender: MediaSender::new(connection.stream()),
             connection,
+            bootstrap: Bootstrap::default(),
+            relay_budget: RelayBudget::default(),
+            has_reported_limit: false,
             session,
             paths: PathSet::default(),
             relay: None,
@@ -143,8 +156,19 @@ impl CallNode {
     pub fn set_zone(&mut self, zone: Option<String>) {
         if matches!(self.role, Role::Listener(_)) {
             self.connection.first_zone = zone;
-            self.connection.select_ranked_relays(&[]);
+            self.select_relays();
         }
+    }
+
+    /// Replaces the default budget of six relays. Call it before the first `advance`.
+    pub fn set_relay_budget(&mut self, relay_budget: RelayBudget) {
+        self.relay_budget = relay_budget;
+        self.select_relays();
+    }
+
+    /// Returns the budget, to which the owner must charge its own manifest fetches.
+    pub fn relay_budget_mut(&mut self) -> &mut RelayBudget {
+        &mut self.relay_budget
     }
 
     /// Replaces the invites that a reporter accepts. A call under an invite that is missing ends.
@@ -293,6 +317,10 @@ impl CallNode {
             (.., Role::Listener(_)) => CallState::Waiting,
         };
         self.set_state(state);
+        let limit = self.relay_budget.get_binding_limit().filter(|_| matches!(self.state, CallState::NoRelay(_)));
+        if !std::mem::replace(&mut self.has_reported_limit, limit.is_some()) {
+            self.events.extend(limit.map(|max_count| CallEvent::RelayLimitReached { max_count }));
+        }
     }
 
     fn report_bitrate(&mut self, now: Instant) {
@@ -329,6 +357,8 @@ impl TrustHolder for CallNode {
 
     fn merge_trust(&mut self, trust: &Trust) {
         self.connection.merge_trust(trust);
+        // The fetch may have contacted another listed relay, which is a candidate even if the manifest is unchanged.
+        self.select_relays();
     }
 }
 
@@ -351,6 +381,7 @@ impl Node for CallNode {
             self.advance_call(now);
         }
         self.connection.endpoint.advance(now, outbox);
+        outbox.iter().for_each(|transmit| self.relay_budget.record_contact(transmit.destination));
         self.process_events(now);
     }
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use blindrelay_e2ee::PathProposal;
-use blindrelay_proto::{Instant, Now, Route};
-use blindrelay_session::FailoverReason;
-use blindrelay_session::message::{Message, Presence};
+use blindrelay_proto::{Instant, Now, Reachable, Route};
+use blindrelay_session::message::{Message, Presence, get_home_steering};
+use blindrelay_session::{Candidate, FailoverReason, ZoneId};
 use blindrelay_transport::{Event, LinkId};
 
 use super::listener::request_bridge;
@@ -66,7 +66,22 @@ impl CallNode {
             return self.abort(CallEnd::Refused(error));
         }
         self.leave_fork();
-        self.connection.select_ranked_relays(&[]);
+        self.select_relays();
+    }
+
+    /// Takes the relays that the budget permits as the only candidates.
+    pub(super) fn select_relays(&mut self) {
+        if self.phase == Phase::Ended {
+            return;
+        }
+        let (line, connection) = (self.connection.stream(), &mut self.connection);
+        self.relay_budget.select_relays(&connection.trust, &self.bootstrap, &line, connection.first_zone.as_deref());
+        let steering = get_home_steering(&line);
+        let has_manifest = connection.trust.manifest().is_some();
+        connection.selector.set_candidates(self.relay_budget.list_relays().iter().flat_map(|relay| {
+            let zone = has_manifest.then(|| ZoneId::new(&relay.zone));
+            relay.list_contacts().map(move |contact| Candidate { contact, steering, zone })
+        }));
     }
 
     /// Makes a reporter whose file is a fork apply its relays' manifest, by which sources rank the relays.

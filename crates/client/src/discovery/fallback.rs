@@ -5,9 +5,10 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use blindrelay_net::Waker;
-use blindrelay_proto::{Bootstrap, Instant, Node, Now, Outbox, Trust};
+use blindrelay_proto::{Bootstrap, HostName, Instant, Node, Now, Outbox, Trust};
 
-use super::{ManifestSources, fetch_trust};
+use super::{ManifestSources, fetch_trust, resolve_routable_addresses};
+use crate::sdk::driver::Driven;
 
 /// A search shows the client's address to a resolver and to more relays, so a short outage starts none.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,6 +22,13 @@ struct Silence {
     send_count: u32,
     next_search: Instant,
     search_interval: Duration,
+    has_searched: bool,
+}
+
+enum SearchResult {
+    Found(Box<Trust>),
+    /// No source has answered, and the deferred names have these addresses.
+    Resolved(Vec<SocketAddr>),
 }
 
 /// Watches a client's traffic, and runs [`fetch_trust`] on another thread during a silence.
@@ -29,7 +37,7 @@ pub struct DiscoveryFallback {
     /// The sources in the client's ticket or invite. They stay in use, since a relay may supply an obsolete manifest.
     bootstrap: Bootstrap,
     silence: Option<Silence>,
-    search: Option<mpsc::Receiver<Trust>>,
+    search: Option<mpsc::Receiver<SearchResult>>,
 }
 
 impl DiscoveryFallback {
@@ -42,33 +50,64 @@ impl DiscoveryFallback {
         ObservedNode { node, fallback: fallback.as_mut() }
     }
 
-    /// Starts a search from `trust` if one is due, and returns the result of one that has ended.
-    pub fn poll_trust(&mut self, now: Instant, trust: &Trust, create_waker: impl FnOnce() -> Waker) -> Option<Trust> {
-        if let Some(search) = &self.search {
+    /// Starts a search from the trust of `node` if one is due, and returns the result of one that has ended.
+    pub fn poll_trust(
+        &mut self,
+        now: Instant,
+        node: &mut impl Driven,
+        create_waker: impl FnOnce() -> Waker,
+    ) -> Option<Trust> {
+        node.get_trust()?;
+        let (sources, deferred_names) = if let Some(search) = &self.search {
             let result = search.try_recv();
             self.search.take_if(|_| !matches!(result, Err(TryRecvError::Empty)));
-            return result.ok();
-        }
-        let is_due =
-            |silence: &&mut Silence| silence.send_count >= MIN_UNANSWERED_SEND_COUNT && now >= silence.next_search;
-        let silence = self.silence.as_mut().filter(is_due)?;
-        silence.next_search = now + silence.search_interval;
-        silence.search_interval = MAX_SEARCH_INTERVAL.min(2 * silence.search_interval);
+            match result.ok()? {
+                SearchResult::Found(trust) => return Some(*trust),
+                SearchResult::Resolved(addresses) => {
+                    self.silence.as_ref().filter(|silence| silence.has_searched)?;
+                    (ManifestSources::from_resolved(addresses, node.get_relay_budget()?)?, Vec::new())
+                }
+            }
+        } else {
+            let is_due =
+                |silence: &&mut Silence| silence.send_count >= MIN_UNANSWERED_SEND_COUNT && now >= silence.next_search;
+            let silence = self.silence.as_mut().filter(is_due)?;
+            silence.has_searched = true;
+            silence.next_search = now + silence.search_interval;
+            silence.search_interval = MAX_SEARCH_INTERVAL.min(2 * silence.search_interval);
+            self.select_sources(node)?
+        };
 
-        let mut sources = ManifestSources::from_trust(trust);
-        sources.merge(ManifestSources::from_bootstrap(&self.bootstrap));
         let (sender, search) = mpsc::channel();
-        let trust = trust.clone();
+        let trust = node.get_trust()?.clone();
         let waker = create_waker();
         let run_search = move || {
             // A search that fails, or whose thread cannot start, is repeated after the interval.
-            if fetch_trust(&trust, &sources).ok().flatten().is_some_and(|trust| sender.send(trust).is_ok()) {
+            let result = match fetch_trust(&trust, &sources) {
+                Ok(Some(trust)) => SearchResult::Found(Box::new(trust)),
+                _ => SearchResult::Resolved(resolve_routable_addresses(&deferred_names)),
+            };
+            if sender.send(result).is_ok() {
                 waker.wake();
             }
         };
         self.search =
             std::thread::Builder::new().name("blindrelay-search".into()).spawn(run_search).ok().map(|_| search);
         None
+    }
+
+    /// Returns the sources to ask at once, and the names whose addresses the budget of `node` must admit first.
+    fn select_sources(&self, node: &mut impl Driven) -> Option<(ManifestSources, Vec<HostName>)> {
+        let mut own_sources = ManifestSources::from_bootstrap(&self.bootstrap);
+        let Some(budget) = node.get_relay_budget() else {
+            let mut sources = ManifestSources::from_trust(node.get_trust()?);
+            sources.merge(own_sources);
+            return Some((sources, Vec::new()));
+        };
+        let mut sources = ManifestSources::from_budget(budget, usize::MAX);
+        own_sources.addresses.retain(|address| budget.admit_invite_address(*address));
+        sources.addresses.extend(own_sources.addresses);
+        Some((sources, budget.list_names().to_vec()))
     }
 }
 
@@ -88,8 +127,12 @@ impl<N: Node> Node for ObservedNode<'_, N> {
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         self.node.advance(now, outbox);
         if let Some(fallback) = self.fallback.as_mut().filter(|_| !outbox.is_empty()) {
-            let start =
-                Silence { send_count: 0, next_search: now.instant + SILENCE_TIMEOUT, search_interval: SILENCE_TIMEOUT };
+            let start = Silence {
+                send_count: 0,
+                next_search: now.instant + SILENCE_TIMEOUT,
+                search_interval: SILENCE_TIMEOUT,
+                has_searched: false,
+            };
             let silence = fallback.silence.get_or_insert(start);
             silence.send_count = silence.send_count.saturating_add(1);
         }

@@ -8,11 +8,12 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use blindrelay_net::{EventLoop, Socket, get_now};
+use blindrelay_net::{EventLoop, Socket, get_now, has_route};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
 use blindrelay_proto::{Bootstrap, Entropy, HostName, Reachable, Trust};
 
-pub use self::survey::{NodeSurvey, survey_nodes};
+pub use self::survey::{NodeSurvey, survey_line_relays, survey_nodes};
+use crate::node::RelayBudget;
 use crate::sdk::tunnels::Tunnels;
 
 /// The most known addresses that are asked. It leaves room in the fetcher for the addresses of names.
@@ -40,6 +41,17 @@ impl ManifestSources {
     pub fn from_trust(trust: &Trust) -> Self {
         let sample_relays = |manifest| Bootstrap::for_ticket(manifest, &mut Entropy::from_system());
         Self::from_bootstrap(&trust.manifest().map(sample_relays).unwrap_or_default())
+    }
+
+    /// Returns the best `count` relays that `budget` permits, and charges them to it.
+    fn from_budget(budget: &mut RelayBudget, count: usize) -> Self {
+        Self::from_bootstrap(&Bootstrap { relays: budget.take_relays(count), names: Vec::new() })
+    }
+
+    /// Returns those `addresses` of bootstrap names that `budget` admits, or `None` if it admits none.
+    fn from_resolved(mut addresses: Vec<SocketAddr>, budget: &mut RelayBudget) -> Option<Self> {
+        addresses.retain(|address| budget.admit_resolved_address(*address));
+        (!addresses.is_empty()).then_some(Self { addresses, names: Vec::new() })
     }
 
     /// Adds the sources of `other`.
@@ -82,16 +94,10 @@ fn run_fetch(
     let start = get_now().instant;
     sources.addresses.iter().take(MAX_ADDRESS_COUNT).for_each(|address| fetcher.add_source(start, *address));
 
-    // Each lookup has a thread, since the resolver blocks and one name may take many seconds to fail.
     let (sender, lookups) = mpsc::channel();
     for name in sources.names.clone() {
-        let sender = sender.clone();
         let waker = event_loop.create_waker();
-        std::thread::Builder::new().name("blindrelay-lookup".into()).spawn(move || {
-            // The fetch may have ended already.
-            let _ = sender.send(resolve_name(&name).unwrap_or_default());
-            waker.wake();
-        })?;
+        spawn_lookup(name, sender.clone(), move || waker.wake())?;
     }
 
     let mut pending_lookup_count = sources.names.len();
@@ -116,6 +122,38 @@ fn run_fetch(
         wake_time = now + STRAGGLER_TIMEOUT / 4;
     }
     Ok(())
+}
+
+/// Each lookup has a thread, since the resolver blocks and one name may take many seconds to fail.
+fn spawn_lookup(
+    name: HostName,
+    sender: mpsc::Sender<Vec<SocketAddr>>,
+    notify_receiver: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
+    let run_lookup = move || {
+        // The receiver may have timed out already.
+        let _ = sender.send(resolve_name(&name).unwrap_or_default());
+        notify_receiver();
+    };
+    std::thread::Builder::new().name("blindrelay-lookup".into()).spawn(run_lookup).map(drop)
+}
+
+/// Returns the addresses of `names` to which this machine has a route. It blocks for at most `FETCH_TIMEOUT`.
+fn resolve_routable_addresses(names: &[HostName]) -> Vec<SocketAddr> {
+    let (sender, lookups) = mpsc::channel();
+    // A lookup whose thread cannot start yields no address, like one that fails.
+    names.iter().for_each(move |name| drop(spawn_lookup(name.clone(), sender.clone(), || ())));
+    let mut deadline = get_now().instant + FETCH_TIMEOUT;
+    let mut addresses = Vec::new();
+    while let Ok(resolved) = lookups.recv_timeout(deadline - get_now().instant.min(deadline)) {
+        addresses.extend(resolved.into_iter().filter(|address| has_route(*address)));
+        if !addresses.is_empty() {
+            deadline = deadline.min(get_now().instant + STRAGGLER_TIMEOUT);
+        }
+    }
+    // A budget may admit only the first, and an IPv6 route without connectivity is the more common fault.
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    addresses
 }
 
 /// Looks `name` up with the system's resolver, and returns a random sample of its addresses.

@@ -7,15 +7,20 @@ use std::time::Duration;
 
 use blindrelay_net::{EventLoop, Interface, Socket, get_now};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
-use blindrelay_proto::{Bootstrap, Entropy, Manifest, ManifestId, Reachable, RelayEntry, Signed, Trust};
+use blindrelay_proto::{
+    Bootstrap, BootstrapRelay, Entropy, Manifest, ManifestId, Reachable, RelayEntry, Signed, StreamId, Trust,
+};
 
-use super::{ManifestSources, run_fetch};
+use super::{ManifestSources, resolve_routable_addresses, run_fetch};
+use crate::node::RelayBudget;
 use crate::sdk::tunnels::{Confinement, Tunnels};
 
 /// Covers the delay of the TCP fallback, and the handshakes of a tunnel.
 const GATEWAY_SOURCE_TIMEOUT: Duration = Duration::from_secs(8);
 /// After this long, any answer ends the wait for a majority of the roster.
 const ROSTER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A reporter first asks the relays that it will listen at.
+const FIRST_RELAY_COUNT: usize = 2;
 
 type Answers = BTreeMap<SocketAddr, ManifestId>;
 
@@ -79,48 +84,114 @@ fn has_roster_majority(answers: &Answers, manifest: &Manifest) -> bool {
 ///
 /// With `interface`, all traffic uses it and no name is looked up. It blocks for about 10 s at most.
 pub fn survey_nodes(trust: &Trust, interface: Option<&Interface>) -> io::Result<NodeSurvey> {
-    // Tunnels own a runtime, which cannot be closed on a thread of the caller's runtime.
+    run_on_own_thread(|| run_survey(trust, interface))
+}
+
+/// Asks relays of a reporter's `line` for an unexpired manifest, within `budget`: the two best, then the other permitted
+/// ones, and then the bootstrap names. Pass `budget` on in [`CallOptions`](crate::CallOptions).
+///
+/// With `interface`, all traffic uses it and no name is looked up. Each step blocks for about 10 s at most.
+pub fn survey_line_relays(
+    trust: &Trust,
+    line: &StreamId,
+    zone: Option<&str>,
+    interface: Option<&Interface>,
+    budget: &mut RelayBudget,
+) -> io::Result<NodeSurvey> {
+    budget.select_relays(trust, &Bootstrap::default(), line, zone);
+    let is_current = |fetcher: &ManifestFetcher| {
+        let is_unexpired = |head: &Signed<Manifest>| get_now().wall < head.get_unverified().expiry;
+        fetcher.answer_count() > 0 && fetcher.trust().list_heads().iter().any(is_unexpired)
+    };
+    run_on_own_thread(|| {
+        let mut surveyor = Surveyor::new(trust, budget.list_relays().to_vec(), interface)?;
+        for count in [FIRST_RELAY_COUNT, usize::MAX] {
+            if !is_current(&surveyor.fetcher) {
+                surveyor.ask_sources(&ManifestSources::from_budget(budget, count), is_current)?;
+            }
+        }
+        if !is_current(&surveyor.fetcher)
+            && interface.is_none()
+            && let Some(sources) =
+                ManifestSources::from_resolved(resolve_routable_addresses(budget.list_names()), budget)
+        {
+            surveyor.ask_sources(&sources, is_current)?;
+        }
+        Ok(surveyor.into_survey())
+    })
+}
+
+/// Tunnels own a runtime, which cannot be closed on a thread of the caller's runtime.
+fn run_on_own_thread(survey: impl FnOnce() -> io::Result<NodeSurvey> + Send) -> io::Result<NodeSurvey> {
     std::thread::scope(|scope| {
         let builder = std::thread::Builder::new().name("blindrelay-survey".into());
-        let thread = builder.spawn_scoped(scope, || run_survey(trust, interface))?;
+        let thread = builder.spawn_scoped(scope, survey)?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }
 
+/// The socket and the tunnels of one survey.
+struct Surveyor {
+    event_loop: EventLoop,
+    tunnels: Tunnels,
+    fetcher: ManifestFetcher,
+    is_confined: bool,
+}
+
+impl Surveyor {
+    /// Returns a surveyor that can use the gateways of `nodes`.
+    fn new(trust: &Trust, nodes: Vec<BootstrapRelay>, interface: Option<&Interface>) -> io::Result<Self> {
+        let socket = Socket::bind_ephemeral()?;
+        interface.map(|interface| interface.bind_socket(&socket)).transpose()?;
+        let event_loop = EventLoop::new(socket)?;
+        let mut entropy = Entropy::from_system();
+        let confinement = Confinement { interface: interface.cloned(), local_address: None };
+        let directory = Bootstrap { relays: nodes, names: Vec::new() };
+        let tunnels = Tunnels::new(&directory, confinement, event_loop.create_waker(), entropy.fork());
+        let mut fetcher = ManifestFetcher::new(trust.clone(), entropy);
+        if directory.relays.iter().any(|node| node.list_gateways().next().is_some()) {
+            fetcher.set_source_timeout(GATEWAY_SOURCE_TIMEOUT);
+        }
+        Ok(Self { event_loop, tunnels, fetcher, is_confined: interface.is_some() })
+    }
+
+    fn ask_sources(
+        &mut self,
+        sources: &ManifestSources,
+        is_sufficient: impl Fn(&ManifestFetcher) -> bool,
+    ) -> io::Result<()> {
+        let mut sources = sources.clone();
+        if self.is_confined {
+            sources.names.clear();
+        }
+        run_fetch(&mut self.event_loop, &mut self.fetcher, &sources, Some(&mut self.tunnels), is_sufficient)
+    }
+
+    fn into_survey(mut self) -> NodeSurvey {
+        self.tunnels.close();
+        NodeSurvey { trust: self.fetcher.trust().clone(), answers: self.fetcher.answers().clone() }
+    }
+}
+
 fn run_survey(trust: &Trust, interface: Option<&Interface>) -> io::Result<NodeSurvey> {
-    let socket = Socket::bind_ephemeral()?;
-    interface.map(|interface| interface.bind_socket(&socket)).transpose()?;
-    let mut event_loop = EventLoop::new(socket)?;
     let mut entropy = Entropy::from_system();
-    let confinement = Confinement { interface: interface.cloned(), local_address: None };
     let manifests = || trust.list_heads().iter().map(Signed::get_unverified);
     let nodes = manifests().flat_map(list_nodes).map(|node| (&node).into()).collect();
-    let directory = Bootstrap { relays: nodes, names: Vec::new() };
-    let mut tunnels = Tunnels::new(&directory, confinement, event_loop.create_waker(), entropy.fork());
-
-    let mut fetcher = ManifestFetcher::new(trust.clone(), entropy.fork());
-    if directory.relays.iter().any(|node| node.list_gateways().next().is_some()) {
-        fetcher.set_source_timeout(GATEWAY_SOURCE_TIMEOUT);
-    }
+    let mut surveyor = Surveyor::new(trust, nodes, interface)?;
     let start = get_now().instant;
     let mut sources = ManifestSources::default();
     for manifest in manifests() {
         sources.merge(ManifestSources::from_bootstrap(&Bootstrap::for_ticket(manifest, &mut entropy)));
         for contact in manifest.roster.iter().flat_map(Reachable::list_contacts) {
-            fetcher.add_source(start, contact.address);
+            surveyor.fetcher.add_source(start, contact.address);
         }
-    }
-    if interface.is_some() {
-        sources.names.clear();
     }
     let is_sufficient = |fetcher: &ManifestFetcher| {
         manifests().all(|manifest| has_roster_majority(fetcher.answers(), manifest))
             || (fetcher.answer_count() > 0 && get_now().instant >= start + ROSTER_TIMEOUT)
     };
-    let result = run_fetch(&mut event_loop, &mut fetcher, &sources, Some(&mut tunnels), is_sufficient);
-    tunnels.close();
-    result?;
-    Ok(NodeSurvey { trust: fetcher.trust().clone(), answers: fetcher.answers().clone() })
+    surveyor.ask_sources(&sources, is_sufficient)?;
+    Ok(surveyor.into_survey())
 }
 
 /// Iterates over the relays and the roster nodes, which answer a fetch alike.

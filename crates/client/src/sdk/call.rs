@@ -13,7 +13,7 @@ use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
 use crate::node::tunnel::CarrierEvent;
-use crate::node::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, TrustHolder};
+use crate::node::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, RelayBudget, TrustHolder};
 use crate::store::InviteEntry;
 
 /// How often a bound party checks its interface. The kernel confines the traffic in between too.
@@ -28,6 +28,8 @@ pub struct CallOptions {
     /// The name of a network interface, such as a VPN's, to which all traffic is confined. The party ends with
     /// [`CallEnd::InterfaceLost`] when it is down or gone. It needs Linux.
     pub interface: Option<String>,
+    /// How many relays may learn the party's address, six by default.
+    pub relay_budget: RelayBudget,
     /// Whether a reporter's calls ring until [`CallHandle::accept`]. By default they connect at once.
     pub answer_mode: AnswerMode,
     /// The zone of the relay at which a reporter takes calls. Its invites must name the same one, through
@@ -101,6 +103,7 @@ impl Call {
         let interface = options.interface.as_deref().map(Interface::find).transpose()?;
         let create_party = |now: Now, entropy| {
             let mut node = create_node(now, entropy);
+            node.set_relay_budget(options.relay_budget.clone());
             if let Some(payload_length) = options.max_audio_length {
                 node.session_mut().set_max_audio_length(payload_length);
             }
@@ -328,6 +331,10 @@ impl Driven for Party {
 
     fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
         self.node.merge_trust(trust);
+    }
+
+    fn get_relay_budget(&mut self) -> Option<&mut RelayBudget> {
+        Some(self.node.relay_budget_mut())
     }
 
     fn start_shutdown(&mut self, now: Now) {

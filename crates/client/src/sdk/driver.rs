@@ -19,6 +19,7 @@ use super::shared_node::{DirectAccess, SharedNode};
 use super::tunnels::{Confinement, Tunnels};
 use super::{Error, NetworkOptions};
 use crate::discovery::fallback::DiscoveryFallback;
+use crate::node::RelayBudget;
 use crate::node::tunnel::CarrierEvent;
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
@@ -67,6 +68,11 @@ pub trait Driven: Node + Send + 'static {
 
     /// Adopts the result of such a search.
     fn adopt_trust(&mut self, _now: Now, _trust: &Trust) {}
+
+    /// Returns the limit on the relays that such a search may ask, if the node has one.
+    fn get_relay_budget(&mut self) -> Option<&mut RelayBudget> {
+        None
+    }
 
     /// Starts a graceful shutdown.
     fn start_shutdown(&mut self, now: Now);
@@ -305,9 +311,9 @@ impl<N: Driven> Runner<N> {
     fn adopt_discovered_trust(&mut self) {
         let mut state = self.node.lock_state();
         let node = state.node.node_mut();
-        let (Some(discovery), Some(trust)) = (&mut self.discovery, node.get_trust()) else { return };
+        let Some(discovery) = &mut self.discovery else { return };
         let now = get_now();
-        if let Some(found) = discovery.poll_trust(now.instant, trust, || self.event_loop.create_waker()) {
+        if let Some(found) = discovery.poll_trust(now.instant, node, || self.event_loop.create_waker()) {
             node.adopt_trust(now, &found);
         }
     }

@@ -2,4 +2,5 @@
 
 mod network;
 mod outages;
+mod relay_limit;
 mod stalls;

@@ -1,5 +1,6 @@
 //! Relays, a listener and its callers, which exchange datagrams once in a millisecond.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use blindrelay_client::node::{CallEvent, CallNode};
 use blindrelay_client::store::{OrganizationKey, create_invite};
 use blindrelay_net::{Direction, Impaired, LinkProfile};
 use blindrelay_proto::{
-    Contact, Entropy, Identity, Invite, Manifest, Node, Now, Outbox, RelayEntry, Role, Signer, UnixTime,
+    Contact, Entropy, Identity, Invite, Manifest, Node, Now, Outbox, RelayEntry, Role, Signer, StreamId, UnixTime,
 };
 use blindrelay_relay::{RelayConfig, RelayNode};
 
@@ -20,6 +21,10 @@ pub struct Host<N> {
     pub is_suspended: bool,
     /// Every datagram from and to the host is lost.
     pub is_partitioned: bool,
+    /// Every datagram from these addresses is lost.
+    pub blocked_sources: Vec<SocketAddr>,
+    /// The addresses to which the host has sent.
+    pub destinations: BTreeSet<SocketAddr>,
     address: SocketAddr,
     socket_buffer: Vec<(SocketAddr, Vec<u8>)>,
 }
@@ -34,11 +39,20 @@ impl<N: Node> Host<N> {
     fn new(node: N, address: SocketAddr, link: LinkProfile, entropy: &mut Entropy) -> Self {
         let mut node = Impaired::new(node, entropy.generate_u64());
         Direction::BOTH.into_iter().for_each(|direction| node.set_default(direction, link));
-        Self { node, is_suspended: false, is_partitioned: false, address, socket_buffer: Vec::new() }
+        Self {
+            node,
+            is_suspended: false,
+            is_partitioned: false,
+            blocked_sources: Vec::new(),
+            destinations: BTreeSet::new(),
+            address,
+            socket_buffer: Vec::new(),
+        }
     }
 
     fn run_turn(&mut self, now: Now, arrivals: &[Datagram], departures: &mut Vec<Datagram>) {
         let arrivals = arrivals.iter().filter(|datagram| datagram.destination == self.address && !self.is_partitioned);
+        let arrivals = arrivals.filter(|datagram| !self.blocked_sources.contains(&datagram.source));
         self.socket_buffer.extend(arrivals.map(|datagram| (datagram.source, datagram.payload.clone())));
         if self.is_suspended {
             return;
@@ -50,6 +64,7 @@ impl<N: Node> Host<N> {
         self.node.advance(now, &mut outbox);
         for transmit in outbox.iter().filter(|_| !self.is_partitioned) {
             let (source, destination) = (self.address, transmit.destination);
+            self.destinations.insert(destination);
             departures.extend(transmit.datagrams().map(|bytes| Datagram {
                 source,
                 destination,
@@ -62,6 +77,8 @@ impl<N: Node> Host<N> {
 pub struct Network {
     pub now: Now,
     pub relays: Vec<Host<RelayNode>>,
+    /// The addresses of the relays, in the rank order of the line.
+    pub ranking: Vec<SocketAddr>,
     /// The listener, then the callers.
     pub parties: Vec<Host<CallNode>>,
     /// The events of each party.
@@ -103,9 +120,12 @@ impl Network {
         let relays = (0..).zip(identities).map(create_relay).collect();
         let signer = Signer::issue(&organization.identity, Identity::generate(&mut entropy), Role::Reporter, EXPIRY);
         let (invite, entry) = create_invite(&signer, &trust, EXPIRY, &mut entropy);
+        let line = StreamId::for_line(&signer.identity.public().signing);
+        let ranking = trust.manifest().unwrap().rank_relays(&line).iter().map(|relay| relay.contact.address).collect();
         let mut listener = CallNode::new_listener(signer, trust, now, entropy.fork());
         listener.set_invites(vec![(entry.id, entry.psk, entry.expiry)]);
-        let mut network = Self { now, relays, parties: vec![], events: vec![], invite, entropy, in_flight: vec![] };
+        let mut network =
+            Self { now, relays, ranking, parties: vec![], events: vec![], invite, entropy, in_flight: vec![] };
         network.add_party(listener, LinkProfile::default());
         network.run_for(1000);
         network

@@ -64,9 +64,14 @@ impl Connector {
         let port = url.port_u16().unwrap_or(if has_tls { 443 } else { 80 });
         let target = create_target(&format!("{host}:{port}"))?;
         let is_loopback = strip_brackets(host).parse().is_ok_and(|address: IpAddr| address.is_loopback());
+        let node_side_address = (node_address.ip(), port).into();
         let stream = match self.proxies.intercept(&target).filter(|_| has_tls && !is_loopback) {
+            // The proxy's name may not be looked up. The client's UDP goes to the node directly too.
+            Some(proxy) if self.confinement.is_confined() && !has_ip_address(proxy.uri()) => {
+                self.connect_directly(target, node_side_address).await.map_err(|_| TunnelFault::Proxy)?
+            }
             Some(proxy) => self.connect_through_proxy(&proxy, target).await.ok_or(TunnelFault::Proxy)?,
-            None => self.connect_directly(target, (node_address.ip(), port).into()).await?,
+            None => self.connect_directly(target, node_side_address).await?,
         };
         configure_tunnel_socket(&stream);
         let stream: Box<dyn Stream> = if has_tls {
@@ -106,8 +111,7 @@ impl Connector {
     }
 
     async fn connect_through_proxy(&self, proxy: &Intercept, target: Uri) -> Option<TcpStream> {
-        let needs_lookup = !has_ip_address(proxy.uri());
-        if proxy.uri().scheme_str() != Some("http") || (needs_lookup && self.confinement.is_confined()) {
+        if proxy.uri().scheme_str() != Some("http") {
             return None;
         }
         let mut tunnel = ProxyTunnel::new(proxy.uri().clone(), self.create_tcp_connector().ok()?);

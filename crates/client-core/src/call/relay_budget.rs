@@ -1,0 +1,178 @@
+//! Limits how many relays learn a call party's address.
+//!
+//! A party cannot tell a failed relay from an outage of its own downlink, so a relay counts from the first datagram that
+//! is sent to it, whether or not it answers. It stops counting when the manifest no longer lists it.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use blindrelay_proto::{Bootstrap, BootstrapRelay, ExchangeKey, HostName, ManifestId, Reachable, StreamId, Trust};
+
+use crate::relay_connection::RANKED_POLICY;
+use crate::relay_subset::select_relay_subset;
+
+/// The relays that a call party has contacted, and those that it may contact, by links and manifest fetches together.
+#[derive(Clone, Debug)]
+pub struct RelayBudget {
+    max_count: usize,
+    /// The relays that the party may contact, in rank order.
+    permitted: Vec<BootstrapRelay>,
+    /// The known relays that are not permitted.
+    excluded_count: usize,
+    has_refused_address: bool,
+    names: Vec<HostName>,
+    manifest_id: ManifestId,
+    contacted_keys: Vec<ExchangeKey>,
+    contacted_addresses: BTreeSet<SocketAddr>,
+    /// The contacted addresses outside `permitted` that count, each as one relay.
+    extra_addresses: Vec<SocketAddr>,
+}
+
+impl Default for RelayBudget {
+    fn default() -> Self {
+        Self::new(Self::DEFAULT_MAX_COUNT)
+    }
+}
+
+impl RelayBudget {
+    /// The default number of relays that may learn a party's address.
+    pub const DEFAULT_MAX_COUNT: usize = 6;
+
+    /// Returns an unused budget of `max_count` relays. A `max_count` below 2 counts as 2.
+    pub fn new(max_count: usize) -> Self {
+        Self {
+            max_count: max_count.max(RANKED_POLICY.link_count),
+            permitted: Vec::new(),
+            excluded_count: 0,
+            has_refused_address: false,
+            names: Vec::new(),
+            manifest_id: ManifestId::default(),
+            contacted_keys: Vec::new(),
+            contacted_addresses: BTreeSet::new(),
+            extra_addresses: Vec::new(),
+        }
+    }
+
+    /// Returns the limit, if it keeps the party from a known relay or address.
+    pub fn get_binding_limit(&self) -> Option<usize> {
+        (self.excluded_count > 0 || self.has_refused_address).then_some(self.max_count)
+    }
+
+    /// Returns the relays that the party may contact, best first.
+    pub fn list_relays(&self) -> &[BootstrapRelay] {
+        &self.permitted
+    }
+
+    /// Returns the bootstrap names. Their addresses need [`admit_resolved_address`](Self::admit_resolved_address).
+    pub fn list_names(&self) -> &[HostName] {
+        &self.names
+    }
+
+    /// Chooses the permitted relays of `line` from the manifest of `trust`, or from `invite` without a manifest.
+    pub fn select_relays(&mut self, trust: &Trust, invite: &Bootstrap, line: &StreamId, zone: Option<&str>) {
+        let ranking = trust.manifest().map_or_else(
+            || invite.relays.clone(),
+            |manifest| manifest.rank_relays_from_zone(line, zone).into_iter().map(Into::into).collect(),
+        );
+        let manifest_names = trust.manifest().into_iter().flat_map(|manifest| &manifest.bootstrap_names);
+        self.names = Vec::from_iter(BTreeSet::from_iter(manifest_names.chain(&invite.names).cloned()));
+        if std::mem::replace(&mut self.manifest_id, trust.manifest_id()) != self.manifest_id {
+            self.extra_addresses.clear();
+            self.has_refused_address = false;
+        }
+        self.extra_addresses.retain(|address| !ranking.iter().any(|relay| has_address(relay, *address)));
+        let max_count = self.get_unreserved_count().saturating_sub(self.extra_addresses.len());
+        self.permitted = select_relay_subset(&ranking, max_count, |relay| self.has_contacted(relay));
+        self.excluded_count = ranking.len() - self.permitted.len();
+    }
+
+    /// Records that the party sends to `address`, which is that of a permitted relay.
+    pub fn record_contact(&mut self, address: SocketAddr) {
+        if !self.contacted_addresses.contains(&address)
+            && let Some(relay) = self.permitted.iter().find(|relay| has_address(relay, address))
+        {
+            self.contacted_keys.push(relay.contact.key);
+            self.contacted_addresses.insert(address);
+        }
+    }
+
+    /// Returns the best `count` permitted relays, and counts them as contacted.
+    pub fn take_relays(&mut self, count: usize) -> Vec<BootstrapRelay> {
+        let relays = Vec::from_iter(self.permitted.iter().take(count).cloned());
+        relays.iter().flat_map(Reachable::list_contacts).for_each(|contact| self.record_contact(contact.address));
+        relays
+    }
+
+    /// Returns whether the party may send to `address`, which a bootstrap name resolves to, and counts it if so.
+    pub fn admit_resolved_address(&mut self, address: SocketAddr) -> bool {
+        self.admit_address(address, self.max_count)
+    }
+
+    /// Returns whether the party may send to `address`, which its invite lists, and counts it if so.
+    pub fn admit_invite_address(&mut self, address: SocketAddr) -> bool {
+        self.admit_address(address, self.get_unreserved_count())
+    }
+
+    fn admit_address(&mut self, address: SocketAddr, max_count: usize) -> bool {
+        self.record_contact(address);
+        if self.permitted.len() + self.extra_addresses.len() < max_count && self.contacted_addresses.insert(address) {
+            self.extra_addresses.push(address);
+        }
+        let is_admitted = self.contacted_addresses.contains(&address);
+        self.has_refused_address |= !is_admitted;
+        is_admitted
+    }
+
+    /// With a bootstrap name, one relay in six is reserved for its addresses, because all known relays may be retired.
+    fn get_unreserved_count(&self) -> usize {
+        let reserved_count = if self.names.is_empty() { 0 } else { self.max_count.div_ceil(Self::DEFAULT_MAX_COUNT) };
+        (self.max_count - reserved_count).max(RANKED_POLICY.link_count)
+    }
+
+    fn has_contacted(&self, relay: &BootstrapRelay) -> bool {
+        self.contacted_keys.contains(&relay.contact.key)
+            || relay.list_contacts().any(|contact| self.contacted_addresses.contains(&contact.address))
+    }
+}
+
+fn has_address(relay: &BootstrapRelay, address: SocketAddr) -> bool {
+    relay.list_contacts().any(|contact| contact.address == address)
+}
+
+#[cfg(test)]
+mod tests {
+    use blindrelay_proto::VerifyingKey;
+
+    use super::*;
+    use crate::relay_subset::tests::{create_relay, list_indexes};
+
+    fn select_indexes(budget: &mut RelayBudget, ranking: impl Iterator<Item = u8>, names: &[HostName]) -> Vec<u8> {
+        let invite = Bootstrap { relays: ranking.map(create_relay).collect(), names: names.to_vec() };
+        budget.select_relays(&Trust::new(VerifyingKey([0; 32])), &invite, &StreamId([0; 16]), None);
+        list_indexes(budget.list_relays())
+    }
+
+    #[test]
+    fn contacted_relay_counts_at_any_rank_until_it_is_unlisted() {
+        let mut budget = RelayBudget::default();
+        select_indexes(&mut budget, 0..12, &[]);
+        budget.take_relays(2);
+        assert_eq!(select_indexes(&mut budget, (0..12).rev(), &[]), [11, 10, 9, 8, 1, 0]);
+        budget.take_relays(6);
+        assert_eq!(select_indexes(&mut budget, 0..12, &[]), [0, 1, 8, 9, 10, 11]);
+        assert_eq!(select_indexes(&mut budget, 0..11, &[]), [0, 1, 2, 8, 9, 10]);
+    }
+
+    #[test]
+    fn bootstrap_name_gets_the_sixth_relay_and_no_seventh() {
+        let names = [HostName { host: "relays.example.org".to_owned(), port: 1 }];
+        let get_address = |index| create_relay(index).contact.address;
+        let mut budget = RelayBudget::default();
+        assert_eq!(select_indexes(&mut budget, 0..12, &names), [0, 1, 2, 3, 4]);
+        budget.take_relays(6);
+        assert!(!budget.admit_invite_address(get_address(5)));
+        let admissions = [3, 9, 10, 9].map(|index| budget.admit_resolved_address(get_address(index)));
+        assert_eq!(admissions, [true, true, false, true]);
+        assert_eq!(select_indexes(&mut budget, 0..12, &names), [0, 1, 2, 3, 4, 9]);
+    }
+}

@@ -1,0 +1,45 @@
+//! How many relays learn a party's address.
+
+use blindrelay_client::{CallEvent, CallState, LinkProfile, RelayBudget};
+
+use crate::network::{LISTENER, Network};
+
+pub fn is_connected(events: &[CallEvent]) -> bool {
+    let last_state = events.iter().rfind(|event| matches!(event, CallEvent::State(_)));
+    matches!(last_state, Some(CallEvent::State(CallState::Connected { .. })))
+}
+
+#[test]
+fn outages_of_the_downlink_show_an_address_to_at_most_six_relays() {
+    for party in [LISTENER, 1] {
+        let mut network = Network::new(24, 1);
+        network.add_caller(LinkProfile::default());
+        network.run_for(2000);
+        assert_eq!(network.parties[party].destinations.len(), 2);
+        for duration_ms in [1000, 2000, 5000] {
+            network.parties[party].blocked_sources = network.ranking.clone();
+            network.run_for(duration_ms);
+            network.parties[party].blocked_sources.clear();
+            network.run_for(3000);
+            assert!(is_connected(&network.events[party]), "party {party}, {duration_ms} ms");
+            for host in &network.parties {
+                assert!(host.destinations.len() <= 6, "{:?}", host.destinations);
+            }
+        }
+    }
+}
+
+#[test]
+fn source_reports_the_limit_once_and_connects_with_a_higher_one() {
+    let mut network = Network::new(12, 2);
+    let [limited, unlimited] = [(); 2].map(|()| network.add_caller(LinkProfile::default()));
+    network.parties[unlimited].node.node_mut().set_relay_budget(RelayBudget::new(7));
+    for caller in [limited, unlimited] {
+        network.parties[caller].blocked_sources = network.ranking[..6].to_vec();
+    }
+    network.run_for(10_000);
+    let is_limit = |event: &&CallEvent| matches!(event, CallEvent::RelayLimitReached { max_count: 6 });
+    assert_eq!(network.events[limited].iter().filter(is_limit).count(), 1);
+    assert_eq!(network.parties[limited].destinations.len(), 6);
+    assert!(is_connected(&network.events[unlimited]));
+}
