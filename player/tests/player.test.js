@@ -195,6 +195,38 @@ test("a background tab keeps playing the sound, and returns with the current pic
   assert.deepEqual(player.errors, []);
 });
 
+test("a reloaded or reopened link decodes no picture again", async (context) => {
+  const cluster = await startCluster(context, 1);
+  await cluster.startPublisher();
+  // With 6 s between keyframes, the relay starts the next page at the keyframe that the previous one has shown.
+  cluster.startEncoder(FIRST_PROGRAM.replace("-g 15", "-g 90"));
+  const initScript = () => {
+    const decode = VideoDecoder.prototype.decode;
+    VideoDecoder.prototype.decode = function (/** @type {EncodedVideoChunk} */ chunk) {
+      Reflect.get(window, "timestamps").push(chunk.timestamp);
+      decode.call(this, chunk);
+    };
+    Object.assign(window, { timestamps: [] });
+  };
+  let lastTimestamp = -Infinity;
+  const checkPictures = async (/** @type {PlayerPage} */ player) => {
+    await player.page.waitForFunction(() => Reflect.get(window, "timestamps").length > 0);
+    /** @type {number[]} */
+    const timestamps = await player.page.evaluate(() => Reflect.get(window, "timestamps"));
+    assert.ok(Math.min(...timestamps) > lastTimestamp, `${timestamps} follow ${lastTimestamp}`);
+    lastTimestamp = Math.max(...timestamps);
+  };
+  const link = await cluster.createLink("ada");
+  const player = await openPlayer(context, link, { initScript });
+  await checkPictures(player);
+  for (let index = 0; index < 2; index++) {
+    await player.page.reload();
+    await checkPictures(player);
+  }
+  await player.page.close();
+  await checkPictures(await openPlayer(context, link, { initScript }));
+});
+
 test("relays that are full or refuse a ticket are explained, and so is a fourth device", async (context) => {
   const cluster = await startCluster(context, 1);
   const [relay] = cluster.relays;
