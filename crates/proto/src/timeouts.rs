@@ -19,6 +19,9 @@ pub const MAX_SEND_INTERVAL: Duration = Duration::from_millis(MAX_SEND_INTERVAL_
 /// An unanswered ping is repeated at this interval.
 pub const PING_INTERVAL: Duration = Duration::from_millis(PING_INTERVAL_MS);
 
+/// A publisher seals frames for this long after its view time of the roster.
+pub const VIEW_LEASE: Duration = Duration::from_millis(2500);
+
 /// The silence before the first ping on a link that carries every bundle without batching.
 pub const FAST_PING_DELAY: Duration = Duration::from_millis(BUNDLE_INTERVAL_MS * 7 / 4);
 /// The silence before the first ping on a viewer's link or a standby link.

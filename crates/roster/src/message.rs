@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::credential::Delegable;
+use blindrelay_proto::id::truncate;
 use blindrelay_proto::{
     Credential, Delegated, Incarnation, Manifest, ManifestId, Role, Serial, Signable, Signature, Signed, StreamId,
     SubscriberId, TrustError, VerifyingKey,
@@ -163,11 +164,26 @@ pub struct FeedPage {
     pub revocations: Vec<Revocation>,
 }
 
+/// A short form of an [`Incarnation`], with the same order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IncarnationRank {
+    number: u64,
+    key_prefix: [u8; 4],
+}
+
+impl From<Incarnation> for IncarnationRank {
+    fn from(incarnation: Incarnation) -> Self {
+        Self { number: incarnation.number, key_prefix: truncate(&incarnation.signing_key.0) }
+    }
+}
+
 /// What a publisher that has registered, or is registering, reports about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// The number of the publisher's incarnation.
-    pub incarnation_number: u64,
+    /// The publisher's incarnation.
+    pub incarnation: IncarnationRank,
+    /// Whether its registration is complete, which supersedes every lower incarnation.
+    pub is_registered: bool,
     /// The age of its view of the roster, if it has one.
     pub view_age: Option<Duration>,
     /// The time since its latest input frame, if it had one.
@@ -179,6 +195,8 @@ pub struct Heartbeat {
 pub struct ProbeRequest {
     /// Echoed in the reply.
     pub nonce: u64,
+    /// Whether the publisher has a relay and the roster's replies, so that it can serve viewers.
+    pub is_ready: bool,
     /// `None` until the publisher begins to register.
     pub heartbeat: Option<Heartbeat>,
     /// `None` until the publisher begins to register.
@@ -192,10 +210,12 @@ pub struct ProbeReply {
     pub nonce: u64,
     /// The node's manifests.
     pub manifest: ManifestId,
-    /// The highest registered incarnation.
+    /// The highest incarnation that was written. Its author may never complete the registration.
     pub incarnation: Option<Incarnation>,
-    /// Whether there is no such incarnation, or the node has served for 1 s without hearing from it.
+    /// Whether the channel is unused, or the node has heard a ready standby and no ready publisher for 1 s.
     pub is_vacant: bool,
+    /// Whether the sender is registered, and a higher incarnation has reported the same.
+    pub is_superseded: bool,
     /// Answers [`ProbeRequest::feed`].
     pub page: Option<FeedPage>,
 }

@@ -17,10 +17,11 @@ use crate::links::{Change, LinkEvent, NodeLinks, send_message, send_ordered_mess
 use crate::manifest_exchange::ManifestExchange;
 use crate::membership::MembershipError;
 use crate::message::{
-    Assignment, Batch, BootId, HELLO_CONTEXT, Heartbeat, Hello, MAX_BATCH_ENTRY_COUNT, ManifestUpdate, NodeState,
-    NodeStatus, Principal, ProbeReply, ProbeRequest, Refusal, Reply, Request, Update, WriteTag,
+    Assignment, Batch, BootId, HELLO_CONTEXT, Hello, MAX_BATCH_ENTRY_COUNT, ManifestUpdate, NodeState, NodeStatus,
+    Principal, ProbeReply, ProbeRequest, Refusal, Reply, Request, Update, WriteTag,
 };
-use crate::presence::Presence;
+use crate::presence::{Occupancy, Presence};
+use crate::protocol::registration::get_max_incarnation_number;
 use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
 use crate::storage::Records;
 use crate::{DropReason, MAX_ENTRY_COUNT};
@@ -31,10 +32,6 @@ const DATAGRAM_PAGE_ENTRY_COUNT: usize = 32;
 const FETCH_PAGE_ENTRY_COUNT: usize = 16_384;
 /// An initial history takes at most 35 ms for each node at 2 Mbit/s. A longer one travels in probe datagrams.
 const HISTORY_LIMITS: HistoryLimits = HistoryLimits { max_initial_count: 512, page_count: DATAGRAM_PAGE_ENTRY_COUNT };
-
-/// An incarnation number may exceed the Unix time by this much. The limit rises every second, so a stolen credential
-/// cannot register a number that no later publisher can exceed.
-const INCARNATION_NUMBER_MARGIN: u64 = 1 << 32;
 
 /// A node that has not run for this long cannot tell a pause from the restore of a memory snapshot, and recovers again.
 const MAX_CLOCK_GAP: Duration = Duration::from_secs(1);
@@ -192,7 +189,7 @@ impl RosterNode {
         self.check_clock_gap(now.instant);
         let had_error = self.replica.has_storage_failed();
         self.replica.finish_storage_write(now.instant, is_durable);
-        self.send_completions(now.instant);
+        self.send_completions();
         if !is_durable {
             self.endpoint.counters_mut().increment(DropReason::StorageFailed);
         } else if had_error {
@@ -387,15 +384,14 @@ impl RosterNode {
         self.replica.get_serving_boot()?;
         self.probe_count += 1;
         let incarnation = self.replica.get_incarnation(&channel);
-        if let Some(heartbeat) = request.heartbeat {
-            self.presence.handle_heartbeat(now, channel, heartbeat, incarnation);
-        }
+        let Occupancy { is_vacant, is_superseded } = self.presence.handle_probe(now, channel, request, incarnation);
         let max_count = if is_datagram { DATAGRAM_PAGE_ENTRY_COUNT } else { FETCH_PAGE_ENTRY_COUNT };
         Some(ProbeReply {
             nonce: request.nonce,
             manifest: self.trust().manifest_id(),
             incarnation,
-            is_vacant: self.presence.is_vacant(now, &channel, incarnation),
+            is_vacant,
+            is_superseded,
             page: request.feed.as_ref().and_then(|feed| self.replica.read_feed(now, &channel, feed, max_count)),
         })
     }
@@ -416,7 +412,7 @@ impl RosterNode {
         if matches!(update, Update::Subscribers(entries) if entries.len() > MAX_BATCH_ENTRY_COUNT) {
             return Err(DropReason::MalformedMessage);
         }
-        let max_number = now.wall.0.saturating_add(INCARNATION_NUMBER_MARGIN);
+        let max_number = get_max_incarnation_number(now.wall);
         let result = match self.trust().verify(batch, now.wall) {
             Ok(_) if matches!(update, Update::Incarnation(incarnation) if incarnation.number > max_number) => {
                 Err(Refusal::Untrusted(TrustError::Unauthorized))
@@ -427,10 +423,10 @@ impl RosterNode {
             Ok(_) => self.replica.start_write((link, tag), *channel, update).ok_or(DropReason::Recovering)?,
             Err(error) => Err(Refusal::Untrusted(error)),
         };
-        if let (Ok(()), Update::Incarnation(incarnation)) = (result, update) {
-            // A standby must not take the new incarnation for silent before its first probe.
-            let heartbeat = Heartbeat { incarnation_number: incarnation.number, view_age: None, input_idle: None };
-            self.presence.handle_heartbeat(now.instant, *channel, heartbeat, self.replica.get_incarnation(channel));
+        if let (Ok(()), Update::Incarnation(incarnation)) = (result, update)
+            && self.replica.get_incarnation(channel) == Some(*incarnation)
+        {
+            self.presence.reserve_channel(now.instant, *channel);
         }
         result.map_err(|refusal| {
             send_message(&mut self.endpoint, link, &Reply::Acknowledgement { tag, result: Err(refusal) });
@@ -438,7 +434,7 @@ impl RosterNode {
         })
     }
 
-    fn send_completions(&mut self, now: Instant) {
+    fn send_completions(&mut self) {
         for completion in self.replica.take_completions() {
             match (completion, self.replica.get_serving_boot()) {
                 (Completion::Write((link, tag)), Some(boot)) => {
@@ -446,7 +442,7 @@ impl RosterNode {
                     send_message(&mut self.endpoint, link, &Reply::Acknowledgement { tag, result: Ok(boot) });
                 }
                 _ => {
-                    self.presence.start_serving(now);
+                    self.presence.start_serving();
                     self.announce_serving();
                 }
             }
@@ -515,7 +511,7 @@ impl Node for RosterNode {
         }
         self.advance_time = now;
         self.handle_events(now);
-        self.send_completions(now.instant);
+        self.send_completions();
         self.replica.update_generation(self.peers.membership().generation);
         if self.peers.find_majority_fork().is_some() {
             self.merge_trust(now, &self.trust().clone());

@@ -1,47 +1,107 @@
-//! When a node last heard from the publisher of each channel.
+//! Which publisher holds each channel, and for how long a node has missed it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::{Incarnation, Instant, StreamId};
 
-use crate::message::{Heartbeat, PublisherStatus};
+use crate::message::{Heartbeat, IncarnationRank, ProbeRequest, PublisherStatus};
 
 /// A channel is vacant once its publisher has been silent for this long, which is ten probes.
 const VACANCY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A longer time without a probe of any ready publisher may be the node's own outage, so it does not count as silence.
+const MAX_PROBE_GAP: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct ChannelPresence {
+    /// The highest incarnation that has reported its registration as complete.
+    registered: Option<IncarnationRank>,
+    /// The latest heartbeat of a registered publisher that was not superseded.
+    heartbeat: Option<(Instant, Heartbeat)>,
+    /// The time since that publisher was last ready, as far as the node heard another ready one during it.
+    silence: Duration,
+    /// The arrival of the latest probe of any ready publisher.
+    ready_time: Option<Instant>,
+    /// Standbys wait until this time for the author of the highest incarnation to complete its registration.
+    reservation_expiry: Instant,
+}
+
+impl ChannelPresence {
+    fn count_silence(&mut self, now: Instant) {
+        match self.ready_time.replace(now).map(|time| now - time) {
+            Some(gap) if gap <= MAX_PROBE_GAP => self.silence += gap,
+            // The publisher may have returned during the gap.
+            _ => self.silence = self.silence.min(VACANCY_TIMEOUT - MAX_PROBE_GAP),
+        }
+    }
+}
+
+/// What a probe's sender is told about the other publishers. See [`ProbeReply`](crate::message::ProbeReply).
+pub(crate) struct Occupancy {
+    pub is_vacant: bool,
+    pub is_superseded: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Presence {
-    /// When the node began to serve. It could receive from no publisher before that.
-    serving_time: Instant,
-    heartbeats: BTreeMap<StreamId, (Instant, Heartbeat)>,
+    channels: BTreeMap<StreamId, ChannelPresence>,
 }
 
 impl Presence {
-    pub fn start_serving(&mut self, now: Instant) {
-        self.serving_time = now;
-    }
-
-    /// Records `heartbeat`, unless its sender is superseded by the channel's `highest` incarnation.
-    pub fn handle_heartbeat(
-        &mut self,
-        now: Instant,
-        channel: StreamId,
-        heartbeat: Heartbeat,
-        highest: Option<Incarnation>,
-    ) {
-        if highest.is_some_and(|highest| highest.number <= heartbeat.incarnation_number) {
-            self.heartbeats.insert(channel, (now, heartbeat));
+    /// Discards all silence, because the node could receive from no publisher before it began to serve.
+    pub fn start_serving(&mut self) {
+        for presence in self.channels.values_mut() {
+            (presence.silence, presence.ready_time) = (Duration::ZERO, None);
         }
     }
 
-    pub fn is_vacant(&self, now: Instant, channel: &StreamId, highest: Option<Incarnation>) -> bool {
-        let heard_time = self.heartbeats.get(channel).map(|(time, _)| *time).unwrap_or_default();
-        highest.is_none() || now >= heard_time.max(self.serving_time) + VACANCY_TIMEOUT
+    /// Records the write of the highest incarnation of `channel`, which a standby must not outbid at once.
+    pub fn reserve_channel(&mut self, now: Instant, channel: StreamId) {
+        self.channels.entry(channel).or_default().reservation_expiry = now + VACANCY_TIMEOUT;
+    }
+
+    /// Records `request`. `highest` is the highest incarnation of `channel` that was written, completely or not.
+    pub fn handle_probe(
+        &mut self,
+        now: Instant,
+        channel: StreamId,
+        request: &ProbeRequest,
+        highest: Option<Incarnation>,
+    ) -> Occupancy {
+        let presence = self.channels.entry(channel).or_default();
+        let highest = highest.map(IncarnationRank::from);
+        let rank = request.heartbeat.map(|heartbeat| heartbeat.incarnation);
+        if let Some(heartbeat) = request.heartbeat.filter(|heartbeat| heartbeat.is_registered) {
+            if rank < presence.registered {
+                return Occupancy { is_vacant: false, is_superseded: true };
+            }
+            // A successor exceeds only what was written, so a higher claim must supersede nobody.
+            if rank <= highest {
+                presence.registered = rank;
+            }
+            presence.heartbeat = Some((now, heartbeat));
+            if request.is_ready {
+                (presence.silence, presence.ready_time) = (Duration::ZERO, Some(now));
+            }
+            return Occupancy { is_vacant: false, is_superseded: false };
+        }
+        let is_unused = highest.is_none() && presence.heartbeat.is_none();
+        if is_unused {
+            (presence.silence, presence.ready_time) = (VACANCY_TIMEOUT, Some(now));
+        } else if request.is_ready {
+            presence.count_silence(now);
+        }
+        let has_reservation = rank.is_some() && rank == highest;
+        if has_reservation {
+            presence.reservation_expiry = now + VACANCY_TIMEOUT;
+        }
+        let is_silent = request.is_ready && presence.silence >= VACANCY_TIMEOUT;
+        let is_vacant = is_unused || (is_silent && (has_reservation || now >= presence.reservation_expiry));
+        Occupancy { is_vacant, is_superseded: false }
     }
 
     pub fn get_status(&self, now: Instant, channel: &StreamId) -> Option<PublisherStatus> {
-        let (time, Heartbeat { view_age, input_idle, .. }) = *self.heartbeats.get(channel)?;
+        let (time, Heartbeat { view_age, input_idle, .. }) = self.channels.get(channel)?.heartbeat?;
         Some(PublisherStatus { silence: now - time, view_age, input_idle })
     }
 }

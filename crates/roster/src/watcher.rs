@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::VIEW_LEASE;
 use blindrelay_proto::{
     Entropy, Incarnation, Instant, Manifest, ManifestHash, Now, Serial, Signed, Signer, StreamId, SubscriberId, Trust,
     TrustError, UnixTime, VerifyingKey,
@@ -16,6 +17,8 @@ use crate::protocol::registration::{Registration, RegistrationState, Takeover};
 use crate::protocol::view::{ViewEvent, ViewTracker};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A probe that is this late shows that the process was suspended, so the replies in its socket are outdated.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(300);
 /// The most lookups in a probe datagram, which repeats those that a reliable request carries. Each takes 3 bytes.
 const DATAGRAM_LOOKUP_COUNT: usize = 32;
 
@@ -36,6 +39,9 @@ pub enum WatcherEvent {
     LookupsCompleted,
     /// Another publisher has registered a higher incarnation. This is the last event.
     Superseded,
+    /// Relays follow this higher incarnation, whose record the roster has lost. This is the last event. The owner needs
+    /// new keys and a new watcher, and passes the value to its [`RosterWatcher::handle_announcement`].
+    Outranked(Incarnation),
     /// The roster refuses the credential or the registration. This is the last event.
     Refused(Refusal),
 }
@@ -50,6 +56,11 @@ pub struct RosterWatcher {
     manifests: VecDeque<Signed<Manifest>>,
     input_time: Option<Instant>,
     next_probe: Instant,
+    /// When the process last continued after a suspension.
+    resume_time: Instant,
+    /// When the watcher last ran with a pending registration.
+    pending_time: Instant,
+    has_relay: bool,
     /// Whether the latest probes asked for a feed.
     has_requested_feeds: bool,
     is_closed: bool,
@@ -78,6 +89,9 @@ impl RosterWatcher {
             manifests: VecDeque::new(),
             input_time: None,
             next_probe: Instant::ZERO,
+            resume_time: Instant::ZERO,
+            pending_time: Instant::ZERO,
+            has_relay: true,
             has_requested_feeds: false,
             is_closed: false,
         }
@@ -86,6 +100,22 @@ impl RosterWatcher {
     /// Lets the watcher register its incarnation, which ends the channel's current publisher. Repeated calls are free.
     pub fn start_registration(&mut self, now: Now, takeover: Takeover) {
         self.registration.start(now, takeover);
+    }
+
+    /// Keeps a pending registration from completing until the next [`start_registration`](Self::start_registration).
+    pub fn suspend_registration(&mut self) {
+        self.registration.suspend_takeover();
+    }
+
+    /// States whether a relay takes the stream. Without one, a registered publisher lets a standby take over.
+    pub fn set_has_relay(&mut self, has_relay: bool) {
+        self.has_relay = has_relay;
+    }
+
+    /// Reports a relay's verified announcement of `incarnation`. A pending registration will exceed it. A lower
+    /// registered one ends with [`WatcherEvent::Superseded`] or [`WatcherEvent::Outranked`].
+    pub fn handle_announcement(&mut self, now: Now, incarnation: Incarnation) {
+        self.registration.handle_announcement(now, incarnation);
     }
 
     /// Returns the manifest that the roster applies, as far as is known. If the owner has it as a fork, it must
@@ -123,6 +153,7 @@ impl RosterWatcher {
     /// Processes `event` if it concerns one of the watcher's links, and returns whether it did.
     pub fn handle_event(&mut self, now: Now, endpoint: &mut Endpoint, event: &Event) -> bool {
         let Some(slot) = self.links.find_slot(event.link()) else { return false };
+        self.detect_suspension(now.instant);
         match self.links.handle_event(now.instant, endpoint, slot, event) {
             Some(LinkEvent::Reply { slot, reply: Reply::Serving, .. }) => {
                 self.view.handle_connection(slot);
@@ -133,7 +164,7 @@ impl RosterWatcher {
                 self.handle_probe_reply(now, slot, reply, is_datagram);
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Acknowledgement { tag, result }, .. }) => {
-                self.registration.handle_acknowledgement(slot, tag, result);
+                self.registration.handle_acknowledgement(now, slot, tag, result);
             }
             // The nodes' clocks may be wrong, and the links try again.
             Some(LinkEvent::Refused(TrustError::Expired)) if now.wall < self.credential_expiry => {}
@@ -143,14 +174,29 @@ impl RosterWatcher {
             Some(LinkEvent::Manifests(manifests)) => self.manifests.extend(manifests),
             Some(LinkEvent::Connected(_) | LinkEvent::Reply { .. }) | None => {}
         }
-        if matches!(self.registration.state(), RegistrationState::Superseded | RegistrationState::Refused(_)) {
-            self.close(endpoint);
-        }
+        self.close_if_ended(endpoint);
         true
     }
 
+    fn close_if_ended(&mut self, endpoint: &mut Endpoint) {
+        if !matches!(self.registration.state(), RegistrationState::Pending | RegistrationState::Registered(_)) {
+            self.close(endpoint);
+        }
+    }
+
+    fn detect_suspension(&mut self, now: Instant) {
+        if now > self.next_probe + MAX_PROBE_DELAY {
+            self.resume_time = now;
+        }
+    }
+
     fn handle_probe_reply(&mut self, now: Now, slot: usize, reply: ProbeReply, is_datagram: bool) {
-        self.registration.handle_incarnation(now, slot, reply.incarnation, reply.is_vacant);
+        if reply.is_superseded {
+            return self.registration.finish(RegistrationState::Superseded);
+        }
+        if let Some(send_time) = self.view.get_send_time(reply.nonce).filter(|time| *time >= self.resume_time) {
+            self.registration.handle_probe_reply(now, slot, send_time, &reply);
+        }
         if let Some(page) = reply.page {
             // A manifest that the publisher lacks may revoke the administrator who issued a viewer's ticket.
             let send_time = self.view.get_send_time(reply.nonce).filter(|_| self.links.has_manifests(reply.manifest));
@@ -159,12 +205,19 @@ impl RosterWatcher {
     }
 
     fn create_probe(&self, now: Instant, feed: Option<FeedRequest>) -> Request {
+        let is_registered = matches!(self.registration.state(), RegistrationState::Registered(_));
+        let is_ready = if is_registered {
+            self.has_relay && now < self.view.view_time().unwrap_or_default().max(self.pending_time) + VIEW_LEASE
+        } else {
+            self.registration.is_ready(now)
+        };
         let heartbeat = self.registration.get_incarnation().map(|incarnation| Heartbeat {
-            incarnation_number: incarnation.number,
+            incarnation: incarnation.into(),
+            is_registered,
             view_age: self.view.view_time().map(|time| now - time),
             input_idle: self.input_time.map(|time| now - time),
         });
-        Request::Probe(ProbeRequest { nonce: self.view.nonce(), heartbeat, feed })
+        Request::Probe(ProbeRequest { nonce: self.view.nonce(), is_ready, heartbeat, feed })
     }
 
     /// A standby has no feeds, so it queues no revocations while it waits.
@@ -178,9 +231,14 @@ impl RosterWatcher {
 
     /// Sends what is due. Call it after the events of a turn, and before the endpoint's own `advance`.
     pub fn advance(&mut self, now: Now, endpoint: &mut Endpoint) {
+        if self.registration.state() == RegistrationState::Pending {
+            self.pending_time = now.instant;
+        }
         if self.is_closed {
             return;
         }
+        self.detect_suspension(now.instant);
+        self.registration.update_state(now);
         self.links.advance(now.instant, endpoint);
         while let Some((slot, request)) = self.registration.poll_request() {
             self.links.send_request(endpoint, slot, &request);
@@ -197,6 +255,7 @@ impl RosterWatcher {
         while let Some((slot, feed)) = self.view.poll_fetch() {
             self.links.send_request(endpoint, slot, &self.create_probe(now.instant, Some(feed)));
         }
+        self.close_if_ended(endpoint);
     }
 
     /// Closes the watcher's links and stops probing.
@@ -224,6 +283,7 @@ impl RosterWatcher {
         match state {
             RegistrationState::Registered(incarnation) if has_changed => Some(WatcherEvent::Registered(incarnation)),
             RegistrationState::Superseded if has_changed => Some(WatcherEvent::Superseded),
+            RegistrationState::Outranked(incarnation) if has_changed => Some(WatcherEvent::Outranked(incarnation)),
             RegistrationState::Refused(refusal) if has_changed => Some(WatcherEvent::Refused(refusal)),
             RegistrationState::Registered(_) => self.view.poll_event().map(|event| match event {
                 ViewEvent::Revocations(revocations) => WatcherEvent::Revocations(revocations),

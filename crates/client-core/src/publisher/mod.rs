@@ -53,7 +53,7 @@ pub struct PublisherNode {
     connection: RelayConnection,
     watcher: RosterWatcher,
     takeover: Takeover,
-    /// Whether `watcher` may register its incarnation, or has done so.
+    /// Whether a relay has been ready since `watcher` was created.
     is_registering: bool,
     broadcast: Option<Broadcast>,
     ingest: Ingest,
@@ -250,6 +250,7 @@ impl PublisherNode {
 
     fn end(&mut self, now: Instant, reason: PublisherEnd) {
         if !self.has_ended() {
+            self.watcher.suspend_registration();
             self.set_state(PublisherState::Ended(reason));
             self.close_time = Some(if reason == PublisherEnd::Stopped { now + FLUSH_DURATION } else { now });
         }

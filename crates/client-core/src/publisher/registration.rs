@@ -14,7 +14,7 @@ impl PublisherNode {
             header.channel == self.connection.stream() && header.incarnation > broadcast.incarnation()
         };
         if self.connection.trust.verify(signed, now.wall).is_ok_and(is_newer) {
-            self.handle_supersession(now.instant);
+            self.watcher.handle_announcement(now, signed.get_unverified().incarnation);
         }
     }
 
@@ -47,11 +47,15 @@ impl PublisherNode {
     /// Registers only while a relay is ready for the stream, because a registration ends the current publisher.
     pub(super) fn update_registration(&mut self, now: Now) {
         let Some(last_served_at) = self.ingest.last_served_at() else { return };
-        if last_served_at == now.instant && !self.is_registering {
+        if last_served_at == now.instant && !self.has_ended() {
             self.is_registering = true;
             self.watcher.start_registration(now, self.takeover);
+        } else {
+            self.watcher.suspend_registration();
         }
-        let is_useless = self.is_registering && now.instant >= last_served_at + STATE_TIMEOUT;
+        let has_relay = now.instant < last_served_at + STATE_TIMEOUT;
+        self.watcher.set_has_relay(has_relay);
+        let is_useless = self.is_registering && !has_relay;
         if is_useless && self.takeover == Takeover::AfterSilence && !self.has_ended() {
             // The roster stops hearing the incarnation, so a standby that has a relay takes over.
             self.return_to_standby(now.instant);
@@ -86,6 +90,12 @@ impl PublisherNode {
                     }
                 }
                 (WatcherEvent::Superseded, _) => self.handle_supersession(now.instant),
+                (WatcherEvent::Outranked(incarnation), _) => {
+                    if !self.has_ended() {
+                        self.return_to_standby(now.instant);
+                        self.watcher.handle_announcement(now, incarnation);
+                    }
+                }
                 (WatcherEvent::Refused(RosterRefusal::Untrusted(error)), _) => {
                     self.end(now.instant, PublisherEnd::Refused(error))
                 }

@@ -15,7 +15,7 @@ use crate::frame::{OutgoingFrame, SealError};
 use crate::sealer::FrameSealer;
 
 /// A generation is valid for this long after the newest roster view that preceded its freezing.
-pub const VALIDITY: Duration = Duration::from_millis(2500);
+pub const VALIDITY: Duration = blindrelay_proto::timeouts::VIEW_LEASE;
 // The slowest clock still ends a generation within the 3 s of P3.
 const _: () = assert!(VALIDITY.as_secs_f64() / MIN_CLOCK_RATE < 3.0);
 /// From the storing of an update at the ingest relay to its activation, so that viewers have their slices.

@@ -1,18 +1,33 @@
 //! The registration of a publisher's incarnation: read the highest from a majority, and write a higher one.
+//!
+//! The write supersedes nobody, because it can arrive late, or on a minority. The takeover happens when the publisher
+//! completes the registration, for which its conditions must hold at that time.
 
 use std::time::Duration;
 
-use blindrelay_proto::{Delegated, Incarnation, Instant, Now, Signer, StreamId, TrustError, VerifyingKey};
+use blindrelay_proto::{Delegated, Incarnation, Instant, Now, Signer, StreamId, TrustError, UnixTime, VerifyingKey};
 
 use super::quorum::{SlotSet, get_majority};
 use super::write::QuorumWrite;
-use crate::message::{Batch, BootId, MembershipHash, Refusal, Request, Update, WriteTag};
+use crate::message::{Batch, BootId, MembershipHash, ProbeReply, Refusal, Request, Update, WriteTag};
 
 /// A predecessor that died while it registered can leave a higher incarnation on a minority, so a registration that
 /// meets one tries again. The limit keeps two live publishers from outbidding each other forever.
 const MAX_ATTEMPT_COUNT: u64 = 3;
 /// A report of a vacancy counts for this long after it arrives.
 const VACANCY_VALIDITY: Duration = Duration::from_millis(300);
+/// A node counts as reachable for this long after its reply.
+const REPLY_VALIDITY: Duration = Duration::from_secs(1);
+/// An attempt is withdrawn once the conditions of the takeover have not held for this long.
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// An incarnation number may exceed the Unix time by this much. The limit rises every second, so a stolen credential
+/// cannot register a number that no later publisher can exceed.
+const INCARNATION_NUMBER_MARGIN: u64 = 1 << 32;
+
+/// Returns the highest number that a node stores at the time `wall`.
+pub fn get_max_incarnation_number(wall: UnixTime) -> u64 {
+    wall.0.saturating_add(INCARNATION_NUMBER_MARGIN)
+}
 
 /// When a publisher replaces the channel's current one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +43,8 @@ pub enum RegistrationState {
     Pending,
     Registered(Incarnation),
     Superseded,
+    /// Relays follow this higher incarnation, which the roster lacks.
+    Outranked(Incarnation),
     Refused(Refusal),
 }
 
@@ -35,6 +52,10 @@ struct Attempt {
     incarnation: Incarnation,
     batch: Delegated<Batch>,
     write: QuorumWrite,
+    /// Whether a majority has confirmed `write`.
+    is_stored: bool,
+    /// When the conditions of the takeover last held.
+    eligible_time: Instant,
 }
 
 pub struct Registration {
@@ -44,17 +65,22 @@ pub struct Registration {
     membership: MembershipHash,
     node_count: usize,
     state: RegistrationState,
-    /// The nodes that have reported their incarnation, and the highest of those.
-    replied: SlotSet,
+    /// The highest incarnation that a node has reported.
     highest: Option<Incarnation>,
+    /// The highest incarnation that a relay has announced, and when.
+    announced: Option<(Incarnation, Instant)>,
+    /// The nodes that have answered a probe that was sent after that announcement.
+    replied: SlotSet,
     /// By slot, when the node's latest reply arrived, if that reported the channel as vacant.
     vacancy_times: Vec<Option<Instant>>,
     /// By slot, when the node's latest reply arrived.
     reply_times: Vec<Option<Instant>>,
-    /// `None` until the owner starts the registration.
+    /// `None` while the owner does not allow the registration.
     takeover: Option<Takeover>,
     attempt: Option<Attempt>,
     attempt_count: u64,
+    /// The attempts that have met a higher incarnation.
+    conflict_count: u64,
 }
 
 impl Registration {
@@ -74,11 +100,13 @@ impl Registration {
             state: RegistrationState::Pending,
             replied: SlotSet::default(),
             highest: None,
+            announced: None,
             vacancy_times: vec![None; node_count],
             reply_times: vec![None; node_count],
             takeover: None,
             attempt: None,
             attempt_count: 0,
+            conflict_count: 0,
         }
     }
 
@@ -100,6 +128,20 @@ impl Registration {
         self.update_attempt(now);
     }
 
+    /// Keeps a pending registration from completing until the next [`start`](Self::start).
+    pub fn suspend_takeover(&mut self) {
+        self.takeover = None;
+    }
+
+    /// Records a relay's announcement of `incarnation`, whose publisher has therefore completed its registration.
+    pub fn handle_announcement(&mut self, now: Now, incarnation: Incarnation) {
+        if self.announced.is_none_or(|(announced, _)| announced < incarnation) {
+            self.announced = Some((incarnation, now.instant));
+            self.replied = SlotSet::default();
+            self.update_state(now);
+        }
+    }
+
     /// Starts a pending registration over with another membership.
     pub fn set_membership(&mut self, membership: MembershipHash, node_count: usize) {
         self.membership = membership;
@@ -117,22 +159,44 @@ impl Registration {
         }
     }
 
-    /// Records the `incarnation` that the node in `slot` holds, and whether that node reports the channel as vacant.
-    pub fn handle_incarnation(&mut self, now: Now, slot: usize, incarnation: Option<Incarnation>, is_vacant: bool) {
-        self.replied.set(slot, true);
+    /// Records the `reply` of the node in `slot` to the probe of `send_time`.
+    pub fn handle_probe_reply(&mut self, now: Now, slot: usize, send_time: Instant, reply: &ProbeReply) {
+        if self.announced.is_some_and(|(_, time)| time < send_time) {
+            self.replied.set(slot, true);
+        }
         self.reply_times[slot] = Some(now.instant);
-        if incarnation > self.highest {
+        if reply.incarnation > self.highest.max(self.get_incarnation()) {
             // The earlier reports of a vacancy are about another publisher.
             self.vacancy_times.fill(None);
-            self.highest = incarnation;
         }
-        self.vacancy_times[slot] = is_vacant.then_some(now.instant);
-        match self.state {
-            RegistrationState::Registered(own) if self.highest > Some(own) => {
-                self.state = RegistrationState::Superseded
+        self.highest = self.highest.max(reply.incarnation);
+        self.vacancy_times[slot] = reply.is_vacant.then_some(now.instant);
+        self.update_state(now);
+    }
+
+    /// Starts, completes or withdraws an attempt, or decides what an announcement means for a registered incarnation.
+    pub fn update_state(&mut self, now: Now) {
+        match (self.state, self.announced) {
+            (RegistrationState::Registered(own), Some((announced, _))) if own < announced => {
+                let can_exceed = announced.number < get_max_incarnation_number(now.wall);
+                if self.highest >= Some(announced) || !can_exceed || !self.is_roster_reachable(now.instant) {
+                    self.finish(RegistrationState::Superseded);
+                } else if self.replied.len() >= get_majority(self.node_count) {
+                    // Every majority has a node that holds a successor, so this is a predecessor whose record was lost.
+                    self.finish(RegistrationState::Outranked(announced));
+                }
             }
             _ => self.update_attempt(now),
         }
+    }
+
+    fn is_roster_reachable(&self, now: Instant) -> bool {
+        self.has_majority_since(now - REPLY_VALIDITY)
+    }
+
+    /// Returns whether the owner allows the registration, and a majority answers.
+    pub fn is_ready(&self, now: Instant) -> bool {
+        self.takeover.is_some() && self.is_roster_reachable(now)
     }
 
     /// Returns whether a majority has replied after `time`.
@@ -146,23 +210,33 @@ impl Registration {
     }
 
     fn update_attempt(&mut self, now: Now) {
-        let is_pending = self.state == RegistrationState::Pending;
-        let has_majority = self.replied.len() >= get_majority(self.node_count);
-        let is_attempt_highest = self.attempt.as_ref().is_some_and(|attempt| Some(attempt.incarnation) >= self.highest);
-        if !is_pending || !has_majority || is_attempt_highest {
+        if self.state != RegistrationState::Pending {
             return;
         }
-        self.attempt = None;
-        match self.takeover {
-            Some(Takeover::Immediate) if self.attempt_count < MAX_ATTEMPT_COUNT => self.start_attempt(now),
-            Some(Takeover::Immediate) => self.finish(RegistrationState::Superseded),
-            Some(Takeover::AfterSilence) if self.is_vacant(now.instant) => self.start_attempt(now),
-            Some(Takeover::AfterSilence) | None => {}
+        if self.attempt.take_if(|attempt| Some(attempt.incarnation) < self.highest).is_some() {
+            self.conflict_count += 1;
+        }
+        let is_immediate = self.takeover == Some(Takeover::Immediate);
+        let is_eligible = self.is_ready(now.instant) && (is_immediate || self.is_vacant(now.instant));
+        if !is_eligible {
+            self.attempt.take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT);
+            return;
+        }
+        match &mut self.attempt {
+            &mut Some(Attempt { is_stored: true, incarnation, .. }) => {
+                self.finish(RegistrationState::Registered(incarnation))
+            }
+            Some(attempt) => attempt.eligible_time = now.instant,
+            None if is_immediate && self.conflict_count >= MAX_ATTEMPT_COUNT => {
+                self.finish(RegistrationState::Superseded)
+            }
+            None => self.start_attempt(now),
         }
     }
 
     fn start_attempt(&mut self, now: Now) {
-        let Some(number) = self.highest.map_or(0, |highest| highest.number).checked_add(1) else {
+        let highest = self.highest.max(self.announced.map(|(announced, _)| announced));
+        let Some(number) = highest.map_or(0, |highest| highest.number).checked_add(1) else {
             return self.finish(RegistrationState::Superseded);
         };
         // Relays and viewers remember incarnations that a roster has lost with its data. The clock exceeds those.
@@ -170,15 +244,18 @@ impl Registration {
         let incarnation = Incarnation { number, signing_key: self.signing_key };
         let update = Update::Incarnation(incarnation);
         let batch = self.signer.sign(Batch { membership: self.membership, channel: self.channel, update });
-        self.attempt = Some(Attempt { incarnation, batch, write: QuorumWrite::new(self.node_count) });
+        let write = QuorumWrite::new(self.node_count);
+        self.attempt = Some(Attempt { incarnation, batch, write, is_stored: false, eligible_time: now.instant });
         self.attempt_count += 1;
     }
 
-    pub fn handle_acknowledgement(&mut self, slot: usize, tag: WriteTag, result: Result<BootId, Refusal>) {
+    pub fn handle_acknowledgement(&mut self, now: Now, slot: usize, tag: WriteTag, result: Result<BootId, Refusal>) {
         let Some(attempt) = self.attempt.as_mut().filter(|_| tag.operation == self.attempt_count) else { return };
-        let incarnation = attempt.incarnation;
         match attempt.write.handle_acknowledgement(slot, tag.nonce, result) {
-            Some(Ok(())) => self.finish(RegistrationState::Registered(incarnation)),
+            Some(Ok(())) => {
+                attempt.is_stored = true;
+                self.update_attempt(now);
+            }
             // Nodes announce when they accept writes again, and close the link of an expired credential.
             None | Some(Err(Refusal::StorageFailed | Refusal::Untrusted(TrustError::Expired))) => {}
             Some(Err(refusal)) => self.finish(RegistrationState::Refused(refusal)),

@@ -68,6 +68,7 @@ impl Organization {
             watcher: RosterWatcher::new(self.create_trust(), signer, channel, signing_key, self.entropy.fork()),
             trust: self.create_trust(),
             takeover: Takeover::Immediate,
+            has_relay: true,
             joining: Vec::new(),
             admitted: HashSet::new(),
             has_new_joiners: false,
@@ -86,6 +87,7 @@ pub struct Publisher {
     pub watcher: RosterWatcher,
     pub trust: Trust,
     pub takeover: Takeover,
+    pub has_relay: bool,
     /// The subscribers whose lookups are pending.
     pub joining: Vec<SubscriberId>,
     /// The subscribers that the view covers, whether or not they are revoked.
@@ -124,7 +126,12 @@ impl Node for Publisher {
         if std::mem::take(&mut self.has_new_joiners) {
             self.admit_joiners();
         }
-        self.watcher.start_registration(now, self.takeover);
+        self.watcher.set_has_relay(self.has_relay);
+        if self.has_relay {
+            self.watcher.start_registration(now, self.takeover);
+        } else {
+            self.watcher.suspend_registration();
+        }
         self.watcher.advance(now, &mut self.endpoint);
         self.endpoint.advance(now, outbox);
         while let Some(event) = self.watcher.poll_event() {

@@ -14,3 +14,4 @@ mod restores;
 mod rollbacks;
 mod server;
 mod standby;
+mod takeovers;

@@ -8,17 +8,17 @@ use blindrelay_roster::{AdminEvent, Takeover, WatcherEvent};
 use crate::cluster::{Cluster, get_address, get_lossy_link};
 use crate::fixture::CHANNEL;
 
-fn add_standby(cluster: &mut Cluster) -> usize {
+pub fn add_standby(cluster: &mut Cluster) -> usize {
     let index = cluster.add_publisher();
     cluster.publishers[index].node_mut().takeover = Takeover::AfterSilence;
     index
 }
 
-fn set_outbound(cluster: &mut Cluster, index: usize, impairment: Impairment) {
+pub fn set_outbound(cluster: &mut Cluster, index: usize, impairment: Impairment) {
     cluster.publishers[index].set_default(Direction::Outbound, impairment);
 }
 
-fn has_view(cluster: &Cluster, index: usize) -> bool {
+pub fn has_view(cluster: &Cluster, index: usize) -> bool {
     cluster.publishers[index].node().view_time.is_some()
 }
 

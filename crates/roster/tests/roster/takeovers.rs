@@ -1,0 +1,139 @@
+//! Takeovers that meet faults. The publisher with index 0 is the one that has the channel at first.
+
+use std::time::Duration;
+
+use blindrelay_net::{Direction, Impairment};
+use blindrelay_proto::Incarnation;
+use blindrelay_roster::WatcherEvent;
+
+use crate::cluster::{Cluster, get_address};
+use crate::standby::{add_standby, has_view, set_outbound};
+
+fn start_broadcast() -> Cluster {
+    let mut cluster = Cluster::start(3);
+    cluster.start_publisher();
+    cluster.run_for(2_050);
+    cluster
+}
+
+/// Runs until a node stores a write.
+fn wait_for_write(cluster: &mut Cluster) {
+    cluster.wait_until(|cluster| cluster.machines.iter().any(|machine| machine.fsync_end.is_some()));
+}
+
+#[track_caller]
+fn assert_no_takeover(cluster: &mut Cluster) {
+    cluster.run_for(5_000);
+    assert_eq!(cluster.publishers[0].node().last_event, None);
+    assert!(cluster.now.instant - cluster.publishers[0].node().view_time.unwrap() < Duration::from_millis(200));
+    assert_eq!(cluster.publishers[1].node().incarnation, None);
+}
+
+#[test]
+fn outage_of_the_roster_is_not_the_silence_of_the_publisher() {
+    for (direction, duration_ms) in
+        [(Direction::Outbound, 1_300), (Direction::Outbound, 30_000), (Direction::Inbound, 4_000)]
+    {
+        for phase_ms in [0, 25, 50, 75] {
+            let mut cluster = start_broadcast();
+            add_standby(&mut cluster);
+            cluster.run_for(1_000);
+            cluster.publishers.iter_mut().for_each(|publisher| publisher.set_default(direction, Impairment::Blocked));
+            cluster.run_for(duration_ms + phase_ms);
+            cluster.publishers.iter_mut().for_each(|publisher| publisher.set_default(direction, Impairment::Clean));
+            assert_no_takeover(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn standby_withdraws_its_registration_when_the_publisher_returns() {
+    for is_standby_partitioned in [false, true] {
+        let mut cluster = start_broadcast();
+        cluster.fsync_duration = Duration::from_millis(600);
+        let standby = add_standby(&mut cluster);
+        set_outbound(&mut cluster, 0, Impairment::Blocked);
+        wait_for_write(&mut cluster);
+        set_outbound(&mut cluster, 0, Impairment::Clean);
+        if is_standby_partitioned {
+            set_outbound(&mut cluster, standby, Impairment::Blocked);
+            cluster.run_for(5_000);
+            set_outbound(&mut cluster, standby, Impairment::Clean);
+        }
+        assert_no_takeover(&mut cluster);
+        set_outbound(&mut cluster, 0, Impairment::Blocked);
+        assert!(cluster.wait_until(|cluster| has_view(cluster, standby)) < Duration::from_secs(2));
+    }
+}
+
+#[test]
+fn registration_that_no_majority_can_store_supersedes_nobody() {
+    let mut cluster = start_broadcast();
+    cluster.machines[..2].iter_mut().for_each(|machine| machine.disk.set_full(true));
+    let successor = cluster.add_publisher();
+    assert_no_takeover(&mut cluster);
+    cluster.machines[0].disk.set_full(false);
+    cluster.wait_until(|cluster| has_view(cluster, successor));
+    cluster.wait_until(|cluster| cluster.publishers[0].node().last_event == Some(WatcherEvent::Superseded));
+}
+
+#[test]
+fn publisher_that_dies_while_it_registers_causes_no_takeover() {
+    let mut cluster = start_broadcast();
+    add_standby(&mut cluster);
+    let failing_index = cluster.add_publisher();
+    wait_for_write(&mut cluster);
+    set_outbound(&mut cluster, failing_index, Impairment::Blocked);
+    assert_no_takeover(&mut cluster);
+}
+
+#[test]
+fn registration_completes_only_while_the_publisher_has_a_relay() {
+    let mut cluster = start_broadcast();
+    let successor = cluster.add_publisher();
+    wait_for_write(&mut cluster);
+    cluster.publishers[successor].node_mut().has_relay = false;
+    assert_no_takeover(&mut cluster);
+    cluster.publishers[successor].node_mut().has_relay = true;
+    assert!(cluster.wait_until(|cluster| has_view(cluster, successor)) < Duration::from_millis(300));
+}
+
+#[test]
+fn standby_replaces_a_publisher_without_a_relay() {
+    let mut cluster = start_broadcast();
+    let standby = add_standby(&mut cluster);
+    cluster.publishers[0].node_mut().has_relay = false;
+    assert!(cluster.wait_until(|cluster| has_view(cluster, standby)) < Duration::from_millis(1_200));
+}
+
+#[test]
+fn standby_replaces_a_publisher_that_gets_no_replies_once_that_pauses() {
+    let mut cluster = start_broadcast();
+    let standby = add_standby(&mut cluster);
+    (0..2).for_each(|slot| cluster.publishers[0].set_peer(get_address(slot), Direction::Inbound, Impairment::Blocked));
+    let delay = cluster.wait_until(|cluster| has_view(cluster, standby));
+    assert!((2_500..3_700).contains(&delay.as_millis()), "took {delay:?}");
+}
+
+#[test]
+fn announced_incarnation_that_the_roster_lacks_is_exceeded() {
+    let mut cluster = start_broadcast();
+    let lost = Incarnation { number: 7_200, ..cluster.publishers[0].node().incarnation.unwrap() };
+    cluster.publishers[0].node_mut().watcher.handle_announcement(cluster.now, lost);
+    cluster.run_for(200);
+    assert_eq!(cluster.publishers[0].node().last_event, Some(WatcherEvent::Outranked(lost)));
+    let successor = cluster.add_publisher();
+    cluster.publishers[successor].node_mut().watcher.handle_announcement(cluster.now, lost);
+    cluster.wait_until(|cluster| has_view(cluster, successor));
+    assert!(cluster.publishers[successor].node().incarnation > Some(lost));
+}
+
+#[test]
+fn announcement_supersedes_a_publisher_that_cannot_reach_the_roster() {
+    let mut cluster = start_broadcast();
+    set_outbound(&mut cluster, 0, Impairment::Blocked);
+    let successor = cluster.start_publisher().incarnation.unwrap();
+    cluster.publishers[0].node_mut().watcher.handle_announcement(cluster.now, successor);
+    cluster.run_for(1_100);
+    assert_eq!(cluster.publishers[0].node().last_event, Some(WatcherEvent::Superseded));
+}
