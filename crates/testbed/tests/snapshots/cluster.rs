@@ -87,6 +87,12 @@ impl Role {
     }
 }
 
+fn create_roster(deployment: &Deployment, now: Now, entropy: Entropy) -> Role {
+    let mut disk = MemoryStorage::default();
+    let config = RosterConfig::new(deployment.derive_identity(Member::Roster(0)), deployment.trust.clone());
+    Role::Roster((RosterNode::new(config, disk.load(), now, entropy).unwrap(), disk).into())
+}
+
 struct Process {
     role: Role,
     clock_lag_ms: u64,
@@ -110,6 +116,8 @@ pub struct Cluster {
     processes: BTreeMap<u16, Process>,
     /// The source, the destination and the bytes.
     in_flight: Vec<(u16, u16, Vec<u8>)>,
+    /// Pairs of a source and a destination port whose datagrams are lost.
+    pub blocked_paths: Vec<(u16, u16)>,
     /// By the receiver's port, when each of its frames was sent.
     pub send_times_ms: BTreeMap<u16, Vec<u64>>,
 }
@@ -130,9 +138,7 @@ impl Cluster {
             max_viewer_count: 100,
             max_egress_rate: None,
         };
-        let mut disk = MemoryStorage::default();
-        let roster = RosterConfig::new(deployment.derive_identity(Member::Roster(0)), trust.clone());
-        let roster = RosterNode::new(roster, disk.load(), now, entropy.fork()).unwrap();
+        let roster = create_roster(&deployment, now, entropy.fork());
         let viewer =
             ViewerConfig { access: deployment.issue_ticket(0, 0), trust: None, zone: None, last_position: None };
         let (reporter, invite, entry) = deployment.issue_invite(0, &mut entropy);
@@ -140,27 +146,55 @@ impl Cluster {
         listener.set_invites(vec![(entry.id, entry.psk.clone(), entry.expiry)]);
         let roles = [
             (RELAY, Role::Relay(RelayNode::new(relay, now, entropy.fork()).into())),
-            (ROSTER, Role::Roster((roster, disk).into())),
+            (ROSTER, roster),
             (VIEWER, Role::Viewer(ViewerNode::new(viewer, now, entropy.fork()).into())),
             (LISTENER, Role::Party(listener.into())),
             (CALLER, Role::Party(CallNode::new_caller(invite, now, entropy).into())),
         ];
         let processes = roles.map(|(port, role)| (port, Process { role, clock_lag_ms: 0 })).into();
-        let mut cluster =
-            Self { time_ms, deployment, processes, in_flight: Vec::new(), send_times_ms: BTreeMap::new() };
+        let mut cluster = Self {
+            time_ms,
+            deployment,
+            processes,
+            in_flight: Vec::new(),
+            blocked_paths: Vec::new(),
+            send_times_ms: BTreeMap::new(),
+        };
         cluster.start_publisher(PUBLISHER);
         cluster.run_for(5000);
         cluster
     }
 
     pub fn start_publisher(&mut self, port: u16) {
+        self.start_publisher_with(port, PublisherNode::new, 0);
+    }
+
+    pub fn start_publisher_with(
+        &mut self,
+        port: u16,
+        create_node: fn(PublisherConfig, Now, Entropy) -> PublisherNode,
+        clock_lag_ms: u64,
+    ) {
         let config = PublisherConfig {
             signer: self.deployment.issue_publisher(0),
             trust: self.deployment.trust.clone(),
             audit: None,
         };
-        let node = PublisherNode::new(config, self.get_now(), Entropy::from_seed(port.into()));
-        self.processes.insert(port, Process { role: Role::Publisher(node.into()), clock_lag_ms: 0 });
+        let node = create_node(config, get_now(self.time_ms - clock_lag_ms), Entropy::from_seed(port.into()));
+        self.processes.insert(port, Process { role: Role::Publisher(node.into()), clock_lag_ms });
+    }
+
+    pub fn stop_publisher(&mut self, port: u16) {
+        let Some(Process { role: Role::Publisher(node), clock_lag_ms }) = self.processes.get_mut(&port) else {
+            panic!("port {port} has no publisher")
+        };
+        node.stop(get_now(self.time_ms - *clock_lag_ms));
+    }
+
+    /// Restarts the roster node with an empty disk.
+    pub fn wipe_roster(&mut self) {
+        let role = create_roster(&self.deployment, self.get_now(), Entropy::from_seed(self.time_ms));
+        self.processes.insert(ROSTER, Process { role, clock_lag_ms: 0 });
     }
 
     pub fn get_now(&self) -> Now {
@@ -193,6 +227,7 @@ impl Cluster {
         let input =
             self.time_ms.is_multiple_of(20).then_some(Frame { track: Track::Audio, is_keyframe: false, payload });
         let mut arrivals = std::mem::take(&mut self.in_flight);
+        arrivals.retain(|(source, destination, _)| !self.blocked_paths.contains(&(*source, *destination)));
         for (&port, Process { role, clock_lag_ms }) in &mut self.processes {
             let (now, mut outbox) = (get_now(self.time_ms - *clock_lag_ms), Outbox::default());
             for (source, _, datagram) in arrivals.iter_mut().filter(|(_, destination, _)| *destination == port) {
