@@ -62,6 +62,8 @@ pub struct ViewerNode {
     last_position: Option<Position>,
     /// The newest incarnation that has signed its end.
     ended_incarnation: Option<Incarnation>,
+    /// The highest announcement that the receiver has deferred, and until when.
+    deferred_header: Option<(Instant, Box<Delegated<StreamHeader>>)>,
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
     state: ViewerState,
@@ -93,6 +95,7 @@ impl ViewerNode {
             last_frame: None,
             last_position: config.last_position,
             ended_incarnation: None,
+            deferred_header: None,
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
             state: ViewerState::Connecting,
@@ -259,6 +262,12 @@ impl ViewerNode {
             }
             Ok(Announcement::Current) => {}
             Ok(Announcement::Obsolete) => return,
+            Ok(Announcement::Deferred(time)) => {
+                self.deferred_header
+                    .take_if(|(_, other)| other.get_unverified().incarnation < header.get_unverified().incarnation);
+                self.deferred_header.get_or_insert_with(|| (time, Box::new(header.clone())));
+                return;
+            }
             Err(_) => {
                 self.connection.endpoint.counters_mut().increment("invalid_stream_header");
                 return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
@@ -266,6 +275,19 @@ impl ViewerNode {
         }
         // The relay ignores this if the subscription that was sent with the hello has taken effect.
         self.send_subscription(link);
+    }
+
+    fn follow_deferred_header(&mut self, now: Now) {
+        if let Some((_, header)) = self.deferred_header.take_if(|(time, _)| *time <= now.instant) {
+            match self.receiver.handle_announcement(now, &header) {
+                Ok(Announcement::New) => {
+                    self.relay_monitor.reset(now.instant, &mut self.connection);
+                    self.send_subscriptions();
+                }
+                Ok(Announcement::Deferred(time)) => self.deferred_header = Some((time, header)),
+                _ => {}
+            }
+        }
     }
 
     fn send_subscriptions(&mut self) {
@@ -349,6 +371,7 @@ impl Node for ViewerNode {
             self.relay_monitor.check_shortages(now.instant, &mut self.connection);
             self.connection.advance_selector(now.instant);
             self.process_events(now);
+            self.follow_deferred_header(now);
             self.receiver.advance(now);
             self.process_receiver_output(now);
             self.update_idle_state(now.instant);
@@ -358,7 +381,8 @@ impl Node for ViewerNode {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let receiver_time = self.receiver.poll_timeout().filter(|_| !self.has_ended());
+        let header_time = self.deferred_header.as_ref().map(|(time, _)| *time);
+        let receiver_time = find_earliest([self.receiver.poll_timeout(), header_time]).filter(|_| !self.has_ended());
         let release_time = self.reorder_buffer.poll_timeout().filter(|_| !self.has_ended());
         find_earliest([self.connection.poll_timeout(), receiver_time, release_time, self.get_playing_deadline()])
     }

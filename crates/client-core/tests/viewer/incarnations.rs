@@ -4,6 +4,7 @@ use blindrelay_e2ee::BundleError;
 use blindrelay_e2ee::Frame;
 use blindrelay_proto::Track;
 use blindrelay_proto::{Entropy, Identity, Role, Signer, VerifyingKey};
+use blindrelay_session::Fanout;
 use blindrelay_session::message::Message;
 
 use crate::network::{CHANNEL, EXPIRY, Network, STEP_MS};
@@ -16,6 +17,22 @@ fn announce_absent_publisher(network: &mut Network) -> VerifyingKey {
     let header = Signer::issue(&network.organization, publisher, Role::Publisher(CHANNEL), EXPIRY).sign(header);
     network.send_to_viewer(&Message::Announce(Box::new(header)));
     key
+}
+
+#[test]
+fn viewer_follows_a_lower_incarnation_once_the_frames_of_a_revoked_one_are_stale() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    let stolen_key = network.restart_publisher(u64::MAX);
+    assert_eq!(network.viewer.receiver_mut().key_cursor().unwrap().incarnation, u64::MAX);
+    network.send_manifest(1, vec![stolen_key]);
+    network.relays.iter_mut().for_each(|relay| relay.fanout = Fanout::new(CHANNEL));
+    network.restart_publisher(2);
+    network.has_frames = true;
+    network.run_for(10);
+    assert_eq!(network.frame_counters.len(), 0);
+    network.run_for(2);
+    assert!(network.frame_counters.len() >= 25, "{:?}", network.frame_counters);
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub enum Announcement {
     Current,
     /// The viewer does not go back to it.
     Obsolete,
+    /// It does not exceed a revoked incarnation that admitted the viewer. Pass it again at this time.
+    Deferred(Instant),
 }
 
 /// The incarnation before the adopted one. Signals overtake media, so its last bundles may arrive after the handshake.
@@ -60,6 +62,8 @@ pub struct BroadcastReceiver {
     initial_position_expiry: Instant,
     /// The highest incarnation that admitted this viewer. No other one up to it is followed again (I6).
     highest_adopted: Option<Incarnation>,
+    /// Set if that incarnation is revoked: when every accepted frame is stale, so that a lower one can repeat none.
+    highest_adopted_expiry: Option<Instant>,
     /// The incarnation that admitted this viewer last.
     adopted: Option<Box<Subscription>>,
     /// A higher incarnation that has not admitted it yet. While there is one, all signals are for it.
@@ -96,6 +100,7 @@ impl BroadcastReceiver {
             trust,
             initial_position_expiry: now.instant + FRESHNESS_WINDOW,
             highest_adopted: None,
+            highest_adopted_expiry: None,
             adopted: None,
             announced: None,
             superseded: None,
@@ -143,6 +148,13 @@ impl BroadcastReceiver {
         if now.instant >= self.initial_position_expiry {
             self.context.initial_position = None;
         }
+        match self.highest_adopted_expiry {
+            Some(expiry) if now.instant >= expiry => (self.highest_adopted, self.highest_adopted_expiry) = (None, None),
+            Some(expiry) if Some(header.incarnation) <= self.highest_adopted => {
+                return Ok(Announcement::Deferred(expiry));
+            }
+            _ => {}
+        }
         if self.has_ended
             || Some(header.incarnation) <= self.get_incarnation().max(self.highest_adopted)
             || self.context.initial_position.is_some_and(|position| header.incarnation < position.incarnation)
@@ -164,7 +176,11 @@ impl BroadcastReceiver {
     pub fn set_trust(&mut self, now: Now, trust: Trust) {
         let is_invalid = |subscription: &Subscription| trust.verify(&subscription.signed_header, now.wall).is_err();
         self.context.erase_subscription(self.announced.take_if(|announced| is_invalid(announced)));
-        self.context.erase_subscription(self.adopted.take_if(|adopted| is_invalid(adopted)));
+        if let Some(adopted) = self.adopted.take_if(|adopted| is_invalid(adopted)) {
+            // A thief need not register its number, so no genuine publisher may ever exceed it.
+            self.highest_adopted_expiry = Some(now.instant + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE));
+            self.context.erase_subscription(Some(adopted));
+        }
         if self.superseded.as_ref().is_some_and(|superseded| is_invalid(&superseded.subscription)) {
             self.erase_superseded_incarnation();
         }
@@ -207,6 +223,7 @@ impl BroadcastReceiver {
             Ok(None) => {
                 if let Some(admitted) = self.announced.take_if(|announced| announced.get_cursor().is_some()) {
                     self.highest_adopted = Some(admitted.header.incarnation);
+                    self.highest_adopted_expiry = None;
                     self.erase_superseded_incarnation();
                     self.superseded = (self.adopted.replace(admitted))
                         .map(|subscription| Superseded { subscription, expiry: now.instant + FRESHNESS_WINDOW });
