@@ -93,6 +93,11 @@ impl Content {
         Ok(bundle)
     }
 
+    /// Returns whether `bundle` has all frames that follow the cached ones.
+    pub fn is_contiguous(&self, bundle: &Bundle<'_>) -> bool {
+        bundle.get_preceding_counts().iter().zip(&self.frame_counts).all(|(preceding, cached)| preceding <= cached)
+    }
+
     /// Caches the verified `bundle` from `origin`, whose encoding is `bytes`, if it is the newest. Returns whether it did.
     ///
     /// Anyone can merge old frames under a new signature. They are left out, or a source could multiply this relay's egress.

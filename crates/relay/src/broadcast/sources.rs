@@ -201,10 +201,11 @@ impl Broadcast {
         let is_complete = self.record_delivery(now, link, &bundle, rtt);
         let has_other_source =
             self.neighbors.iter().any(|(other, neighbor)| *other != link && neighbor.is_delivering(now));
-        if !is_complete && has_other_source {
+        let Some(content) = &mut self.content else { return };
+        // A neighbor leaves out the bundles that it got from this relay, so a gap on its link may be none in the cache.
+        if !is_complete && has_other_source && !content.is_contiguous(&bundle) {
             return context.count_drop("incomplete_bundle");
         }
-        let Some(content) = &mut self.content else { return };
         if !content.insert_bundle(now, link, bytes, &mut bundle) {
             return;
         }

@@ -2,6 +2,7 @@
 
 mod hostile_relay;
 mod line;
+mod sources;
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -1,0 +1,39 @@
+//! A relay whose source changes.
+
+use super::*;
+
+/// Returns the timestamps that a viewer gets. The publisher sends frames 1 to 3, the child 1 and `child_sequence`, and
+/// then the publisher `last_sequences`.
+fn run_source_change(child_sequence: u64, last_sequences: &[u64]) -> Vec<u64> {
+    let mut network = Network::new();
+    let (publisher, identity, incarnation) = network.connect_publisher();
+    let (viewer, child) = (network.connect_viewer(), network.connect_hostile_relay(CHANNEL));
+    let renditions = Default::default();
+    let subscription = Message::Subscribe { incarnation, start: Start::Keyframe, next_generation: None, renditions };
+    network.send_message(viewer, &subscription);
+    let announcement = network.find_messages(child).last().cloned().unwrap();
+    network.send_message(child, &announcement);
+
+    let deliveries = [(child, 1), (publisher, 1), (publisher, 2), (publisher, 3), (child, child_sequence)];
+    for (link, sequence) in deliveries.into_iter().chain(last_sequences.iter().map(|sequence| (publisher, *sequence))) {
+        let mut bundle = Bundle { incarnation: 1, sequence, layers: vec![Layer::default()], ..Bundle::default() };
+        let header = FrameHeader::new(Track::Audio, false, sequence);
+        bundle.frames.push(SealedFrame { header, ciphertext: b"ciphertext" });
+        bundle.layers[0].frame_count = sequence;
+        bundle.sign(&CHANNEL, &identity);
+        network.send_bundle(link, &bundle);
+    }
+    network.run_for(400);
+    let bundles: Vec<_> = network.bundles.iter().map(|bytes| Bundle::decode(bytes).unwrap()).collect();
+    bundles.iter().flat_map(Bundle::frames).map(|(header, _)| header.timestamp_ms).collect()
+}
+
+#[test]
+fn bundle_after_a_gap_on_its_link_is_forwarded_if_the_cache_has_the_omitted_frames() {
+    assert_eq!(run_source_change(4, &[]), [1, 2, 3, 4]);
+}
+
+#[test]
+fn bundle_after_a_gap_in_the_cache_does_not_exclude_the_frames_of_another_source() {
+    assert_eq!(run_source_change(5, &[4, 5]), [1, 2, 3, 4, 5]);
+}
