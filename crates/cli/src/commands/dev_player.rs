@@ -52,7 +52,9 @@ impl PlayerFiles {
     pub fn start_server(mut self) -> Result<String> {
         self.0.insert("/manifest".to_owned(), ("text/plain", std::fs::read(MANIFEST_PATH)?.into()));
         let files = Arc::new(self);
-        let address = start_http_server((Ipv4Addr::LOCALHOST, 0).into(), move |path| files.create_response(path))?;
+        let address = start_http_server((Ipv4Addr::LOCALHOST, 0).into(), std::future::pending::<()>(), move |path| {
+            files.create_response(path)
+        })?;
         Ok(format!("http://{address}/"))
     }
 

@@ -29,7 +29,9 @@ pub fn check_roster_change(context: &Context, previous: &Manifest, next: &Manife
 
 /// Returns a warning if tickets and invites that were issued under `previous` lose ways to reach the relays of `next`.
 pub fn describe_stranded_tickets(previous: &Manifest, next: &Manifest) -> Option<String> {
-    if previous.bootstrap_names.iter().any(|name| next.bootstrap_names.contains(name)) {
+    let keeps_name = previous.bootstrap_names.iter().any(|name| next.bootstrap_names.contains(name));
+    // Only a name of the first version is known to be in every ticket and invite.
+    if keeps_name && previous.version <= 1 {
         return None;
     }
     // Any relay at a known address or name supplies the newest manifest, whatever its key.
@@ -41,7 +43,14 @@ pub fn describe_stranded_tickets(previous: &Manifest, next: &Manifest) -> Option
     let is_lost = |relay: &&RelayEntry| !list_endpoints(relay).iter().any(|endpoint| next_endpoints.contains(endpoint));
     let lost_count = previous.relays.iter().filter(is_lost).count();
     let relay_count = previous.relays.len();
-    let consequence = if lost_count == relay_count {
+    let consequence = if keeps_name {
+        (lost_count > 0).then(|| {
+            format!(
+                "{lost_count} of {relay_count} relays keep no address or name, and a ticket or invite that is older \
+                 than the remaining bootstrap names stops working once all relays that it lists are gone"
+            )
+        })?
+    } else if lost_count == relay_count {
         "no relay keeps its address or name, so every issued ticket and invite stops working with this manifest"
             .to_owned()
     } else if lost_count > 0 {

@@ -23,10 +23,11 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REQUEST_LENGTH: usize = 16 << 10;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Listens on `address` until the process exits, and answers each request with `handle_request` of its path.
+/// Listens on `address` until `shutdown` completes, and answers each request with `handle_request` of its path.
 /// Returns the bound address.
 pub fn start_http_server(
     address: SocketAddr,
+    shutdown: impl Future + Send + 'static,
     handle_request: impl Fn(&str) -> Response<Full<Bytes>> + Clone + Send + Sync + 'static,
 ) -> io::Result<SocketAddr> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -37,7 +38,8 @@ pub fn start_http_server(
         let _guard = runtime.enter();
         TcpListener::from_std(listener)?
     };
-    let run_server = move || runtime.block_on(accept_connections(listener, handle_request));
+    runtime.spawn(accept_connections(listener, handle_request));
+    let run_server = move || drop(runtime.block_on(shutdown));
     std::thread::Builder::new().name("blindrelay-http".into()).spawn(run_server)?;
     Ok(local_address)
 }

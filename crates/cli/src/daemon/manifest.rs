@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -16,7 +17,7 @@ use blindrelay_client::discovery::{ManifestSources, fetch_trust};
 use blindrelay_client::store::{StagedFile, save_applied_trust};
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
-use blindrelay_proto::{Entropy, Instant, Manifest, ManifestId, Reachable, Trust};
+use blindrelay_proto::{Entropy, HostName, Instant, Manifest, ManifestId, Reachable, Trust};
 use signal_hook::consts::SIGHUP;
 use tracing::{error, info, warn};
 
@@ -28,6 +29,10 @@ const POLLED_NODE_COUNT: usize = 2;
 /// A missing or invalid file may be a copy in progress, so it is repaired only after this long without a change.
 const REPAIR_DELAY: Duration = Duration::from_secs(2);
 const MAX_REPLACED_FILE_COUNT: usize = 8;
+/// The least time between two fetches from the bootstrap names.
+const MIN_BOOTSTRAP_INTERVAL: Duration = Duration::from_secs(5);
+/// Limits a large cluster to ten such fetches a second.
+const BOOTSTRAP_INTERVAL_PER_NODE: Duration = Duration::from_millis(100);
 
 /// Reads the manifest with which a node starts. A file that the node cannot replace may lack the manifests that the
 /// node applied before its restart, so the other nodes are asked for them first.
@@ -76,6 +81,9 @@ pub struct ManifestKeeper {
     fetcher: ManifestFetcher,
     event_loop: EventLoop,
     entropy: Entropy,
+    /// Has a thread, since the resolver blocks.
+    bootstrap_fetch: Option<JoinHandle<Option<Trust>>>,
+    last_bootstrap_fetch: Instant,
 }
 
 impl ManifestKeeper {
@@ -95,12 +103,19 @@ impl ManifestKeeper {
             fetcher: ManifestFetcher::new(trust, entropy.fork()),
             event_loop: EventLoop::new(Socket::bind_ephemeral()?)?,
             entropy,
+            bootstrap_fetch: None,
+            last_bootstrap_fetch: get_now().instant,
         })
     }
 
     /// Returns the manifests from all sources.
     pub fn trust(&self) -> &Trust {
         self.fetcher.trust()
+    }
+
+    /// Returns the contents of the file, or the default if it is missing or invalid.
+    pub fn stored_id(&self) -> ManifestId {
+        self.stored_id
     }
 
     /// Returns whether the file has everything in [`trust`](Self::trust).
@@ -118,10 +133,30 @@ impl ManifestKeeper {
                 let addresses = list_node_addresses(manifest, self.entropy.generate_u64() as usize % node_count);
                 addresses.into_iter().for_each(|address| self.fetcher.add_source(now, address));
             }
+            let interval = MIN_BOOTSTRAP_INTERVAL.max(BOOTSTRAP_INTERVAL_PER_NODE * node_count as u32);
+            self.poll_bootstrap_names(now, &manifest.bootstrap_names, interval);
         }
         let deadline = now + duration;
         while self.trust().manifest_id() == trust.manifest_id() && get_now().instant < deadline {
             self.event_loop.run_once(&mut self.fetcher, Some(deadline));
+        }
+    }
+
+    /// Asks the relays of `names` once in each `interval`. All other nodes of the manifest may have moved, and clients
+    /// do not search for them while this one answers.
+    fn poll_bootstrap_names(&mut self, now: Instant, names: &[HostName], interval: Duration) {
+        if let Some(fetch) = self.bootstrap_fetch.take_if(|fetch| fetch.is_finished())
+            && let Ok(Some(trust)) = fetch.join()
+        {
+            self.fetcher.merge_trust(&trust);
+        }
+        if self.bootstrap_fetch.is_none() && !names.is_empty() && now >= self.last_bootstrap_fetch + interval {
+            self.last_bootstrap_fetch = now;
+            let sources = ManifestSources { names: names.to_vec(), ..ManifestSources::default() };
+            let trust = self.trust().clone();
+            // A fetch that fails, or whose thread cannot start, is repeated after `interval`.
+            let run_fetch = move || fetch_trust(&trust, &sources).ok().flatten();
+            self.bootstrap_fetch = thread::Builder::new().name("blindrelay-search".into()).spawn(run_fetch).ok();
         }
     }
 

@@ -61,6 +61,8 @@ pub struct Sample {
 /// Serves the newest sample from a thread of its own, so that a slow HTTP client cannot delay the node.
 pub struct MetricsServer {
     newest: Arc<Mutex<(Instant, Sample)>>,
+    /// Dropping it closes the port.
+    _shutdown_sender: tokio::sync::oneshot::Sender<()>,
 }
 
 impl MetricsServer {
@@ -72,9 +74,10 @@ impl MetricsServer {
             let health = if time.elapsed() < MAX_SAMPLE_AGE { sample.health } else { Health::Unresponsive };
             create_response(path, Sample { health, ..sample }).map(Into::into)
         };
-        start_http_server(address, handle_request)
+        let (shutdown_sender, shutdown) = tokio::sync::oneshot::channel();
+        start_http_server(address, shutdown, handle_request)
             .map_err(|cause| anyhow!("cannot serve metrics on TCP {address}: {cause}; choose another --metrics"))?;
-        Ok(Self { newest })
+        Ok(Self { newest, _shutdown_sender: shutdown_sender })
     }
 
     pub fn set_sample(&self, sample: Sample) {

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use blindrelay_client::store::{PrivateKey, Record};
 use blindrelay_net::get_now;
-use blindrelay_proto::{Contact, Identity, ManifestId, Trust};
+use blindrelay_proto::{Contact, Identity, Manifest, ManifestId, Trust};
 use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing::{info, warn};
@@ -72,20 +72,26 @@ struct NodeSetup {
     identity: Identity,
     trust: Trust,
     bind_address: SocketAddr,
+    /// The value of `--listen`.
+    fixed_address: Option<SocketAddr>,
+    find_contacts: fn(&Manifest) -> Vec<Contact>,
+}
+
+impl NodeSetup {
+    /// Adopts `trust`, and returns whether that changes `bind_address`. A node that is no longer listed keeps its address.
+    fn update_trust(&mut self, trust: Trust) -> bool {
+        self.trust = trust;
+        let address = self.fixed_address.or_else(|| find_bind_address(&self.trust, &self.identity, self.find_contacts));
+        address.is_some_and(|address| std::mem::replace(&mut self.bind_address, address) != address)
+    }
 }
 
 impl NodeOptions {
     /// Reads the node's files. `find_contacts` lists all addresses of the manifest's nodes of the role `role_name`.
-    fn load_setup(
-        &self,
-        role_name: &str,
-        find_contacts: impl Fn(&blindrelay_proto::Manifest) -> Vec<Contact>,
-    ) -> Result<NodeSetup> {
+    fn load_setup(&self, role_name: &str, find_contacts: fn(&Manifest) -> Vec<Contact>) -> Result<NodeSetup> {
         let PrivateKey(identity) = PrivateKey::load(&self.key)?;
         let trust = load_node_trust(&self.manifest)?;
-        let mut contacts = trust.manifest().map(find_contacts).unwrap_or_default();
-        contacts.retain(|contact| contact.key == identity.public().exchange);
-        let Some(contact) = contacts.first() else {
+        let Some(listed_address) = find_bind_address(&trust, &identity, find_contacts) else {
             return Err(failure!(
                 InvalidInput,
                 "the manifest {:?} lists no {role_name} with the key {:?}",
@@ -93,9 +99,24 @@ impl NodeOptions {
                 self.key
             ));
         };
-        let bind_address = self.listen.unwrap_or_else(|| select_bind_address(contact.address, contacts.len()));
-        Ok(NodeSetup { identity, trust, bind_address })
+        let bind_address = self.listen.unwrap_or(listed_address);
+        Ok(NodeSetup { identity, trust, bind_address, fixed_address: self.listen, find_contacts })
     }
+
+    fn get_metrics_address(&self, setup: &NodeSetup) -> SocketAddr {
+        self.metrics.unwrap_or((Ipv4Addr::LOCALHOST, setup.bind_address.port()).into())
+    }
+}
+
+/// Returns the default of `--listen`, or `None` if the manifest of `trust` does not list `identity`.
+fn find_bind_address(
+    trust: &Trust,
+    identity: &Identity,
+    find_contacts: fn(&Manifest) -> Vec<Contact>,
+) -> Option<SocketAddr> {
+    let mut contacts = find_contacts(trust.manifest()?);
+    contacts.retain(|contact| contact.key == identity.public().exchange);
+    Some(select_bind_address(contacts.first()?.address, contacts.len()))
 }
 
 fn select_bind_address(advertised: SocketAddr, address_count: usize) -> SocketAddr {
@@ -137,9 +158,18 @@ fn register_stop_flag() -> Result<Arc<AtomicBool>> {
     Ok(is_stop_requested)
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StopReason {
+    /// SIGTERM or SIGINT has arrived.
+    Signal,
+    /// A manifest has changed [`NodeSetup::bind_address`].
+    AddressChange,
+}
+
 /// Publishes a node's metrics, logs its changes and stores its manifest.
 struct Monitor {
     metrics: MetricsServer,
+    metrics_address: SocketAddr,
     manifests: ManifestKeeper,
     health: Health,
     next_expiry_warning: Instant,
@@ -153,9 +183,10 @@ impl Monitor {
     fn start(context: &Context, options: &NodeOptions, setup: &NodeSetup) -> Result<Self> {
         start_logger(context)?;
         let is_stop_requested = register_stop_flag()?;
-        let default_address = (Ipv4Addr::LOCALHOST, setup.bind_address.port()).into();
+        let metrics_address = options.get_metrics_address(setup);
         Ok(Self {
-            metrics: MetricsServer::start(options.metrics.unwrap_or(default_address))?,
+            metrics: MetricsServer::start(metrics_address)?,
+            metrics_address,
             manifests: ManifestKeeper::new(options.manifest.clone(), setup.trust.clone())?,
             health: Health::Starting,
             next_expiry_warning: Instant::now(),
@@ -165,10 +196,32 @@ impl Monitor {
         })
     }
 
-    /// Samples `service` until SIGTERM or SIGINT.
-    fn run_until_signal(&mut self, service: &impl Service) -> Result<()> {
-        let is_stop_requested = self.is_stop_requested.clone();
-        self.run_until(service, || is_stop_requested.load(Ordering::Relaxed))
+    /// Samples `service`, which was started from `setup`, until it must stop.
+    fn run_until_stop(&mut self, service: &impl Service, setup: &mut NodeSetup) -> Result<StopReason> {
+        loop {
+            self.update_state(service)?;
+            if self.is_stop_requested.load(Ordering::Relaxed) {
+                return Ok(StopReason::Signal);
+            }
+            let trust = self.manifests.trust();
+            if trust.manifest_id() != setup.trust.manifest_id() && setup.update_trust(trust.clone()) {
+                info!(address = %setup.bind_address, "the manifest changes the address to listen on");
+                return Ok(StopReason::AddressChange);
+            }
+            self.manifests.poll_relays(SAMPLE_INTERVAL);
+        }
+    }
+
+    /// Continues with `service`, which was started from `setup` after [`StopReason::AddressChange`].
+    fn attach_service(&mut self, service: &impl Service, options: &NodeOptions, setup: &NodeSetup) {
+        service.set_stored_manifest(self.manifests.stored_id());
+        let address = options.get_metrics_address(setup);
+        if address != self.metrics_address {
+            match MetricsServer::start(address) {
+                Ok(metrics) => (self.metrics, self.metrics_address) = (metrics, address),
+                Err(cause) => warn!(%cause, address = %self.metrics_address, "the metrics keep their address"),
+            }
+        }
     }
 
     /// Samples `service` until `is_finished` holds, and once more after that.

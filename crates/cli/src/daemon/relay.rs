@@ -8,7 +8,7 @@ use tracing::info;
 
 use super::manifest::refresh_trust;
 use super::metrics::{Health, Sample};
-use super::{Monitor, NodeOptions, Service};
+use super::{Monitor, NodeOptions, NodeSetup, Service, StopReason};
 use crate::context::Context;
 
 /// The default limit of viewers for each worker thread.
@@ -91,12 +91,7 @@ impl Service for RelayService {
     }
 }
 
-pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
-    let mut setup = options
-        .node
-        .load_setup("relay", |manifest| manifest.relays.iter().flat_map(Reachable::list_contacts).collect())?;
-    // The file may be a backup, or lack a revocation that was pushed while the relay was down.
-    setup.trust = refresh_trust(setup.trust)?;
+fn start_service(options: &RelayOptions, setup: &NodeSetup) -> Result<RelayService> {
     let default_viewer_count = DEFAULT_VIEWERS_PER_THREAD * usize::from(options.threads);
     let max_viewer_count = options.max_viewers.map_or(default_viewer_count, |count| count as usize);
     let server = Server::start(ServerConfig {
@@ -108,10 +103,29 @@ pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
         max_egress_rate: options.max_egress_mbps.map(|mbps| f64::from(mbps) * 1e6 / 8.0),
     })
     .with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
+    Ok(RelayService { server, health: Health::Serving, max_viewer_count })
+}
+
+pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
+    let mut setup = options
+        .node
+        .load_setup("relay", |manifest| manifest.relays.iter().flat_map(Reachable::list_contacts).collect())?;
+    // The file may be a backup, or lack a revocation that was pushed while the relay was down.
+    setup.update_trust(refresh_trust(setup.trust.clone())?);
+    let mut service = start_service(&options, &setup)?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
-    info!(port = server.local_address().port(), thread_count = options.threads, "the relay started");
-    let mut service = RelayService { server, health: Health::Serving, max_viewer_count };
-    monitor.run_until_signal(&service)?;
+    info!(port = service.server.local_address().port(), thread_count = options.threads, "the relay started");
+    while monitor.run_until_stop(&service, &mut setup)? == StopReason::AddressChange {
+        // The previous server gives its clients the manifest while it drains, unless its port is needed.
+        let previous = Some(service.server).filter(|server| server.local_address().port() != setup.bind_address.port());
+        service = start_service(&options, &setup)?;
+        monitor.attach_service(&service, &options.node, &setup);
+        if let Some(previous) = previous {
+            previous.start_drain();
+            monitor.run_until(&service, || previous.is_drained())?;
+            previous.stop()?;
+        }
+    }
 
     service.server.start_drain();
     service.health = Health::Draining;

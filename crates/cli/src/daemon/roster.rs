@@ -18,7 +18,7 @@ use serde_json::json;
 use tracing::{error, info, warn};
 
 use super::metrics::{Health, Sample};
-use super::{Monitor, NodeOptions, Service};
+use super::{Monitor, NodeOptions, NodeSetup, Service, StopReason};
 use crate::context::Context;
 
 /// The default path of the database.
@@ -182,20 +182,32 @@ fn accept_data_loss(context: &Context, path: &Path) -> Result<()> {
     Ok(context.output.print_result(json!({ "database": path.display().to_string() }), text)?)
 }
 
+fn bind_socket(setup: &NodeSetup) -> Result<Socket> {
+    Socket::bind(setup.bind_address).with_context(|| format!("cannot listen on UDP {}", setup.bind_address))
+}
+
 pub fn run_roster(context: &Context, options: RosterOptions) -> Result<()> {
-    let setup = options
+    let mut setup = options
         .node
         .load_setup("roster node", |manifest| manifest.roster.iter().flat_map(Reachable::list_contacts).collect())?;
     if options.accept_data_loss {
         prepare_database(&options.node.key, &options.database, &setup.trust)?;
         return accept_data_loss(context, &options.database);
     }
-    let socket =
-        Socket::bind(setup.bind_address).with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
+    let socket = bind_socket(&setup)?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
     prepare_database(&options.node.key, &options.database, &setup.trust)?;
-    let service = RosterService::start(setup.identity, setup.trust, socket, &options.database)?;
-    info!(port = setup.bind_address.port(), "the roster node started");
-    let result = monitor.run_until_signal(&service);
-    service.stop().and(result)
+    let start_service = |setup: &NodeSetup, socket| {
+        RosterService::start(setup.identity.clone(), setup.trust.clone(), socket, &options.database)
+            .inspect(|_| info!(port = setup.bind_address.port(), "the roster node started"))
+    };
+    let mut service = start_service(&setup, socket)?;
+    loop {
+        let result = monitor.run_until_stop(&service, &mut setup);
+        if service.stop().and(result)? == StopReason::Signal {
+            return Ok(());
+        }
+        service = start_service(&setup, bind_socket(&setup)?)?;
+        monitor.attach_service(&service, &options.node, &setup);
+    }
 }

@@ -10,6 +10,7 @@ mod lists;
 mod manifests;
 mod media;
 mod monitoring;
+mod moves;
 mod operations;
 mod recovery;
 mod roster;

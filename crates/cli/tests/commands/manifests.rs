@@ -332,7 +332,9 @@ fn old_ticket_invite_and_credentials_work_after_every_node_has_moved() {
     let (_, unnamed) = cluster.copy_files().run_to_exit("manifest sign hosts.txt");
     assert!(unnamed.get_stderr().contains("every issued ticket and invite stops working"), "{}", unnamed.get_stderr());
     cluster.write_file("named.txt", cluster.read_file("hosts.txt") + &bootstrap_line);
-    assert_eq!(cluster.run_to_exit("manifest sign named.txt").1.get_stderr(), "");
+    // Version 1 had no bootstrap name.
+    let warning = cluster.run_to_exit("manifest sign named.txt").1.get_stderr();
+    assert!(warning.contains("older than the remaining bootstrap names") && warning.lines().count() == 1, "{warning}");
     cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
     cluster.start_nodes("");
 

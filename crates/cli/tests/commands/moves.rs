@@ -1,0 +1,97 @@
+//! Manifests that move nodes while those keep running.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+
+use crate::support::{Cluster, Node, Port, Workspace, wait_until};
+
+/// Moves the node that `get_node` selects to another port during a broadcast.
+fn check_port_change(get_node: fn(&mut Cluster) -> &mut Node) {
+    let mut cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("--standby");
+    let viewer = cluster.start_viewer("ada", "");
+    viewer.wait_for_frames();
+
+    let (old_address, port) = (get_node(&mut cluster).address, Port::reserve());
+    get_node(&mut cluster).address.set_port(port.number);
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    wait_until(
+        || UdpSocket::bind(old_address).is_ok() && TcpListener::bind(old_address).is_ok(),
+        || format!("{old_address} is still bound"),
+    );
+    let node = get_node(&mut cluster);
+    wait_until(|| node.fetch_path("/health").0 == 200, || node.fetch_path("/health").1);
+    viewer.wait_for_frames();
+    cluster.start_viewer("bob", "").wait_for_frames();
+}
+
+#[test]
+fn roster_node_listens_on_the_port_of_a_new_manifest() {
+    check_port_change(|cluster| &mut cluster.roster[0]);
+}
+
+#[test]
+fn relay_listens_on_the_port_of_a_new_manifest() {
+    check_port_change(|cluster| &mut cluster.relays[0]);
+}
+
+#[test]
+fn node_exits_if_the_port_of_a_new_manifest_is_in_use() {
+    let mut cluster = Cluster::start(1, 1);
+    let sockets = [(); 2].map(|()| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    [cluster.relays[0].address, cluster.roster[0].address] = [0, 1].map(|index| sockets[index].local_addr().unwrap());
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+    for node in cluster.relays.iter_mut().chain(&mut cluster.roster) {
+        node.process().assert_exit(1);
+        node.process().wait_for_stderr("cannot listen on UDP");
+    }
+}
+
+#[test]
+fn relay_that_outlives_all_nodes_of_its_manifest_finds_the_next_through_the_bootstrap_name() {
+    let mut cluster = Cluster::create(1, 1);
+    let new_relay = Node::new("relay", Ipv4Addr::LOCALHOST.into());
+    let bootstrap_line = format!("bootstrap localhost:{}\n", new_relay.address.port());
+    let start_next_version = |cluster: &mut Cluster| {
+        cluster.write_hosts();
+        cluster.write_file("hosts.txt", cluster.read_file("hosts.txt") + &bootstrap_line);
+        cluster.run_command("manifest sign hosts.txt");
+        cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+        cluster.start_nodes("");
+    };
+    start_next_version(&mut cluster);
+    let viewer = cluster.start_viewer("ada", "");
+    viewer.wait_for_state("paused");
+
+    let _old_relay = std::mem::replace(&mut cluster.relays[0], new_relay);
+    let roster_port = Port::reserve();
+    cluster.roster[0].kill_process();
+    cluster.roster[0].address.set_port(roster_port.number);
+    start_next_version(&mut cluster);
+    let _publisher = cluster.start_publisher("");
+    viewer.wait_for_frames();
+}
+
+#[test]
+fn sign_warns_about_moved_relays_unless_every_version_had_the_bootstrap_name() {
+    let hosts = Cluster::create(1, 1).read_file("hosts.txt");
+    let named_hosts = hosts.clone() + "bootstrap localhost:7400\n";
+    for (versions, expects_warning) in [(vec![&named_hosts], false), (vec![&hosts, &named_hosts], true)] {
+        let operator = Workspace::new();
+        operator.run_command("organization create");
+        let sign_hosts = |text: &str| {
+            operator.write_file("hosts.txt", text);
+            let (exit_code, process) = operator.run_to_exit("manifest sign hosts.txt");
+            assert_eq!(exit_code, 0, "{}", process.get_stderr());
+            process.get_stderr()
+        };
+        versions.into_iter().for_each(|text| assert_eq!(sign_hosts(text), ""));
+        let stderr = sign_hosts(&named_hosts.replace("relay 127.0.0.1", "relay 127.0.0.2"));
+        assert_eq!(stderr.contains("1 of 1 relays keep no address"), expects_warning, "{stderr}");
+        assert_eq!(stderr.is_empty(), !expects_warning, "{stderr}");
+    }
+}
