@@ -11,10 +11,13 @@
 | `--where 'paid_until>=...'` acted as `=` | Headings are compared without punctuation | Other operators are refused |
 | One missing quote in a fully quoted file hid the next row | The check skipped a cell's first line, and did not see an address followed by a quote | It covers every line, and splits at quotes |
 
+**A failed attempt.** The first check learned the usual width from earlier rows only. A model tester of that fix got a member removed with a shifted first
+row, with rows that a spreadsheet had padded to one width, and with a second header in another order. All three are now reported.
+
 **Considered.** Refusing every address above the header would refuse exports whose title names their author, which 0.2.0 reads.
 
 **Cost.** These now get a message: a note of several lines of which one is an address, an address with `|` in a file, and with
-`--where` a rejected row that lacks the filter's cell.
+`--where` a rejected row that lacks the filter's cell, or a value in a last column without a heading.
 
 **Tests.** `cell_values_do_not_select_the_header_or_the_delimiter`, `row_with_an_address_is_never_skipped_silently`,
 `filter_reports_a_row_whose_cells_are_not_under_their_headings`, `filter_refuses_other_operators`.

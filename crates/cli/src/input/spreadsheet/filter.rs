@@ -6,7 +6,7 @@ use std::str::FromStr;
 use blindrelay_client::names::fold_text;
 
 use crate::input::names::quote_excerpt;
-use crate::input::rows::{Header, Row, is_address_cell, normalize_heading};
+use crate::input::rows::{Header, Row, Rows, is_address_cell, normalize_heading};
 
 /// The values, after [`normalize_heading`], with which membership and mailing systems mark a former member.
 const LAPSED_VALUES: [&str; 20] = [
@@ -35,6 +35,8 @@ const LAPSED_VALUES: [&str; 20] = [
 const MAX_STATUS_LENGTH: usize = 32;
 /// The most distinct values of a column that an error message lists.
 const MAX_REPORTED_VALUE_COUNT: usize = 8;
+/// The number of rows from which the usual cell count is taken.
+const WIDTH_SAMPLE_ROW_COUNT: usize = 1000;
 
 /// `HEADING=VALUE,...` or `HEADING!=VALUE,...`. Letter case, character width, surrounding spaces and a final period
 /// make no difference.
@@ -85,22 +87,25 @@ struct ColumnFilter<'a> {
 /// The filters of a command, applied to the columns of one file.
 pub struct RowSelector<'a> {
     columns: Vec<ColumnFilter<'a>>,
-    /// The fewest empty cells that a row has had beyond the header. Some exports end each row with a delimiter.
-    min_padding_count: usize,
+    /// The cell count of the header, or of the narrowest row if that is wider: some exports end rows with a delimiter.
+    max_cell_count: usize,
 }
 
 impl<'a> RowSelector<'a> {
-    pub fn new(filters: &'a [RowFilter], header: Option<&Header>) -> Result<Self, String> {
+    pub fn new(filters: &'a [RowFilter], header: Option<&Header>, rows: Rows<'_>) -> Result<Self, String> {
         let bind_filter = |filter: &'a RowFilter| {
             let header = header.ok_or("--where needs a header row, with the heading \"email\" or that of --column")?;
             let index = header.find_column(&filter.heading)?;
             Ok(ColumnFilter { filter, index, has_accepted_row: false, rejected_values: BTreeSet::new() })
         };
-        filters
-            .iter()
-            .map(bind_filter)
-            .collect::<Result<_, String>>()
-            .map(|columns| Self { columns, min_padding_count: usize::MAX })
+        let max_cell_count = header.map_or(0, |Header { row: header_row, .. }| {
+            let is_member = |row: &Row| row.line_number > header_row.line_number && row.cells.as_slice().contains('@');
+            let cell_counts = rows.flatten().filter(is_member).take(WIDTH_SAMPLE_ROW_COUNT).map(|row| row.cells.len());
+            // The width of a single row shows no convention.
+            let cell_counts = Vec::from_iter(cell_counts);
+            cell_counts.iter().copied().min().filter(|_| cell_counts.len() > 1).unwrap_or(0).max(header_row.cells.len())
+        });
+        filters.iter().map(bind_filter).collect::<Result<_, String>>().map(|columns| Self { columns, max_cell_count })
     }
 
     /// Returns whether every filter accepts `row`, or why its cells may not be under their headings.
@@ -112,12 +117,14 @@ impl<'a> RowSelector<'a> {
         if row.cells.iter().take(width).filter(|cell| cell.contains('@')).count() < min_address_count {
             return Ok(is_selected);
         }
-        let (cell_count, heading_count) = (row.cells.len(), header.row.cells.len());
-        let extra_count = cell_count.saturating_sub(heading_count);
-        self.min_padding_count = self.min_padding_count.min(extra_count);
-        let is_shifted = extra_count > self.min_padding_count
+        let (cell_count, address_cell) = (row.cells.len(), row.get_cell(header.address_index));
+        let heading_count = header.row.cells.iter().rev().skip_while(|heading| heading.is_empty()).count();
+        if !address_cell.is_empty() && !address_cell.contains('@') && cell_count == heading_count {
+            return Err(format!("{} is not an email address", quote_excerpt(address_cell)));
+        }
+        let is_shifted = cell_count > self.max_cell_count
             || row.cells.iter().skip(heading_count).any(|cell| !cell.is_empty())
-            || (cell_count != heading_count && !is_address_cell(row.get_cell(header.address_index)));
+            || (cell_count != heading_count && !is_address_cell(address_cell));
         if is_shifted || (!is_selected && self.columns.iter().any(|column| column.index >= cell_count)) {
             return Err(format!(
                 "its cell count is {cell_count} and the header's is {heading_count}, so its columns are ambiguous"

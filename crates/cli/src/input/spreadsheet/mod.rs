@@ -65,7 +65,7 @@ pub struct Spreadsheet {
 pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spreadsheet, String> {
     let (delimiter, header) = detect_layout(text, options.column)?;
     let header = header.as_ref();
-    let mut selector = RowSelector::new(options.filters, header)?;
+    let mut selector = RowSelector::new(options.filters, header, Rows::new(text, delimiter))?;
     let mut builder = Builder::new(header)?;
     for row in Rows::new(text, delimiter) {
         let row = row?;
@@ -74,7 +74,7 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
             builder.add_title(&row, header)?;
             continue;
         }
-        if is_heading_or_comment(&row, header) {
+        if is_heading_or_comment(&row, header)? {
             continue;
         }
         match header.map_or(Ok(true), |header| selector.select_row(&row, header)) {
@@ -175,11 +175,24 @@ impl Builder {
 }
 
 /// Returns whether `row` is the header, a repetition of it, or a comment in a file without a header.
-fn is_heading_or_comment(row: &Row, header: Option<&Header>) -> bool {
-    match header {
-        Some(header) => row.cells == header.row.cells,
-        None => row.cells.as_slice().starts_with('#') && !row.cells.as_slice().contains('@'),
+fn is_heading_or_comment(row: &Row, header: Option<&Header>) -> Result<bool, String> {
+    let has_address = row.cells.as_slice().contains('@');
+    let Some(header) = header else { return Ok(row.cells.as_slice().starts_with('#') && !has_address) };
+    if row.cells == header.row.cells || has_address {
+        return Ok(row.cells == header.row.cells);
     }
+    let address_heading = normalize_heading(header.row.get_cell(header.address_index));
+    let is_heading =
+        |cell: &&str| !cell.is_empty() && header.row.cells.iter().any(|heading| heading.eq_ignore_ascii_case(cell));
+    if row.cells.iter().any(|cell| normalize_heading(cell) == address_heading)
+        && row.cells.iter().take(MAX_COLUMN_COUNT).filter(is_heading).count() > 1
+    {
+        return Err(format!(
+            "row {}: a second header differs from that in row {}",
+            row.line_number, header.row.line_number
+        ));
+    }
+    Ok(false)
 }
 
 fn parse_row(row: &Row, header: &Header) -> Result<Subscriber, String> {

@@ -116,6 +116,7 @@ fn row_with_an_address_is_never_skipped_silently() {
         ("name,email\n\"A,a@x.org\n\"B\",b@x.org\n", "row 2: a quoted cell spans lines"),
         ("a@x.org\nname,email\nB,b@x.org\n", "row 1: \"a@x.org\" is above the header"),
         ("A,a@x.org\nB,b@x.org\nemail,name\nc@x.org,C\n", "row 2: \"b@x.org\" is above the header"),
+        ("email,name\na@x.org,A\nname,email\nB,b@x.org\n", "row 3: a second header differs"),
         ("name,referrer,email,plan\nDoe, A,b@x.org,a@x.org,gold\n", "row 2: its cell count is 5"),
         ("email,name\na@x.org|news,A\n", "row 2: \"a@x.org|news\" is not an email address"),
     ] {
@@ -132,6 +133,9 @@ fn filter_reports_a_row_whose_cells_are_not_under_their_headings() {
         "name,email,status\nA,a@x.org,active\nDoe, B,b@x.org,active\n",
         "name,email,status\nA,a@x.org,active\nb@x.org\n",
         "email,status\na@x.org,active\nb@x.org\n",
+        "\nemail,name,status,note\nb@x.org,Doe, B,active,\na@x.org,A,active,\n",
+        "name,email,status,\nA,a@x.org,active,\nDoe, B,b@x.org,active\n",
+        "email,name,status,\na@x.org,A,active,\nb@x.org,Doe, B,active\n",
         "email,name,status,note\na@x.org,A,active,\nb@x.org,Doe, B,active,\n",
     ] {
         let error = parse_filtered(text, &["status=active"]).unwrap_err();
