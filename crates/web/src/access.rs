@@ -2,26 +2,28 @@
 
 use blindrelay_proto::text::{FormatError, Kind, Protection, TextRecord};
 use blindrelay_proto::{
-    Bootstrap, Entropy, Manifest, Reachable, Signed, TicketFile, VerifyingKey, ViewerAccess, codec,
+    Bootstrap, Entropy, Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec,
 };
 
-/// Returns the ticket with the relays that have a gateway, or the name of the state that explains the failure.
+/// Returns the ticket with the relays that have a gateway, and the site's manifest. An error is the name of the state
+/// that explains the failure.
 ///
 /// The manifest names the site's organization, so a stranger's link cannot show a broadcast under the site's origin.
 /// Its relays are tried besides the ticket's, which may all have been replaced.
-pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<ViewerAccess, &'static str> {
+pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAccess, Trust), &'static str> {
     let mut access = read_ticket(ticket_text).map_err(|error| match error {
         FormatError::Missing => "no-ticket",
         FormatError::Version(_) => "incompatible",
         FormatError::KeyRequired | FormatError::PassphraseRequired => "needs-key",
         _ => "damaged-ticket",
     })?;
-    let (organization, manifest) = read_manifest(manifest_text).ok_or("no-manifest")?;
-    if organization != access.organization {
+    let trust = read_manifest(manifest_text).ok_or("no-manifest")?;
+    let manifest = trust.manifest().ok_or("no-manifest")?;
+    if *trust.organization() != access.organization {
         return Err("foreign-ticket");
     }
     let relays = &mut access.bootstrap.relays;
-    relays.splice(..0, Bootstrap::for_ticket(&manifest, &mut Entropy::from_system()).relays);
+    relays.splice(..0, Bootstrap::for_ticket(manifest, &mut Entropy::from_system()).relays);
     relays.retain(|relay| relay.list_gateways().next().is_some());
     // A relay that both list becomes one candidate with the gateways of both.
     relays.sort_by_key(|relay| relay.contact);
@@ -33,7 +35,7 @@ pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<ViewerAcces
         }
         is_same
     });
-    if relays.is_empty() { Err("no-gateway") } else { Ok(access) }
+    if relays.is_empty() { Err("no-gateway") } else { Ok((access, trust)) }
 }
 
 fn read_ticket(text: &str) -> Result<ViewerAccess, FormatError> {
@@ -45,8 +47,9 @@ fn read_ticket(text: &str) -> Result<ViewerAccess, FormatError> {
 }
 
 /// Accepts an expired manifest, since it serves only to find a relay, which supplies the current one.
-fn read_manifest(text: &str) -> Option<(VerifyingKey, Manifest)> {
+fn read_manifest(text: &str) -> Option<Trust> {
     let record = text.parse::<TextRecord>().ok().filter(|record| record.kind == Kind::Manifest)?;
-    let ((organization, manifest), _forks): ((_, Signed<Manifest>), _) = codec::decode_prefix(&record.body).ok()?;
-    Some((organization, manifest.verify(&organization)?.clone()))
+    let ((organization, manifest), _forks): ((VerifyingKey, Signed<Manifest>), _) =
+        codec::decode_prefix(&record.body).ok()?;
+    Trust::with_manifest(organization, manifest, UnixTime(0)).ok()
 }

@@ -11,7 +11,7 @@ mod media;
 use blindrelay_client_core::tunnel::{Carrier, TunnelId, TunnelRouter};
 use blindrelay_client_core::{TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Entropy, Node, Now, Outbox};
+use blindrelay_proto::{Entropy, Node, Now, Outbox, Trust};
 use wasm_bindgen::prelude::*;
 
 use self::access::read_access;
@@ -31,6 +31,9 @@ extern "C" {
 #[wasm_bindgen]
 pub struct Viewer {
     node: ViewerNode,
+    /// The site's manifest, until a relay has supplied one. Before that it must not displace the ticket's relays, which
+    /// may be newer.
+    site_trust: Option<Trust>,
     router: TunnelRouter,
     clock: Clock,
     outbox: Outbox,
@@ -45,7 +48,7 @@ impl Viewer {
     /// are unusable.
     #[wasm_bindgen(constructor)]
     pub fn new(ticket_text: &str, manifest_text: &str, has_web_transport: bool) -> Result<Self, String> {
-        let access = read_access(ticket_text, manifest_text)?;
+        let (access, site_trust) = read_access(ticket_text, manifest_text)?;
         let mut clock = Clock::default();
         let now = read_clock(&mut clock);
         let mut entropy = Entropy::from_system();
@@ -56,6 +59,7 @@ impl Viewer {
         node.require_gateways();
         Ok(Self {
             node,
+            site_trust: Some(site_trust),
             router,
             clock,
             outbox: Outbox::default(),
@@ -101,6 +105,10 @@ impl Viewer {
     pub fn advance(&mut self) -> Option<f64> {
         let now = read_clock(&mut self.clock);
         self.node.advance(now, &mut self.outbox);
+        if let Some(trust) = self.site_trust.take_if(|_| self.node.trust().manifest().is_some()) {
+            self.node.merge_trust(&trust);
+            self.node.advance(now, &mut self.outbox);
+        }
         self.router.update_directory(self.node.trust());
         self.router.route_outbox(now.instant, &mut self.outbox);
         self.outbox.clear();
