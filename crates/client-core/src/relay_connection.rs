@@ -172,6 +172,10 @@ impl RelayConnection {
         let last_received = statuses.map(|status| status.last_received).max();
         self.last_served = self.last_served.max(last_received).or(Some(now));
         self.selector.advance(now, &mut self.endpoint);
+        let is_new = |time: &Instant| self.last_refusal.is_none_or(|(_, last_time)| last_time < *time);
+        if let Some(time) = self.selector.get_refusal_time().filter(is_new) {
+            self.last_refusal = Some((RelayFault::Full, time));
+        }
         if let Some((link, request)) = self.manifest_download.poll_request(now, self.trust.manifest_id()) {
             self.endpoint.send(link, &request);
         }
@@ -293,6 +297,7 @@ impl RelayConnection {
             }
             Message::Welcome { manifest } => {
                 self.is_resuming = true;
+                self.selector.handle_welcome();
                 if !self.welcomed_links.contains(&link) {
                     self.welcomed_links.push(link);
                 }

@@ -449,7 +449,7 @@ impl Node for RelayNode {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        if self.endpoint.has_deferred_handshake() { Some(Instant::ZERO) } else { self.get_work_time() }
+        find_earliest([self.get_handshake_time(), self.get_work_time()])
     }
 }
 

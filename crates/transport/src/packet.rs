@@ -31,6 +31,7 @@ pub enum PacketType {
     Cookie = 3,
     Data = 4,
     VersionRefusal = 5,
+    CapacityRefusal = 6,
 }
 
 /// Selects a link at the receiver, whatever address the packet came from.

@@ -37,6 +37,8 @@ pub struct LoadMeter {
     has_handshakes: bool,
     /// The latest turn after which nothing but handshakes was due.
     last_free_turn: Instant,
+    /// The longest time since such a turn, since it was last taken.
+    max_busy_duration: Duration,
     /// The handshakes that filled spare time.
     handshake_share: f64,
     join_share: f64,
@@ -52,12 +54,18 @@ impl LoadMeter {
         if is_free {
             self.last_free_turn = now;
         }
+        self.max_busy_duration = self.max_busy_duration.max(now - self.last_free_turn);
         let elapsed = now - std::mem::replace(&mut self.last_turn, now);
         let had_handshakes = std::mem::replace(&mut self.has_handshakes, has_handshakes && is_free);
         update_average(&mut self.join_share, 0.0, elapsed, TIME_CONSTANT_S);
         let (elapsed, sample) =
             if had_handshakes { (elapsed.min(MAX_HANDSHAKE_DURATION), 1.0) } else { (elapsed, 0.0) };
         update_average(&mut self.handshake_share, sample, elapsed, TIME_CONSTANT_S);
+    }
+
+    /// Returns the longest time since the previous call for which every turn had left work undone.
+    pub fn take_max_busy_duration(&mut self) -> Duration {
+        std::mem::take(&mut self.max_busy_duration)
     }
 
     /// Records the admission of a viewer.
@@ -74,6 +82,11 @@ impl LoadMeter {
         }
     }
 
+    /// Returns the share of about the last second in which the worker was working.
+    pub fn utilization(&self) -> f64 {
+        self.utilization
+    }
+
     pub fn get_utilization_percent(&self) -> u8 {
         (self.utilization * 100.0).round() as u8
     }
@@ -83,9 +96,13 @@ impl LoadMeter {
         self.recent_utilization
     }
 
+    /// Returns the part of the utilization that joins do not explain.
+    pub fn get_steady_utilization(&self) -> f64 {
+        self.utilization - self.handshake_share - self.join_share
+    }
+
     pub fn get_pressure(&self) -> Pressure {
-        let utilization = self.utilization - self.handshake_share - self.join_share;
-        if utilization <= MAX_UTILIZATION {
+        if self.get_steady_utilization() <= MAX_UTILIZATION {
             Pressure::None
         } else if self.last_turn - self.last_free_turn < SATURATION_DURATION {
             Pressure::Overloaded

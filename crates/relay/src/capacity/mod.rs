@@ -4,21 +4,23 @@
 //! | --- | --- | --- |
 //! | `None` | | Above 78% of a limit, or far above its zone's mean, it asks viewers to move |
 //! | `Overloaded` | The thread is nearly always busy, or the audio nearly fills the configured egress | It also refuses new viewers and streams |
-//! | `Saturated` | The thread is never idle, or the audio does not fit | It refuses every client, and sheds its newest viewers |
+//! | `Saturated` | The thread is never idle, or the audio does not fit | It refuses every viewer, and sheds its newest |
 
 mod balance;
+mod headroom;
 mod load_meter;
 mod survey;
 
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
+use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, VIEWER_STALL_TIMEOUT};
 use blindrelay_proto::{Entropy, Instant};
 use blindrelay_session::message::FULL_LOAD;
 use blindrelay_transport::{Endpoint, Event};
 
 pub use self::balance::Plan;
 use self::balance::{Balancer, CRITICAL_LOAD};
+use self::headroom::{Headroom, ThreadSample};
 pub use self::load_meter::{LoadMeter, Pressure};
 use self::survey::Survey;
 use crate::RelayConfig;
@@ -32,6 +34,13 @@ const SATURATED_EGRESS_SHARE: f64 = 0.95;
 /// The share of its viewers that a saturated worker sheds in one update. It stays saturated for a few more, until it has
 /// caught up.
 const SHED_SHARE: f64 = 0.05;
+/// A thread that is saturated for more updates is far beyond its capacity, and sheds twice that share.
+const MAX_CATCH_UP_UPDATE_COUNT: u64 = 4;
+/// A thread that stays above this utilization for this many updates sheds the smaller share in each further one. Without
+/// idle time it cannot catch up from a disturbance, and late viewers cost more, so it would saturate sooner or later.
+const CRITICAL_UTILIZATION: f64 = 0.92;
+const CRITICAL_UPDATE_COUNT: u64 = 4;
+const CRITICAL_SHED_SHARE: f64 = 0.02;
 /// A limit that overload has shown grows by this factor, and by one viewer, in each update without overload.
 const LIMIT_GROWTH: f64 = 1.01;
 /// A worker with fewer viewers probes other relays only in every `IDLE_PROBE_PERIOD`th update.
@@ -64,6 +73,10 @@ pub struct Capacity {
     /// The viewer count at which the thread or the network was last overloaded, with its growth since.
     learned_limit: f64,
     is_cpu_bound: bool,
+    /// The consecutive updates above `CRITICAL_UTILIZATION`, and those with a saturated thread.
+    critical_update_count: u64,
+    saturated_update_count: u64,
+    headroom: Headroom,
 }
 
 impl Capacity {
@@ -81,6 +94,9 @@ impl Capacity {
             was_overloaded: false,
             learned_limit: f64::INFINITY,
             is_cpu_bound: false,
+            critical_update_count: 0,
+            saturated_update_count: 0,
+            headroom: Headroom::default(),
         }
     }
 
@@ -94,7 +110,13 @@ impl Capacity {
     pub fn get_viewer_limit(&self, config: &RelayConfig) -> usize {
         // A waiting crowd would otherwise overload the thread again before its utilization shows that.
         let thread_limit = if self.is_cpu_bound { self.learned_limit } else { f64::INFINITY };
+        let thread_limit = self.headroom.viewer_limit().unwrap_or(thread_limit);
         config.max_viewer_count.min(self.egress_viewer_limit.min(thread_limit).ceil() as usize)
+    }
+
+    /// Returns whether the thread's CPU time limits its viewers.
+    pub fn is_thread_limited(&self) -> bool {
+        self.is_cpu_bound || self.headroom.viewer_limit().is_some()
     }
 
     /// Returns the share of the nearest configured limit that is in use, in millionths.
@@ -153,18 +175,32 @@ impl Capacity {
 
         // A single update with overload may be the peak of a keyframe or of a failover.
         let is_overloaded = self.get_pressure() > Pressure::None || is_congested;
-        self.learned_limit = if is_overloaded && self.was_overloaded && viewer_count > 0 {
+        // Joins do not count towards the pressure, so without this each of them would justify the next.
+        let is_behind = self.load_meter.take_max_busy_duration() >= VIEWER_STALL_TIMEOUT && self.is_cpu_bound;
+        let is_lasting = (is_overloaded && self.was_overloaded) || is_behind;
+        self.learned_limit = if let Some(limit) = self.headroom.viewer_limit() {
+            limit.max(viewer_count as f64).max(1.0)
+        } else if is_lasting && viewer_count > 0 {
             self.learned_limit.min(viewer_count as f64)
         } else {
             self.learned_limit * LIMIT_GROWTH + 1.0
         };
+        let shed_share = self.update_shed_share();
+        let sample = ThreadSample {
+            viewer_count,
+            utilization: self.load_meter.utilization(),
+            send_interval: endpoint.get_send_interval(),
+            is_overloaded: is_lasting && self.is_cpu_bound,
+            is_shedding: shed_share > 0.0,
+            refusal_count: endpoint.get_refused_handshake_count(),
+        };
+        self.headroom.record_sample(now, &sample);
         self.was_overloaded = is_overloaded;
 
         let load = self.get_load(config, viewer_count);
         let configured_load = self.get_configured_load(config, viewer_count);
         self.survey.expire(now, configured_load, endpoint);
         self.start_probes(now, config, viewer_count, load, endpoint);
-        let shed_share = if self.get_pressure() == Pressure::Saturated { SHED_SHARE } else { 0.0 };
         let egress_excess_count = if self.egress_pressure == Pressure::Saturated {
             viewer_count.saturating_sub(self.get_viewer_limit(config))
         } else {
@@ -173,6 +209,20 @@ impl Capacity {
         Actions {
             moves: self.balancer.plan_moves(viewer_count, load, configured_load, is_overloaded, self.survey.samples()),
             shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count),
+        }
+    }
+
+    /// Returns the share of its viewers that the worker sheds in this update.
+    fn update_shed_share(&mut self) -> f64 {
+        let is_critical = self.is_cpu_bound && self.load_meter.get_steady_utilization() > CRITICAL_UTILIZATION;
+        self.critical_update_count = if is_critical { self.critical_update_count + 1 } else { 0 };
+        let is_saturated = self.is_cpu_bound && self.load_meter.get_pressure() == Pressure::Saturated;
+        self.saturated_update_count = if is_saturated { self.saturated_update_count + 1 } else { 0 };
+        match self.get_pressure() {
+            Pressure::Saturated if self.saturated_update_count > MAX_CATCH_UP_UPDATE_COUNT => 2.0 * SHED_SHARE,
+            Pressure::Saturated => SHED_SHARE,
+            _ if self.critical_update_count > CRITICAL_UPDATE_COUNT => CRITICAL_SHED_SHARE,
+            _ => 0.0,
         }
     }
 

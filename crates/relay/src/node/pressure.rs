@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use blindrelay_proto::{Now, StreamId, codec};
+use blindrelay_proto::{Instant, Now, StreamId, codec};
 use blindrelay_session::message::{Admission, Hello, Message, Refusal};
 use blindrelay_session::{MessageEndpoint, is_silent};
 use blindrelay_transport::LinkId;
@@ -16,8 +16,13 @@ use crate::capacity::{Plan, Pressure, is_cpu_bound};
 const TURN_HANDSHAKE_COUNT: usize = 4;
 /// A worker that is never free runs one handshake in this period. It makes room by lengthening its send interval.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_micros(500);
-/// The same for a worker that cannot make room, so that viewers still learn that it is full.
+/// The same for a worker that cannot make room.
 const FULL_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(20);
+/// A worker that is short of CPU runs as many viewers' handshakes in this period as it has free slots, and at least one in
+/// `FULL_HANDSHAKE_INTERVAL`. Further ones would only lead to a refusal.
+const SLOT_HANDSHAKE_PERIOD: Duration = Duration::from_millis(250);
+/// It queues this many for each free slot, because a viewer tries several relays at once.
+const HANDSHAKES_PER_SLOT: usize = 3;
 
 /// Congestion is judged by this many of the newest viewers. Less than half of them, or a single one, point to their own
 /// networks instead.
@@ -26,6 +31,33 @@ const MIN_CONGESTED_DIVISOR: usize = 2;
 const MIN_CONGESTED_COUNT: usize = 2;
 
 impl RelayNode {
+    fn get_free_slot_count(&self) -> usize {
+        self.capacity.get_viewer_limit(&self.config).saturating_sub(self.viewer_count)
+    }
+
+    /// Returns how many viewers may wait for a handshake. The others are refused at once.
+    fn get_viewer_queue_limit(&self) -> usize {
+        match self.get_free_slot_count() {
+            0 => 0,
+            _ if self.capacity.get_pressure() == Pressure::Saturated => 0,
+            count if self.capacity.is_thread_limited() => count.saturating_mul(HANDSHAKES_PER_SLOT),
+            _ => usize::MAX,
+        }
+    }
+
+    /// Returns the least time between two handshakes, even in spare time.
+    fn get_min_handshake_interval(&self) -> Duration {
+        if !self.capacity.is_thread_limited() || self.endpoint.has_urgent_handshake() {
+            return Duration::ZERO;
+        }
+        SLOT_HANDSHAKE_PERIOD.div_f64(self.get_free_slot_count().max(1) as f64).min(FULL_HANDSHAKE_INTERVAL)
+    }
+
+    /// Returns when the next waiting handshake may run.
+    pub(super) fn get_handshake_time(&self) -> Option<Instant> {
+        self.endpoint.has_deferred_handshake().then(|| self.last_handshake + self.get_min_handshake_interval())
+    }
+
     /// Runs waiting handshakes if nothing else is due. A crowd then joins as fast as the spare time allows, and does
     /// not delay the media of those who are already there.
     pub(super) fn accept_handshakes(&mut self, now: Now) {
@@ -34,13 +66,16 @@ impl RelayNode {
         let is_full =
             (is_cpu_bound(&self.endpoint) && !self.endpoint.has_urgent_handshake()) || self.small_streams.is_behind();
         let interval = if is_full { FULL_HANDSHAKE_INTERVAL } else { HANDSHAKE_INTERVAL };
-        let is_accepting =
-            self.endpoint.has_deferred_handshake() && (has_spare_time || now.instant >= self.last_handshake + interval);
+        let is_accepting = self.get_handshake_time().is_some_and(|time| time <= now.instant)
+            && (has_spare_time || now.instant >= self.last_handshake + interval);
         self.capacity.load_meter.record_turn(now.instant, is_free, is_accepting);
         if !is_accepting {
             return;
         }
-        self.last_handshake = now.instant;
+        let elapsed = now.instant - std::mem::replace(&mut self.last_handshake, now.instant);
+        let due_count = elapsed.as_micros().checked_div(self.get_min_handshake_interval().as_micros());
+        let max_count = if has_spare_time { TURN_HANDSHAKE_COUNT } else { 1 };
+        let handshake_count = due_count.map_or(max_count, |count| max_count.min(count as usize));
         let mut create_greeting = |request: &[u8]| {
             let key = <[u8; 16]>::try_from(request).map(|id| StreamKey::Broadcast(StreamId(id)));
             match key.ok().and_then(|key| self.streams.get(&key)) {
@@ -50,7 +85,6 @@ impl RelayNode {
                 _ => Vec::new(),
             }
         };
-        let handshake_count = if has_spare_time { TURN_HANDSHAKE_COUNT } else { 1 };
         for _ in 0..handshake_count {
             self.endpoint.accept_handshake(now.instant, &mut create_greeting);
         }
@@ -61,17 +95,24 @@ impl RelayNode {
         let max_pressure = match &hello.admission {
             Admission::Ticket(_) if !hello.is_resuming => Pressure::None,
             Admission::Pass(_) if !hello.is_resuming && self.call_load.is_full() => Pressure::None,
-            Admission::Ticket(_) | Admission::Pass(_) => Pressure::Overloaded,
+            Admission::Ticket(_) => Pressure::Overloaded,
+            Admission::Pass(_) => self.get_max_call_pressure(),
             // Other relays and the publisher of a stream serve more viewers than this worker has.
             _ => Pressure::Saturated,
         };
         self.capacity.get_pressure() > max_pressure
     }
 
+    /// Returns the highest pressure at which calls are admitted. Shedding viewers makes room for them, whereas a refused
+    /// party costs another handshake, and moves its call to another zone.
+    fn get_max_call_pressure(&self) -> Pressure {
+        if self.viewer_count > 0 && !self.call_load.is_full() { Pressure::Saturated } else { Pressure::Overloaded }
+    }
+
     /// Returns whether the worker has the capacity to start serving the stream `id`.
     pub(super) fn has_capacity_for_stream(&self, id: StreamKey) -> bool {
         match id {
-            StreamKey::Line(_) => self.capacity.get_pressure() <= Pressure::Overloaded,
+            StreamKey::Line(_) => self.capacity.get_pressure() <= self.get_max_call_pressure(),
             StreamKey::Broadcast(_) => {
                 self.capacity.get_pressure() == Pressure::None && self.small_streams.has_room(self.streams.len())
             }
@@ -88,6 +129,7 @@ impl RelayNode {
         let is_congested = is_update_due && self.is_congested();
         let actions =
             self.capacity.advance(now.instant, &self.config, self.viewer_count, is_congested, &mut self.endpoint);
+        self.endpoint.set_viewer_queue_limit(now.instant, self.get_viewer_queue_limit());
         if self.drain_deadline.is_some() {
             return self.endpoint.set_load(u32::MAX);
         }

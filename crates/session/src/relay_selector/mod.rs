@@ -9,6 +9,7 @@
 mod backoff;
 mod candidates;
 mod goal;
+mod refusals;
 mod rounds;
 mod search;
 mod verdict;
@@ -25,6 +26,7 @@ use self::backoff::Backoff;
 use self::candidates::CandidateList;
 pub use self::candidates::{Candidate, ZoneId};
 use self::goal::Redirect;
+use self::refusals::Refusals;
 use self::search::Search;
 use crate::link_monitor::{FailoverReason, LinkMonitor};
 use crate::message::Refusal;
@@ -110,6 +112,7 @@ pub struct RelaySelector {
     /// In the order of their activation.
     links: Vec<ActiveLink>,
     search: Search,
+    refusals: Refusals,
     /// Spaces the comparisons, because the cause of a degradation may be the own link.
     comparison_backoff: Backoff,
     remote_backoff: Backoff,
@@ -135,6 +138,7 @@ impl RelaySelector {
             candidates: CandidateList::new(policy.prefers_earlier),
             links: Vec::new(),
             search: Search::default(),
+            refusals: Refusals::default(),
             comparison_backoff: Backoff::new(if policy.is_child_relay() { MAX_RELAY_PAUSE } else { MAX_PAUSE }),
             remote_backoff: Backoff::new(MAX_PAUSE),
             redirect: None,
@@ -297,6 +301,24 @@ impl RelaySelector {
                 self.next_check = Instant::ZERO;
             }
             monitor.record_progress(time);
+            self.refusals.record_service();
+        }
+    }
+
+    /// Records that a relay has accepted the owner's hello.
+    pub fn handle_welcome(&mut self) {
+        self.refusals.record_service();
+    }
+
+    /// Returns when a full relay last refused the owner, unless a relay has served it since.
+    pub fn get_refusal_time(&self) -> Option<Instant> {
+        self.refusals.get_unserved_time()
+    }
+
+    /// A child relay never slows down, because its whole audience waits for it.
+    fn record_full_relay(&mut self, now: Instant) {
+        if !self.policy.is_child_relay() {
+            self.refusals.record_refusal(now, self.links.iter().any(|link| !link.monitor.has_failed()));
         }
     }
 
@@ -349,6 +371,9 @@ impl RelaySelector {
             self.next_check = now;
         } else {
             self.reject(now, link, FailoverReason::Refused, endpoint);
+        }
+        if refusal == Refusal::Full {
+            self.record_full_relay(now);
         }
     }
 

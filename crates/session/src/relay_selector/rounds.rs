@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, TRIAL_DURATION};
 use blindrelay_proto::{Contact, Instant};
-use blindrelay_transport::Endpoint;
+use blindrelay_transport::{Endpoint, RetryPolicy};
 
 use super::goal::Goal;
 use super::{ActiveLink, RelaySelector};
@@ -19,9 +19,9 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
 /// The retry budget, in handshakes per second. Twice as many may start at once.
 const MAX_ATTEMPT_RATE: f64 = 8.0;
 const MAX_ATTEMPT_COUNT: usize = 12;
-/// While relays are too busy to answer, a viewer starts one handshake in this period. A crowd that did more would keep
-/// them that busy.
-pub(super) const BUSY_ROUND_INTERVAL: Duration = Duration::from_secs(4);
+/// After a search of this length, a viewer repeats its initiations only at the longest regular interval. A longer one would
+/// miss P5's bound at the end of an outage.
+const FAST_RETRY_DURATION: Duration = Duration::from_secs(6);
 /// A departing relay's viewers compare this many others, so that they find one that has just restarted.
 const DEPARTURE_RACE_COUNT: usize = 6;
 /// No trial shows whether a relay will withhold the next key or reply. So a receiver of a stream does not move
@@ -103,18 +103,30 @@ impl RelaySelector {
         }
     }
 
+    fn get_retry_policy(&self, now: Instant, goal: Goal) -> RetryPolicy {
+        let is_overdue = goal == Goal::Replacement && now >= self.search.start + FAST_RETRY_DURATION;
+        if self.refusals.is_waiting(now, self.candidates.get_relay_count()) {
+            RetryPolicy::Minimal
+        } else if self.refusals.has_recent_refusal(now) {
+            RetryPolicy::SingleCopy
+        } else if is_overdue && !self.policy.prefers_earlier {
+            RetryPolicy::LongInterval
+        } else {
+            RetryPolicy::Regular
+        }
+    }
+
     pub(super) fn start_round(&mut self, now: Instant, goal: Goal, missing_count: usize, endpoint: &mut Endpoint) {
         self.search.round_count += 1;
         self.search.next_round = now + self.get_round_interval(now, goal);
-        let mut round_size = self.get_round_size(goal, missing_count);
-        if now < self.search.busy_end && !self.policy.prefers_earlier {
-            self.search.next_round = now + BUSY_ROUND_INTERVAL;
-            round_size = round_size.min(1);
-        }
+        let round_size = self.get_round_size(goal, missing_count);
         let has_working_link = self.links.iter().any(|link| !link.monitor.has_failed());
         let degraded_contact = self.find_bad_path();
         for _ in 0..round_size {
-            if self.search.attempts.len() >= MAX_ATTEMPT_COUNT || self.search.budget.get_usage(now) >= 1.0 {
+            if self.search.attempts.len() >= MAX_ATTEMPT_COUNT
+                || self.search.budget.get_usage(now) >= 1.0
+                || !self.refusals.is_attempt_due(now)
+            {
                 return;
             }
             let is_allowed = |contact: &Contact, rank: usize| {
@@ -134,6 +146,8 @@ impl RelaySelector {
             debug_assert!(has_token);
             let request = self.stream.as_ref().map_or(&[][..], |stream| &stream.0);
             let link = endpoint.connect_with_request(now, candidate.contact, candidate.steering, request);
+            endpoint.configure_handshake(link, self.get_retry_policy(now, goal), self.is_remote(rank));
+            self.refusals.record_attempt(now, link, self.candidates.get_relay_count());
             self.search.add_attempt(now, link, candidate.contact, rank);
         }
     }

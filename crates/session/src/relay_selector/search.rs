@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::SLOW_PING_DELAY;
+use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, SLOW_PING_DELAY};
 use blindrelay_proto::{Contact, Instant, codec};
 use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 
 use super::candidates::{CandidateList, Penalty};
 use super::goal::Goal;
-use super::rounds::BUSY_ROUND_INTERVAL;
 use super::{ActiveLink, LinkState, RelaySelector, SelectorEvent};
 use crate::link_monitor::{FailoverReason, LinkMonitor};
 use crate::message::{FULL_LOAD, Greeting, HIGH_LOAD, Message, MessageEndpoint, Supply};
@@ -32,6 +31,8 @@ const TRAIN_TIMEOUT: Duration = Duration::from_millis(400);
 const NARROW_LINK_PAUSE: Duration = Duration::from_secs(6);
 /// Keeps a spare link from its idle timeout.
 const SPARE_PING_DELAY: Duration = Duration::from_millis(1500);
+/// A refusal of a handshake is not authenticated, so a response is still accepted for this long after it.
+const REFUSED_ATTEMPT_LIFETIME: Duration = MAX_ROUND_TRIP;
 const MAX_TRIAL_COUNT: usize = 3;
 
 /// A handshake, or a finished link that the owner does not use yet.
@@ -52,9 +53,9 @@ pub(super) struct Search {
     pub start: Instant,
     pub round_count: usize,
     pub next_round: Instant,
-    /// Until then, relays count as too busy to answer.
-    pub busy_end: Instant,
     pub attempts: Vec<Attempt>,
+    /// The handshakes that a full relay has refused, and when they are closed.
+    refused_attempts: Vec<(Attempt, Instant)>,
     /// An answered attempt that its relay keeps open for the next replacement.
     spare: Option<Attempt>,
     pub budget: RateLimit,
@@ -62,7 +63,8 @@ pub(super) struct Search {
 
 impl Search {
     pub fn links(&self) -> impl Iterator<Item = LinkId> + '_ {
-        self.attempts.iter().chain(&self.spare).map(|attempt| attempt.link)
+        let refused_attempts = self.refused_attempts.iter().map(|(attempt, _)| attempt);
+        self.attempts.iter().chain(refused_attempts).chain(&self.spare).map(|attempt| attempt.link)
     }
 
     pub fn add_attempt(&mut self, now: Instant, link: LinkId, contact: Contact, rank: usize) {
@@ -71,12 +73,15 @@ impl Search {
     }
 
     pub fn update_ranks(&mut self, candidates: &CandidateList) {
-        for attempt in self.attempts.iter_mut().chain(&mut self.spare) {
+        let refused_attempts = self.refused_attempts.iter_mut().map(|(attempt, _)| attempt);
+        for attempt in self.attempts.iter_mut().chain(refused_attempts).chain(&mut self.spare) {
             attempt.rank = candidates.find_rank(&attempt.contact).unwrap_or(usize::MAX);
         }
     }
 
     pub fn handle_connection(&mut self, now: Instant, link: LinkId) {
+        let refused_attempts = self.refused_attempts.extract_if(.., |(attempt, _)| attempt.link == link);
+        self.attempts.extend(refused_attempts.map(|(attempt, _)| attempt));
         if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.link == link) {
             attempt.answered_at = Some(now);
         }
@@ -99,6 +104,13 @@ impl Search {
 
     pub fn close_attempts(&mut self, endpoint: &mut Endpoint) {
         self.attempts.drain(..).chain(self.spare.take()).for_each(|attempt| endpoint.close(attempt.link));
+        self.close_refused_attempts(Instant::MAX, endpoint);
+    }
+
+    fn close_refused_attempts(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        for (attempt, _) in self.refused_attempts.extract_if(.., |(_, expiry)| *expiry <= now) {
+            endpoint.close(attempt.link);
+        }
     }
 
     pub fn goal(&self) -> Option<Goal> {
@@ -139,6 +151,7 @@ impl RelaySelector {
         goal: Option<Goal>,
         endpoint: &mut Endpoint,
     ) -> Option<Instant> {
+        self.update_refused_attempts(now, goal, endpoint);
         self.close_useless_attempts(now, goal, endpoint);
         let goal = goal?;
         let missing_count = self.get_missing_count(goal);
@@ -171,6 +184,20 @@ impl RelaySelector {
         answer_times().flatten().min().unwrap_or(now) + if is_poor { POOR_ANSWER_WINDOW } else { ANSWER_WINDOW }
     }
 
+    fn update_refused_attempts(&mut self, now: Instant, goal: Option<Goal>, endpoint: &mut Endpoint) {
+        self.search.close_refused_attempts(if goal.is_some() { now } else { Instant::MAX }, endpoint);
+        let is_refused = |attempt: &Attempt| endpoint.is_handshake_refused(attempt.link);
+        while let Some(index) = self.search.attempts.iter().position(is_refused) {
+            let attempt = self.search.attempts.remove(index);
+            match goal {
+                Some(Goal::Comparison(_)) => self.comparison_backoff.start_pause(now, Duration::ZERO),
+                _ => self.candidates.record_failure(now, &attempt.contact, Penalty::Light),
+            }
+            self.record_full_relay(now);
+            self.search.refused_attempts.push((attempt, now + REFUSED_ATTEMPT_LIFETIME));
+        }
+    }
+
     fn close_useless_attempts(&mut self, now: Instant, goal: Option<Goal>, endpoint: &mut Endpoint) {
         for index in (0..self.search.attempts.len()).rev() {
             let attempt = &self.search.attempts[index];
@@ -194,7 +221,7 @@ impl RelaySelector {
                 self.comparison_backoff.start_pause(now, Duration::ZERO);
             }
             if now >= attempt.started_at + ATTEMPT_TIMEOUT && endpoint.is_responder_busy(attempt.link) {
-                self.search.busy_end = now + BUSY_ROUND_INTERVAL;
+                self.record_full_relay(now);
             }
             if is_unsuitable || is_expired {
                 endpoint.close(self.search.attempts.remove(index).link);

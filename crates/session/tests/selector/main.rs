@@ -1,5 +1,6 @@
 //! The relay selector against emulated relays, each test over several seeds.
 
+mod full_relays;
 mod network;
 
 use std::ops::Range;

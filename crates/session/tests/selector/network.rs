@@ -48,6 +48,8 @@ pub struct Network {
     pub client: Impaired<Endpoint>,
     pub selector: RelaySelector,
     pub activation_count: usize,
+    /// The datagrams that the client has sent.
+    pub datagram_count: usize,
     pub failovers: Vec<FailoverReason>,
     last_media: Instant,
     /// The longest time without media since [`start`](Self::start) returned.
@@ -88,6 +90,7 @@ impl Network {
             client: Impaired::new(Endpoint::new(EndpointConfig::default(), entropy), seed),
             selector,
             activation_count: 0,
+            datagram_count: 0,
             failovers: Vec::new(),
             last_media: Instant::ZERO,
             max_gap: Duration::ZERO,
@@ -185,6 +188,7 @@ impl Network {
         self.client.advance(self.now, &mut outbox);
         let client_address: SocketAddr = ([127, 0, 0, 2], 1).into();
         for transmit in outbox.iter() {
+            self.datagram_count += transmit.datagrams().len();
             let relay = &mut self.relays[usize::from(transmit.destination.port())];
             for datagram in transmit.datagrams().filter(|_| relay.is_running && relay.is_hearing) {
                 relay.endpoint.defer_handshakes();

@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use blindrelay_proto::Instant;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 
-use super::{Endpoint, Event, INDEX_BIT_COUNT, LinkId, State};
+use super::{Endpoint, Event, INDEX_BIT_COUNT, LinkId, Slot, State};
 use crate::DropReason;
-use crate::handshake::{Responder, Verdict, decode_version_refusal};
+use crate::handshake::{Responder, RetryPolicy, Verdict, decode_version_refusal};
 use crate::link::Delivery;
 use crate::packet::{PREFIX_LENGTH, PacketType, decode_prefix};
 
@@ -17,19 +17,74 @@ const MAX_ROLLED_BACK_LINK_COUNT: usize = 64;
 
 impl Endpoint {
     fn handle_initiation(&mut self, now: Instant, source: SocketAddr, body: &[u8]) -> Result<(), DropReason> {
+        self.expire_initiations(now);
         let responder = self.responder.as_mut().ok_or(DropReason::UnexpectedHandshake)?;
         if self.replies.len() >= MAX_QUEUED_REPLY_COUNT {
             return Err(DropReason::SendQueueFull);
         }
-        match responder.handle_initiation(now, source, body)? {
+        let verdict = responder.handle_initiation(now, source, body)?;
+        self.apply_verdict(source, verdict);
+        Ok(())
+    }
+
+    fn expire_initiations(&mut self, now: Instant) {
+        if let Some(expired_count @ 1..) = self.responder.as_mut().map(|responder| responder.expire_initiations(now)) {
+            self.counters.add(DropReason::HandshakeExpired, expired_count);
+        }
+    }
+
+    fn apply_verdict(&mut self, source: SocketAddr, verdict: Verdict) {
+        match verdict {
             Verdict::Queued => {}
             Verdict::Reply(reply) => self.replies.push((source, reply)),
             Verdict::RefuseVersion(reply) => {
                 self.counters.increment(DropReason::UnsupportedVersion);
                 self.replies.push((source, reply));
             }
+            Verdict::RefuseViewer(reply) => {
+                self.counters.increment(DropReason::HandshakeRefused);
+                self.replies.push((source, reply));
+            }
         }
-        Ok(())
+    }
+
+    /// Sets how many initiations of viewers may wait. Further ones are refused, without any public-key operation.
+    pub fn set_viewer_queue_limit(&mut self, now: Instant, limit: usize) {
+        while self.replies.len() < MAX_QUEUED_REPLY_COUNT
+            && let Some(responder) = &mut self.responder
+        {
+            responder.viewer_queue_limit = limit;
+            match responder.refuse_excess_viewer(now) {
+                Some((source, Ok(verdict))) => self.apply_verdict(source, verdict),
+                Some((_, Err(reason))) => self.counters.increment(reason),
+                None => return,
+            }
+        }
+    }
+
+    /// Returns how many initiations this endpoint has refused for lack of capacity.
+    pub fn get_refused_handshake_count(&self) -> u64 {
+        self.counters.get(DropReason::HandshakeRefused.into())
+    }
+
+    /// Returns whether the handshake of `link` is unfinished, and its responder has stated that it is full. That is not
+    /// authenticated, so a response still establishes the link.
+    pub fn is_handshake_refused(&self, link: LinkId) -> bool {
+        matches!(
+            self.slots.get(link.index()),
+            Some(Slot { id, state: State::Connecting(initiator), .. }) if *id == link && initiator.is_refused
+        )
+    }
+
+    /// Sets how often the unfinished handshake of `link` repeats its initiation, and whether it states that this
+    /// viewer `is_remote`, that is, of another zone than the responder.
+    pub fn configure_handshake(&mut self, link: LinkId, policy: RetryPolicy, is_remote: bool) {
+        if let Some(Slot { id, state: State::Connecting(initiator), .. }) = self.slots.get_mut(link.index())
+            && *id == link
+        {
+            initiator.retry_policy = policy;
+            initiator.is_remote = is_remote;
+        }
     }
 
     /// Leaves handshakes to [`accept_handshake`](Self::accept_handshake), so that the owner decides when it has the time.
@@ -54,10 +109,8 @@ impl Endpoint {
     pub fn accept_handshake(&mut self, now: Instant, answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>) {
         let has_room = self.slots.len() < self.config.max_link_count.min(1 << (INDEX_BIT_COUNT - 1));
         let local_id = has_room.then(|| self.get_vacant_connection_id());
+        self.expire_initiations(now);
         let Some(responder) = &mut self.responder else { return };
-        if let expired_count @ 1.. = responder.expire_initiations(now) {
-            self.counters.add(DropReason::HandshakeExpired, expired_count);
-        }
         if !responder.has_initiation() {
             return;
         }
@@ -118,6 +171,9 @@ impl Endpoint {
                 if !answer.is_empty() {
                     self.output.deliver(id, Delivery::Datagram(answer.into()));
                 }
+            }
+            (State::Connecting(initiator), PacketType::CapacityRefusal) => {
+                initiator.handle_capacity_refusal(&datagram[PREFIX_LENGTH..])?
             }
             (State::Connecting(_), PacketType::VersionRefusal) => {
                 self.peer_versions = Some(decode_version_refusal(&datagram[PREFIX_LENGTH..])?);

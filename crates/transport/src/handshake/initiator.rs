@@ -8,8 +8,8 @@ use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
 use super::{
-    Cookie, Initiation, InitiationPayload, PADDED_INITIATION_LENGTH, ResponsePayload, encode_prologue, get_features,
-    select_cipher,
+    Cookie, Initiation, InitiationPayload, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH, ResponsePayload,
+    encode_prologue, get_features, select_cipher,
 };
 use crate::DropReason;
 use crate::cipher::LinkSecrets;
@@ -26,12 +26,31 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(350);
 const TOTAL_COPY_COUNT: usize = 4;
 /// Each of them has this many in its first attempt, so that most of a race's responses arrive together.
 const MIN_FIRST_COPY_COUNT: usize = 2;
+/// The interval of [`RetryPolicy::Minimal`].
+const MINIMAL_POLICY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How often an unanswered initiation is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetryPolicy {
+    /// In several copies, at growing intervals.
+    Regular,
+    /// In several copies, at the longest regular interval.
+    LongInterval,
+    /// In one copy, at growing intervals.
+    SingleCopy,
+    /// In one copy per second.
+    Minimal,
+}
 
 pub(crate) struct Initiator {
     handshake: Handshake,
     noise_message: Vec<u8>,
     min_length: usize,
     pub is_viewer: bool,
+    pub is_remote: bool,
+    pub retry_policy: RetryPolicy,
+    /// Whether a capacity refusal has arrived. The initiation is not sent again, but a response is still accepted.
+    pub is_refused: bool,
     contact: Contact,
     steering: u8,
     local_id: ConnectionId,
@@ -61,6 +80,9 @@ impl Initiator {
             noise_message,
             min_length: if request.is_empty() { 0 } else { PADDED_INITIATION_LENGTH },
             is_viewer: false,
+            is_remote: false,
+            retry_policy: RetryPolicy::Regular,
+            is_refused: false,
             contact,
             steering,
             local_id,
@@ -87,19 +109,27 @@ impl Initiator {
                 initiator_id: self.local_id,
                 cookie: self.cookie,
                 is_viewer: self.is_viewer,
+                is_remote: self.is_remote,
                 noise_message: &self.noise_message,
             }));
             datagram.resize(datagram.len().max(self.min_length), 0);
             let min_count = if elapsed < MIN_RETRY_INTERVAL { MIN_FIRST_COPY_COUNT } else { 1 };
             // A cookie shows that the path works, and that the responder is short of time.
-            let copy_count = if is_overloaded || self.has_cookie() {
+            let copy_count = if matches!(self.retry_policy, RetryPolicy::SingleCopy | RetryPolicy::Minimal) {
+                1
+            } else if is_overloaded || self.has_cookie() {
                 min_count
             } else {
                 (TOTAL_COPY_COUNT / connecting_count).max(min_count)
             };
             (0..copy_count).for_each(|_| outbox.push(self.contact.address, &datagram));
-            let min_interval = if is_overloaded { MAX_RETRY_INTERVAL } else { MIN_RETRY_INTERVAL };
-            self.next_send = now + (elapsed / 4).clamp(min_interval, MAX_RETRY_INTERVAL);
+            let interval = match self.retry_policy {
+                RetryPolicy::Minimal => MINIMAL_POLICY_INTERVAL,
+                RetryPolicy::LongInterval => MAX_RETRY_INTERVAL,
+                _ if is_overloaded => MAX_RETRY_INTERVAL,
+                _ => (elapsed / 4).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
+            };
+            self.next_send = now + interval;
         }
         elapsed < CONNECT_TIMEOUT
     }
@@ -114,6 +144,15 @@ impl Initiator {
             self.cookie_time = Some(now);
             self.next_send = now;
         }
+        Ok(())
+    }
+
+    pub fn handle_capacity_refusal(&mut self, body: &[u8]) -> Result<(), DropReason> {
+        if self.noise_message.get(..REFUSAL_ECHO_LENGTH) != Some(body) {
+            return Err(DropReason::UnauthenticatedDatagram);
+        }
+        self.is_refused = true;
+        self.next_send = self.started + CONNECT_TIMEOUT;
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use blindrelay_crypto::LinkCipher;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use initiator::Initiator;
+pub use initiator::RetryPolicy;
 pub(crate) use responder::{Responder, Verdict};
 
 use crate::DropReason;
@@ -27,6 +28,8 @@ const RESPONSE_OVERHEAD: usize = 68;
 const PADDED_INITIATION_LENGTH: usize = (MAX_ANSWER_LENGTH + RESPONSE_OVERHEAD).div_ceil(MAX_AMPLIFICATION);
 /// The feature bit of an initiator that accepts every variant of AEGIS. A responder ignores bits that it does not know.
 const AEGIS_FEATURE: u32 = 1;
+/// A capacity refusal repeats this many bytes of the initiator's ephemeral key, so only an observer can forge one.
+const REFUSAL_ECHO_LENGTH: usize = 16;
 
 type Cookie = [u8; 16];
 
@@ -39,6 +42,8 @@ pub(crate) struct Initiation<'a> {
     pub cookie: Cookie,
     /// Whether the initiator is a viewer, which a busy responder serves after servers, publishers and calls.
     pub is_viewer: bool,
+    /// Whether that viewer prefers the relays of another zone.
+    pub is_remote: bool,
     pub noise_message: &'a [u8],
 }
 

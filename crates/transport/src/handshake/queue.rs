@@ -59,6 +59,15 @@ impl InitiationQueue {
         self.0.iter_mut().find_map(|queue| queue.pop_front_if(|oldest| now >= oldest.arrival + QUEUE_TIMEOUT))
     }
 
+    pub fn get_viewer_count(&self) -> usize {
+        self.0[1].len()
+    }
+
+    /// Removes the newest viewer if more than `limit` wait.
+    pub fn pop_excess_viewer(&mut self, limit: usize) -> Option<QueuedInitiation> {
+        if self.get_viewer_count() > limit { self.0[1].pop_back() } else { None }
+    }
+
     pub fn pop(&mut self) -> Option<QueuedInitiation> {
         self.0.iter_mut().find_map(VecDeque::pop_front)
     }

@@ -12,8 +12,8 @@ use zeroize::Zeroizing;
 
 use super::queue::{InitiationKey, InitiationQueue, QueuedInitiation};
 use super::{
-    Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, MAX_ANSWER_LENGTH, RESPONSE_OVERHEAD, ResponsePayload,
-    encode_prologue, select_cipher,
+    Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, MAX_ANSWER_LENGTH, REFUSAL_ECHO_LENGTH,
+    RESPONSE_OVERHEAD, ResponsePayload, encode_prologue, select_cipher,
 };
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
@@ -27,6 +27,11 @@ const MAX_SOURCE_RATE: f64 = 400.0;
 const SOURCE_BUCKET_COUNT: usize = 256;
 /// Replaces `MAX_SOURCE_RATE` near the total limit, so that a few sources cannot use all of it.
 const FAIR_SOURCE_RATE: f64 = MAX_HANDSHAKE_RATE / SOURCE_BUCKET_COUNT as f64;
+/// Capacity refusals per second, which take about a tenth of a thread. Further initiations are dropped.
+const MAX_REFUSAL_RATE: f64 = 30_000.0;
+/// For this long after refusing a viewer of its own zone, a responder keeps its free slots for such viewers. In a full
+/// cluster, most viewers would otherwise end up in other zones, and fill the links between them.
+const RESERVATION_DURATION: Duration = Duration::from_millis(1500);
 const COOKIE_LIFETIME_S: u64 = 60;
 /// A repeated initiation gets the same response for this long.
 const RESPONSE_LIFETIME: Duration = Duration::from_secs(3);
@@ -44,6 +49,8 @@ pub(crate) enum Verdict {
     Queued,
     /// Send this datagram, which names the supported versions.
     RefuseVersion(Vec<u8>),
+    /// Send this datagram, which tells a viewer that the responder is full.
+    RefuseViewer(Vec<u8>),
 }
 
 fn create_cookie_reply(initiator_id: ConnectionId, cookie: &Cookie) -> Verdict {
@@ -61,6 +68,11 @@ pub(crate) struct Responder {
     response_expiries: VecDeque<(Instant, InitiationKey)>,
     /// Stated in responses, so that initiators can pick the less loaded of two responders.
     pub load: u32,
+    /// Viewers are refused while this many of their initiations wait.
+    pub viewer_queue_limit: usize,
+    refusal_limit: RateLimit,
+    /// Until then, viewers of other zones are refused.
+    reservation_end: Instant,
 }
 
 impl Responder {
@@ -74,12 +86,31 @@ impl Responder {
             responses: HashMap::new(),
             response_expiries: VecDeque::new(),
             load: 0,
+            viewer_queue_limit: usize::MAX,
+            refusal_limit: RateLimit::default(),
+            reservation_end: Instant::ZERO,
         }
     }
 
     fn create_cookie(&self, now: Instant, source: SocketAddr) -> Cookie {
         let period = now.as_micros() / 1_000_000 / COOKIE_LIFETIME_S;
         truncate(&self.cookie_key.compute_tag(&codec::encode(&(source, period))))
+    }
+
+    fn create_refusal(&mut self, now: Instant, id: ConnectionId, key: &InitiationKey) -> Result<Verdict, DropReason> {
+        if !self.refusal_limit.consume_token(now, MAX_REFUSAL_RATE) {
+            return Err(DropReason::HandshakeRateExceeded);
+        }
+        let (_, ephemeral_key) = key;
+        let prefix = encode_prefix(PacketType::CapacityRefusal, id);
+        Ok(Verdict::RefuseViewer([&prefix[..], &ephemeral_key[..REFUSAL_ECHO_LENGTH]].concat()))
+    }
+
+    /// Refuses the newest queued initiation of a viewer if it exceeds `viewer_queue_limit`, and returns its source.
+    pub fn refuse_excess_viewer(&mut self, now: Instant) -> Option<(SocketAddr, Result<Verdict, DropReason>)> {
+        let QueuedInitiation { key, initiator_id, .. } = self.queue.pop_excess_viewer(self.viewer_queue_limit)?;
+        self.responses.remove(&key);
+        Some((key.0, self.create_refusal(now, initiator_id, &key)))
     }
 
     /// Screens the `body` of an initiation, without any public-key operation.
@@ -109,7 +140,16 @@ impl Responder {
             _ => {}
         }
         let is_queued = self.responses.contains_key(&key);
-        if is_queued || !self.queue.has_room(now, initiation.is_viewer) {
+        let has_room = self.queue.has_room(now, initiation.is_viewer);
+        let is_full = !has_room || self.queue.get_viewer_count() >= self.viewer_queue_limit;
+        let is_reserved = initiation.is_remote && now < self.reservation_end;
+        if initiation.is_viewer && !is_queued && (is_full || is_reserved) {
+            if !initiation.is_remote {
+                self.reservation_end = now + RESERVATION_DURATION;
+            }
+            return self.create_refusal(now, initiation.initiator_id, &key);
+        }
+        if is_queued || !has_room {
             let is_busy = self.queue.get_delay(now, initiation.is_viewer) >= BUSY_QUEUE_DELAY;
             if is_busy && initiation.cookie == Cookie::default() {
                 return Ok(create_cookie_reply(initiation.initiator_id, &self.create_cookie(now, source)));
@@ -218,6 +258,7 @@ fn a_flood_from_few_addresses_leaves_handshakes_for_other_addresses() {
                 initiator_id: id,
                 cookie,
                 is_viewer: true,
+                is_remote: false,
                 noise_message: &[0; 32],
             };
             match responder.handle_initiation(now, source, &codec::encode(&initiation))? {

@@ -23,7 +23,7 @@ fn respond(responder: &mut Responder, initiation: &[u8], answer: &[u8]) -> Resul
     let (body, local_id) = (&initiation[PREFIX_LENGTH..], Some(ConnectionId::default()));
     let mut answer_request = |request: &[u8]| [request, answer].concat();
     match responder.handle_initiation(Instant::ZERO, SOURCE, body)? {
-        Verdict::Reply(reply) | Verdict::RefuseVersion(reply) => Ok(reply),
+        Verdict::Reply(reply) | Verdict::RefuseVersion(reply) | Verdict::RefuseViewer(reply) => Ok(reply),
         Verdict::Queued => {
             Ok(responder.accept_initiation(Instant::ZERO, local_id, &mut answer_request, &mut Entropy::from_seed(2))?.1)
         }
@@ -93,7 +93,8 @@ fn crowd_of_viewers_neither_excludes_a_server_nor_wastes_the_few_handshakes() {
         let mut noise_message = [0; 32];
         noise_message[..4].copy_from_slice(&serial.to_be_bytes());
         let (version, initiator_id, cookie) = (PROTOCOL_VERSION, ConnectionId::default(), Cookie::default());
-        let initiation = Initiation { version, initiator_id, cookie, is_viewer, noise_message: &noise_message };
+        let initiation =
+            Initiation { version, initiator_id, cookie, is_viewer, is_remote: false, noise_message: &noise_message };
         responder.handle_initiation(now, SOURCE, &blindrelay_proto::codec::encode(&initiation))
     };
     // The viewers arrive at 1,000 a second, and the responder has time for 50 handshakes.

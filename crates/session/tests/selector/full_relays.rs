@@ -1,0 +1,73 @@
+//! What a viewer costs the relays that do not serve it.
+
+use crate::network::{Network, VIEWER_POLICY};
+
+fn set_full(network: &mut Network, index: usize, is_full: bool) {
+    let limit = if is_full { 0 } else { usize::MAX };
+    network.relays[index].endpoint.set_viewer_queue_limit(network.now.instant, limit);
+}
+
+/// Returns the datagrams that the client sends in the next 20 s.
+fn count_datagrams(network: &mut Network) -> usize {
+    network.datagram_count = 0;
+    network.run_for_ms(20_000);
+    network.datagram_count
+}
+
+#[test]
+fn refused_viewer_causes_no_handshake_and_few_datagrams_and_finds_the_one_relay_with_room() {
+    for (relay_count, max_datagram_count) in [(1, 25), (4, 35), (24, 110)] {
+        for seed in 0..10 {
+            let mut network = Network::new(VIEWER_POLICY, relay_count, seed);
+            (0..relay_count.into()).for_each(|index| set_full(&mut network, index, true));
+            network.run_for_ms(3000);
+            let datagram_count = count_datagrams(&mut network);
+            assert!(datagram_count <= max_datagram_count, "{datagram_count} datagrams to {relay_count} relays");
+            assert!(network.relays.iter().all(|relay| relay.initiation_count == 0));
+            assert!(network.selector.get_refusal_time().is_some());
+
+            let index = seed as usize % usize::from(relay_count);
+            set_full(&mut network, index, false);
+            network.run_for_ms(7000);
+            assert_eq!(network.get_healthy_relays(), [index], "relay_count = {relay_count}, seed = {seed}");
+            assert_eq!(network.selector.get_refusal_time(), None);
+        }
+    }
+}
+
+#[test]
+fn one_full_relay_does_not_slow_the_search_for_others() {
+    for seed in 0..10 {
+        let mut network = Network::new(VIEWER_POLICY, 12, seed);
+        set_full(&mut network, 0, true);
+        network.relays[1..11].iter_mut().for_each(|relay| relay.is_running = false);
+        network.run_for_ms(600);
+        assert_eq!(network.get_healthy_relays(), [11], "seed = {seed}");
+    }
+}
+
+#[test]
+fn unanswered_viewer_slows_down() {
+    for (relay_count, max_datagram_count) in [(1, 240), (4, 280)] {
+        let mut network = Network::new(VIEWER_POLICY, relay_count, 1);
+        network.relays.iter_mut().for_each(|relay| relay.is_hearing = false);
+        network.run_for_ms(9000);
+        let datagram_count = count_datagrams(&mut network);
+        assert!(datagram_count <= max_datagram_count, "{datagram_count} datagrams to {relay_count} relays");
+    }
+}
+
+#[test]
+fn relay_keeps_free_slots_for_the_waiting_viewers_of_its_zone() {
+    let mut network = Network::new(VIEWER_POLICY, 2, 1);
+    network.relays[0].is_running = false;
+    set_full(&mut network, 1, true);
+    network.run_for_ms(200);
+    // Relay 1 has refused a local viewer. The same client now stands for a viewer of another zone.
+    network.set_zones(1);
+    set_full(&mut network, 1, false);
+    network.run_for_ms(1200);
+    assert_eq!(network.relays[1].initiation_count, 0);
+    network.run_for_ms(1500);
+    assert_eq!(network.get_healthy_relays(), [1]);
+}
