@@ -19,8 +19,8 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
 /// The retry budget, in handshakes per second. Twice as many may start at once.
 const MAX_ATTEMPT_RATE: f64 = 8.0;
 const MAX_ATTEMPT_COUNT: usize = 12;
-/// After a search of this length, a viewer repeats its initiations only at the longest regular interval. A longer one would
-/// miss P5's bound at the end of an outage.
+/// After this long without an answer, a viewer repeats its initiations only at the longest regular interval. A longer
+/// one would miss P5's bound at the end of an outage.
 const FAST_RETRY_DURATION: Duration = Duration::from_secs(6);
 /// A departing relay's viewers compare this many others, so that they find one that has just restarted.
 const DEPARTURE_RACE_COUNT: usize = 6;
@@ -103,8 +103,10 @@ impl RelaySelector {
         }
     }
 
-    fn get_retry_policy(&self, now: Instant, goal: Goal) -> RetryPolicy {
-        let is_overdue = goal == Goal::Replacement && now >= self.search.start + FAST_RETRY_DURATION;
+    fn get_retry_policy(&self, now: Instant) -> RetryPolicy {
+        let silence_start = self.search.start.max(self.search.last_answer);
+        let has_responsive_link = self.links.iter().any(|link| !link.monitor.is_silent());
+        let is_overdue = !has_responsive_link && now >= silence_start + FAST_RETRY_DURATION;
         if self.refusals.is_waiting(now, self.candidates.get_relay_count()) {
             RetryPolicy::Minimal
         } else if self.refusals.has_recent_refusal(now) {
@@ -146,7 +148,7 @@ impl RelaySelector {
             debug_assert!(has_token);
             let request = self.stream.as_ref().map_or(&[][..], |stream| &stream.0);
             let link = endpoint.connect_with_request(now, candidate.contact, candidate.steering, request);
-            endpoint.configure_handshake(link, self.get_retry_policy(now, goal), self.is_remote(rank));
+            endpoint.configure_handshake(link, self.get_retry_policy(now), self.is_remote(rank));
             self.refusals.record_attempt(now, link, self.candidates.get_relay_count());
             self.search.add_attempt(now, link, candidate.contact, rank);
         }

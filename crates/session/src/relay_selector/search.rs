@@ -53,6 +53,8 @@ pub(super) struct Search {
     pub start: Instant,
     pub round_count: usize,
     pub next_round: Instant,
+    /// When a relay last answered a handshake.
+    pub last_answer: Instant,
     pub attempts: Vec<Attempt>,
     /// The handshakes that a full relay has refused, and when they are closed.
     refused_attempts: Vec<(Attempt, Instant)>,
@@ -84,6 +86,7 @@ impl Search {
         self.attempts.extend(refused_attempts.map(|(attempt, _)| attempt));
         if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.link == link) {
             attempt.answered_at = Some(now);
+            self.last_answer = now;
         }
     }
 
