@@ -11,13 +11,17 @@ That covers the kernel's buffer, a chunk in the reader's thread, a partly read f
 that depend on earlier ones. UDP input is drained too. A half-typed answer at the terminal is discarded when the next call rings;
 that part has no test.
 
+**A failed attempt.** The first version measured how long a chunk waited after its read. A model tester of that fix showed that on a link of 5 Mbit/s no
+chunk waits long, although the producer is blocked: up to 104 old frames reached the next source.
+
 **Considered.** Stamping each chunk with the last time at which the pipe was empty would drop a frame that a script writes just after
 `connected`. Draining until the input pauses never ends for a dense stream.
 
-**What no fix covers.** Bytes in a pipe have no capture time, so a producer's own backlog cannot be told from live input. If a chunk
-waited 250 ms, the producer may have been blocked, and the listener discards for one more second. A producer that needs longer to catch up
+**What no fix covers.** Bytes in a pipe have no capture time, so a producer's own backlog cannot be told from live input. If the pipe
+was not empty for 250 ms, the producer may have been blocked, and the listener discards for one more second. A producer that needs longer to catch up
 still delivers old media.
 
 **Cost.** After a call whose link was too slow, the next call's `connected` comes 1 s later (computed).
 
-**Tests.** `new_recipient_gets_only_the_input_that_follows_its_state`, `no_unit_has_a_part_of_discarded_input_or_depends_on_it`.
+**Tests.** `input_that_was_never_empty_has_a_backlog_although_no_chunk_waited_long`,
+`new_recipient_gets_only_the_input_that_follows_its_state`, `no_unit_has_a_part_of_discarded_input_or_depends_on_it`.

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 /// The capacity of a pipe.
 const CHUNK_LENGTH: usize = 64 << 10;
-/// A chunk that has waited this long may have blocked the producer, which then has a backlog of its own.
+/// An input that has not been empty for this long may have blocked the producer, which then has a backlog of its own.
 const BACKLOG_DELAY: Duration = Duration::from_millis(250);
 /// The time for which such a producer is assumed to write its backlog, once nothing blocks it.
 const CATCH_UP_DURATION: Duration = Duration::from_secs(1);
@@ -20,7 +20,7 @@ const CATCH_UP_DURATION: Duration = Duration::from_secs(1);
 /// Reads standard input on a thread, at most two chunks ahead.
 pub struct StandardInput {
     file: Arc<File>,
-    /// Each chunk with the time of its read.
+    /// Each chunk with the last time before its read at which the input was empty.
     chunks: mpsc::Receiver<(Instant, io::Result<Vec<u8>>)>,
     /// The reads that have begun and whose result is not yet taken. The read that finds the end stays counted.
     pending_count: Arc<AtomicUsize>,
@@ -36,11 +36,15 @@ impl StandardInput {
             Self { file: file.clone(), chunks, pending_count: pending_count.clone(), catch_up_end: Instant::now() };
         std::thread::Builder::new().name("blindrelay-input".into()).spawn(move || {
             let (mut reader, mut buffer) = (Blocking(&*file), vec![0; CHUNK_LENGTH]);
+            let mut empty_time = Instant::now();
             loop {
-                while !reader.poll_readable(None) {}
+                while !reader.poll_readable(Some(Duration::ZERO)) {
+                    reader.poll_readable(None);
+                    empty_time = Instant::now();
+                }
                 pending_count.fetch_add(1, Ordering::SeqCst);
                 let result = reader.read(&mut buffer).map(|length| buffer[..length].to_vec());
-                if result.as_ref().is_ok_and(Vec::is_empty) || sender.blocking_send((Instant::now(), result)).is_err() {
+                if result.as_ref().is_ok_and(Vec::is_empty) || sender.blocking_send((empty_time, result)).is_err() {
                     return;
                 }
             }
@@ -50,9 +54,9 @@ impl StandardInput {
 
     /// Returns the next bytes, or `None` at the end of the input. It is cancel safe.
     pub async fn read_chunk(&mut self) -> io::Result<Option<Vec<u8>>> {
-        let Some((read_time, result)) = self.chunks.recv().await else { return Ok(None) };
+        let Some((empty_time, result)) = self.chunks.recv().await else { return Ok(None) };
         self.pending_count.fetch_sub(1, Ordering::SeqCst);
-        if read_time.elapsed() >= BACKLOG_DELAY {
+        if empty_time.elapsed() >= BACKLOG_DELAY {
             self.catch_up_end = Instant::now() + CATCH_UP_DURATION;
         }
         result.map(Some)
@@ -65,4 +69,21 @@ impl StandardInput {
             || self.pending_count.load(Ordering::SeqCst) > 0
             || Instant::now() < self.catch_up_end
     }
+}
+
+#[tokio::test]
+async fn input_that_was_never_empty_has_a_backlog_although_no_chunk_waited_long() {
+    use std::io::{Seek, Write};
+
+    const CHUNK_COUNT: usize = 40;
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(&vec![0; CHUNK_COUNT * CHUNK_LENGTH]).unwrap();
+    file.rewind().unwrap();
+    let mut input = StandardInput::start(file).unwrap();
+    let start = Instant::now();
+    for _ in 0..CHUNK_COUNT {
+        input.read_chunk().await.unwrap();
+        tokio::time::sleep(BACKLOG_DELAY / 20).await;
+    }
+    assert!(input.catch_up_end >= start + CATCH_UP_DURATION);
 }
