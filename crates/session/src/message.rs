@@ -212,6 +212,8 @@ pub enum Presence {
     Direct,
     /// The reporter has a link to another relay, at which this one acts as a source.
     Transit,
+    /// Like `Absent`, and the relay has asked all other relays.
+    NotFound,
 }
 
 /// Where a subscription starts in the sender's cache.

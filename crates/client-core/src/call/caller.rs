@@ -12,7 +12,7 @@ use crate::relay_connection::{RANKED_POLICY, RelayConnection};
 
 /// A source that has not heard the reporter adds the next relay in rank order after each such interval.
 const WIDENING_INTERVAL: Duration = Duration::from_secs(3);
-/// Each relay learns the source's address, so the search ends at this many.
+/// The search ends at this many links, because the relays look for the reporter at all others.
 const MAX_LINK_COUNT: usize = 6;
 /// The relays look for the reporter at other relays, so its absence counts only after this time.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,16 +24,22 @@ pub struct Caller {
     last_heard: Instant,
     /// When a relay last reported the reporter's presence, or no relay served the source.
     last_present: Instant,
+    /// Whether a relay has since asked all others for the reporter in vain.
+    has_scan_failed: bool,
 }
 
 impl Caller {
     pub fn new(now: Instant, pass: Delegated<Pass>) -> Self {
-        Self { pass, last_heard: now, last_present: now }
+        Self { pass, last_heard: now, last_present: now, has_scan_failed: false }
     }
 
     /// Returns the state while a relay serves the source and there is no call.
     pub fn get_dialing_state(&self, now: Instant) -> CallState {
-        if now < self.last_present + ABSENCE_TIMEOUT { CallState::Waiting } else { CallState::ReporterAbsent }
+        if !self.has_scan_failed || now < self.last_present + ABSENCE_TIMEOUT {
+            CallState::Waiting
+        } else {
+            CallState::ReporterAbsent
+        }
     }
 
     /// Returns how many relays the source should have links to.
@@ -53,6 +59,9 @@ impl Caller {
         let is_present = |link| paths.iter().any(|path| path.link == link && path.presence != Presence::Absent);
         if healthy_links.is_empty() || healthy_links.iter().copied().any(is_present) {
             self.last_present = now.instant;
+            self.has_scan_failed = false;
+        } else {
+            self.has_scan_failed |= paths.iter().any(|path| path.has_scan_failed);
         }
 
         self.last_heard = self.last_heard.max(session.get_last_heard().unwrap_or_default());

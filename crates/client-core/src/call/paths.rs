@@ -42,6 +42,8 @@ pub struct Path {
     pub route: Route,
     /// What the relay has told a source. A reporter has `Direct` where a source has proposed the path.
     pub presence: Presence,
+    /// Whether the relay has asked all others for the absent reporter.
+    pub has_scan_failed: bool,
     pub is_bridged: bool,
     /// Until this time the newest proposal may still be answered.
     pub answer_deadline: Instant,
@@ -78,6 +80,7 @@ impl PathSet {
             manifest: None,
             route: Route(vec![link.0]),
             presence,
+            has_scan_failed: false,
             is_bridged: false,
             answer_deadline: Instant::ZERO,
             last_arrival: Instant::ZERO,

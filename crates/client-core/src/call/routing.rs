@@ -116,6 +116,8 @@ impl CallNode {
                 self.session.handle_signal(now, path.route.clone(), &payload);
             }
             (Role::Caller(_), Message::Presence(presence)) => {
+                path.has_scan_failed = presence == Presence::NotFound;
+                let presence = if path.has_scan_failed { Presence::Absent } else { presence };
                 let has_new_route = presence != path.presence && presence != Presence::Absent;
                 path.presence = presence;
                 if has_new_route && is_current {

@@ -4,7 +4,7 @@ use blindrelay_client::{CallEvent, CallState, LinkProfile, RelayBudget};
 
 use crate::network::{LISTENER, Network};
 
-pub fn is_connected(events: &[CallEvent]) -> bool {
+fn is_connected(events: &[CallEvent]) -> bool {
     let last_state = events.iter().rfind(|event| matches!(event, CallEvent::State(_)));
     matches!(last_state, Some(CallEvent::State(CallState::Connected { .. })))
 }
@@ -42,4 +42,37 @@ fn source_reports_the_limit_once_and_connects_with_a_higher_one() {
     assert_eq!(network.events[limited].iter().filter(is_limit).count(), 1);
     assert_eq!(network.parties[limited].destinations.len(), 6);
     assert!(is_connected(&network.events[unlimited]));
+}
+
+fn has_reported_absence(events: &[CallEvent]) -> bool {
+    events.iter().any(|event| matches!(event, CallEvent::State(CallState::ReporterAbsent)))
+}
+
+#[test]
+fn source_reaches_a_reporter_at_any_relay_and_never_calls_it_absent() {
+    for rank in [4, 5, 6, 16, 17, 29] {
+        let mut network = Network::new(30, 3);
+        let listener = &mut network.parties[LISTENER];
+        listener.node.node_mut().set_relay_budget(RelayBudget::new(30));
+        listener.blocked_sources = network.ranking.clone();
+        let reporter_relay = listener.blocked_sources.remove(rank);
+        network.run_for(15_000);
+        let caller = network.add_caller(LinkProfile::default());
+        network.parties[caller].blocked_sources = vec![reporter_relay];
+        network.run_for(3000);
+        assert!(is_connected(&network.events[caller]), "rank {rank}: {:?}", network.events);
+        assert!(!has_reported_absence(&network.events[caller]), "rank {rank}");
+    }
+}
+
+#[test]
+fn reporter_that_no_relay_has_is_absent_within_3_seconds() {
+    for relay_count in [1, 5, 6, 30] {
+        let mut network = Network::new(relay_count, 4);
+        network.parties[LISTENER].is_partitioned = true;
+        network.run_for(2000);
+        let caller = network.add_caller(LinkProfile::default());
+        network.run_for(3000);
+        assert!(has_reported_absence(&network.events[caller]), "{relay_count} relays");
+    }
 }

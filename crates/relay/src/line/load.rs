@@ -20,6 +20,8 @@ const RELIEF_UTILIZATION: f64 = 0.8;
 const INITIAL_REFUSED_SHARE: f64 = -0.5;
 /// Senders fall into this many classes, which lose their video in turn.
 const SENDER_CLASS_COUNT: u64 = 61;
+/// The scans of all lines together start at most one batch of handshakes in this time.
+const SCAN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct CallLoad {
@@ -29,11 +31,21 @@ pub struct CallLoad {
     added_interval_ms: u8,
     /// How far the refused share lies above `INITIAL_REFUSED_SHARE`.
     refusal_level: f64,
+    next_scan_batch: Instant,
 }
 
 impl CallLoad {
     pub fn record_bundle(&mut self) {
         self.bundle_count += 1;
+    }
+
+    /// Returns whether a scan for a reporter may start a batch at `now`, and counts that batch.
+    pub fn admit_scan_batch(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_scan_batch;
+        if is_due {
+            self.next_scan_batch = now + SCAN_BATCH_INTERVAL;
+        }
+        is_due
     }
 
     /// Returns what the parties should add to their bundle interval.

@@ -2,6 +2,7 @@
 
 mod bridges;
 mod load;
+mod scan;
 mod transit;
 
 use std::time::Duration;
@@ -150,10 +151,13 @@ impl Line {
         let mut statuses = self.reporters.iter().filter_map(|link| context.endpoint.get_status(*link));
         self.has_reporter = statuses.any(|status| context.now.instant < status.last_received + REPORTER_TIMEOUT);
         let has_transit = self.get_transit_link().is_some();
+        let has_scan_failed = self.transit.as_ref().is_some_and(|transit| transit.has_scan_failed());
         for source in &mut self.sources {
             let presence = match source.relay {
                 _ if self.has_reporter => Presence::Direct,
                 None if has_transit => Presence::Transit,
+                // An idle transit ends, and its result stays.
+                None if has_scan_failed || source.presence == Some(Presence::NotFound) => Presence::NotFound,
                 _ => Presence::Absent,
             };
             if source.presence != Some(presence) {

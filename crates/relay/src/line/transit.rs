@@ -5,15 +5,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, StreamId};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{ExchangeKey, Instant, RelayEntry, StreamId};
 use blindrelay_session::message::{Admission, Message, Presence, get_home_steering};
 use blindrelay_session::{Candidate, LinkRole, MessageEndpoint, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Event, LinkId};
 
-use crate::Context;
+use super::scan::Scan;
+use crate::{Context, RelayConfig};
 
 /// The reporter is at the best two relays that it reaches, so this many find it unless it misses the best four.
-const POLICY: SelectorPolicy =
+pub const POLICY: SelectorPolicy =
     SelectorPolicy { link_count: 4, race_count: 1, prefers_earlier: true, stall_timeout: None };
 const CANDIDATE_COUNT: usize = 16;
 /// Without a bridge, the search ends this long after the last signal of a source.
@@ -22,6 +24,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Transit {
     stream: StreamId,
     selector: RelaySelector,
+    /// Runs while there is no current link.
+    scan: Scan,
     /// The links whose relay has the reporter.
     present_links: BTreeSet<LinkId>,
     /// The link that carries the sources' signals and media.
@@ -31,14 +35,11 @@ pub struct Transit {
 
 impl Transit {
     pub fn new(context: &Context<'_>, stream: StreamId) -> Self {
-        let own_key = context.config.identity.public().signing;
-        let relays = context.config.trust.manifest().map(|manifest| manifest.rank_relays(&stream)).unwrap_or_default();
-        let other_relays = relays.into_iter().filter(|relay| relay.signing_key != own_key).take(CANDIDATE_COUNT);
-        let steering = get_home_steering(&stream);
-        let candidates = other_relays.flat_map(|relay| Candidate::from_relay(relay, steering));
+        let relays = rank_other_relays(context.config, &stream);
         Self {
             stream,
-            selector: RelaySelector::new(POLICY, candidates),
+            selector: create_selector(&stream, POLICY.link_count, &relays),
+            scan: Scan::new(context.now.instant, stream),
             present_links: BTreeSet::new(),
             current: None,
             last_request: context.now.instant,
@@ -50,7 +51,12 @@ impl Transit {
     }
 
     pub fn links(&self) -> impl Iterator<Item = LinkId> + '_ {
-        self.selector.links()
+        self.selector.links().chain(self.scan.selector().into_iter().flat_map(RelaySelector::links))
+    }
+
+    /// Returns whether all other relays were asked, and none that answered has the reporter.
+    pub fn has_scan_failed(&self) -> bool {
+        self.scan.has_failed
     }
 
     pub fn record_request(&mut self, now: Instant) {
@@ -63,10 +69,19 @@ impl Transit {
 
     pub fn handle_event(&mut self, now: Instant, event: &Event) {
         self.selector.handle_event(now, event);
+        if let Some(selector) = self.scan.selector_mut() {
+            selector.handle_event(now, event);
+        }
     }
 
     /// Processes a message about the link itself.
     pub fn handle_message(&mut self, context: &mut Context<'_>, link: LinkId, message: &Message) {
+        if let Some(contact) = self.scan.selector().and_then(|selector| selector.get_contact(link)) {
+            if self.scan.handle_message(context.now.instant, link, message) {
+                self.prefer_relay(context, contact.key);
+            }
+            return;
+        }
         match message {
             Message::Welcome { .. } => self.selector.report_progress(context.now.instant, link),
             Message::Refusal(refusal) => {
@@ -78,18 +93,24 @@ impl Transit {
         }
     }
 
+    /// Starts over with the relay of `key` as the best candidate. No link carries a call while the scan runs.
+    fn prefer_relay(&mut self, context: &mut Context<'_>, key: ExchangeKey) {
+        let mut relays = rank_other_relays(context.config, &self.stream);
+        let Some(index) = relays.iter().position(|relay| relay.contact.key == key) else { return };
+        relays[..=index].rotate_right(1);
+        self.selector.close(context.endpoint);
+        self.present_links.clear();
+        self.selector = create_selector(&self.stream, POLICY.link_count, &relays);
+        self.scan.delay_pass(context.now.instant);
+    }
+
     /// Opens links, and keeps the current one for as long as it is healthy and leads to the reporter.
     pub fn advance(&mut self, context: &mut Context<'_>) {
         let now = context.now.instant;
         self.selector.advance(now, context.endpoint);
         while let Some(event) = self.selector.poll_event() {
             match event {
-                SelectorEvent::Activated(link) => {
-                    let identity = &context.config.identity;
-                    let admission = Admission::Transit(identity.public().signing);
-                    context.endpoint.set_link_config(link, LinkRole::Call.get_config());
-                    context.endpoint.send_hello(link, self.stream, &context.config.trust, admission, identity);
-                }
+                SelectorEvent::Activated(link) => send_transit_hello(context, link, self.stream),
                 SelectorEvent::Released(link) => drop(self.present_links.remove(&link)),
             }
         }
@@ -97,13 +118,39 @@ impl Transit {
         usable_links.retain(|link| self.present_links.contains(link));
         self.current = self.current.filter(|link| usable_links.contains(link)).or(usable_links.first().copied());
         self.selector.pin(self.current);
+        if self.current.is_some() {
+            self.scan.reset_pass(context);
+        } else {
+            self.scan.advance(context);
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.selector.poll_timeout()
+        find_earliest([self.selector.poll_timeout(), self.scan.selector().and_then(RelaySelector::poll_timeout)])
     }
 
     pub fn close(mut self, context: &mut Context<'_>) {
         self.selector.close(context.endpoint);
+        self.scan.reset_pass(context);
     }
+}
+
+pub fn rank_other_relays<'a>(config: &'a RelayConfig, stream: &StreamId) -> Vec<&'a RelayEntry> {
+    let mut relays = config.trust.manifest().map(|manifest| manifest.rank_relays(stream)).unwrap_or_default();
+    relays.retain(|relay| relay.signing_key != config.identity.public().signing);
+    relays
+}
+
+/// Returns a selector that keeps `link_count` links to the first of `relays` that answer.
+pub fn create_selector(stream: &StreamId, link_count: usize, relays: &[&RelayEntry]) -> RelaySelector {
+    let steering = get_home_steering(stream);
+    let candidates = relays.iter().take(CANDIDATE_COUNT).flat_map(|relay| Candidate::from_relay(relay, steering));
+    RelaySelector::new(SelectorPolicy { link_count, ..POLICY }, candidates)
+}
+
+pub fn send_transit_hello(context: &mut Context<'_>, link: LinkId, stream: StreamId) {
+    let identity = &context.config.identity;
+    let admission = Admission::Transit(identity.public().signing);
+    context.endpoint.set_link_config(link, LinkRole::Call.get_config());
+    context.endpoint.send_hello(link, stream, &context.config.trust, admission, identity);
 }
