@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
-use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, StreamId, Trust, TrustError};
+use blindrelay_proto::{Entropy, Identity, Instant, Node, Now, StreamId, Trust, TrustError};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal, get_home_steering};
 use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, SelectorEvent, SelectorPolicy};
@@ -13,12 +13,13 @@ use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 
 use crate::manifest_download::ManifestDownload;
+use crate::relay_subset::select_relay_subset;
 
 /// A client reports a fault once no relay has served it for this long, which no failover takes.
 const FAULT_DELAY: Duration = MAX_RESUME_DURATION.saturating_sub(Duration::from_secs(1));
 /// A refusal explains a fault for this long. Refusing relays are asked again sooner.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
-/// Publishers and call parties choose among this many of a stream's best-ranked relays.
+/// Publishers choose among this many of a stream's best-ranked relays.
 const RANKED_CANDIDATE_COUNT: usize = 16;
 
 /// Publishers and call parties keep links to the two best relays that they reach, so failover needs no handshake.
@@ -113,16 +114,15 @@ impl RelayConnection {
         self.membership.stream
     }
 
-    /// Takes the stream's best-ranked relays as candidates, or `bootstrap` without a manifest.
-    pub fn select_ranked_relays(&mut self, bootstrap: &[Contact]) {
+    /// Takes the stream's best-ranked relays as candidates. They cover gateways, address families and a second zone.
+    pub fn select_ranked_relays(&mut self) {
         let stream = self.stream();
         let steering = get_home_steering(&stream);
-        let Some(manifest) = self.trust.manifest() else {
-            let candidates = bootstrap.iter().map(|contact| Candidate { contact: *contact, steering, zone: None });
-            return self.selector.set_candidates(candidates);
-        };
+        let Some(manifest) = self.trust.manifest() else { return };
         let mut relays = manifest.rank_relays_from_zone(&stream, self.first_zone.as_deref());
-        relays.truncate(RANKED_CANDIDATE_COUNT);
+        let ranking = Vec::from_iter(relays.iter().copied().map(Into::into));
+        let subset = select_relay_subset(&ranking, RANKED_CANDIDATE_COUNT, |_| false);
+        relays.retain(|relay| subset.iter().any(|selected| selected.contact == relay.contact));
         // A fault of a whole zone must not hit a publisher's ingest relay and its standby together.
         if self.membership.profile == LinkRole::Backbone
             && let Some(index) = relays.iter().position(|relay| relay.zone != relays[0].zone)

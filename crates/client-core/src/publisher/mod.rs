@@ -117,7 +117,7 @@ impl PublisherNode {
         };
         publisher.connection.selector.set_sending_only();
         match channel {
-            Ok(_) => publisher.connection.select_ranked_relays(&[]),
+            Ok(_) => publisher.connection.select_ranked_relays(),
             Err(error) => publisher.end(now.instant, PublisherEnd::Refused(error)),
         }
         publisher
@@ -301,7 +301,7 @@ impl PublisherNode {
         if let Err(error) = self.connection.trust.verify_credential(&self.signer.credential, now.wall) {
             return self.end(now.instant, PublisherEnd::Refused(error));
         }
-        self.connection.select_ranked_relays(&[]);
+        self.connection.select_ranked_relays();
         if let Some(broadcast) = &mut self.broadcast {
             broadcast.sender.revoke_issuers(now, self.connection.trust.list_revoked_keys());
         }
