@@ -95,3 +95,20 @@ fn sign_warns_about_moved_relays_unless_every_version_had_the_bootstrap_name() {
         assert_eq!(stderr.is_empty(), !expects_warning, "{stderr}");
     }
 }
+
+#[test]
+fn call_continues_after_its_relays_get_new_addresses() {
+    let mut cluster = Cluster::create(2, 1);
+    for relay in &mut cluster.relays {
+        relay.start_process(&format!("--listen 0.0.0.0:{}", relay.address.port()));
+    }
+    cluster.roster[0].start_process("");
+    let (listener, caller) = cluster.start_call("", "");
+    cluster.relays.iter_mut().for_each(|relay| relay.address.set_ip([127, 0, 0, 2].into()));
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    for party in [&listener, &caller, &listener, &caller] {
+        party.wait_for_frames();
+    }
+}

@@ -121,6 +121,12 @@ impl CandidateList {
         self.find_index(contact).map(|index| self.get_rank(index))
     }
 
+    /// Returns the rank of the relay of `contact`, even if that is a candidate only at other addresses.
+    pub fn find_relay_rank(&self, contact: &Contact) -> Option<usize> {
+        let find_by_key = || self.entries.iter().position(|entry| entry.candidate.contact.key == contact.key);
+        self.find_index(contact).or_else(find_by_key).map(|index| self.get_rank(index))
+    }
+
     /// Returns whether `contact` has failed, or a relay of its zone has served badly.
     pub fn is_doubtful(&self, contact: &Contact) -> bool {
         self.entries.iter().any(|entry| {

@@ -94,6 +94,11 @@ impl ActiveLink {
         self.state == LinkState::Selected
     }
 
+    /// Returns whether the relay is listed only at other addresses. The link serves until one of those does.
+    fn has_relay_moved(&self) -> bool {
+        matches!(self.departure, Some((FailoverReason::Unlisted, _))) && self.rank != usize::MAX
+    }
+
     fn needs_replacement(&self) -> bool {
         self.monitor.has_failed() || self.departure.is_some()
     }
@@ -191,10 +196,11 @@ impl RelaySelector {
 
     fn update_ranks(&mut self) {
         for link in &mut self.links {
-            let rank = self.candidates.find_rank(&link.contact);
-            link.rank = rank.unwrap_or(usize::MAX);
-            if rank.is_none() {
+            link.rank = self.candidates.find_relay_rank(&link.contact).unwrap_or(usize::MAX);
+            if self.candidates.find_rank(&link.contact).is_none() {
                 link.departure.get_or_insert((FailoverReason::Unlisted, Instant::ZERO));
+            } else {
+                link.departure.take_if(|(reason, _)| *reason == FailoverReason::Unlisted);
             }
         }
         self.search.update_ranks(&self.candidates);
@@ -247,7 +253,7 @@ impl RelaySelector {
     pub fn get_healthy_links(&self, now: Instant, endpoint: &Endpoint) -> Vec<LinkId> {
         let is_healthy = |link: &&ActiveLink| {
             link.monitor.is_proven()
-                && link.departure.is_none()
+                && (link.departure.is_none() || link.has_relay_moved())
                 && link.state != LinkState::Replaced
                 && endpoint
                     .get_status(link.id)

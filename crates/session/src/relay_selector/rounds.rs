@@ -47,15 +47,19 @@ impl RelaySelector {
     }
 
     /// Returns whether a link to the relay of `contact` exists that a second one could not improve on. A relay that
-    /// restarted, or that withheld one message, serves a new link although the old one is useless.
+    /// restarted, or that withheld one message, serves a new link although the old one is useless. A link to an
+    /// address that is no longer listed does not count.
     pub(super) fn has_link_to(&self, now: Instant, contact: &Contact) -> bool {
         let has_alternative = self.candidates.get_relay_count() > self.policy.link_count;
-        self.links.iter().filter(|link| link.contact.key == contact.key).any(|link| match link.monitor.suspicion() {
-            Some((reason, since)) if reason.is_failure() => {
-                let prefers_others = has_alternative && reason != FailoverReason::Silence;
-                now < since + if prefers_others { TRIAL_DURATION * 2 } else { TRIAL_DURATION / 2 }
+        let is_listed = |link: &&ActiveLink| self.candidates.find_rank(&link.contact).is_some();
+        self.links.iter().filter(|link| link.contact.key == contact.key).filter(is_listed).any(|link| {
+            match link.monitor.suspicion() {
+                Some((reason, since)) if reason.is_failure() => {
+                    let prefers_others = has_alternative && reason != FailoverReason::Silence;
+                    now < since + if prefers_others { TRIAL_DURATION * 2 } else { TRIAL_DURATION / 2 }
+                }
+                _ => true,
             }
-            _ => true,
         })
     }
 

@@ -1,6 +1,7 @@
 //! The relay selector against emulated relays, each test over several seeds.
 
 mod full_relays;
+mod moves;
 mod network;
 
 use std::ops::Range;
