@@ -9,6 +9,7 @@
 | `sync --where` removed members whose row had an unquoted comma, or only an address | The filter ran before any check of the row's shape | Such a row is invalid |
 | An unquoted comma made `remove --file` remove the member in the neighboring column | A row could be wider than the header | Such a row is invalid if it has two addresses |
 | `--where 'paid_until>=...'` acted as `=` | Headings are compared without punctuation | Other operators are refused |
+| `remove --where 'plan!=Gold, annual'` removed those members | A value could not contain a comma | Values can be quoted, and the ambiguous case is refused |
 | One missing quote in a fully quoted file hid the next row | The check skipped a cell's first line, and did not see an address followed by a quote | It covers every line, and splits at quotes |
 
 **A failed attempt.** The first check learned the usual width from earlier rows only. A model tester of that fix got a member removed with a shifted first

@@ -310,6 +310,7 @@ test("an unusable link, site or browser is explained", async (context) => {
   const hostsPath = join(cluster.directory, "hosts.txt");
   await writeFile(hostsPath, (await readFile(hostsPath, "utf8")).replace(/ \w+:\/\/\S+/g, ""));
   await cluster.runCommand("manifest sign hosts.txt");
+  await cluster.runCommand("manifest push");
   await player.page.goto(await cluster.createLink("joe"));
   await player.waitForState("no-gateway", "This broadcast is not available in browsers");
   assert.deepEqual(player.errors, []);

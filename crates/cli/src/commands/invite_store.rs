@@ -43,7 +43,7 @@ impl InviteStore {
         let store = Self {
             confirmation_key: derive_secret(&identity, "blindrelay invite confirmations"),
             path: std::path::absolute(path)?,
-            credential_path: credential_path.to_owned(),
+            credential_path: std::path::absolute(credential_path)?,
             key: credential.derive_list_key(),
             is_sealed: Envelope::load(credential_path)?.is_encrypted(),
         };
@@ -59,13 +59,17 @@ impl InviteStore {
         InviteRevocations::new(&resolve_link(&self.path), &self.confirmation_key)
     }
 
-    /// Returns the records that were left beside the list's path when that became a symbolic link. A restore that
-    /// replaces the link makes them the only ones, so they must not miss a revocation.
-    fn find_link_revocations(&self) -> Option<InviteRevocations<'_>> {
-        let [beside_link, beside_target] = [self.path.clone(), resolve_link(&self.path)]
-            .map(|path| path.with_added_extension("revoked").canonicalize().ok());
-        (beside_link.is_some() && beside_link != beside_target)
-            .then(|| InviteRevocations::new(&self.path, &self.confirmation_key))
+    /// Returns the records that were left behind when the list was moved, and linked or named by `--invites`. A restore
+    /// of the list at its old path makes them the only ones, so they must not miss a revocation.
+    fn list_link_revocations(&self) -> Vec<InviteRevocations<'_>> {
+        let find_directory = |path: &Path| path.with_added_extension("revoked").canonicalize().ok();
+        let main_directory = find_directory(&resolve_link(&self.path));
+        let default_paths =
+            [&self.credential_path, &resolve_link(&self.credential_path)].map(|path| path.with_extension("invites"));
+        (default_paths.iter().chain([&self.path]))
+            .filter(|path| find_directory(path).is_some_and(|directory| Some(directory) != main_directory))
+            .map(|path| InviteRevocations::new(path, &self.confirmation_key))
+            .collect()
     }
 
     /// Reads the invites that are not revoked. There are none if the list does not exist.
@@ -84,10 +88,10 @@ impl InviteStore {
         let stored: InviteList =
             envelope.open_sealed(&self.key).map_err(|cause| FileError::format(&self.path, cause))?;
         let (revocations, mut invites) = (self.get_revocations(), Vec::with_capacity(stored.entries.len()));
-        let link_revocations = self.find_link_revocations();
+        let link_revocations = self.list_link_revocations();
         for (name, entry) in stored.entries {
             let mut status = revocations.get_status(&name, &entry)?;
-            if let Some(link_revocations) = &link_revocations {
+            for link_revocations in &link_revocations {
                 status = status.max(link_revocations.get_status(&name, &entry)?);
             }
             if status != InviteStatus::Revoked {
@@ -125,7 +129,7 @@ impl InviteStore {
 
     /// Revokes `entry` also for older copies of the list that may be restored.
     pub fn record_revocation(&self, entry: &InviteEntry) -> Result<()> {
-        if let Some(link_revocations) = self.find_link_revocations() {
+        for link_revocations in self.list_link_revocations() {
             link_revocations.insert(entry, &self.credential_path)?;
         }
         Ok(self.get_revocations().insert(entry, &self.credential_path)?)

@@ -53,8 +53,10 @@ fn revocation_through_a_link_reaches_the_records_that_stayed_beside_it() {
     create_desk(&cluster);
     run_shell(&cluster, "mkdir volume; mv desk/reporter.invites volume; ln -s ../volume/reporter.invites desk");
     cluster.run_command("-C desk invite revoke source");
-    run_shell(&cluster, "mv backup/reporter.invites desk");
     assert_eq!(list_invite_states(&cluster, "-C desk"), ["kept active"]);
+    cluster.run_command("-C desk invite revoke kept --invites ../volume/reporter.invites");
+    run_shell(&cluster, "mv backup/reporter.invites desk");
+    assert_eq!(list_invite_states(&cluster, "-C desk"), [""; 0]);
 }
 
 #[test]

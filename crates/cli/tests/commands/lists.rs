@@ -15,7 +15,7 @@ fn revocation_reaches_a_listener_through_every_kind_of_link() {
     for name in ["manifest", "reporter.key", "reporter.invites"] {
         std::fs::hard_link(cluster.get_path(name), container.get_path(name)).unwrap();
     }
-    symlink(cluster.get_path("reporter.invites.revoked"), container.get_path("reporter.invites.revoked")).unwrap();
+    container.run_command("invite confirm --all");
     symlink(cluster.get_path("reporter.key"), links.get_path("reporter.key")).unwrap();
     let listener = container.spawn_process("call listen");
     for (name, workspace) in [("first", &*cluster), ("second", &links)] {

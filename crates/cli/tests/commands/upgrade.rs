@@ -53,8 +53,11 @@ fn files_of_the_release_work_unchanged() {
     let workspace = &deployment.workspace;
     let _publisher = workspace.spawn_process("publish");
     let _listeners = ["", "--credential encrypted.key --passphrase-file passphrase"].map(|flags| {
+        let listener = workspace.spawn_process(&format!("call listen {flags}"));
+        listener.wait_for_stderr("calls are refused for 1 unconfirmed invite");
+        assert_eq!(workspace.read_file("encrypted.invites").contains("-sealed-"), !flags.is_empty());
         workspace.run_command(&format!("invite confirm --all {flags}"));
-        workspace.spawn_process(&format!("call listen {flags}"))
+        listener
     });
     let clients =
         ["watch ada.ticket", "watch ben.ticket --key ben.key", "call dial source.invite", "call dial encrypted.invite"]

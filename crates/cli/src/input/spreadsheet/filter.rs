@@ -64,12 +64,15 @@ impl FromStr for RowFilter {
                 "{SYNTAX}, and no other operator; leave out a heading's punctuation, and put a space before a value's"
             ));
         }
-        Ok(Self {
-            heading: heading.to_owned(),
-            values: values.split(',').map(normalize_value).collect(),
-            is_negated: negated_heading.is_some(),
-        })
+        Ok(Self { heading: heading.to_owned(), values: split_values(values), is_negated: negated_heading.is_some() })
     }
+}
+
+/// Splits `text` like a row of CSV. An empty text is one empty value.
+fn split_values(text: &str) -> Vec<String> {
+    let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(text.as_bytes());
+    let record = reader.records().flatten().next().unwrap_or_else(|| vec![""].into());
+    record.iter().map(normalize_value).collect()
 }
 
 fn normalize_value(value: &str) -> String {
@@ -131,6 +134,25 @@ impl<'a> RowSelector<'a> {
             ));
         }
         Ok(is_selected)
+    }
+
+    /// Fails if a cell of `row` equals several consecutive values of a filter, which may have been meant as one.
+    pub fn check_commas(&self, row: &Row) -> Result<(), String> {
+        for column in &self.columns {
+            let cell = row.get_cell(column.index);
+            if cell.contains(',') {
+                let parts = Vec::from_iter(cell.split(',').map(normalize_value));
+                if column.filter.values.windows(parts.len()).any(|values| values == parts) {
+                    return Err(format!(
+                        "row {}: --where is ambiguous for the cell {}; put one value with a comma in double quotes, \
+                         or list separate values in another order",
+                        row.line_number,
+                        quote_excerpt(cell)
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     fn apply_filters(&mut self, row: &Row) -> bool {

@@ -77,6 +77,7 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
         if is_heading_or_comment(&row, header)? {
             continue;
         }
+        selector.check_commas(&row)?;
         match header.map_or(Ok(true), |header| selector.select_row(&row, header)) {
             Ok(true) => {}
             Ok(false) => {

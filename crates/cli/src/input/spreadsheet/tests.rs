@@ -152,3 +152,11 @@ fn filter_refuses_other_operators() {
     }
     assert_eq!(parse_filtered("email,age\na@x.org,<30\nb@x.org,30\n", &["age= <30"]).unwrap(), ["a@x.org"]);
 }
+
+#[test]
+fn value_with_a_comma_needs_quotes() {
+    let text = "email,plan\na@x.org,\"Gold, annual\"\nb@x.org,free\n";
+    assert!(parse_filtered(text, &["plan!=Gold, annual"]).unwrap_err().contains("double quotes"));
+    assert_eq!(parse_filtered(text, &["plan!=\"Gold, annual\""]).unwrap(), ["b@x.org"]);
+    assert_eq!(parse_filtered("email,end\na@x.org,\nb@x.org,2026\n", &["end="]).unwrap(), ["a@x.org"]);
+}
