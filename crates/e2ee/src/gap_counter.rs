@@ -2,7 +2,7 @@
 //!
 //! SFrame counters cannot tell: they also count the renditions that the viewer was never meant to get.
 
-use blindrelay_proto::bundle::{Bundle, MAX_LAYER_COUNT};
+use blindrelay_proto::bundle::{Bundle, MAX_LAYER_COUNT, PendingRenditions};
 
 /// Frames that are missing before an accepted one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,14 +38,6 @@ impl GapCounter {
         (frame_count > 0).then_some(Gap { frame_count, is_video_only: base_count == 0 })
     }
 
-    /// Records that the frame at `frame_index` of `bundle` was left out, so that the next one of its layer follows a gap.
-    pub fn record_skipped_frame(&mut self, bundle: &Bundle<'_>, frame_index: usize) {
-        let layer = bundle.frames[frame_index].header.layer;
-        let remaining_count = bundle.frames[frame_index..].iter().filter(|frame| frame.header.layer == layer).count();
-        let index = bundle.get_frame_counts()[usize::from(layer)].saturating_sub(remaining_count as u64);
-        self.expected_indexes[usize::from(layer)] = Some(index);
-    }
-
     /// Records that the frame at `frame_index` of `bundle` was accepted, and returns the gap before it.
     pub fn record_frame(&mut self, bundle: &Bundle<'_>, frame_index: usize) -> Option<Gap> {
         let header = bundle.frames[frame_index].header;
@@ -60,10 +52,12 @@ impl GapCounter {
         };
         let base_count = count_missing(0);
         let video_count = if header.layer > 0 { count_missing(header.layer) } else { 0 };
-        // The renditions of a picture share a bundle, so after a video frame every rendition is up to date.
+        // A bundle counts each rendition of its pictures or lists it as pending, so after a video frame all are up to date.
         let updated_count = if header.layer > 0 { MAX_LAYER_COUNT } else { 1 };
-        for (expected, next_index) in self.expected_indexes.iter_mut().zip(next_indexes).take(updated_count) {
-            *expected = Some(next_index);
+        let pending_layers = PendingRenditions::decode(bundle.extensions).layers;
+        for (layer, next_index) in (0..).zip(next_indexes).take(updated_count) {
+            let is_pending = layer != header.layer && pending_layers.contains(layer);
+            self.expected_indexes[usize::from(layer)] = Some(next_index.saturating_add(is_pending.into()));
         }
         if header.layer > 0 {
             self.rendition = header.layer;

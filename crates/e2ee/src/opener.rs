@@ -28,6 +28,8 @@ pub enum OpenError {
     Duplicate,
     /// Another rendition of the same picture was accepted.
     RepeatedPicture,
+    /// It is no keyframe, and its rendition is not that of the last accepted picture, so no decoder can use it.
+    WithoutKeyframe,
     Stale,
     WithoutKey {
         generation: u64,
@@ -47,8 +49,8 @@ pub struct FrameOpener {
     pub first_timestamp_ms: u64,
     incarnation: Incarnation,
     last_counter: Option<u64>,
-    /// The header of the last accepted video frame.
-    last_picture: Option<FrameHeader>,
+    /// The counter and the rendition of the last accepted video frame.
+    last_picture: Option<(u64, u8)>,
     /// The earliest held step of each generation, ascending.
     epochs: VecDeque<Epoch>,
     /// The key ID and the key of the last accepted frame.
@@ -107,6 +109,34 @@ impl FrameOpener {
         })
     }
 
+    /// Returns the SFrame header of a frame that follows the accepted ones, and repeats none of their pictures.
+    fn check_order(&self, header: FrameHeader, ciphertext: &[u8]) -> Result<Header, OpenError> {
+        let (sframe_header, _) = Header::decode(ciphertext).map_err(|_| OpenError::Unauthentic)?;
+        if Some(sframe_header.counter) <= self.last_counter || header.timestamp_ms < self.first_timestamp_ms {
+            return Err(OpenError::Duplicate);
+        }
+        let picture_counter = sframe_header.counter.saturating_sub(header.picture_offset.into());
+        if self.last_picture.is_some_and(|(counter, _)| counter >= picture_counter) {
+            return Err(OpenError::RepeatedPicture);
+        }
+        Ok(sframe_header)
+    }
+
+    /// Like `open_frame`, but changes the rendition only at a keyframe, whichever renditions the relays have chosen.
+    pub fn open_broadcast_frame(
+        &mut self,
+        now: Instant,
+        header: FrameHeader,
+        ciphertext: &[u8],
+    ) -> Result<ReceivedFrame, OpenError> {
+        if header.layer > 0 && !header.is_keyframe && self.last_picture.is_some_and(|(_, layer)| layer != header.layer)
+        {
+            self.check_order(header, ciphertext)?;
+            return Err(OpenError::WithoutKeyframe);
+        }
+        self.open_frame(now, header, ciphertext)
+    }
+
     /// Accepts the frame if it is next in order, authentic and fresh, and erases the epochs before its own.
     pub fn open_frame(
         &mut self,
@@ -114,14 +144,7 @@ impl FrameOpener {
         header: FrameHeader,
         ciphertext: &[u8],
     ) -> Result<ReceivedFrame, OpenError> {
-        let (Header { key_id, counter }, _) = Header::decode(ciphertext).map_err(|_| OpenError::Unauthentic)?;
-        if Some(counter) <= self.last_counter || header.timestamp_ms < self.first_timestamp_ms {
-            return Err(OpenError::Duplicate);
-        }
-        // The renditions of a picture are sealed at one instant, from the lowest.
-        if self.last_picture.is_some_and(|last| last.timestamp_ms == header.timestamp_ms && last.layer < header.layer) {
-            return Err(OpenError::RepeatedPicture);
-        }
+        let Header { key_id, counter } = self.check_order(header, ciphertext)?;
         let metadata = header.encode_metadata(&self.auditor.scope.stream, self.auditor.scope.incarnation);
         let plaintext = match &self.active {
             Some((active_id, key)) if *active_id == key_id => {
@@ -141,7 +164,7 @@ impl FrameOpener {
         }
         self.last_counter = Some(counter);
         if header.layer > 0 {
-            self.last_picture = Some(header);
+            self.last_picture = Some((counter, header.layer));
         }
         Ok(ReceivedFrame {
             frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload },

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::{
-    FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH, MAX_LAYER_COUNT, SealedFrame,
+    FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH, MAX_LAYER_COUNT, PendingRenditions, SealedFrame,
 };
 use blindrelay_proto::{Bundle, Identity, Instant};
 use blindrelay_sframe::SealingKey;
@@ -38,6 +38,7 @@ pub struct FrameSealer {
     origin: Instant,
     active: Option<ActiveEpoch>,
     bundle_count: u64,
+    last_header: Option<FrameHeader>,
     frames: Vec<(FrameHeader, Range<usize>)>,
     ciphertexts: Vec<u8>,
     /// A buffer that `seal_frame` reuses.
@@ -55,6 +56,7 @@ impl FrameSealer {
             origin,
             active: None,
             bundle_count: 0,
+            last_header: None,
             frames: Vec::new(),
             ciphertexts: Vec::new(),
             plaintext: Vec::new(),
@@ -110,6 +112,16 @@ impl FrameSealer {
 
     /// Seals `frame` into the open bundle and returns its counter.
     pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame) -> Result<u64, SealError> {
+        self.seal_rendition(now, frame, false)
+    }
+
+    /// Like `seal_frame`. With `continues_picture`, a frame that follows a lower rendition belongs to the same picture.
+    pub fn seal_rendition(
+        &mut self,
+        now: Instant,
+        frame: &OutgoingFrame,
+        continues_picture: bool,
+    ) -> Result<u64, SealError> {
         let Frame { track, is_keyframe, payload } = &frame.frame;
         if payload.len().max(frame.padded_length) > MAX_FRAME_LENGTH
             || frame.description.codec_parameters.len() > FrameDescription::MAX_CODEC_PARAMETERS_LENGTH
@@ -124,7 +136,10 @@ impl FrameSealer {
         }
         let timestamp_ms = self.get_timestamp_ms(now);
         let active = self.active.as_mut().filter(|_| now < self.valid_until).ok_or(SealError::Paused)?;
-        let header = FrameHeader { track: *track, layer: frame.get_layer(), is_keyframe: *is_keyframe, timestamp_ms };
+        let layer = frame.get_layer();
+        let lower_rendition = self.last_header.filter(|last| continues_picture && (1..layer).contains(&last.layer));
+        let picture_offset = lower_rendition.map_or(0, |last| last.picture_offset + 1);
+        let header = FrameHeader { track: *track, layer, picture_offset, is_keyframe: *is_keyframe, timestamp_ms };
         let scope = self.auditor.scope;
         let metadata = header.encode_metadata(&scope.stream, scope.incarnation);
         let start = self.ciphertexts.len();
@@ -135,6 +150,7 @@ impl FrameSealer {
         let info = active.key.seal(&metadata, &self.plaintext, &mut self.ciphertexts).map_err(|_| SealError::Paused)?;
         active.first_frame_at.get_or_insert(now);
         self.layers.record_frame(now, header.layer, self.ciphertexts.len() - start);
+        self.last_header = Some(header);
         self.frames.push((header, start..self.ciphertexts.len()));
         let (key_id, counter) = (info.header.key_id, info.header.counter);
         if let Some(key_log) = &self.auditor.key_log {
@@ -152,6 +168,23 @@ impl FrameSealer {
     /// Encodes the open bundle, signed by `signer` if there is one, and opens the next.
     /// The bundle carries `heartbeat` if it has no frames, or if that reports an admission delay.
     pub fn finish_bundle(&mut self, signer: Option<&Identity>, heartbeat: Option<Heartbeat>) -> Bytes {
+        self.finish_partial_bundle(signer, heartbeat, &[])
+    }
+
+    /// Like `finish_bundle`, for a bundle whose last picture continues with the video among `pending_frames`.
+    pub fn finish_partial_bundle(
+        &mut self,
+        signer: Option<&Identity>,
+        heartbeat: Option<Heartbeat>,
+        pending_frames: &[OutgoingFrame],
+    ) -> Bytes {
+        let ends_with_video = self.last_header.is_some_and(|header| header.layer > 0);
+        let renditions = pending_frames.iter().filter(|frame| ends_with_video && frame.get_layer() > 0);
+        let pending_renditions = PendingRenditions {
+            layers: renditions.clone().map(OutgoingFrame::get_layer).collect(),
+            keyframe_layers: renditions.filter(|frame| frame.frame.is_keyframe).map(OutgoingFrame::get_layer).collect(),
+        };
+        let extensions = pending_renditions.encode();
         let heartbeat = heartbeat.filter(|heartbeat| self.frames.is_empty() || heartbeat.admission_delay_ms > 0);
         self.bundle_count += 1;
         let generation = self.get_generation();
@@ -163,6 +196,7 @@ impl FrameSealer {
             sequence: self.bundle_count,
             generation,
             heartbeat,
+            extensions: &extensions,
             frames: frames.collect(),
             ..Bundle::default()
         };

@@ -20,7 +20,7 @@ static BUNDLES: LazyLock<Vec<Bundle<'static>>> = LazyLock::new(|| {
         for (layer, state) in (0..).zip(&mut layers).filter(|(layer, _)| u64::from(*layer) != sequence % 4) {
             state.frame_count += 1;
             let track = if layer == 0 { Track::Audio } else { Track::Video };
-            let header = FrameHeader { track, layer, is_keyframe: sequence.is_multiple_of(5), timestamp_ms: sequence };
+            let header = FrameHeader { layer, ..FrameHeader::new(track, sequence.is_multiple_of(5), sequence) };
             frames.push(SealedFrame { header, ciphertext: b"ciphertext" });
         }
         let mut bundle = Bundle { incarnation: 1, sequence, layers: layers.clone(), frames, ..Bundle::default() };

@@ -95,7 +95,7 @@ impl Broadcast {
         (1..u8::MAX).contains(&self.step)
     }
 
-    /// Seals the renditions of one picture that the uplink has room for into one bundle.
+    /// Seals the renditions of one picture that the uplink has room for.
     /// Returns the counter of the newest sealed frame.
     pub fn seal_frames(
         &mut self,
@@ -106,7 +106,7 @@ impl Broadcast {
         if frames.is_empty() {
             return Err(SealError::InvalidRendition);
         }
-        // Receivers recognize the renditions of one picture by this order.
+        // `seal_rendition` needs the renditions of a picture in this order.
         frames.sort_by_key(OutgoingFrame::get_layer);
         frames.iter().for_each(|frame| self.renditions.record_frame(now.instant, frame));
         self.outgoing.fanout.set_offered_rates(self.renditions.get_step_rates(now.instant));
@@ -118,12 +118,11 @@ impl Broadcast {
         if frames.iter().any(|frame| frame.get_layer() > 0 && frame.frame.is_keyframe) {
             self.flush_frames(now);
         }
-        for frame in frames {
-            let length = frame.frame.payload.len();
-            self.last_counter = Some(self.sender.seal_frame(now, frame)?);
-            self.outgoing.record_frame(length);
+        for (index, frame) in frames.iter().enumerate() {
+            self.last_counter = Some(self.sender.seal_rendition(now, frame, index > 0)?);
+            self.outgoing.record_frame(frame.frame.payload.len());
             if self.sender.is_bundle_full() {
-                self.finish_bundle(now);
+                self.outgoing.append_bundle(now.instant, self.sender.finish_partial_bundle(now, &frames[index + 1..]));
             }
         }
         self.last_counter.ok_or(SealError::Paused)

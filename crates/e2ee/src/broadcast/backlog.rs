@@ -41,7 +41,7 @@ pub fn release_frames(
 ) -> Progress {
     let mut is_stale = false;
     for (frame_index, (header, ciphertext)) in bundle.frames().enumerate().skip(first_index) {
-        let result = opener.open_frame(now, header, ciphertext);
+        let result = opener.open_broadcast_frame(now, header, ciphertext);
         is_stale = matches!(result, Err(OpenError::Stale));
         match result {
             Ok(frame) => {
@@ -52,10 +52,6 @@ pub fn release_frames(
             }
             Err(OpenError::WithoutKey { generation }) if generation >= next_generation => {
                 return Progress::Blocked { frame_index };
-            }
-            Err(OpenError::RepeatedPicture) => {
-                opener.gaps.record_skipped_frame(bundle, frame_index);
-                output.counters.increment(OpenError::RepeatedPicture);
             }
             Err(error) => output.counters.increment(error),
         }

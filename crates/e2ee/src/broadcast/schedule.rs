@@ -166,9 +166,14 @@ impl KeySchedule {
         }
     }
 
-    pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame) -> Result<u64, SealError> {
+    pub fn seal_frame(
+        &mut self,
+        now: Instant,
+        frame: &OutgoingFrame,
+        continues_picture: bool,
+    ) -> Result<u64, SealError> {
         self.refresh(now);
-        let counter = self.sealer.seal_frame(now, frame)?;
+        let counter = self.sealer.seal_rendition(now, frame, continues_picture)?;
         self.last_frame_at = now;
         if frame.frame.track == Track::Video {
             self.last_video_at = Some(now);

@@ -243,7 +243,19 @@ impl BroadcastSender {
 
     /// Seals `frame` into the open bundle and returns its counter. Read `now` after receiving the payload.
     pub fn seal_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
-        self.schedule.seal_frame(now.instant, &frame.into()).inspect_err(|error| self.output.counters.increment(*error))
+        self.seal_rendition(now, &frame.into(), false)
+    }
+
+    /// Like [`seal_frame`](Self::seal_frame). With `continues_picture`, a frame that follows a lower rendition belongs to
+    /// the same picture, and a viewer accepts only one of them.
+    pub fn seal_rendition(
+        &mut self,
+        now: Now,
+        frame: &OutgoingFrame,
+        continues_picture: bool,
+    ) -> Result<u64, SealError> {
+        let result = self.schedule.seal_frame(now.instant, frame, continues_picture);
+        result.inspect_err(|error| self.output.counters.increment(*error))
     }
 
     /// Tells relays and viewers that `rendition` has no more frames for now.
@@ -268,13 +280,18 @@ impl BroadcastSender {
 
     /// Signs and returns the open bundle. It carries a heartbeat if it has no frames, or while hellos are queued.
     pub fn finish_bundle(&mut self, now: Now) -> Bytes {
+        self.finish_partial_bundle(now, &[])
+    }
+
+    /// Like [`finish_bundle`](Self::finish_bundle), for a bundle whose last picture continues with `pending_frames`.
+    pub fn finish_partial_bundle(&mut self, now: Now, pending_frames: &[OutgoingFrame]) -> Bytes {
         let heartbeat = Heartbeat {
             timestamp_ms: self.schedule.sealer.get_timestamp_ms(now.instant),
             is_paused: !self.schedule.is_view_fresh(now.instant),
             admission_delay_ms: self.get_admission_delay(now).as_millis().try_into().unwrap_or(u32::MAX),
             has_ended: self.has_ended,
         };
-        self.schedule.sealer.finish_bundle(Some(&self.identity), Some(heartbeat))
+        self.schedule.sealer.finish_partial_bundle(Some(&self.identity), Some(heartbeat), pending_frames)
     }
 
     /// Returns the next event.

@@ -188,7 +188,10 @@ impl CallSlot {
                 Err(error) => {
                     context.output.counters.increment(error);
                     match error {
-                        OpenError::Duplicate | OpenError::Malformed | OpenError::RepeatedPicture => {}
+                        OpenError::Duplicate
+                        | OpenError::Malformed
+                        | OpenError::RepeatedPicture
+                        | OpenError::WithoutKeyframe => {}
                         OpenError::Stale => result = Err(BundleError::Stale),
                         OpenError::Unauthentic | OpenError::WithoutKey { .. } => return Err(BundleError::BadSignature),
                     }

@@ -215,27 +215,58 @@ fn unanswered_challenges_cause_a_new_handshake_only_while_bundles_arrive() {
     }
 }
 
-#[test]
-fn picture_is_accepted_in_one_rendition_and_a_skipped_keyframe_is_a_gap() {
-    let mut broadcast = Broadcast::with_viewers(1);
-    broadcast.viewers[0].frames.clear();
-    for (is_keyframe, delivered_renditions) in [(true, &[1, 2][..]), (false, &[2])] {
-        broadcast.time_ms += 10;
-        let now = broadcast.now();
-        for rendition in [1, 2] {
-            let mut frame = OutgoingFrame::from(create_frame(Track::Video, is_keyframe, 0));
-            frame.rendition = rendition;
-            broadcast.sender.seal_frame(now, frame).unwrap();
-        }
-        let bytes = broadcast.sender.finish_bundle(now);
-        for &rendition in delivered_renditions {
-            let mut bundle = Bundle::decode(&bytes).unwrap();
+/// Seals a picture in renditions 1 and 2, and delivers a copy with each of `delivered_renditions`.
+fn deliver_picture(broadcast: &mut Broadcast, is_keyframe: bool, is_split: bool, delivered_renditions: &[u8]) {
+    let now = broadcast.now();
+    let frames = [1, 2].map(|rendition| {
+        let mut frame = OutgoingFrame::from(create_frame(Track::Video, is_keyframe, 0));
+        frame.rendition = rendition;
+        frame
+    });
+    broadcast.sender.seal_rendition(now, &frames[0], false).unwrap();
+    let mut bundles = Vec::from_iter(is_split.then(|| broadcast.sender.finish_partial_bundle(now, &frames[1..])));
+    broadcast.sender.seal_rendition(now, &frames[1], true).unwrap();
+    bundles.push(broadcast.sender.finish_bundle(now));
+    for &rendition in delivered_renditions {
+        for bytes in &bundles {
+            let mut bundle = Bundle::decode(bytes).unwrap();
             bundle.retain_layers(&CHANNEL, LayerSet::with_rendition(rendition));
             broadcast.viewers[0].receiver.handle_bundle(now, bundle.encode().into()).unwrap();
         }
     }
-    let viewer = &mut broadcast.viewers[0];
-    viewer.drain_events();
-    assert_eq!(viewer.frames.iter().map(|frame| frame.rendition).collect::<Vec<_>>(), [1, 2]);
-    assert_eq!(viewer.gaps.iter().map(|gap| (gap.frame_count, gap.is_video_only)).collect::<Vec<_>>(), [(1, false)]);
+    broadcast.viewers[0].drain_events();
+}
+
+/// Each of `pictures` is `is_keyframe` with the delivered renditions. All are sealed in one millisecond.
+#[track_caller]
+fn assert_pictures(pictures: &[(bool, &[u8])], expected_renditions: &[u8], expected_gaps: &[(u64, bool)]) {
+    for is_split in [false, true] {
+        let mut broadcast = Broadcast::with_viewers(1);
+        broadcast.viewers[0].frames.clear();
+        for (is_keyframe, delivered_renditions) in pictures {
+            deliver_picture(&mut broadcast, *is_keyframe, is_split, delivered_renditions);
+        }
+        let viewer = &broadcast.viewers[0];
+        assert_eq!(viewer.frames.iter().map(|frame| frame.rendition).collect::<Vec<_>>(), expected_renditions);
+        assert_eq!(
+            viewer.gaps.iter().map(|gap| (gap.frame_count, gap.is_video_only)).collect::<Vec<_>>(),
+            expected_gaps
+        );
+    }
+}
+
+#[test]
+fn change_of_rendition_at_a_keyframe_is_no_gap() {
+    assert_pictures(&[(true, &[1]), (false, &[1]), (true, &[2]), (false, &[2]), (true, &[1])], &[1, 1, 2, 2, 1], &[]);
+}
+
+#[test]
+fn picture_is_accepted_in_one_rendition_and_those_after_a_skipped_keyframe_are_a_gap() {
+    assert_pictures(&[(true, &[1, 2]), (false, &[2]), (false, &[2]), (true, &[2])], &[1, 2], &[(2, true)]);
+}
+
+#[test]
+fn delta_frame_of_another_rendition_is_dropped_and_does_not_displace_its_copy() {
+    assert_pictures(&[(true, &[2]), (false, &[1, 2]), (false, &[1]), (true, &[1])], &[2, 2, 1], &[(1, true)]);
+    assert_pictures(&[(true, &[1]), (false, &[2, 1])], &[1, 1], &[]);
 }

@@ -9,6 +9,11 @@ use crate::id::StreamId;
 const TRACK_MASK: u8 = 0x03;
 const KEYFRAME_FLAG: u8 = 0x04;
 const LAYER_SHIFT: u8 = 3;
+const LAYER_MASK: u8 = MAX_LAYER_COUNT as u8 - 1;
+/// The position of the two low bits of `picture_offset`.
+const OFFSET_SHIFT: u8 = 6;
+/// In a video frame, whose track needs only the other bit of `TRACK_MASK`, this adds 4 to `picture_offset`.
+const HIGH_OFFSET_FLAG: u8 = 0x02;
 
 /// The kind of a frame. Payloads are opaque on every track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::FromRepr)]
@@ -30,6 +35,9 @@ pub struct FrameHeader {
     pub track: Track,
     /// 0 for audio and data, and the rendition, from 1 to 7, for video.
     pub layer: u8,
+    /// How many lower renditions of the same picture directly precede this frame. The frame's counter minus this
+    /// identifies the picture. It is less than `layer`, or 0 for audio and data.
+    pub picture_offset: u8,
     /// Whether a video decoder can start at this frame.
     pub is_keyframe: bool,
     /// When the frame was sealed, in milliseconds on the sender's clock since the start of the incarnation.
@@ -39,7 +47,7 @@ pub struct FrameHeader {
 impl FrameHeader {
     /// Returns the header of a frame of a stream with one rendition.
     pub fn new(track: Track, is_keyframe: bool, timestamp_ms: u64) -> Self {
-        Self { track, layer: u8::from(track == Track::Video), is_keyframe, timestamp_ms }
+        Self { track, layer: u8::from(track == Track::Video), picture_offset: 0, is_keyframe, timestamp_ms }
     }
 
     /// Returns the SFrame metadata of this frame in incarnation number `incarnation` of `stream`.
@@ -53,7 +61,9 @@ impl FrameHeader {
     }
 
     fn encode_flags(&self) -> u8 {
-        self.track as u8 | if self.is_keyframe { KEYFRAME_FLAG } else { 0 } | self.layer << LAYER_SHIFT
+        let keyframe_flag = if self.is_keyframe { KEYFRAME_FLAG } else { 0 };
+        let offset_flag = if self.picture_offset >= 4 { HIGH_OFFSET_FLAG } else { 0 };
+        self.track as u8 | offset_flag | keyframe_flag | self.layer << LAYER_SHIFT | self.picture_offset << OFFSET_SHIFT
     }
 }
 
@@ -67,12 +77,14 @@ impl TryFrom<(u8, u64)> for FrameHeader {
     type Error = DecodeError;
 
     fn try_from((flags, timestamp_ms): (u8, u64)) -> Result<Self, DecodeError> {
-        let track = Track::from_repr(flags & TRACK_MASK).ok_or(DecodeError)?;
-        let layer = flags >> LAYER_SHIFT;
-        if usize::from(layer) >= MAX_LAYER_COUNT || (layer > 0) != (track == Track::Video) {
+        let layer = flags >> LAYER_SHIFT & LAYER_MASK;
+        let offset_flag = if layer > 0 { flags & HIGH_OFFSET_FLAG } else { 0 };
+        let picture_offset = flags >> OFFSET_SHIFT | offset_flag << 1;
+        let track = Track::from_repr(flags & TRACK_MASK & !offset_flag).ok_or(DecodeError)?;
+        if picture_offset >= layer.max(1) || (layer > 0) != (track == Track::Video) {
             return Err(DecodeError);
         }
-        Ok(Self { track, layer, is_keyframe: flags & KEYFRAME_FLAG != 0, timestamp_ms })
+        Ok(Self { track, layer, picture_offset, is_keyframe: flags & KEYFRAME_FLAG != 0, timestamp_ms })
     }
 }
 

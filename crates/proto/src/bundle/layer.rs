@@ -16,6 +16,28 @@ pub struct Layer {
     pub hash: [u8; 32],
 }
 
+/// The renditions of a bundle's last picture that did not fit, and follow in the next bundles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PendingRenditions {
+    /// All of them.
+    pub layers: LayerSet,
+    /// Those that are keyframes.
+    pub keyframe_layers: LayerSet,
+}
+
+impl PendingRenditions {
+    /// Returns a bundle's `extensions`, which are empty if no rendition is pending.
+    pub fn encode(self) -> Vec<u8> {
+        if self.layers.is_empty() { Vec::new() } else { vec![self.layers.0, self.keyframe_layers.0] }
+    }
+
+    /// Decodes a bundle's `extensions`, and ignores further bytes.
+    pub fn decode(extensions: &[u8]) -> Self {
+        let [layers, keyframe_layers] = extensions.first_chunk().copied().unwrap_or([0; 2]).map(LayerSet);
+        Self { layers, keyframe_layers }
+    }
+}
+
 /// A set of layers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LayerSet(u8);

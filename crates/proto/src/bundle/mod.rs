@@ -11,7 +11,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub use self::frame::{FrameHeader, SealedFrame, Track};
-pub use self::layer::{Layer, LayerSet, MAX_LAYER_COUNT};
+pub use self::layer::{Layer, LayerSet, MAX_LAYER_COUNT, PendingRenditions};
 use crate::codec::{self, DecodeError};
 use crate::id::{StreamId, hash_parts};
 use crate::identity::{Identity, Signature, UnverifiedSignature, VerifyingKey};
@@ -54,7 +54,7 @@ pub struct Bundle<'a> {
     pub generation: u64,
     /// The publisher's state, if it closed the bundle without frames or while hellos were queued.
     pub heartbeat: Option<Heartbeat>,
-    /// Signed bytes for later versions. Relays forward them, and receivers ignore them.
+    /// Signed bytes: any [`PendingRenditions`], then bytes for later versions, which relays forward and receivers ignore.
     #[serde(with = "serde_bytes")]
     pub extensions: &'a [u8],
     /// Present in broadcasts.
@@ -99,6 +99,15 @@ impl<'a> Bundle<'a> {
     pub fn get_keyframe_layers(&self) -> LayerSet {
         let headers = self.frames.iter().map(|frame| frame.header);
         headers.filter(|header| header.is_keyframe && header.layer > 0).map(|header| header.layer).collect()
+    }
+
+    /// Returns the renditions to which a viewer can change before this bundle: their next frame is a keyframe, of a
+    /// picture that has no frame in an earlier bundle. The bundle must have its lowest renditions.
+    pub fn get_switch_layers(&self) -> LayerSet {
+        match self.frames.iter().find(|frame| frame.header.layer > 0) {
+            Some(frame) if frame.header.picture_offset > 0 => LayerSet::default(),
+            _ => self.get_keyframe_layers().union(PendingRenditions::decode(self.extensions).keyframe_layers),
+        }
     }
 
     /// Returns whether the sender currently sends video, whether or not this bundle has any.

@@ -87,3 +87,14 @@ fn bundles_do_not_merge_across_missing_frames() {
     assert!(!bundles[0].can_merge(&bundles[1], LayerSet::ALL));
     assert!(bundles[0].can_merge(&bundles[1], LayerSet::WITHOUT_VIDEO));
 }
+
+#[test]
+fn each_valid_frame_header_has_exactly_one_encoding() {
+    let headers = (0..=u8::MAX).filter_map(|flags| Some((flags, FrameHeader::try_from((flags, 0)).ok()?)));
+    for (flags, header) in headers.clone() {
+        assert_eq!(<(u8, u64)>::from(header), (flags, 0));
+        assert!(header.picture_offset < header.layer.max(1));
+    }
+    // Audio, data and each rendition with each of its offsets, as a keyframe or not.
+    assert_eq!(headers.count(), 2 * (2 + (1..MAX_LAYER_COUNT).sum::<usize>()));
+}

@@ -32,6 +32,8 @@ const MAX_MERGED_DURATION: Duration = Duration::from_millis(400);
 pub struct CachedBundle {
     pub sequence: u64,
     pub keyframe_layers: LayerSet,
+    /// See [`Bundle::get_switch_layers`].
+    pub switch_layers: LayerSet,
     pub arrival: Instant,
     pub origin: Option<LinkId>,
     /// For each layer, the bytes of all earlier bundles, modulo 2^32. Headers count for layer 0.
@@ -104,6 +106,7 @@ impl Cache {
         self.bundles.push_back(CachedBundle {
             sequence: bundle.sequence,
             keyframe_layers: bundle.get_keyframe_layers(),
+            switch_layers: bundle.get_switch_layers(),
             arrival: now,
             origin,
             offsets: self.end_offsets,
@@ -226,7 +229,7 @@ impl Cache {
         while let Some(first) = cached_bundles.next() {
             let mut merged = first.decode();
             while let Some(next) = cached_bundles.peek()
-                && !next.keyframe_layers.intersects(layers)
+                && !next.keyframe_layers.union(next.switch_layers).intersects(layers)
                 && next.arrival <= first.arrival + MAX_MERGED_DURATION
                 && let next = next.decode()
                 && merged.can_merge(&next, layers)

@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindrelay_client::node::{
     CallEvent, CallNode, PublisherConfig, PublisherNode, ViewerConfig, ViewerEvent, ViewerNode,
 };
-use blindrelay_e2ee::{Frame, ReceivedFrame};
+use blindrelay_e2ee::{Frame, OutgoingFrame, ReceivedFrame};
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Track, UnixTime};
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
@@ -120,6 +120,8 @@ pub struct Cluster {
     pub blocked_paths: Vec<(u16, u16)>,
     /// By the receiver's port, when each of its frames was sent.
     pub send_times_ms: BTreeMap<u16, Vec<u64>>,
+    /// The received video frames.
+    pub pictures: Vec<ReceivedFrame>,
 }
 
 impl Cluster {
@@ -159,6 +161,7 @@ impl Cluster {
             in_flight: Vec::new(),
             blocked_paths: Vec::new(),
             send_times_ms: BTreeMap::new(),
+            pictures: Vec::new(),
         };
         cluster.start_publisher(PUBLISHER);
         cluster.run_for(5000);
@@ -189,6 +192,20 @@ impl Cluster {
             panic!("port {port} has no publisher")
         };
         node.stop(get_now(self.time_ms - *clock_lag_ms));
+    }
+
+    pub fn send_picture(&mut self, renditions: Vec<OutgoingFrame>) {
+        let Some(Process { role: Role::Publisher(node), .. }) = self.processes.get_mut(&PUBLISHER) else {
+            panic!("the cluster has no publisher")
+        };
+        node.send_renditions(get_now(self.time_ms), renditions).unwrap();
+    }
+
+    pub fn set_max_rendition(&mut self, rendition: u8) {
+        let Some(Process { role: Role::Viewer(node), .. }) = self.processes.get_mut(&VIEWER) else {
+            panic!("the cluster has no viewer")
+        };
+        node.set_max_rendition(Some(rendition));
     }
 
     /// Restarts the roster node with an empty disk.
@@ -233,7 +250,8 @@ impl Cluster {
             for (source, _, datagram) in arrivals.iter_mut().filter(|(_, destination, _)| *destination == port) {
                 role.get_node().handle_datagram(now, get_address(*source), datagram);
             }
-            let frames = role.drive_node(now, input.as_ref());
+            let mut frames = role.drive_node(now, input.as_ref());
+            self.pictures.extend(frames.extract_if(.., |received| received.rendition > 0));
             let send_times =
                 frames.iter().map(|received| u64::from_be_bytes(received.frame.payload[..].try_into().unwrap()));
             self.send_times_ms.entry(port).or_default().extend(send_times);

@@ -1,6 +1,7 @@
 //! Processes that are restored from a memory snapshot while their peers keep running.
 
 mod cluster;
+mod renditions;
 mod takeovers;
 
 use blindrelay_client::node::{PublisherEnd, PublisherState};

@@ -380,7 +380,8 @@ impl Feed {
 
     /// Returns the layer with which the feed goes on at the bundle at `index`.
     fn get_layer_at(&self, index: u64, target_layer: u8, cache: &Cache) -> u8 {
-        let keyframe_layers = cache.get(index).keyframe_layers;
+        let bundle = cache.get(index);
+        let keyframe_layers = if self.is_selective { bundle.switch_layers } else { bundle.keyframe_layers };
         if keyframe_layers.is_empty() || index < self.min_switch_index {
             return self.layer;
         }

@@ -1,0 +1,54 @@
+//! A viewer that changes its rendition on a network without loss.
+
+use blindrelay_e2ee::{Frame, OutgoingFrame};
+use blindrelay_proto::Track;
+
+use crate::cluster::Cluster;
+
+const PICTURE_INTERVAL_MS: u64 = 50;
+const PICTURES_PER_KEYFRAME: u64 = 40;
+const PICTURE_COUNT: u64 = 600;
+
+/// Sends `burst_size` pictures at a time, and asserts that the viewer gets each picture once while it moves from the
+/// lowest rendition to the highest and back.
+fn assert_gapless_changes(keyframe_lengths: [usize; 3], burst_size: u64) {
+    let mut cluster = Cluster::start();
+    for index in 0..PICTURE_COUNT {
+        let max_rendition = match index {
+            100..200 => 2,
+            200..500 => 3,
+            _ => 1,
+        };
+        cluster.set_max_rendition(max_rendition);
+        let is_keyframe = index.is_multiple_of(PICTURES_PER_KEYFRAME);
+        let create_frame = |(rendition, keyframe_length)| {
+            let payload = vec![0; if is_keyframe { keyframe_length } else { 100 }].into();
+            let mut frame = OutgoingFrame::from(Frame { track: Track::Video, is_keyframe, payload });
+            frame.rendition = rendition;
+            frame.description.presentation_time_us = Some(index);
+            frame
+        };
+        cluster.send_picture((1..).zip(keyframe_lengths).map(create_frame).collect());
+        // A keyframe is the last picture of its burst.
+        if index.is_multiple_of(burst_size) {
+            cluster.run_for(burst_size * PICTURE_INTERVAL_MS);
+        }
+    }
+    cluster.run_for(1000);
+    let pictures = &cluster.pictures;
+    let indexes: Vec<_> = pictures.iter().filter_map(|picture| picture.description.presentation_time_us).collect();
+    assert_eq!(indexes, Vec::from_iter(0..PICTURE_COUNT));
+    assert!(pictures.windows(2).all(|pair| pair[0].rendition == pair[1].rendition || pair[1].frame.is_keyframe));
+    assert!(pictures.iter().any(|picture| picture.rendition == 3));
+    assert_eq!(pictures.last().unwrap().rendition, 1);
+}
+
+#[test]
+fn keyframe_that_is_sealed_in_the_millisecond_of_another_picture_is_accepted() {
+    assert_gapless_changes([1000, 4000, 10_000], 4);
+}
+
+#[test]
+fn rendition_changes_at_keyframes_that_span_several_bundles() {
+    assert_gapless_changes([1000, 530_000, 600_000], 1);
+}
