@@ -7,7 +7,7 @@ use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::timeouts::{PING_TIMEOUT, SLOW_PING_DELAY};
 use blindrelay_proto::{
     Identity, Instant, Manifest, ManifestHash, ManifestId, Now, Reachable, RosterEntry, Signed, Signer, Trust,
-    TrustError,
+    TrustError, VerifyingKey,
 };
 use blindrelay_transport::{Endpoint, Event, Flow, LinkId};
 use serde::Serialize;
@@ -139,6 +139,16 @@ impl NodeLinks {
 
     pub fn trust(&self) -> &Trust {
         &self.trust
+    }
+
+    #[cfg(feature = "server")]
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Returns the nodes' signing keys by slot.
+    pub fn list_signing_keys(&self) -> Vec<VerifyingKey> {
+        self.membership.nodes.iter().map(|node| node.signing_key).collect()
     }
 
     pub fn membership(&self) -> &Membership {

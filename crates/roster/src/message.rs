@@ -15,6 +15,10 @@ use crate::register::Register;
 
 /// The context of the signature in a [`Hello`].
 pub const HELLO_CONTEXT: &str = "blindrelay roster hello";
+/// The context of the signature in a [`Receipt`].
+pub const RECEIPT_CONTEXT: &str = "blindrelay roster receipt";
+/// The most receipts in one [`Request::Restore`].
+pub const MAX_RECEIPT_COUNT: usize = 16;
 /// The most subscribers in one read or [`Batch`].
 pub const MAX_BATCH_ENTRY_COUNT: usize = 8192;
 
@@ -162,6 +166,15 @@ pub struct FeedPage {
     pub coverage: Coverage,
     /// Consecutive revocations of the feed.
     pub revocations: Vec<Revocation>,
+}
+
+/// A node's statement that it has held revocations of one channel.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The revocations of one [`FeedPage`].
+    pub revocations: Vec<Revocation>,
+    /// Covers the channel and `revocations`.
+    pub signature: Signature,
 }
 
 /// A short form of an [`Incarnation`], with the same order.
@@ -434,6 +447,8 @@ pub enum Request {
     List { tag: WriteTag, channel: StreamId, start: u64, bucket_mask: u64 },
     /// Merges `batch`, which announces a removal, and asks for the registers of its subscribers without an fsync.
     Prepare { tag: WriteTag, batch: Box<Delegated<Batch>> },
+    /// Merges `receipts`, which this node has signed for the publisher's channel, and asks for its instances.
+    Restore { nonce: u64, receipts: Vec<Receipt> },
 }
 
 /// A message from a node.
@@ -460,4 +475,8 @@ pub enum Reply {
     Status { operation: u64, status: NodeStatus },
     /// Answers [`Request::List`].
     Holders { tag: WriteTag, page: HolderPage },
+    /// Replaces [`Reply::Probe`] if the page has revocations, which make a [`Receipt`] with `signature`.
+    SignedProbe { reply: Box<ProbeReply>, log_length: u64, signature: Signature },
+    /// Answers [`Request::Restore`] with the end of the log of each recent instance, the current one last.
+    Instances { nonce: u64, instances: Vec<Cursor> },
 }

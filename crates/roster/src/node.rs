@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::codec::{decode, encode};
-use blindrelay_proto::manifest_fetch::ManifestResponder;
+use blindrelay_proto::manifest_fetch::{ManifestFetcher, ManifestResponder};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Counters, Delegated, Entropy, Identity, Instant, ManifestId, Node, Now, Outbox, Role, StreamId, Trust, TrustError,
@@ -17,8 +17,9 @@ use crate::links::{Change, LinkEvent, NodeLinks, send_message, send_ordered_mess
 use crate::manifest_exchange::ManifestExchange;
 use crate::membership::MembershipError;
 use crate::message::{
-    Assignment, Batch, BootId, HELLO_CONTEXT, Hello, MAX_BATCH_ENTRY_COUNT, ManifestUpdate, NodeState, NodeStatus,
-    Principal, ProbeReply, ProbeRequest, Refusal, Reply, Request, Update, WriteTag,
+    Assignment, Batch, BootId, HELLO_CONTEXT, Hello, MAX_BATCH_ENTRY_COUNT, MAX_RECEIPT_COUNT, ManifestUpdate,
+    NodeState, NodeStatus, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt, Refusal, Reply, Request,
+    Update, WriteTag,
 };
 use crate::presence::{Occupancy, Presence};
 use crate::protocol::registration::get_max_incarnation_number;
@@ -67,6 +68,8 @@ pub struct RosterStats {
     pub probe_count: u64,
     /// The writes acknowledged so far.
     pub write_count: u64,
+    /// The removals that the node had lost, and that publishers have restored.
+    pub restored_count: u64,
     /// Dropped input and refusals by reason.
     pub counters: Counters,
 }
@@ -101,12 +104,15 @@ pub struct RosterNode {
     stored_manifest: ManifestId,
     has_manifest_write_failed: bool,
     manifest_responder: ManifestResponder,
+    /// Asks nodes that the manifest does not list. They may be the members of a later one.
+    manifest_fetcher: ManifestFetcher,
     /// The time of the latest `advance`. The sessions' credentials are checked whenever its second changes.
     advance_time: Now,
     /// The time of the latest check for a gap in the clock.
     clock_check_time: Instant,
     probe_count: u64,
     write_count: u64,
+    restored_count: u64,
 }
 
 impl RosterNode {
@@ -123,6 +129,7 @@ impl RosterNode {
             endpoint: Endpoint::new(EndpointConfig { identity: Some(identity), ..Default::default() }, entropy.fork()),
             signing_key,
             replica: Replica::new(BootId(entropy.generate_array()), assignment, stored, limits),
+            manifest_fetcher: ManifestFetcher::new(peers.trust().clone(), entropy.fork()),
             entropy,
             stored_manifest: peers.trust().manifest_id(),
             manifest_responder: ManifestResponder::new(peers.trust().organization()),
@@ -134,6 +141,7 @@ impl RosterNode {
             clock_check_time: now.instant,
             probe_count: 0,
             write_count: 0,
+            restored_count: 0,
         })
     }
 
@@ -175,6 +183,7 @@ impl RosterNode {
             session_count: self.sessions.len(),
             probe_count: self.probe_count,
             write_count: self.write_count,
+            restored_count: self.restored_count,
             counters: self.endpoint.counters().clone(),
         }
     }
@@ -280,6 +289,13 @@ impl RosterNode {
 
     fn handle_hello(&mut self, now: Now, link: LinkId, hello: Hello) {
         if let Err(error) = self.verify_hello(now, link, &hello) {
+            if matches!(hello.principal, Principal::Node(_))
+                && self.trust().needs_download(hello.manifest)
+                && let Some(status) = self.endpoint.get_status(link)
+            {
+                self.manifest_fetcher.merge_applied_trust(self.peers.trust());
+                self.manifest_fetcher.add_source(now.instant, status.address);
+            }
             return self.refuse_link(link, error);
         }
         let trust = self.peers.trust();
@@ -323,10 +339,16 @@ impl RosterNode {
                 return Ok(());
             }
             _ if !session.has_same_membership => return Err(DropReason::MembershipMismatch),
-            (Request::Probe(request), Some(Role::Publisher(channel))) => {
-                self.answer_probe(now.instant, channel, &request, is_datagram).map(Reply::Probe)
-            }
+            (Request::Probe(request), Some(Role::Publisher(channel))) => self
+                .answer_probe(now.instant, channel, &request, is_datagram)
+                .map(|reply| self.sign_probe_reply(channel, reply)),
             _ if is_datagram => return Err(DropReason::UnauthorizedRequest),
+            (Request::Restore { nonce, receipts }, Some(Role::Publisher(channel))) => {
+                self.restore_receipts(channel, &receipts)?;
+                self.replica
+                    .get_serving_boot()
+                    .map(|_| Reply::Instances { nonce, instances: self.replica.list_instances() })
+            }
             (Request::Read { subscribers, .. }, _) if subscribers.len() > MAX_BATCH_ENTRY_COUNT => {
                 return Err(DropReason::MalformedMessage);
             }
@@ -394,6 +416,28 @@ impl RosterNode {
             is_superseded,
             page: request.feed.as_ref().and_then(|feed| self.replica.read_feed(now, &channel, feed, max_count)),
         })
+    }
+
+    fn sign_probe_reply(&self, channel: StreamId, reply: ProbeReply) -> Reply {
+        let Some(page) = reply.page.as_ref().filter(|page| !page.revocations.is_empty()) else {
+            return Reply::Probe(reply);
+        };
+        let signature = self.peers.identity().sign(RECEIPT_CONTEXT, &[&channel.0, &encode(&page.revocations)]);
+        Reply::SignedProbe { reply: Box::new(reply), log_length: self.replica.get_log_end().index, signature }
+    }
+
+    fn restore_receipts(&mut self, channel: StreamId, receipts: &[Receipt]) -> Result<(), DropReason> {
+        if receipts.len() > MAX_RECEIPT_COUNT {
+            return Err(DropReason::MalformedMessage);
+        }
+        for Receipt { revocations, signature } in receipts {
+            if !self.signing_key.verify(RECEIPT_CONTEXT, &[&channel.0, &encode(revocations)], signature) {
+                return Err(DropReason::UnauthorizedRequest);
+            }
+            self.restored_count +=
+                self.replica.restore_revocations(channel, revocations).ok_or(DropReason::Recovering)?;
+        }
+        Ok(())
     }
 
     /// Merges `batch` or sends a refusal. If it `needs_acknowledgement`, one is sent once it is durable.
@@ -499,6 +543,14 @@ impl Node for RosterNode {
             let counters = self.endpoint.counters_mut();
             return self.manifest_responder.handle_request(self.peers.trust(), source, datagram, counters);
         }
+        if ManifestFetcher::is_response(datagram) && !self.manifest_fetcher.is_idle() {
+            let old_id = self.manifest_fetcher.trust().manifest_id();
+            self.manifest_fetcher.handle_datagram(now, source, datagram);
+            if self.manifest_fetcher.trust().manifest_id() != old_id {
+                self.merge_trust(now, &self.manifest_fetcher.trust().clone());
+            }
+            return;
+        }
         self.endpoint.handle_datagram(now, source, datagram);
         self.handle_events(now);
     }
@@ -517,6 +569,7 @@ impl Node for RosterNode {
             self.merge_trust(now, &self.trust().clone());
         }
         self.manifest_responder.flush_responses(outbox);
+        self.manifest_fetcher.advance(now, outbox);
         self.peers.advance(now.instant, &mut self.endpoint);
         while let Some((slot, request)) = self.replica.poll_sync(now.instant) {
             self.peers.send_request(&mut self.endpoint, slot, &Request::Sync(request));
@@ -529,6 +582,7 @@ impl Node for RosterNode {
         let response_time = self.manifest_responder.has_responses().then_some(Instant::ZERO);
         find_earliest([
             response_time,
+            self.manifest_fetcher.poll_timeout(),
             self.endpoint.poll_timeout(),
             self.peers.poll_timeout(),
             self.replica.poll_timeout(),

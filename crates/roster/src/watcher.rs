@@ -12,7 +12,10 @@ use blindrelay_proto::{
 use blindrelay_transport::{Endpoint, Event};
 
 use crate::links::{Change, LinkEvent, NodeLinks};
-use crate::message::{FeedRequest, Heartbeat, ProbeReply, ProbeRequest, Refusal, Reply, Request};
+use crate::message::{
+    Cursor, FeedRequest, Heartbeat, ProbeReply, ProbeRequest, Receipt, Refusal, Reply, Request, Revocation,
+};
+use crate::protocol::receipts::ReceiptLog;
 use crate::protocol::registration::{Registration, RegistrationState, Takeover};
 use crate::protocol::view::{ViewEvent, ViewTracker};
 
@@ -51,6 +54,9 @@ pub struct RosterWatcher {
     links: NodeLinks,
     credential_expiry: UnixTime,
     view: ViewTracker,
+    receipts: ReceiptLog,
+    /// The revocations of an earlier watcher that the owner has not taken yet.
+    inherited_revocations: Vec<Revocation>,
     registration: Registration,
     reported_state: RegistrationState,
     manifests: VecDeque<Signed<Manifest>>,
@@ -80,8 +86,12 @@ impl RosterWatcher {
         let links = NodeLinks::for_client(trust, &signer, true);
         let membership = links.membership().hash;
         let node_count = links.get_node_count();
+        let mut receipts = ReceiptLog::default();
+        receipts.set_nodes(links.list_signing_keys());
         Self {
             links,
+            receipts,
+            inherited_revocations: Vec::new(),
             credential_expiry: signer.credential.get_unverified().expiry,
             view: ViewTracker::new(node_count, entropy.generate_u64()),
             registration: Registration::new(signer, channel, incarnation_signing_key, membership, node_count),
@@ -94,6 +104,15 @@ impl RosterWatcher {
             has_relay: true,
             has_requested_feeds: false,
             is_closed: false,
+        }
+    }
+
+    /// Makes a new watcher report and restore the revocations that the `previous` one of its channel has received.
+    pub fn inherit_receipts(&mut self, previous: &mut Self) {
+        self.receipts = std::mem::take(&mut previous.receipts);
+        self.inherited_revocations = self.receipts.list_revocations();
+        for watcher in [self, previous] {
+            watcher.receipts.set_nodes(watcher.links.list_signing_keys());
         }
     }
 
@@ -127,6 +146,7 @@ impl RosterWatcher {
     /// Adopts the manifests of `trust`, whose revocations the owner has applied, and passes them on to the roster.
     pub fn set_trust(&mut self, now: Now, endpoint: &mut Endpoint, trust: &Trust) {
         if !self.is_closed && self.links.merge_trust(now.instant, endpoint, trust) >= Change::Address {
+            self.receipts.set_nodes(self.links.list_signing_keys());
             self.view.reset_sources(self.links.get_node_count());
             self.registration.set_membership(self.links.membership().hash, self.links.get_node_count());
         }
@@ -157,11 +177,26 @@ impl RosterWatcher {
         match self.links.handle_event(now.instant, endpoint, slot, event) {
             Some(LinkEvent::Reply { slot, reply: Reply::Serving, .. }) => {
                 self.view.handle_connection(slot);
+                self.receipts.handle_connection(slot);
                 self.registration.handle_connection(slot);
                 self.next_probe = now.instant;
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Probe(reply), is_datagram }) => {
                 self.handle_probe_reply(now, slot, reply, is_datagram);
+            }
+            Some(LinkEvent::Reply {
+                slot,
+                reply: Reply::SignedProbe { reply, log_length, signature },
+                is_datagram,
+            }) => {
+                if let Some(page) = &reply.page {
+                    let receipt = Receipt { revocations: page.revocations.clone(), signature };
+                    self.receipts.insert_receipt(slot, Cursor { boot: page.feed.boot, index: log_length }, receipt);
+                }
+                self.handle_probe_reply(now, slot, *reply, is_datagram);
+            }
+            Some(LinkEvent::Reply { slot, reply: Reply::Instances { nonce, instances }, .. }) => {
+                self.receipts.handle_instances(slot, nonce, &instances);
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Acknowledgement { tag, result }, .. }) => {
                 self.registration.handle_acknowledgement(now, slot, tag, result);
@@ -250,6 +285,9 @@ impl RosterWatcher {
             for slot in 0..self.links.get_node_count() {
                 let feed = self.requires_feeds().then(|| self.view.create_request(slot, DATAGRAM_LOOKUP_COUNT));
                 self.links.send_datagram(endpoint, slot, &self.create_probe(now.instant, feed));
+                if let Some(request) = self.receipts.poll_request(slot) {
+                    self.links.send_request(endpoint, slot, &request);
+                }
             }
         }
         while let Some((slot, feed)) = self.view.poll_fetch() {
@@ -285,6 +323,9 @@ impl RosterWatcher {
             RegistrationState::Superseded if has_changed => Some(WatcherEvent::Superseded),
             RegistrationState::Outranked(incarnation) if has_changed => Some(WatcherEvent::Outranked(incarnation)),
             RegistrationState::Refused(refusal) if has_changed => Some(WatcherEvent::Refused(refusal)),
+            RegistrationState::Registered(_) if !self.inherited_revocations.is_empty() => {
+                Some(WatcherEvent::Revocations(std::mem::take(&mut self.inherited_revocations)))
+            }
             RegistrationState::Registered(_) => self.view.poll_event().map(|event| match event {
                 ViewEvent::Revocations(revocations) => WatcherEvent::Revocations(revocations),
                 ViewEvent::ViewTime(view_time) => WatcherEvent::ViewTime(view_time),

@@ -12,7 +12,8 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 
-use super::subscriber::store::{SubscriberStore, create_unknown_channel_error, get_list_path};
+use super::subscriber::rollback::{describe_rollback, find_lost_registers};
+use super::subscriber::store::{SubscriberStore, create_unknown_channel_error, find_channel_names, get_list_path};
 use crate::context::{AdminOptions, AdminSession, Context};
 use crate::expiry::is_expired;
 use crate::failure::failure;
@@ -100,8 +101,9 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     }
     let id = admin.trust().manifest_id();
     let unhealthy_count = nodes.iter().filter(|node| node.state != "serving").count();
-    let value =
-        json!({ "healthy": unhealthy_count == 0, "manifest_version": id.version, "nodes": nodes, "channel": channel });
+    let rollback = if has_roster_majority(&status) { find_rollback(&session).await } else { Ok(None) };
+    let is_healthy = unhealthy_count == 0 && matches!(rollback, Ok(None));
+    let value = json!({ "healthy": is_healthy, "manifest_version": id.version, "nodes": nodes, "channel": channel });
     context.output.print_result(value, text)?;
     if nodes.iter().filter_map(|node| node.manifest).any(|found| found != id) {
         context.output.print_warning(format_args!(
@@ -110,6 +112,9 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         ));
     }
 
+    if let Ok(Some(description)) = &rollback {
+        return Err(failure!(Unavailable, "{description}"));
+    }
     if unhealthy_count > 0 {
         let consequence = if has_roster_majority(&status) {
             ""
@@ -118,6 +123,7 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         };
         return Err(failure!(Unavailable, "{unhealthy_count} of {} nodes are not serving{consequence}", nodes.len()));
     }
+    rollback?;
     if let Some(channel) = channel.filter(|channel| options.require_live && channel.state != ChannelState::Live) {
         return Err(failure!(Unavailable, "the channel {} is {}", channel.name, channel.state.describe()));
     }
@@ -128,6 +134,18 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         ));
     }
     Ok(())
+}
+
+/// Describes the first readable subscriber list in the working directory that has a removal which the roster lacks.
+async fn find_rollback(session: &AdminSession) -> Result<Option<String>> {
+    for name in find_channel_names().unwrap_or_default() {
+        if let Ok(Some(list)) = SubscriberStore::for_credential(&session.credential, &name).load_optional()
+            && let count @ 1.. = find_lost_registers(&session.admin, &list).await?.len()
+        {
+            return Ok(Some(describe_rollback(&list, count)));
+        }
+    }
+    Ok(None)
 }
 
 fn has_roster_majority(status: &ClusterStatus) -> bool {

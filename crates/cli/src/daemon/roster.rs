@@ -28,6 +28,8 @@ const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const USED_KEY_MARKER: &str = "# This key has run a roster node. Keep this line: it detects a lost database.";
 const DATA_LOSS_MESSAGE: &str = "too many roster databases are missing or restored, so removed tickets could play again; \
     start the nodes with their databases, or stop each node that reports this and run it once with --accept-data-loss";
+const RESTORE_MESSAGE: &str = "a publisher has restored removals that this node had lost; if disks were rolled back, \
+    others may be missing, so run `subscriber sync` for each channel in every administrator's directory";
 
 #[derive(Args)]
 pub struct RosterOptions {
@@ -45,6 +47,7 @@ pub struct RosterOptions {
 pub struct RosterService {
     handle: ServerHandle,
     has_reported_loss: Cell<bool>,
+    reported_restored_count: Cell<u64>,
     thread: JoinHandle<Result<(), ServerError>>,
 }
 
@@ -56,7 +59,8 @@ impl RosterService {
         let thread_handle = handle.clone();
         let run_server = move || server::run(config, socket, &thread_handle);
         let thread = thread::Builder::new().name("roster".into()).spawn(run_server)?;
-        let service = Self { handle, has_reported_loss: Cell::new(false), thread };
+        let service =
+            Self { handle, has_reported_loss: Cell::new(false), reported_restored_count: Cell::new(0), thread };
         while service.handle.get_trust().is_none() {
             if service.thread.is_finished() {
                 return service.stop().and(Err(anyhow!("the roster thread has exited")));
@@ -82,6 +86,9 @@ impl Service for RosterService {
         if has_lost_data && !has_reported_loss {
             error!("{DATA_LOSS_MESSAGE}");
         }
+        if self.reported_restored_count.replace(stats.restored_count) < stats.restored_count {
+            error!(restored_count = stats.restored_count, "{RESTORE_MESSAGE}");
+        }
         let sample = Sample {
             health: match stats.status.state {
                 NodeState::Serving => Health::Serving,
@@ -103,6 +110,7 @@ impl Service for RosterService {
             totals: vec![
                 ("roster_probes", "Publishers' probes that were answered", stats.probe_count),
                 ("roster_writes", "Writes that were acknowledged", stats.write_count),
+                ("roster_restored_removals", "Lost removals that publishers have restored", stats.restored_count),
             ],
             events: stats.counters,
             ..Sample::default()

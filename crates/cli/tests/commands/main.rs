@@ -13,6 +13,7 @@ mod monitoring;
 mod moves;
 mod operations;
 mod recovery;
+mod rollbacks;
 mod roster;
 mod states;
 mod subscribers;

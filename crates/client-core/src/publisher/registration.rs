@@ -33,13 +33,15 @@ impl PublisherNode {
         }
         self.watcher.close(&mut self.connection.endpoint);
         self.identity = Identity::generate(&mut self.entropy);
-        self.watcher = RosterWatcher::new(
+        let mut watcher = RosterWatcher::new(
             self.connection.trust.clone(),
             self.signer.clone(),
             self.connection.stream(),
             self.identity.public().signing,
             self.entropy.fork(),
         );
+        watcher.inherit_receipts(&mut self.watcher);
+        self.watcher = watcher;
         self.is_registering = false;
         self.started_at = now;
     }

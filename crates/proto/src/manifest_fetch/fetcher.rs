@@ -100,6 +100,11 @@ impl ManifestFetcher {
         }
     }
 
+    /// Returns whether `datagram` has the type of a response, for an owner that shares its socket with the fetcher.
+    pub fn is_response(datagram: &[u8]) -> bool {
+        datagram.first() == Some(&RESPONSE_TYPE)
+    }
+
     /// Sets how long a source may give no useful response. The default is 1.5 s.
     pub fn set_source_timeout(&mut self, timeout: Duration) {
         self.source_timeout = timeout;

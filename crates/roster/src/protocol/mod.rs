@@ -8,6 +8,7 @@ pub mod listing;
 mod lookups;
 mod operation;
 pub mod quorum;
+pub mod receipts;
 pub mod registration;
 #[cfg(feature = "server")]
 pub mod replica;

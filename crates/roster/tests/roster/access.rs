@@ -4,7 +4,8 @@ use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Identity, Incarnation, Node, Outbox, Role, Serial, Signer, StreamId, TrustError, UnixTime};
 use blindrelay_roster::message::{
-    Batch, HELLO_CONTEXT, Hello, MembershipHash, Principal, Reply, Request, SyncRequest, Update, WriteTag,
+    Batch, HELLO_CONTEXT, Hello, MembershipHash, Principal, RECEIPT_CONTEXT, Receipt, Reply, Request, SyncRequest,
+    Update, WriteTag,
 };
 use blindrelay_roster::{AdminEvent, Refusal, Register, RequestError, SubscriberState, WatcherEvent};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
@@ -195,4 +196,24 @@ fn monitor_reads_states_and_cannot_remove() {
     cluster.replace_admin(signer);
     assert_eq!(cluster.read_states(0..1), [SubscriberState::Removed]);
     expect_refusal(&mut cluster, TrustError::Unauthorized);
+}
+
+#[test]
+fn node_merges_only_its_own_unchanged_receipt_from_a_publisher_of_that_channel() {
+    let publisher = Role::Publisher(CHANNEL);
+    for (role, is_signed_by_node, serial, expected_count) in [
+        (publisher, true, 1, 1),
+        (publisher, false, 1, 0),
+        (publisher, true, 2, 0),
+        (Role::Publisher(StreamId([9; 16])), true, 1, 0),
+        (Role::Monitor, true, 1, 0),
+    ] {
+        let mut client = RawClient::connect();
+        let (signer, subscriber) = (client.authenticate(role), create_subscribers(0..1)[0]);
+        let identity = if is_signed_by_node { &client.cluster.organization.nodes[0] } else { &signer.identity };
+        let signature = identity.sign(RECEIPT_CONTEXT, &[&CHANNEL.0, &encode(&vec![(subscriber, Serial(1))])]);
+        let receipts = vec![Receipt { revocations: vec![(subscriber, Serial(serial))], signature }];
+        client.send_request(&Request::Restore { nonce: 0, receipts });
+        assert_eq!(client.cluster.get_node(0).get_status().entry_count, expected_count, "{role:?}, serial {serial}");
+    }
 }

@@ -15,3 +15,4 @@ mod rollbacks;
 mod server;
 mod standby;
 mod takeovers;
+mod witnesses;

@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 use super::export::TicketTable;
 use super::records::{Comparison, Repair, SubscriberRecord};
 use super::remove::remove_names;
+use super::rollback::restore_lost_registers;
 use super::store::{
     Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error, read_standings,
 };
@@ -207,6 +208,7 @@ impl Issuer {
     ) -> Result<Vec<&'a Member>> {
         let subscribers: Vec<_> = issued.iter().chain(readmitted).map(|member| &member.subscriber).collect();
         self.record_start(&subscribers)?;
+        restore_lost_registers(context, &self.session.admin, &self.list).await.context(NO_TICKET)?;
         let progress = context.output.create_progress_bar("Issuing tickets", subscribers.len());
         let mut delivered = Vec::new();
         let mut skipped = Vec::new();
@@ -241,6 +243,7 @@ impl Issuer {
         deliver: impl FnOnce(Zeroizing<String>) -> Result<()>,
     ) -> Result<()> {
         self.record_start(&[subscriber])?;
+        restore_lost_registers(context, &self.session.admin, &self.list).await.context(NO_TICKET)?;
         let ticket = self.create_texts(context, &[subscriber], is_readmission).await?.pop().flatten();
         let (text, delivery) = ticket.ok_or_else(|| create_removed_error(&subscriber.name))?;
         if self.player_url.is_some() && delivery.public_key.is_some() {

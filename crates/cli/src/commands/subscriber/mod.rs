@@ -8,6 +8,7 @@ pub mod issue;
 mod list;
 mod records;
 mod remove;
+pub mod rollback;
 pub mod store;
 mod sync;
 mod validity;

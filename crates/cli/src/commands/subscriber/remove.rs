@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::ChannelOptions;
 use super::export::RowOptions;
+use super::rollback::restore_lost_registers;
 use super::store::{
     Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error, read_standings,
 };
@@ -99,6 +100,9 @@ pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Re
         && let Err(error) = record_removals.await
     {
         context.output.print_warning(format_args!("the local subscriber list does not show the removal: {error:#}"));
+    }
+    if let Err(error) = restore_lost_registers(context, admin, &list).await {
+        context.output.print_warning(format_args!("cannot check that the roster has the earlier removals: {error:#}"));
     }
     session.store_manifest(context);
     let subscribers = format_count(names.len(), "subscriber");

@@ -23,9 +23,9 @@ use super::quorum::{SlotSet, TwoRounds, get_blocking_count};
 use crate::MAX_CHANNEL_COUNT;
 use crate::message::{
     Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, HolderPage, LISTING_BUCKET_COUNT, NodeState, NodeStatus,
-    Provenance, Refusal, RegisterValues, StoredPosition, SyncReply, SyncRequest, Update,
+    Provenance, Refusal, RegisterValues, Revocation, StoredPosition, SyncReply, SyncRequest, Update,
 };
-use crate::register::Register;
+use crate::register::{Register, SubscriberState};
 use crate::storage::{Header, Records};
 
 /// The most entries in the reply to a periodic sync.
@@ -161,7 +161,7 @@ impl<T> Replica<T> {
             .then_some(assignment.slot.into())
     }
 
-    fn get_log_end(&self) -> Cursor {
+    pub fn get_log_end(&self) -> Cursor {
         Cursor { boot: self.boot, index: self.table.log_length() }
     }
 
@@ -266,6 +266,27 @@ impl<T> Replica<T> {
         }
         self.update_pending_header();
         Some(Ok(()))
+    }
+
+    /// Merges `revocations` that this node has held, except those from before an accepted loss. Returns how many it
+    /// lacked, or `None` unless the node is serving.
+    pub fn restore_revocations(&mut self, channel: StreamId, revocations: &[Revocation]) -> Option<u64> {
+        self.get_serving_boot()?;
+        let (old_length, gap_serial) = (self.table.log_length(), self.table.get_gap_serial());
+        // A readmission may have followed.
+        let create_entry = |&(subscriber, revoked_serial): &Revocation| {
+            (subscriber, Register { revoked_serial, state: SubscriberState::Unknown })
+        };
+        let entries: Vec<_> =
+            revocations.iter().filter(|(_, serial)| *serial >= gap_serial).map(create_entry).collect();
+        self.merge_entries(channel, &entries);
+        self.update_pending_header();
+        Some(self.table.log_length() - old_length)
+    }
+
+    /// Returns the end of the log of each recent instance, the current one last.
+    pub fn list_instances(&self) -> Vec<Cursor> {
+        self.progress.list_instances(self.get_log_end())
     }
 
     /// A write that only changes existing registers always fits, so a recorded subscriber can always be removed.

@@ -1,0 +1,47 @@
+//! Finds and restores the removals of a subscriber list that the roster has lost without an accepted data loss.
+
+use anyhow::Result;
+use blindrelay_client::admin::{Admin, Register, SubscriberState};
+use blindrelay_client::store::SubscriberList;
+use blindrelay_proto::SubscriberId;
+
+use crate::context::Context;
+use crate::output::format_count;
+
+/// Returns the registers to write. Removals from before an accepted loss are left to `sync`, which may have to repeat them.
+pub async fn find_lost_registers(admin: &Admin, list: &SubscriberList) -> Result<Vec<(SubscriberId, Register)>> {
+    if list.registers.is_empty() {
+        return Ok(Vec::new());
+    }
+    let gap_serial = admin.read_gap_serial().await?;
+    let listed = list.registers.iter().filter(|(_, register)| register.revoked_serial >= gap_serial);
+    let stored = admin.read_registers(list.get_channel(), listed.clone().map(|(id, _)| *id).collect()).await?;
+    let lost = listed.zip(stored).filter(|((_, listed), stored)| listed.revoked_serial > stored.revoked_serial);
+    let create_entry = |((id, listed), _): ((&SubscriberId, &Register), _)| match listed.state {
+        // Only another directory's list can tell whether a readmission followed.
+        SubscriberState::Removed => (*id, Register { state: SubscriberState::Unknown, ..*listed }),
+        _ => (*id, *listed),
+    };
+    Ok(lost.map(create_entry).collect())
+}
+
+/// Describes the loss of `removal_count` removals of `list`, with the remedy.
+pub fn describe_rollback(list: &SubscriberList, removal_count: usize) -> String {
+    format!(
+        "the roster has lost {} from {}, so removed tickets may play; run `subscriber sync` in every administrator's \
+         directory",
+        format_count(removal_count, "removal"),
+        list.channel_name
+    )
+}
+
+/// Writes the result of [`find_lost_registers`] to the roster, and warns if there is any.
+pub async fn restore_lost_registers(context: &Context, admin: &Admin, list: &SubscriberList) -> Result<()> {
+    let registers = find_lost_registers(admin, list).await?;
+    if !registers.is_empty() {
+        context.output.print_warning(describe_rollback(list, registers.len()));
+        admin.restore_registers(list.get_channel(), list.gap_serial, registers).await?;
+        context.output.print_warning("restored the removals that the local list records");
+    }
+    Ok(())
+}

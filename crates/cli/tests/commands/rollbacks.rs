@@ -1,0 +1,60 @@
+//! Publishers and subscriber lists that have seen more than a disk snapshot of the only roster node.
+
+use std::path::PathBuf;
+
+use crate::recovery::{is_ticket_admitted, issue_ticket, remove_subscriber};
+use crate::support::{Cluster, wait_until};
+
+fn find_commit_marker(cluster: &Cluster) -> PathBuf {
+    let mut paths = cluster.roster[0].workspace.get_path(".").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.find(|path| path.to_str().unwrap().contains("roster.redb.commit-")).unwrap()
+}
+
+/// Returns a function that rolls the node back as a snapshot does, which keeps the identities of the files.
+fn take_snapshot(cluster: &mut Cluster) -> impl Fn(&mut Cluster) + use<> {
+    cluster.roster[0].kill_process();
+    let path = cluster.roster[0].workspace.get_path("roster.redb");
+    let (contents, marker_path) = (std::fs::read(&path).unwrap(), find_commit_marker(cluster));
+    cluster.roster[0].start_process("");
+    move |cluster| {
+        cluster.roster[0].kill_process();
+        std::fs::write(&path, &contents).unwrap();
+        std::fs::rename(find_commit_marker(cluster), &marker_path).unwrap();
+        cluster.roster[0].start_process("");
+    }
+}
+
+#[test]
+fn running_publisher_restores_a_removal_for_its_successor() {
+    let mut cluster = Cluster::start(1, 1);
+    ["ada", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add", name));
+    let restore_snapshot = take_snapshot(&mut cluster);
+    remove_subscriber(&cluster, "ada");
+    let publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&cluster, "ada"));
+    restore_snapshot(&mut cluster);
+    let format_states = || cluster.list_states().join(", ");
+    wait_until(|| !format_states().contains("removal-lost"), format_states);
+    drop(publisher);
+    let _successor = cluster.start_publisher("");
+    assert_eq!(["ada", "ben"].map(|name| is_ticket_admitted(&cluster, name)), [false, true]);
+}
+
+#[test]
+fn status_reports_a_lost_removal_and_commands_for_other_names_restore_it() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    let restore_snapshot = take_snapshot(&mut cluster);
+    remove_subscriber(&cluster, "ada");
+    issue_ticket(&cluster, "readmit", "ada-2");
+    cluster.write_file("members.csv", "cy@example.org\n");
+    for command in ["add ben@example.org", "import members.csv -o new.csv", "remove ben@example.org"] {
+        restore_snapshot(&mut cluster);
+        assert!(cluster.list_states()[0].contains("-lost"));
+        cluster.assert_failure("status", 3, "the roster has lost 1 removal from news");
+        cluster.run_command(&format!("subscriber {command} --channel news"));
+        cluster.run_command("status");
+    }
+    let _publisher = cluster.start_publisher("");
+    assert_eq!(["ada", "ada-2"].map(|name| is_ticket_admitted(&cluster, name)), [false, true]);
+}
