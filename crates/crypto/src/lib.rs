@@ -5,7 +5,6 @@
 #[cfg(test)]
 mod backend_tests;
 mod kem;
-mod link_cipher;
 #[cfg(not(target_family = "wasm"))]
 mod native;
 #[cfg(feature = "passphrase")]
@@ -15,7 +14,6 @@ mod portable;
 mod signature_batch;
 
 pub use kem::{DecapsulationKey, encapsulate};
-pub use link_cipher::LinkCipher;
 #[cfg(not(target_family = "wasm"))]
 pub use native::*;
 #[cfg(feature = "passphrase")]

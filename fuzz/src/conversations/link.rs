@@ -1,6 +1,6 @@
 //! Two endpoints exchange messages on all flows over a lossy link.
 
-use blindrelay_crypto::{AesGcmSivKey, LinkCipher};
+use blindrelay_crypto::AesGcmSivKey;
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{Handshake, Pattern};
@@ -131,7 +131,7 @@ fn recover_keys(initiation: &[u8], response: &[u8]) -> [AesGcmSivKey; 2] {
     let mut handshake =
         Handshake::new(pattern, &[b"blindrelay link", version_and_connection_id].concat(), &mut entropy);
     // The feature bits, and an empty request.
-    handshake.write_message(&[u8::from(LinkCipher::detect_fastest() != LinkCipher::AesGcm), 0]).unwrap();
+    handshake.write_message(&[0, 0]).unwrap();
     handshake.read_message(&response[PREFIX_LENGTH..]).expect("recover_keys repeats the client's handshake");
     let secrets = handshake.split();
     [secrets.sending, secrets.receiving]

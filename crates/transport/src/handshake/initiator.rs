@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use blindrelay_crypto::LinkCipher;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
 use super::{
     Cookie, Initiation, InitiationPayload, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH, ResponsePayload,
-    encode_prologue, get_features, select_cipher,
+    encode_prologue,
 };
 use crate::DropReason;
 use crate::cipher::LinkSecrets;
@@ -72,7 +71,7 @@ impl Initiator {
     ) -> Self {
         let pattern = Pattern::NkInitiator { responder: &contact.key, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(local_id), entropy);
-        let payload = InitiationPayload { features: get_features(LinkCipher::detect_fastest()), request };
+        let payload = InitiationPayload { features: 0, request };
         // An invalid key in `contact` leaves the message empty, and the attempt times out.
         let noise_message = handshake.write_message(&codec::encode(&payload)).unwrap_or_default();
         Self {
@@ -164,9 +163,6 @@ impl Initiator {
         }
         let payload = self.handshake.read_message(body).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let payload: ResponsePayload<'_> = codec::decode(&payload).map_err(|_| DropReason::MalformedDatagram)?;
-        LinkCipher::from_repr(payload.cipher)
-            .filter(|cipher| select_cipher(get_features(LinkCipher::detect_fastest()), *cipher) == *cipher)
-            .ok_or(DropReason::MalformedDatagram)?;
         let secrets = LinkSecrets::new(self.handshake.split());
         // The first round trip includes any retries, so it is capped until the link has measured one.
         let rtt = (self.cookie_time.unwrap_or(now) - self.started).min(MAX_ROUND_TRIP);

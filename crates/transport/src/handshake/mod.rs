@@ -8,7 +8,6 @@ mod tests;
 
 use std::ops::RangeInclusive;
 
-use blindrelay_crypto::LinkCipher;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use initiator::Initiator;
@@ -26,8 +25,6 @@ const MAX_AMPLIFICATION: usize = 3;
 const RESPONSE_OVERHEAD: usize = 68;
 /// An initiation with a request is padded to this length, which allows an answer of `MAX_ANSWER_LENGTH`.
 const PADDED_INITIATION_LENGTH: usize = (MAX_ANSWER_LENGTH + RESPONSE_OVERHEAD).div_ceil(MAX_AMPLIFICATION);
-/// The feature bit of an initiator that accepts every variant of AEGIS. A responder ignores bits that it does not know.
-const AEGIS_FEATURE: u32 = 1;
 /// A capacity refusal repeats this many bytes of the initiator's ephemeral key, so only an observer can forge one.
 const REFUSAL_ECHO_LENGTH: usize = 16;
 
@@ -50,6 +47,7 @@ pub(crate) struct Initiation<'a> {
 /// The payload of the first Noise message. It has no forward secrecy, and can be replayed.
 #[derive(Serialize, Deserialize)]
 struct InitiationPayload<'a> {
+    /// No bit is defined, and a responder ignores those that it does not know.
     features: u32,
     request: &'a [u8],
 }
@@ -59,18 +57,7 @@ struct InitiationPayload<'a> {
 struct ResponsePayload<'a> {
     responder_id: ConnectionId,
     load: u32,
-    cipher: u8,
     answer: &'a [u8],
-}
-
-/// Returns the feature bits of an initiator whose fastest cipher is `fastest_cipher`.
-fn get_features(fastest_cipher: LinkCipher) -> u32 {
-    if fastest_cipher == LinkCipher::AesGcm { 0 } else { AEGIS_FEATURE }
-}
-
-/// Selects the responder's `fastest_cipher` if the initiator's `features` allow it, because responders have many links.
-fn select_cipher(features: u32, fastest_cipher: LinkCipher) -> LinkCipher {
-    if features & AEGIS_FEATURE == 0 { LinkCipher::AesGcm } else { fastest_cipher }
 }
 
 /// Returns the protocol versions that the `body` of a version refusal names.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use blindrelay_crypto::{HmacKey, LinkCipher, is_equal_in_constant_time};
+use blindrelay_crypto::{HmacKey, is_equal_in_constant_time};
 use blindrelay_proto::id::truncate;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{Entropy, Identity, Instant, codec};
@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use super::queue::{InitiationKey, InitiationQueue, QueuedInitiation};
 use super::{
     Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, MAX_ANSWER_LENGTH, REFUSAL_ECHO_LENGTH,
-    RESPONSE_OVERHEAD, ResponsePayload, encode_prologue, select_cipher,
+    RESPONSE_OVERHEAD, ResponsePayload, encode_prologue,
 };
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
@@ -219,12 +219,11 @@ impl Responder {
             handshake.read_message(&initiation.noise_message).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let (payload, _): (InitiationPayload<'_>, _) =
             codec::decode_prefix(&payload).map_err(|_| DropReason::MalformedDatagram)?;
-        let cipher = select_cipher(payload.features, LinkCipher::detect_fastest());
         let mut answer = if payload.request.is_empty() { Vec::new() } else { answer_request(payload.request) };
         if answer.len() > MAX_ANSWER_LENGTH || answer.len() + RESPONSE_OVERHEAD > max_response_length {
             answer.clear();
         }
-        let payload = ResponsePayload { responder_id, load: self.load, cipher: cipher as u8, answer: &answer };
+        let payload = ResponsePayload { responder_id, load: self.load, answer: &answer };
         let noise_message =
             handshake.write_message(&codec::encode(&payload)).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let response = [&encode_prefix(PacketType::Response, initiation.initiator_id)[..], &noise_message].concat();

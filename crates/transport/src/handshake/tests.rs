@@ -31,14 +31,6 @@ fn respond(responder: &mut Responder, initiation: &[u8], answer: &[u8]) -> Resul
 }
 
 #[test]
-fn aegis_is_selected_only_if_both_ends_have_aes_instructions() {
-    for fastest in (0..).map_while(LinkCipher::from_repr) {
-        assert_eq!(select_cipher(get_features(LinkCipher::AesGcm), fastest), LinkCipher::AesGcm);
-        assert_eq!(select_cipher(get_features(LinkCipher::Aegis128L), fastest), fastest);
-    }
-}
-
-#[test]
 fn response_carries_the_answer_and_at_most_triples_the_initiation() {
     for answer_length in 0..1000 {
         let (mut initiator, mut responder, initiation) = start_handshake(b"stream");
