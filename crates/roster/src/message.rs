@@ -336,6 +336,8 @@ pub struct RegisterValues {
     pub is_stored: bool,
     /// No removal may write a lower serial.
     pub gap_serial: Serial,
+    /// For [`Request::Prepare`], by slot, the latest instance of each peer whose sync the node has answered.
+    pub peer_boots: Vec<Option<BootId>>,
 }
 
 /// A listing divides subscribers into this many buckets, by the remainder of the first byte of their IDs.

@@ -18,8 +18,8 @@ use crate::manifest_exchange::ManifestExchange;
 use crate::membership::MembershipError;
 use crate::message::{
     Assignment, Batch, BootId, HELLO_CONTEXT, Hello, MAX_BATCH_ENTRY_COUNT, MAX_RECEIPT_COUNT, ManifestUpdate,
-    NodeState, NodeStatus, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt, Refusal, Reply, Request,
-    Update, WriteTag,
+    NodeState, NodeStatus, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt, Refusal, RegisterValues,
+    Reply, Request, Update, WriteTag,
 };
 use crate::presence::{Occupancy, Presence};
 use crate::protocol::registration::get_max_incarnation_number;
@@ -100,6 +100,8 @@ pub struct RosterNode {
     peers: NodeLinks,
     replica: Replica<(LinkId, WriteTag)>,
     sessions: BTreeMap<LinkId, Session>,
+    /// The newest link of each peer, and the instance that has sent a sync on it.
+    peer_instances: BTreeMap<VerifyingKey, (LinkId, Option<BootId>)>,
     presence: Presence,
     stored_manifest: ManifestId,
     has_manifest_write_failed: bool,
@@ -136,6 +138,7 @@ impl RosterNode {
             peers,
             has_manifest_write_failed: false,
             sessions: BTreeMap::new(),
+            peer_instances: BTreeMap::new(),
             presence: Presence::default(),
             advance_time: now,
             clock_check_time: now.instant,
@@ -298,6 +301,9 @@ impl RosterNode {
             }
             return self.refuse_link(link, error);
         }
+        if let Principal::Node(key) = hello.principal {
+            self.peer_instances.insert(key, (link, None));
+        }
         let trust = self.peers.trust();
         let mut session = Session {
             principal: hello.principal,
@@ -364,7 +370,10 @@ impl RosterNode {
                 };
                 self.handle_write(now, link, tag, &batch, false)?;
                 let subscribers: Vec<_> = entries.iter().map(|(subscriber, _)| *subscriber).collect();
-                self.replica.read_registers(channel, &subscribers).map(|values| Reply::Registers { tag, values })
+                let keys = self.peers.list_signing_keys();
+                let peer_boots = keys.iter().map(|key| self.peer_instances.get(key)?.1).collect();
+                let values = self.replica.read_registers(channel, &subscribers);
+                values.map(|values| Reply::Registers { tag, values: RegisterValues { peer_boots, ..values } })
             }
             (Request::Write { tag, batch }, Some(_)) => return self.handle_write(now, link, tag, &batch, true),
             (Request::Confirm { tag }, Some(_)) => {
@@ -375,6 +384,12 @@ impl RosterNode {
                 Some(Reply::Status { operation, status: NodeStatus { publisher, ..self.get_status() } })
             }
             (Request::Sync(request), None) => {
+                if let Principal::Node(key) = &session.principal
+                    && let Some((newest_link, boot)) = self.peer_instances.get_mut(key)
+                {
+                    // A request on an older link may be a delayed one of an earlier instance.
+                    *boot = request.checkpoints.last().map(|cursor| cursor.boot).filter(|_| *newest_link == link);
+                }
                 if self.replica.is_rolled_back(&request) {
                     self.endpoint.counters_mut().increment(DropReason::RolledBack);
                     self.restart_replica();

@@ -73,6 +73,11 @@ impl QuorumWrite {
         }
     }
 
+    /// Returns the boot ID of the first-round reply of `slot`.
+    pub fn get_boot(&self, slot: usize) -> Option<BootId> {
+        self.rounds.get_boot(slot)
+    }
+
     /// Returns whether a majority has completed the first round.
     pub fn has_first_round(&self) -> bool {
         let reply_count = (0..self.node_count).filter_map(|slot| self.rounds.get_boot(slot)).count();

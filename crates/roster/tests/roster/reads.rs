@@ -185,3 +185,46 @@ fn merge_raises_only_lower_registers() {
     assert_eq!(cluster.wait_for_result(request), AdminEvent::Read { request, registers });
     assert_eq!(cluster.start_publisher().revoked.len(), 2);
 }
+
+/// Node 0 answers the announcement, loses it and recovers, all before node 1 gets the same request.
+#[test]
+fn announcement_that_a_node_has_lost_does_not_let_a_removal_void_a_later_ticket() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::start(3);
+        connect_client(&mut cluster, Role::Administrator, &[1, 2]);
+        let request = cluster.start_removal(0..1);
+        cluster.run_for(3);
+        block_client(&mut cluster, &[0]);
+        cluster.cut_power(0);
+        if is_wiped {
+            cluster.wipe_node(0)
+        } else {
+            cluster.start_node(0)
+        };
+        cluster.wait_until_serving();
+        set_sync_blocked(&mut cluster, true);
+        cluster.admin.clear_peer(get_address(1), Direction::Outbound);
+        assert!(matches!(cluster.wait_for_result(request), AdminEvent::Failed { .. }));
+        let register = list_stored_registers(&cluster)[1];
+        assert_ne!(register, Register::default());
+        connect_client(&mut cluster, Role::Administrator, &[1]);
+        assert!(cluster.issue_serials(0..1)[0] > Some(register.revoked_serial), "{register:?} voids the ticket");
+    }
+}
+
+/// A publisher gets a removal before it is on disk, and restores it after a power loss of all nodes.
+#[test]
+#[should_panic(expected = "the publisher's removal voids the ticket")]
+fn removal_that_only_a_publisher_has_does_not_void_a_later_ticket() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_publisher();
+    cluster.fsync_duration = Duration::from_millis(500);
+    cluster.start_removal(0..1);
+    cluster.wait_until(|cluster| !cluster.publishers[0].node().revoked.is_empty());
+    (0..3).for_each(|slot| cluster.cut_power(slot));
+    cluster.publishers[0].set_default(Direction::Outbound, Impairment::Blocked);
+    connect_client(&mut cluster, Role::Administrator, &[]);
+    cluster.fsync_duration = Duration::from_millis(5);
+    cluster.start_all_nodes();
+    assert_eq!(cluster.issue_serials(0..1), [None], "the publisher's removal voids the ticket");
+}

@@ -90,3 +90,17 @@ fn node_from_before_a_roster_change_takes_the_manifest_of_the_new_members() {
     cluster.run_for(2_000);
     assert!((0..3).all(|slot| cluster.is_serving(slot) && cluster.get_node(slot).get_status().entry_count == 1));
 }
+
+#[test]
+#[should_panic(expected = "the successor lacks the removal")]
+fn publisher_restores_a_removal_after_an_accepted_loss() {
+    let mut cluster = Cluster::start(1);
+    let snapshot = cluster.machines[0].disk.clone();
+    cluster.remove_subscribers(0..1);
+    cluster.start_publisher();
+    cluster.run_for(2_000);
+    cluster.machines[0].disk = snapshot;
+    crate::data_loss::accept_data_loss(&mut cluster, 0);
+    cluster.run_for(2_000);
+    assert_eq!(cluster.start_publisher().revoked.len(), 1, "the successor lacks the removal");
+}

@@ -222,6 +222,7 @@ impl<T> Replica<T> {
             registers: subscribers.iter().map(|subscriber| self.table.get_register(channel, subscriber)).collect(),
             is_stored: unstored_index >= self.table.log_length() || subscribers.iter().all(is_stored),
             gap_serial: self.table.get_gap_serial(),
+            peer_boots: Vec::new(),
         })
     }
 
