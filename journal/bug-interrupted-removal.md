@@ -25,8 +25,16 @@ from its peers. Three other designs were rejected without a build:
 | The node marks whatever serial it has | A delayed request would mark a later readmission |
 | An ordinary write before the removal | Five round trips and two fsyncs in series, instead of three and one |
 
-The announcement has one round. It can still be missed if a node answers, loses the announcement with its disk or before its fsync, and
-finishes its recovery before the same request reaches its peers, and the removal is then interrupted too.
+With one round, a node could answer, lose the announcement, and finish its recovery before the same request reached its peers. Its
+recovery quorum includes another node of the announcement's majority, which then has either passed the announcement on or seen the new
+instance before its own reply. So replies name the peers' boot IDs, and a mismatch or a missing one adds a second round.
+
+A second round for every announcement, which also waited for the fsync, was built first. It raised the median confirmation to 402 ms and
+doubled the fsyncs in series, which broke the limits of two tests.
+
+One case is open. A publisher gets a removal before any node has it, or its announcement, on disk. If all nodes then lose power and the
+removal is interrupted, a later ticket gets the serial that the publisher refuses and restores. The rejected design covers this;
+`removal_that_only_a_publisher_has_does_not_void_a_later_ticket` is expected to fail.
 
 ## Cost
 
@@ -37,3 +45,4 @@ subscriber `unknown` until `remove` or `readmit`. The state is part of stored fo
 ## Tests
 
 `interrupted_removal_never_voids_a_later_ticket` cuts a removal at every millisecond. `readmission_completes_an_interrupted_removal`.
+`announcement_that_a_node_has_lost_does_not_let_a_removal_void_a_later_ticket`.

@@ -40,12 +40,7 @@ Let a removal be stored on a majority M. Roll each disk of M back below its file
 Every node is now in a state that also occurs without the removal, after a plain power loss. The roster must serve in that history, and cannot
 tell the two apart. With one node, every disk snapshot is such a rollback. So is a backup of 0.2.0 in an empty directory, which equals an upgrade.
 
-Publishers and administrators may know more, but the roster cannot wait for them: there may be none. A running publisher keeps enforcing the
-removals that it has seen. A subscriber list shows its own as `removal-lost`, and `sync` writes them back. Neither stops the roster, since one
-channel's credential could then stop every channel.
-
-A snapshot from before a change of the roster brings the old membership back. It serves clients that have the old manifest until it gets the
-new one from a node that it lists. It refuses the new members, whose keys it cannot verify; taking a manifest from them is possible, and is not done.
+Publishers, subscriber lists and the members of a later roster may know more: see [bug-roster-disk-snapshots.md](bug-roster-disk-snapshots.md).
 
 ## Cost
 
