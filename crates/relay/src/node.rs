@@ -1,6 +1,7 @@
 //! One relay worker: dispatches its peers' messages to the stream of their link.
 
 mod bundle_queue;
+mod input_priority;
 mod peers;
 mod pressure;
 mod small_streams;
@@ -123,6 +124,7 @@ pub struct RelayNode {
     next_grant_check: Instant,
     last_handshake: Instant,
     small_streams: small_streams::SmallStreams,
+    input_priority: input_priority::InputPriority,
     drain_deadline: Option<Instant>,
     is_drained: bool,
 }
@@ -159,6 +161,7 @@ impl RelayNode {
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
             last_handshake: Instant::ZERO,
             small_streams: Default::default(),
+            input_priority: Default::default(),
             drain_deadline: None,
             is_drained: false,
         }
@@ -434,8 +437,10 @@ impl Node for RelayNode {
             self.next_grant_check = now.instant + GRANT_CHECK_INTERVAL;
             self.remove_unauthorized_peers(now);
         }
+        let defers_broadcasts = self.input_priority.defers_broadcasts();
+        let may_run = |(_, id): &(Instant, StreamKey)| !defers_broadcasts || matches!(id, StreamKey::Line(_));
         let due_timers: Vec<_> =
-            self.timers.extract_if(..=(now.instant, StreamKey::Line(StreamId([u8::MAX; 16]))), |_| true).collect();
+            self.timers.extract_if(..=(now.instant, StreamKey::Line(StreamId([u8::MAX; 16]))), may_run).collect();
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
         self.manifest_responder.flush_responses(outbox);
         let utilization = self.capacity.load_meter.recent_utilization();

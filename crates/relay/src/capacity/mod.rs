@@ -10,6 +10,8 @@ mod balance;
 mod headroom;
 mod load_meter;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -175,8 +177,9 @@ impl Capacity {
 
         // A single update with overload may be the peak of a keyframe or of a failover.
         let is_overloaded = self.get_pressure() > Pressure::None || is_congested;
+        let busy_duration = self.load_meter.take_max_busy_duration();
         // Joins do not count towards the pressure, so without this each of them would justify the next.
-        let is_behind = self.load_meter.take_max_busy_duration() >= VIEWER_STALL_TIMEOUT && self.is_cpu_bound;
+        let is_behind = busy_duration >= VIEWER_STALL_TIMEOUT && self.is_cpu_bound;
         let is_lasting = (is_overloaded && self.was_overloaded) || is_behind;
         self.learned_limit = if let Some(limit) = self.headroom.viewer_limit() {
             limit.max(viewer_count as f64).max(1.0)
@@ -185,7 +188,7 @@ impl Capacity {
         } else {
             self.learned_limit * LIMIT_GROWTH + 1.0
         };
-        let shed_share = self.update_shed_share();
+        let shed_share = self.update_shed_share(busy_duration);
         let sample = ThreadSample {
             viewer_count,
             utilization: self.load_meter.utilization(),
@@ -212,15 +215,19 @@ impl Capacity {
         }
     }
 
-    /// Returns the share of its viewers that the worker sheds in this update.
-    fn update_shed_share(&mut self) -> f64 {
+    /// Returns the share of its viewers that the worker sheds in this update, after it has had work left for `busy_duration`.
+    fn update_shed_share(&mut self, busy_duration: Duration) -> f64 {
         let is_critical = self.is_cpu_bound && self.load_meter.get_steady_utilization() > CRITICAL_UTILIZATION;
         self.critical_update_count = if is_critical { self.critical_update_count + 1 } else { 0 };
         let is_saturated = self.is_cpu_bound && self.load_meter.get_pressure() == Pressure::Saturated;
         self.saturated_update_count = if is_saturated { self.saturated_update_count + 1 } else { 0 };
+        // A thread that a crowd has filled has no spare time to catch up from a peak, so it does not wait for saturation.
+        let is_full = self.is_cpu_bound && self.headroom.viewer_limit().is_some();
         match self.get_pressure() {
             Pressure::Saturated if self.saturated_update_count > MAX_CATCH_UP_UPDATE_COUNT => 2.0 * SHED_SHARE,
             Pressure::Saturated => SHED_SHARE,
+            _ if is_full && busy_duration >= VIEWER_STALL_TIMEOUT + UPDATE_INTERVAL => SHED_SHARE,
+            _ if is_full && busy_duration >= VIEWER_STALL_TIMEOUT => CRITICAL_SHED_SHARE,
             _ if self.critical_update_count > CRITICAL_UPDATE_COUNT => CRITICAL_SHED_SHARE,
             _ => 0.0,
         }
@@ -284,20 +291,10 @@ fn convert_to_load(share: f64) -> u32 {
 
 #[test]
 fn thread_that_was_overloaded_admits_viewers_back_slowly() {
-    use blindrelay_proto::{Identity, Trust};
     use blindrelay_transport::EndpointConfig;
 
     let mut entropy = Entropy::from_seed(1);
-    let identity = Identity::generate(&mut entropy);
-    let config = RelayConfig {
-        trust: Trust::new(identity.public().signing),
-        identity,
-        worker_index: 0,
-        worker_count: 1,
-        local_address: ([127, 0, 0, 1], 1).into(),
-        max_viewer_count: 50_000,
-        max_egress_rate: None,
-    };
+    let config = tests::create_config(&mut entropy);
     let mut capacity = Capacity::new(Instant::ZERO, entropy.fork());
     let mut endpoint = Endpoint::new(EndpointConfig::default(), entropy);
     let mut now = Instant::ZERO;

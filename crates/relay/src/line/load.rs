@@ -28,6 +28,7 @@ pub struct CallLoad {
     last_update: Instant,
     /// The bundles since then.
     bundle_count: u32,
+    has_calls: bool,
     added_interval_ms: u8,
     /// How far the refused share lies above `INITIAL_REFUSED_SHARE`.
     refusal_level: f64,
@@ -46,6 +47,11 @@ impl CallLoad {
             self.next_scan_batch = now + SCAN_BATCH_INTERVAL;
         }
         is_due
+    }
+
+    /// Returns whether the last update counted a bundle.
+    pub fn has_calls(&self) -> bool {
+        self.has_calls
     }
 
     /// Returns what the parties should add to their bundle interval.
@@ -72,6 +78,7 @@ impl CallLoad {
             return;
         }
         self.last_update = now;
+        self.has_calls = self.bundle_count > 0;
         let bundle_rate = f64::from(std::mem::take(&mut self.bundle_count)) / elapsed.as_secs_f64();
         let call_share = bundle_rate / (bundle_rate + BUNDLES_PER_VIEWER * viewer_count as f64).max(1.0);
         let call_utilization = utilization * call_share;

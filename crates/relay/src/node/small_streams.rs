@@ -51,6 +51,7 @@ impl SmallStreams {
 impl RelayNode {
     /// Records whether datagrams remain in the socket after the receiving half of the turn that began at `now`.
     pub fn record_input(&mut self, now: Instant, has_unread_input: bool) {
+        self.input_priority.record_turn(has_unread_input && self.call_load.has_calls());
         let backlog_start = &mut self.small_streams.backlog_start;
         *backlog_start = has_unread_input.then(|| backlog_start.unwrap_or(now));
     }

@@ -72,6 +72,9 @@ impl WorkerThread {
             self.send_phase_end = now.instant + duration + PHASE_DURATION;
         }
         worker.advance(now, outbox);
+        if outbox.is_empty() {
+            self.send_phase_end = now.instant;
+        }
         duration += self.compute_send_cost(outbox) * self.slowdown;
         worker.as_mut().record_work(local_start, local_start + duration);
         self.work_end = now.instant + duration;

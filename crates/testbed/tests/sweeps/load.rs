@@ -106,31 +106,20 @@ fn full_relay_gives_the_slots_of_crashed_viewers_away_within_4_s() {
     }
 }
 
-/// Returns the report of two relay threads that hold about 380 viewers beside their calls.
-fn simulate_slow_relays(seed: u64, duration_s: u32, viewer_count: u32, ramp_s: u32, events: &str) -> Report {
-    let text = format!(
-        "name = 'cpu'\nseed = {seed}\nduration_s = {duration_s}\ncluster = {{ relay_count = 2, roster_count = 1 }}
-        simulator = {{ relay_slowdown = 20 }}
-        media.m = {{ audio_kbps = 32, video_kbps = 1200 }}\nmedia.c = {{ audio_kbps = 32, video_kbps = 600 }}
-        link.s = {{ loss_percent = 5, rtt_ms = 20 }}\nlink.l = {{ loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }}
-        network = {{ backbone = 's', publisher = 's', clients = {{ s = 0.5, l = 0.5 }} }}
-        broadcast = [{{ name = 'b', media = 'm', ramp_s = {ramp_s}, viewer_count = {viewer_count} }}]
-        calls = {{ count = 24, media = 'c', video_share = 0.5, ramp_s = 2, mean_duration_s = 300 }}
-        event = [{events}]"
-    );
-    simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report
-}
-
+/// The two relay threads hold about 500 viewers beside their calls.
 #[test]
 fn cpu_bound_relays_keep_serving_and_admit_everyone_within_10_s_once_the_load_fits() {
-    let report = simulate_slow_relays(
-        1,
-        36,
-        1500,
-        10,
-        "{ at_s = 22, action = 'kill', target = 'viewer:random', count = 1200, duration_s = 100 }",
-    );
+    let text = "name = 'cpu'\nseed = 1\nduration_s = 36\ncluster = { relay_count = 2, roster_count = 1 }
+        simulator = { relay_slowdown = 20 }
+        media.m = { audio_kbps = 32, video_kbps = 1200 }\nmedia.c = { audio_kbps = 32, video_kbps = 600 }
+        link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }
+        network = { backbone = 's', publisher = 's', clients = { s = 0.5, l = 0.5 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 10, viewer_count = 1500 }]
+        calls = { count = 24, media = 'c', video_share = 0.5, ramp_s = 2, mean_duration_s = 300 }
+        event = [{ at_s = 22, action = 'kill', target = 'viewer:random', count = 1200, duration_s = 100 }]";
+    let report = simulate(&Scenario::parse(text).unwrap(), &FaultConfig::default()).report;
     let playing_counts: Vec<_> = (10..=32).map(|time_s| get_playing_count(&report, time_s)).collect();
-    assert!(playing_counts[..11].iter().all(|count| *count >= 300), "{playing_counts:?}");
+    assert!(playing_counts[..11].iter().all(|count| *count >= 400), "{playing_counts:?}");
     assert_eq!(playing_counts.last(), Some(&300), "{playing_counts:?}");
+    assert!(report.calls.audio.deliveries.steady.delivered_percent >= Some(99.0), "{report}");
 }
