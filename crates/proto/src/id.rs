@@ -7,6 +7,8 @@ use crate::byte_array::define_byte_array;
 pub use crate::hash::{hash_parts, truncate};
 use crate::identity::VerifyingKey;
 
+const SUSPENSION_KEY_SUFFIX: &[u8; 6] = b"suspnd";
+
 define_byte_array!(
     /// Names a broadcast channel, a reporter's line, or one direction of a call.
     StreamId, 16
@@ -36,6 +38,26 @@ impl SubscriberId {
     /// Returns the pseudonym of `name` under the organization's `name_key`, after [`normalize_name`].
     pub fn for_name(name_key: &[u8; 32], name: &str) -> Self {
         Self(truncate(&HmacKey::new(name_key).compute_tag(normalize_name(name).as_bytes())))
+    }
+
+    /// Returns the key whose revoked serial tells whether the tickets with `serial` are suspended; see
+    /// [`Serial::is_suspending`]. It starts like this ID, so a publisher's lookup of the subscriber covers it.
+    pub fn get_suspension_key(mut self, serial: Serial) -> Self {
+        self.0[6..10].copy_from_slice(&serial.0.to_be_bytes());
+        self.0[10..].copy_from_slice(SUSPENSION_KEY_SUFFIX);
+        self
+    }
+
+    /// Returns whether this is a result of [`get_suspension_key`](Self::get_suspension_key), and so no subscriber.
+    pub fn is_suspension_key(&self) -> bool {
+        self.0.ends_with(SUSPENSION_KEY_SUFFIX)
+    }
+}
+
+impl Serial {
+    /// Returns whether this revoked serial of a suspension key makes publishers refuse the tickets.
+    pub fn is_suspending(self) -> bool {
+        self.0 % 2 == 1
     }
 }
 

@@ -179,9 +179,21 @@ impl AdminNode {
 
     /// Lists the ticket holders of `channel`. Ends with [`AdminEvent::Listed`] or [`AdminEvent::Failed`].
     pub fn start_listing(&mut self, now: Now, channel: StreamId) -> RequestId {
+        self.insert_listing(self.create_listing(now, channel))
+    }
+
+    /// Like [`start_listing`](Self::start_listing), but lists every key of `channel` that has a register.
+    pub fn start_full_listing(&mut self, now: Now, channel: StreamId) -> RequestId {
+        self.insert_listing(self.create_listing(now, channel).include_removed())
+    }
+
+    fn create_listing(&self, now: Now, channel: StreamId) -> Listing {
+        Listing::new(channel, now.instant + self.coordinator.timeout, self.links.get_node_count())
+    }
+
+    fn insert_listing(&mut self, listing: Listing) -> RequestId {
         let request = self.allocate_request_id();
-        let deadline = now.instant + self.coordinator.timeout;
-        self.listings.insert(request, Listing::new(channel, deadline, self.links.get_node_count()));
+        self.listings.insert(request, listing);
         self.send_listing_requests();
         request
     }

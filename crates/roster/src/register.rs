@@ -1,6 +1,6 @@
 //! What the roster records about one subscriber of one channel.
 
-use blindrelay_proto::{Serial, StreamId, SubscriberId};
+use blindrelay_proto::{Serial, StreamId, SubscriberId, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// A reserved channel whose registers describe gaps in the roster's own records.
@@ -10,6 +10,15 @@ use serde::{Deserialize, Serialize};
 pub const METADATA_CHANNEL: StreamId = StreamId([0; 16]);
 /// The key of the gap serial in [`METADATA_CHANNEL`]. No removal writes a lower serial than the gap serial.
 pub const GAP_SUBSCRIBER: SubscriberId = SubscriberId([0; 16]);
+/// The key in [`METADATA_CHANNEL`] of the highest serial that a removal has taken from the Unix time.
+pub const CLOCK_REMOVAL_KEY: SubscriberId = SubscriberId([u8::MAX; 16]);
+/// The highest serial that a clock can produce, which leaves serials for later readmissions.
+const MAX_CLOCK_GAP_SERIAL: u32 = u32::MAX - (1 << 24);
+
+/// Returns a serial that no ticket from before the time `wall` exceeds.
+pub fn get_clock_serial(wall: UnixTime) -> Serial {
+    Serial(wall.0.min(MAX_CLOCK_GAP_SERIAL.into()) as u32)
+}
 
 /// Returns the key in [`METADATA_CHANNEL`] that an administrator removes to mark the records of `channel` as complete.
 pub fn get_completeness_marker(channel: StreamId) -> SubscriberId {
@@ -64,5 +73,32 @@ impl SubscriberState {
     /// Returns whether the roster knows of a ticket that may be valid.
     pub fn may_hold_ticket(self) -> bool {
         matches!(self, Self::Unknown | Self::Active | Self::Removing)
+    }
+}
+
+/// What is decided about the tickets that the release 0.1.0 may have issued after a removal, by a readmission or by an
+/// import that lacked the removal. It is stored under [`SubscriberId::get_suspension_key`], and only rises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SuspensionState {
+    /// Nothing is decided, so publishers refuse the tickets.
+    Undecided = 1,
+    /// An administrator has confirmed the tickets.
+    Confirmed = 2,
+    /// A list shows the subscriber as removed, so publishers refuse the tickets.
+    Disputed = 3,
+    /// An administrator has readmitted the subscriber, or confirmed the tickets after the dispute.
+    Lifted = 4,
+}
+
+impl SuspensionState {
+    /// Returns the state that `register` stores, if any.
+    pub fn from_register(register: Register) -> Option<Self> {
+        let states = [Self::Undecided, Self::Confirmed, Self::Disputed, Self::Lifted];
+        states.into_iter().find(|state| state.to_register().revoked_serial == register.revoked_serial)
+    }
+
+    /// Returns the register that stores this state.
+    pub fn to_register(self) -> Register {
+        Register::removed(Serial(self as u32))
     }
 }

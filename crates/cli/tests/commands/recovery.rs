@@ -214,6 +214,79 @@ fn own_key_is_kept_by_a_renewal_and_ends_with_a_removal() {
     assert_eq!(paths.map(|path| TicketFile::load(path).unwrap().identity.is_some()), [false, true, true]);
 }
 
+/// Runs `run_commands` while the only node has a new database in another directory, and then returns to the original.
+fn substitute_database(cluster: &mut Cluster, run_commands: impl FnOnce(&Workspace)) {
+    cluster.roster[0].kill_process();
+    let substitute = cluster.roster[0].workspace.copy_files();
+    std::fs::remove_file(substitute.get_path("roster.redb")).unwrap();
+    substitute.run_command("roster --accept-data-loss");
+    let original = std::mem::replace(&mut cluster.roster[0].workspace, substitute);
+    cluster.roster[0].start_process("");
+    run_commands(cluster);
+    cluster.roster[0].kill_process();
+    cluster.roster[0].workspace = original;
+    cluster.roster[0].start_process("");
+}
+
+#[test]
+fn removal_voids_a_ticket_of_substitute_databases_after_the_originals_return() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    let other = cluster.copy_files();
+    substitute_database(&mut cluster, |workspace| {
+        ["ada-2", "ben"].iter().for_each(|name| issue_ticket(workspace, "add --reissue", name));
+    });
+    cluster.write_file("news.subscribers", "damaged");
+    remove_subscriber(&cluster, "ada");
+    other.run_command("subscriber remove ben@example.org --channel news --include-unknown");
+    issue_ticket(&other, "readmit", "ben-2");
+    let _publisher = cluster.start_publisher("");
+    assert_eq!(["ada-2", "ben"].map(|name| is_ticket_admitted(&cluster, name)), [false, false]);
+    assert!(is_ticket_admitted(&other, "ben-2"));
+}
+
+#[test]
+#[should_panic(expected = "the renewal plays")]
+fn removal_voids_a_renewal_of_substitute_databases_from_a_directory_that_skipped_their_recovery() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    let other = cluster.copy_files();
+    substitute_database(&mut cluster, |workspace| issue_ticket(workspace, "add --reissue", "ada-2"));
+    remove_subscriber(&other, "ada");
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&cluster, "ada-2"), "the renewal plays");
+}
+
+#[test]
+fn repeated_sync_records_the_removal_of_an_unnamed_holder() {
+    let mut cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_ticket(&other, "add", "ben");
+    // The first run's list is not written, as on a full disk.
+    for workspace in [&cluster.copy_files(), &*cluster] {
+        workspace.run_command(&prepare_sync(workspace, "ada", "--yes"));
+    }
+    lose_database(&mut cluster, None);
+    for workspace in [&*cluster, &other] {
+        record_local_list(workspace, "ada ben");
+    }
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&other, "ben"));
+}
+
+#[test]
+fn recovery_restores_a_revocation_that_every_node_has_lost() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create administrator --name stolen");
+    issue_ticket(&cluster, "add --credential stolen.key", "ada");
+    let outdated = cluster.copy_files();
+    // Without a push, the nodes are as after a restore.
+    cluster.run_command("credential revoke stolen");
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    outdated.assert_failure("subscriber list --channel news --credential stolen.key", 4, "revoked");
+}
+
 /// A ticket that a command has confirmed.
 struct ExpectedTicket {
     name: &'static str,

@@ -17,8 +17,8 @@ const SAMPLE_IP: &str = "127.77.0.1";
 
 struct Deployment {
     workspace: Workspace,
-    _nodes: [Process; 2],
-    _node_workspace: Workspace,
+    nodes: Vec<Process>,
+    node_workspace: Workspace,
     _lock: TcpListener,
 }
 
@@ -39,12 +39,17 @@ fn copy_sample() -> (TcpListener, Workspace) {
 }
 
 fn start_deployment() -> Deployment {
+    start_changed_deployment(|_| ())
+}
+
+fn start_changed_deployment(change_files: impl FnOnce(&Workspace)) -> Deployment {
     let (lock, workspace) = copy_sample();
+    change_files(&workspace);
     let node_workspace = workspace.copy_files();
     let start_node = |role| node_workspace.spawn_process(&format!("{role} --key {role}.key --metrics 127.0.0.1:0"));
     let nodes = ["relay", "roster"].map(start_node);
     wait_until(|| workspace.run_to_exit("status").0 == 0, || nodes[1].get_stderr());
-    Deployment { workspace, _nodes: nodes, _node_workspace: node_workspace, _lock: lock }
+    Deployment { workspace, nodes: nodes.into(), node_workspace, _lock: lock }
 }
 
 #[test]
@@ -133,12 +138,92 @@ fn write_unrecorded_ticket(workspace: &Workspace, ticket_name: &str, email: &str
     file.save(workspace.get_path(ticket_name)).unwrap();
 }
 
+#[track_caller]
+fn assert_suspension(workspace: &Workspace, ticket_name: &str) {
+    let mut viewer = workspace.spawn_process(&format!("watch {ticket_name}"));
+    viewer.assert_exit(4);
+    assert!(viewer.get_stderr().contains("subscriber sync --yes"), "{}", viewer.get_stderr());
+}
+
+/// Returns a copy of `workspace` whose list shows `email` as a subscriber, as after an import or readmission by the release.
+fn copy_with_active_entry(workspace: &Workspace, email: &str) -> Workspace {
+    let copy = workspace.copy_files();
+    let mut list = SubscriberList::load(copy.get_path("news.subscribers")).unwrap();
+    list.insert_entry(email).is_removed = false;
+    list.save(copy.get_path("news.subscribers")).unwrap();
+    copy
+}
+
+/// Adds a removal of `email` to the database of the release.
+fn append_release_removal(workspace: &Workspace, email: &str, revoked_serial: Serial) {
+    let credential = CredentialFile::load(workspace.get_path("administrator.key")).unwrap();
+    let subscriber = SubscriberId::for_name(credential.name_key.as_ref().unwrap(), email);
+    let channel = SubscriberList::load(workspace.get_path("news.subscribers")).unwrap().get_channel();
+    let chunk = blindrelay_proto::codec::encode(&(channel, vec![(subscriber, revoked_serial)]));
+    let database = redb::Database::open(workspace.get_path("roster.redb")).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let table = redb::TableDefinition::<u64, &[u8]>::new("revocations");
+    transaction.open_table(table).unwrap().insert(u64::MAX, chunk.as_slice()).unwrap();
+    transaction.commit().unwrap();
+}
+
+#[test]
+fn readmission_that_another_list_disputes_is_suspended_until_it_is_confirmed() {
+    const EMAIL: &str = "removed@example.org";
+    let deployment = start_changed_deployment(|workspace| append_release_removal(workspace, EMAIL, Serial(2)));
+    let remover = &deployment.workspace;
+    let readmitter = &copy_with_active_entry(remover, EMAIL);
+    write_unrecorded_ticket(remover, "readmitted", EMAIL, Serial(3));
+    let run_sync =
+        |workspace: &Workspace, flags| workspace.run_json(&prepare_sync(workspace, "ada ben removed", flags));
+    assert_eq!(run_sync(readmitter, "--record-local-list --yes")["suspended"], json!([EMAIL]));
+    run_sync(remover, "--record-local-list --yes");
+    assert_eq!(run_sync(readmitter, "")["disputed"], json!([EMAIL]));
+    let _publisher = remover.spawn_process("publish");
+    assert_suspension(remover, "readmitted");
+    for workspace in [readmitter, remover] {
+        run_sync(workspace, "--yes");
+    }
+    assert_eq!(["readmitted", "removed.ticket"].map(|name| is_ticket_admitted(remover, name)), [true, false]);
+}
+
+#[test]
+fn recovery_restores_the_readmission_of_a_spelling_of_the_release() {
+    const SPELLING: &str = "\u{fb01}n@example.org";
+    let mut deployment = start_changed_deployment(|workspace| append_release_removal(workspace, SPELLING, Serial(1)));
+    let workspace = &copy_with_active_entry(&deployment.workspace, SPELLING);
+    write_unrecorded_ticket(workspace, "replaced", SPELLING, Serial(1));
+    write_unrecorded_ticket(workspace, "readmitted", SPELLING, Serial(2));
+    workspace.run_command(&prepare_sync(workspace, "ada fin", "--record-local-list --yes"));
+
+    deployment.nodes.pop();
+    std::fs::remove_file(deployment.node_workspace.get_path("roster.redb")).unwrap();
+    deployment.node_workspace.run_command("roster --key roster.key --accept-data-loss");
+    let _node = deployment.node_workspace.spawn_process("roster --key roster.key --metrics 127.0.0.1:0");
+    workspace.run_command(&prepare_sync(workspace, "ada fin", "--record-local-list --yes"));
+    let _publisher = workspace.spawn_process("publish");
+    assert_eq!(["replaced", "readmitted"].map(|name| is_ticket_admitted(workspace, name)), [false, true]);
+}
+
+#[test]
+fn restored_directory_of_the_release_does_not_serve() {
+    let (_lock, workspace) = copy_sample();
+    let database = std::fs::File::open(workspace.get_path("roster.redb")).unwrap();
+    database.set_modified(std::time::SystemTime::now() - std::time::Duration::from_secs(60)).unwrap();
+    for _ in 0..2 {
+        workspace.spawn_process("roster --key roster.key --metrics 127.0.0.1:0").wait_for_stderr("--accept-data-loss");
+    }
+}
+
 #[test]
 fn sync_voids_a_ticket_that_the_release_issued_to_a_removed_member() {
     let deployment = start_deployment();
     let workspace = &deployment.workspace;
     write_unrecorded_ticket(workspace, "imported", "removed@example.org", Serial(2));
     let _publisher = workspace.spawn_process("publish");
+    assert_suspension(workspace, "imported");
+    let importer = copy_with_active_entry(workspace, "removed@example.org");
+    importer.run_command(&prepare_sync(&importer, "ada ben removed", "--record-local-list --yes"));
     let mut viewer = workspace.spawn_process("watch imported");
     viewer.wait_for_frames();
     workspace.run_command(&prepare_sync(workspace, "ada ben removed", "--record-local-list --yes"));

@@ -18,6 +18,12 @@ pub enum ViewerEnd {
     /// An administrator removed the subscriber.
     #[error("an administrator removed you from this channel")]
     Removed,
+    /// The release 0.1.0 issued the ticket after a removal, and no administrator has confirmed it.
+    #[error(
+        "the ticket is suspended, because an administrator once removed you from this channel; \
+         an administrator can confirm it with `subscriber sync --yes`, or run `subscriber readmit`"
+    )]
+    Suspended,
     /// The ticket or its issuer's credential has expired.
     #[error("the ticket has expired")]
     Expired,

@@ -62,6 +62,7 @@ impl ViewerNode {
                     Refusal::Removed => ViewerEnd::Removed,
                     Refusal::Replaced => ViewerEnd::Replaced,
                     Refusal::Expired => ViewerEnd::Expired,
+                    Refusal::Suspended => ViewerEnd::Suspended,
                     Refusal::IssuerRevoked => ViewerEnd::Refused(TrustError::Revoked),
                     Refusal::InvalidTicket => ViewerEnd::Refused(TrustError::InvalidSignature),
                 }),

@@ -6,7 +6,9 @@ mod registers;
 mod relay_probe;
 mod roster;
 mod subscribers;
+mod suspensions;
 mod tickets;
+mod unrecorded;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -14,6 +16,7 @@ use std::time::Duration;
 use blindrelay_net::get_now;
 use blindrelay_proto::{Bootstrap, Role, Signer, StreamId, Trust, TrustError, UnixTime};
 use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
+pub use blindrelay_roster::register::SuspensionState;
 pub use blindrelay_roster::{
     NodeReport as RosterReport, NodeState as RosterState, NodeStatus as RosterStatus, PublisherStatus,
     Refusal as RosterRefusal, Register, RequestError, SubscriberState,
@@ -143,6 +146,28 @@ impl Admin {
         let (relays, roster) =
             tokio::join!(self.probe_relays(self.trust.clone(), None, true), self.roster.push_manifests(self.timeout));
         Ok(ClusterStatus { relays: relays?, roster: roster? })
+    }
+
+    /// Returns whether a majority of the roster has stored every revocation that this client knows.
+    ///
+    /// If it has not, this pushes the manifest to the roster, unless that would also change the list of nodes.
+    pub async fn restore_revocations(&self) -> Result<bool, AdminError> {
+        // A node that has another manifest sends it before its status.
+        let reports = self.roster.get_status(self.timeout, None).await?;
+        let (trust, applied) = (self.get_newest_trust(), self.roster.get_received_manifest().await?);
+        let Some((local, applied)) = trust.manifest().zip(applied) else { return Ok(true) };
+        let has_majority = |reports: &[RosterReport]| {
+            let statuses = reports.iter().filter_map(|report| report.status);
+            statuses.filter(|status| !trust.manifest_id().has_news_for(status.stored_manifest)).count()
+                > reports.len() / 2
+        };
+        if has_majority(&reports) || local.revoked.iter().all(|key| applied.revoked.contains(key)) {
+            return Ok(true);
+        }
+        if local.relays != applied.relays || local.roster != applied.roster {
+            return Ok(false);
+        }
+        Ok(has_majority(&self.roster.push_manifests(self.timeout).await?))
     }
 
     async fn probe_relays(

@@ -11,6 +11,11 @@ impl Admin {
         self.roster.read_registers(self.timeout, channel, ids).await
     }
 
+    /// Returns every pseudonym that has a register in `channel`, including those of removed subscribers.
+    pub async fn list_recorded_ids(&self, channel: StreamId) -> Result<Vec<SubscriberId>, AdminError> {
+        self.roster.list_recorded_ids(self.timeout, channel).await
+    }
+
     /// Returns the gap serial, which no ticket whose record is missing exceeds. It is 0 if no record can be missing,
     /// 1 after an upgrade from the release 0.1.0, and higher after an accepted data loss.
     pub async fn read_gap_serial(&self) -> Result<Serial, AdminError> {

@@ -215,9 +215,26 @@ impl RosterClient {
 
     /// Returns every recorded holder of `channel`, and perhaps some whose removal a node has missed.
     pub async fn list_candidates(&self, timeout: Duration, channel: StreamId) -> Result<Vec<SubscriberId>, AdminError> {
-        let event = self.submit_request(timeout, move |node, now| node.start_listing(now, channel)).await?;
+        self.run_listing(timeout, move |node, now| node.start_listing(now, channel)).await
+    }
+
+    /// Returns every recorded subscriber of `channel`, whether removed or not.
+    pub async fn list_recorded_ids(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+    ) -> Result<Vec<SubscriberId>, AdminError> {
+        self.run_listing(timeout, move |node, now| node.start_full_listing(now, channel)).await
+    }
+
+    async fn run_listing(
+        &self,
+        timeout: Duration,
+        start_request: impl FnOnce(&mut AdminNode, Now) -> RequestId + Send + 'static,
+    ) -> Result<Vec<SubscriberId>, AdminError> {
+        let event = self.submit_request(timeout, start_request).await?;
         let AdminEvent::Listed { subscribers, .. } = event else { unreachable!("a listing ends with subscribers") };
-        Ok(subscribers)
+        Ok(subscribers.into_iter().filter(|id| !id.is_suspension_key()).collect())
     }
 
     pub async fn read_registers(

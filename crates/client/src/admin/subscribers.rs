@@ -54,7 +54,12 @@ impl Admin {
     /// They cannot decrypt a frame that is sent more than 3 s later.
     pub async fn remove_subscribers(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
         let subscribers = self.resolve_names(names)?;
-        self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &subscribers).await.map(drop)
+        let aliased_channel = self.resolve_channel(channel);
+        let states = self.roster.read_states(self.timeout, &aliased_channel, &subscribers).await?;
+        let registers = self.roster.remove_subscribers(self.timeout, &aliased_channel, &subscribers).await?;
+        let unrecorded = subscribers.iter().zip(states).filter(|(_, state)| *state == SubscriberState::Absent);
+        let mut registers = unrecorded.map(|(id, _)| (id.canonical, registers[&id.canonical])).collect();
+        self.extend_removals(channel, &mut registers).await
     }
 
     /// Like [`remove_subscribers`](Self::remove_subscribers), for [`Holders`] whose names are not known.
@@ -152,6 +157,7 @@ impl Admin {
         let aliased_channel = self.resolve_channel(channel);
         let ids = self.resolve_names(subscribers)?;
         let issuances = if is_readmission {
+            self.complete_extensions(channel, ids.iter().map(|id| id.canonical).collect()).await?;
             self.roster.readmit_subscribers(self.timeout, &aliased_channel, &ids).await?
         } else {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?
@@ -161,6 +167,9 @@ impl Admin {
             let subscriber = issuance.serial.map(|serial| (id.canonical, serial));
             issued.extend(subscriber);
             renewed.extend(subscriber.filter(|_| issuance.previous_state != SubscriberState::Absent));
+        }
+        if is_readmission {
+            self.lift_suspensions(channel, &issued).await?;
         }
         let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued).await?;
         let issuer = &self.signer.credential.get_unverified().identity.signing;

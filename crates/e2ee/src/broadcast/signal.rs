@@ -32,6 +32,9 @@ pub enum Refusal {
     /// The ticket has a bad signature, or names another channel or key.
     #[error("the ticket is not valid for this channel")]
     InvalidTicket,
+    /// The release 0.1.0 issued the ticket after a removal, and no administrator has confirmed it.
+    #[error("the ticket is suspended")]
+    Suspended,
 }
 
 impl From<TrustError> for Refusal {

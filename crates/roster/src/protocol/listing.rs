@@ -32,6 +32,8 @@ pub struct Listing {
     finished_checksums: Vec<Vec<u64>>,
     /// The buckets of the second pass, or 0 in the first.
     bucket_mask: u64,
+    /// Whether removed subscribers are listed too, which takes only the second pass.
+    includes_removed: bool,
     /// Is added to the nonces in requests, so that a late page of an earlier pass is ignored.
     nonce_offset: u64,
     is_complete: bool,
@@ -47,10 +49,16 @@ impl Listing {
             scans: vec![None; node_count],
             finished_checksums: Vec::new(),
             bucket_mask: 0,
+            includes_removed: false,
             nonce_offset: 0,
             is_complete: false,
             subscribers: BTreeSet::new(),
         }
+    }
+
+    /// Makes a listing that has sent no request list every recorded subscriber.
+    pub fn include_removed(self) -> Self {
+        Self { bucket_mask: u64::MAX, includes_removed: true, ..self }
     }
 
     /// Reports that the node in `slot` may have missed the requests so far. Its log may differ too, so its scan restarts.
@@ -60,12 +68,13 @@ impl Listing {
 
     /// Starts over with the `node_count` nodes of another membership.
     pub fn reset_nodes(&mut self, node_count: usize) {
-        self.start_pass(node_count, 0);
+        self.start_pass(node_count, if self.includes_removed { u64::MAX } else { 0 });
     }
 
     fn start_pass(&mut self, node_count: usize, bucket_mask: u64) {
         *self = Self {
             bucket_mask,
+            includes_removed: self.includes_removed,
             nonce_offset: self.nonce_offset + (1 << u32::BITS),
             subscribers: std::mem::take(&mut self.subscribers),
             ..Self::new(self.channel, self.deadline, node_count)

@@ -78,6 +78,22 @@ impl MarkerFiles {
         Ok(markers)
     }
 
+    /// Makes a database without a marker count as lost if `metadata` shows that it is a copy: its contents are older than
+    /// the file. Format versions 1 and 2 have no other evidence, and opening the database overwrites this one.
+    pub fn mark_restored_copy(&self, metadata: &Metadata) -> io::Result<()> {
+        if metadata.created().ok() > Some(metadata.modified()?) && self.list_markers()?.is_empty() {
+            self.create_marker(1)?;
+        }
+        Ok(())
+    }
+
+    fn create_marker(&self, commit_count: u64) -> io::Result<File> {
+        let file = File::options().append(true).create(true).mode(0o600).open(self.get_path(commit_count))?;
+        file.sync_all()?;
+        File::open(&self.directory)?.sync_all()?;
+        Ok(file)
+    }
+
     /// Returns whether a database that records the marker `recorded` has every commit that was made at its path.
     pub fn is_current(&self, recorded: Option<CommitMarker>) -> io::Result<bool> {
         let markers = self.list_markers()?;
@@ -97,9 +113,7 @@ impl MarkerFiles {
                 ..recorded
             });
         }
-        let file = File::options().append(true).create(true).mode(0o600).open(self.get_path(0))?;
-        file.sync_all()?;
-        File::open(&self.directory)?.sync_all()?;
+        let file = self.create_marker(0)?;
         let max_count = markers.iter().chain(&recorded).map(|marker| marker.commit_count).max().unwrap_or(0);
         Ok(CommitMarker { identity: FileIdentity::from(&file.metadata()?), commit_count: max_count.saturating_add(1) })
     }

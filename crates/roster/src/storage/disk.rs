@@ -1,5 +1,6 @@
 //! The database file. It has one row for each register, so its size follows the number of subscribers.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -10,9 +11,9 @@ use blindrelay_proto::{DecodeError, StreamId, Trust, UnixTime};
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 
-use super::Records;
 use super::commit_marker::{CommitMarker, MarkerFiles};
-use super::migration::take_version_1_records;
+use super::migration::{create_suspensions, take_version_1_records};
+use super::{LogEntry, Records};
 use crate::message::{Provenance, StoredPosition};
 
 const FORMAT_VERSION: u64 = 3;
@@ -90,9 +91,10 @@ impl DiskStorage {
         // A relative path would follow the working directory when that is moved.
         let path = std::path::absolute(path)?;
         let file = File::open(&path)?;
+        let marker_files = MarkerFiles::new(&path)?;
+        marker_files.mark_restored_copy(&file.metadata()?)?;
         let (database, marker) = open_database(&path)?;
         let mut records = read_records(&database)?;
-        let marker_files = MarkerFiles::new(&path)?;
         let is_current = marker_files.is_current(marker)?;
         let (marker, super_header) = (marker.filter(|_| is_current), read_super_header(&file)?);
         let mut storage = Self { path, file, database: Some(database), super_header, marker_files, marker, is_current };
@@ -247,6 +249,10 @@ fn open_database(path: &Path) -> Result<(Database, Option<CommitMarker>), Storag
         Some(version) => return Err(StorageError::UnsupportedVersion(version)),
         None => return Err(StorageError::Malformed),
     }
+    if stored_version != Some(FORMAT_VERSION) {
+        let entries = read_entries(&transaction.open_table(LOG)?)?;
+        write_records(&transaction, &create_suspensions(&Records { entries, ..Records::default() }))?;
+    }
     let marker = transaction.open_table(MARKER)?.get(())?.map(|row| decode_row(row.value())).transpose()?;
     transaction.commit()?;
     sync_directory_entry(path)?;
@@ -284,15 +290,21 @@ fn decode_row<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StorageError> {
     decode(bytes).map_err(|DecodeError| StorageError::Malformed)
 }
 
+fn read_entries(log: &impl ReadableTable<u64, &'static [u8]>) -> Result<BTreeMap<u64, LogEntry>, StorageError> {
+    let mut entries = BTreeMap::new();
+    for row in log.iter()? {
+        let (index, entry) = row?;
+        entries.insert(index.value(), decode_row(entry.value())?);
+    }
+    Ok(entries)
+}
+
 fn read_records(database: &Database) -> Result<Records, StorageError> {
     let transaction = database.begin_read()?;
     let header_table = transaction.open_table(HEADER)?;
     let header = header_table.get(())?.ok_or(StorageError::Malformed)?;
     let mut records = Records { header: Some(decode_row(header.value())?), ..Records::default() };
-    for row in transaction.open_table(LOG)?.iter()? {
-        let (index, entry) = row?;
-        records.entries.insert(index.value(), decode_row(entry.value())?);
-    }
+    records.entries = read_entries(&transaction.open_table(LOG)?)?;
     for row in transaction.open_table(INCARNATIONS)?.iter()? {
         let (channel, incarnation) = row?;
         records.incarnations.insert(StreamId(channel.value()), decode_row(incarnation.value())?);

@@ -6,9 +6,9 @@ use blindrelay_proto::codec::decode;
 use blindrelay_proto::{DecodeError, Serial, StreamId};
 use redb::{ReadableTable, TableDefinition, WriteTransaction};
 
-use super::{Records, StorageError};
+use super::{LogEntry, Records, StorageError};
 use crate::message::Revocation;
-use crate::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, Register, SubscriberState};
+use crate::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, Register, SubscriberState, SuspensionState};
 
 /// Chunk number to an encoded channel and list of revocations.
 const REVOCATIONS: TableDefinition<u64, &[u8]> = TableDefinition::new("revocations");
@@ -27,4 +27,15 @@ pub fn take_version_1_records(transaction: &WriteTransaction) -> Result<Records,
     }
     transaction.delete_table(REVOCATIONS)?;
     Ok(Records::from_registers(registers))
+}
+
+/// Returns the write that suspends the next serial of every removal in `stored` that format version 1 left undecided.
+pub fn create_suspensions(stored: &Records) -> Records {
+    let undecided = stored.entries.values().filter(|entry| entry.register.state == SubscriberState::Unknown);
+    let entries = undecided.map(|entry| LogEntry {
+        channel: entry.channel,
+        subscriber: entry.subscriber.get_suspension_key(entry.register.get_next_serial()),
+        register: SuspensionState::Undecided.to_register(),
+    });
+    Records { entries: (stored.get_next_index()..).zip(entries).collect(), ..Records::default() }
 }

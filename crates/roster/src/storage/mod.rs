@@ -17,10 +17,7 @@ pub use disk::{DiskStorage, StorageError};
 pub use memory::MemoryStorage;
 
 use crate::message::{BootId, Cursor, Provenance, StoredPosition};
-use crate::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, Register};
-
-/// The highest gap serial that a clock can produce, which leaves serials for later readmissions.
-const MAX_CLOCK_GAP_SERIAL: u32 = u32::MAX - (1 << 24);
+use crate::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, Register, get_clock_serial};
 
 /// One register with its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -92,7 +89,7 @@ impl Records {
             ..self.header.clone().unwrap_or_default()
         };
         let mut write = Self { header: Some(header), ..Self::default() };
-        let mut gap_serial = Serial(wall.0.min(MAX_CLOCK_GAP_SERIAL.into()) as u32);
+        let mut gap_serial = get_clock_serial(wall);
         for (index, entry) in self.entries.iter().filter(|(_, entry)| entry.channel == METADATA_CHANNEL) {
             gap_serial = gap_serial.max(entry.register.get_next_serial());
             if entry.subscriber == GAP_SUBSCRIBER {
@@ -100,9 +97,13 @@ impl Records {
             }
         }
         let register = Register::removed(gap_serial);
-        let index = self.entries.last_key_value().map_or(0, |(index, _)| index + 1);
+        let index = self.get_next_index();
         write.entries.insert(index, LogEntry { channel: METADATA_CHANNEL, subscriber: GAP_SUBSCRIBER, register });
         write
+    }
+
+    fn get_next_index(&self) -> u64 {
+        self.entries.last_key_value().map_or(0, |(index, _)| index + 1)
     }
 
     /// Returns whether there is nothing to write.

@@ -1,6 +1,6 @@
 //! The database file, and the server on a loopback socket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
@@ -43,22 +43,23 @@ fn sample_of_format_version_1_migrates_whole_and_accepts_writes() {
     for (subscriber, serial) in create_subscribers(0..3).into_iter().zip([1, 2, 1]) {
         let register = Register { revoked_serial: Serial(serial), state: SubscriberState::Unknown };
         expected.insert((CHANNEL, subscriber), register);
+        expected.insert((CHANNEL, subscriber.get_suspension_key(Serial(serial + 1))), Register::removed(Serial(1)));
     }
     assert_eq!(get_registers(&records), expected);
     assert_eq!(records.incarnations, [(CHANNEL, Incarnation { number: 5, signing_key: VerifyingKey([3; 32]) })].into());
     assert!(matches!(DiskStorage::open(&path), Err(StorageError::Database(_))), "the file is locked");
 
-    let entries = (4..).zip(create_records(3..5).entries.into_values()).collect();
+    let entries = (7..).zip(create_records(3..5).entries.into_values()).collect();
     let write = Records { entries, replaced_indices: vec![1], ..Records::default() };
     storage.append(&write).unwrap();
     drop(storage);
     records.append(write);
-    assert_eq!(records.entries.len(), 5);
+    assert_eq!(records.entries.len(), 8);
     assert_eq!(DiskStorage::open(&path).unwrap().1, records);
 }
 
 #[test]
-fn migrated_removal_keeps_its_tickets_until_it_is_repeated_and_needs_a_readmission() {
+fn migrated_removal_suspends_its_next_serial_and_needs_a_readmission() {
     let mut cluster = Cluster::new(1, blindrelay_net::Impairment::Clean, 1);
     cluster.machines[0].disk = DiskStorage::open(&copy_sample("roster-v1.redb").1).unwrap().1.into();
     cluster.start_all_nodes();
@@ -66,7 +67,9 @@ fn migrated_removal_keeps_its_tickets_until_it_is_repeated_and_needs_a_readmissi
     assert_eq!(cluster.issue_serials(0..4), [None, None, None, Some(Serial(1))]);
     assert_eq!(cluster.readmit_subscribers(1..2), [Serial(3)]);
     cluster.remove_subscribers(2..3);
-    let expected = create_subscribers(0..3).into_iter().zip([1, 2, 2].map(Serial)).collect();
+    let mut expected: HashMap<_, _> = create_subscribers(0..3).into_iter().zip([1, 2, 2].map(Serial)).collect();
+    let suspended = create_subscribers(0..3).into_iter().zip([2, 3, 2].map(Serial));
+    expected.extend(suspended.map(|(id, serial)| (id.get_suspension_key(serial), Serial(1))));
     assert_eq!(cluster.start_publisher().revoked, expected);
 }
 
@@ -77,7 +80,10 @@ fn samples_of_the_binaries_open_whole() {
     for name in ["roster-release-0.1.redb", "roster-v2.redb", "roster-v3.redb"] {
         let records = DiskStorage::open(&copy_sample(name).1).unwrap().1;
         let entries = records.entries.values().filter(|entry| entry.channel != METADATA_CHANNEL);
-        let mut registers: Vec<_> = entries.map(|entry| entry.register).collect();
+        let (suspensions, entries): (Vec<_>, Vec<_>) =
+            entries.copied().partition(|entry| entry.subscriber.is_suspension_key());
+        assert_eq!(suspensions.len(), if name == "roster-v3.redb" { 0 } else { 2 }, "{name}");
+        let mut registers: Vec<_> = entries.iter().map(|entry| entry.register).collect();
         registers.sort();
         let expected =
             [1, 2].map(|serial| Register { revoked_serial: Serial(serial), state: SubscriberState::Unknown });

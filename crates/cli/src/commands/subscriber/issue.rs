@@ -162,7 +162,7 @@ impl Issuer {
         subscribers: &[&'a Subscriber],
         is_readmission: bool,
     ) -> Result<Vec<Option<(Zeroizing<String>, Delivery<'a>)>>> {
-        let Comparison { records, gap_serial } =
+        let Comparison { records, gap_serial, .. } =
             self.repair_records(context, subscribers, is_readmission).await.context(NO_TICKET)?;
         let apply_stored_key = |(subscriber, record): (&&Subscriber, _)| {
             let stored_key = self.find_stored_key(&subscriber.name, record).filter(|_| !is_readmission);

@@ -10,6 +10,7 @@ mod records;
 mod remove;
 pub mod rollback;
 pub mod store;
+mod suspensions;
 mod sync;
 mod validity;
 

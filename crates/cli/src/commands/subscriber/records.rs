@@ -11,6 +11,7 @@ use blindrelay_client::store::{SubscriberEntry, SubscriberList};
 use blindrelay_proto::{Serial, SubscriberId};
 
 use super::store::Standing;
+use super::suspensions::Suspensions;
 
 /// The gap serial of a roster that was upgraded from the release 0.1.0 and has lost no data.
 pub const UPGRADE_GAP_SERIAL: Serial = Serial(1);
@@ -29,8 +30,12 @@ pub enum Repair {
 pub struct SubscriberRecord {
     /// The pseudonym of new tickets.
     pub id: SubscriberId,
-    /// The other pseudonyms, with their states in the roster.
-    pub aliases: Vec<(SubscriberId, SubscriberState)>,
+    /// The other pseudonyms, with their registers in the roster, or in the list if that shows a lost readmission.
+    pub aliases: Vec<(SubscriberId, Register)>,
+    /// Whether a register of `aliases` is from the list.
+    has_lost_alias: bool,
+    /// Whether another directory may have undone the list's removal under the release 0.1.0.
+    pub is_disputed: bool,
     /// The register of `id` in the roster, or the one that [`Repair::Merge`] writes.
     pub register: Register,
     pub standing: Standing,
@@ -48,7 +53,14 @@ impl SubscriberRecord {
     ) -> Self {
         use SubscriberState::{Absent, Active, Removed, Unknown};
         let (stored, listed) = (registers[0], list.get_register(&ids[0]));
-        let mut states: Vec<_> = registers.iter().map(|register| register.state).collect();
+        let merge_alias = |(id, stored): (&SubscriberId, &Register)| match list.get_register(id) {
+            Register { state: Removed, .. } => (*id, *stored),
+            listed => (*id, listed.max(*stored)),
+        };
+        let aliases: Vec<_> = ids.iter().zip(registers).skip(1).map(merge_alias).collect();
+        let alias_registers = aliases.iter().map(|(_, register)| register);
+        let has_lost_alias = alias_registers.clone().ne(&registers[1..]);
+        let mut states: Vec<_> = [&stored].into_iter().chain(alias_registers).map(|register| register.state).collect();
         let is_removal_lost = listed.state == Removed && listed.revoked_serial > stored.revoked_serial;
         let register = match listed.state {
             // Only another directory's list can tell whether a readmission followed.
@@ -75,7 +87,7 @@ impl SubscriberRecord {
                 repair = Repair::Removal;
             }
         }
-        Self { id: ids[0], aliases: ids.iter().copied().zip(states).skip(1).collect(), register, standing, repair }
+        Self { id: ids[0], aliases, has_lost_alias, is_disputed: false, register, standing, repair }
     }
 
     pub fn iterate_ids(&self) -> impl Iterator<Item = SubscriberId> {
@@ -83,12 +95,12 @@ impl SubscriberRecord {
     }
 
     pub fn has_holding_alias(&self) -> bool {
-        self.aliases.iter().any(|(_, state)| state.may_hold_ticket())
+        self.aliases.iter().any(|(_, register)| register.state.may_hold_ticket())
     }
 
     /// Returns whether [`Repair::Merge`] restores a removal or a readmission, and not only the record of a holder.
     pub fn is_history_lost(&self) -> bool {
-        self.repair == Repair::Merge && self.register.revoked_serial > Serial(0)
+        self.has_lost_alias || (self.repair == Repair::Merge && self.register.revoked_serial > Serial(0))
     }
 }
 
@@ -98,6 +110,7 @@ pub struct Comparison {
     pub records: Vec<SubscriberRecord>,
     /// The higher of the roster's and the list's gap serial.
     pub gap_serial: Serial,
+    pub suspensions: Suspensions,
 }
 
 impl Comparison {
@@ -109,11 +122,17 @@ impl Comparison {
         let registers = admin.read_registers(channel, id_groups.concat()).await?;
         let mut records = Vec::with_capacity(names.len());
         let mut offset = 0;
+        let mut suspensions = Suspensions::default();
         for (name, ids) in names.iter().zip(id_groups) {
             let entry = list.find_entry(name.as_ref());
-            records.push(SubscriberRecord::new(list, entry, &ids, &registers[offset..][..ids.len()], gap_serial));
+            let stored = &registers[offset..][..ids.len()];
+            if gap_serial > Serial(0) {
+                suspensions.add_candidates(records.len(), entry, &ids, stored);
+            }
+            records.push(SubscriberRecord::new(list, entry, &ids, stored, gap_serial));
             offset += ids.len();
         }
+        suspensions.read_states(admin, list, &mut records).await?;
 
         // A directory that does not know of a lost removal may have issued a ticket since the loss.
         let is_unsettled = |record: &&mut SubscriberRecord| {
@@ -127,19 +146,36 @@ impl Comparison {
                 record.repair = Repair::Removal;
             }
         }
-        Ok(Self { records, gap_serial })
+        Ok(Self { records, gap_serial, suspensions })
     }
 
-    /// Applies every [`Repair::Merge`].
+    /// Applies every [`Repair::Merge`], restores the aliases, and writes what is decided about suspended tickets.
     pub async fn restore_registers(&self, admin: &Admin, list: &SubscriberList) -> Result<()> {
         let merged = self.records.iter().filter(|record| record.repair == Repair::Merge);
-        let registers = merged.map(|record| (record.id, record.register)).collect();
+        let aliases = self.records.iter().filter(|record| record.has_lost_alias).flat_map(|record| &record.aliases);
+        let registers = merged.map(|record| (record.id, record.register)).chain(aliases.copied()).collect();
+        self.suspensions.write_decisions(admin, list.get_channel()).await?;
         Ok(admin.restore_registers(list.get_channel(), self.gap_serial, registers).await?)
     }
 
-    /// Returns the pseudonyms, other than the canonical ones of the records, whose removal the roster lacks.
+    /// Returns the roster's removals of the pseudonyms that no record has.
+    pub async fn read_unnamed_removals(
+        &self,
+        admin: &Admin,
+        list: &SubscriberList,
+    ) -> Result<Vec<(SubscriberId, Register)>> {
+        let named_ids: HashSet<_> = self.records.iter().flat_map(SubscriberRecord::iterate_ids).collect();
+        let mut ids = admin.list_recorded_ids(list.get_channel()).await?;
+        ids.retain(|id| !named_ids.contains(id));
+        let registers = admin.read_registers(list.get_channel(), ids.clone()).await?;
+        Ok(ids.into_iter().zip(registers).filter(|(_, register)| register.state == SubscriberState::Removed).collect())
+    }
+
+    /// Returns the pseudonyms whose removal the roster lacks, other than those that the records restore.
     pub async fn find_lost_ids(&self, admin: &Admin, list: &SubscriberList) -> Result<BTreeSet<SubscriberId>> {
-        let named_ids: HashSet<_> = self.records.iter().map(|record| record.id).collect();
+        let aliases = self.records.iter().flat_map(|record| &record.aliases);
+        let merged_ids = aliases.filter(|(id, register)| *register >= list.get_register(id)).map(|(id, _)| *id);
+        let named_ids: HashSet<_> = self.records.iter().map(|record| record.id).chain(merged_ids).collect();
         let ids: Vec<_> = list.registers.keys().copied().filter(|id| !named_ids.contains(id)).collect();
         let registers = admin.read_registers(list.get_channel(), ids.clone()).await?;
         let is_lost = |(id, stored): &(_, Register)| list.get_register(id).revoked_serial > stored.revoked_serial;
@@ -149,7 +185,7 @@ impl Comparison {
             if register.revoked_serial.min(self.gap_serial) > Serial(0)
                 && matches!(register.state, SubscriberState::Active | SubscriberState::Removed)
             {
-                let missed = aliases.iter().filter(|(_, state)| *state != SubscriberState::Removed);
+                let missed = aliases.iter().filter(|(_, register)| register.state != SubscriberState::Removed);
                 lost_ids.extend(missed.map(|(id, _)| id));
             }
         }

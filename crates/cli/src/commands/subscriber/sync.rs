@@ -5,7 +5,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::admin::{Holders, SubscriberState};
+use blindrelay_client::admin::{Holders, SubscriberState, SuspensionState};
 use blindrelay_client::names::normalize_subscriber_name;
 use blindrelay_client::store::SubscriberList;
 use blindrelay_proto::{Serial, SubscriberId};
@@ -50,7 +50,7 @@ pub struct SyncOptions {
     /// Print the plan with all names, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Do not ask before removing more than a fifth of the channel
+    /// Do not ask before removing more than a fifth of the channel, and confirm the suspended tickets that the plan names
     #[arg(long, short)]
     yes: bool,
     /// Go on although the roster lacks ticket holders, after an upgrade or a loss of its data; run it in every directory
@@ -83,6 +83,12 @@ struct Plan<'a> {
     repeated_names: Vec<String>,
     /// Pseudonyms without a name, and aliases, whose earlier removal is repeated.
     repeated_ids: BTreeSet<SubscriberId>,
+    /// Members whose tickets from the release 0.1.0 are refused, and whom the local list shows as subscribers.
+    suspended_names: Vec<&'a str>,
+    /// The same, for those whom another directory's list shows as removed.
+    disputed_names: Vec<&'a str>,
+    /// Whether the tickets of both groups are confirmed.
+    is_confirming: bool,
     /// The number of members whose removal or readmission is restored from the local list.
     restored_count: usize,
 }
@@ -95,13 +101,20 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     let (admin, channel) = (&issuer.session.admin, issuer.list.get_channel());
     let holders = read_holders(&issuer, options.record_local_list).await?;
     let names = list_compared_names(&issuer.list, &spreadsheet.members);
-    let comparison = Comparison::read_records(admin, &issuer.list, &names).await.context(UNKNOWN_HOLDERS)?;
+    let mut comparison = Comparison::read_records(admin, &issuer.list, &names).await.context(UNKNOWN_HOLDERS)?;
+    let member_names = &names[..spreadsheet.members.len()];
+    let [suspended_names, disputed_names] = [SuspensionState::Undecided, SuspensionState::Disputed]
+        .map(|state| comparison.suspensions.list_confirmable_names(member_names, state));
+    if options.yes {
+        comparison.suspensions.confirm_tickets(&mut comparison.records[..member_names.len()]);
+    }
+    let unnamed_removals = comparison.read_unnamed_removals(admin, &issuer.list).await.context(UNKNOWN_HOLDERS)?;
     let is_recovery = options.record_local_list
         && comparison.gap_serial > UPGRADE_GAP_SERIAL
         && (!holders.is_complete || issuer.list.gap_serial < comparison.gap_serial);
     let mut plan = create_plan(&issuer.list, &spreadsheet.members, &names, &comparison.records, &holders, is_recovery);
     plan.repeated_ids = comparison.find_lost_ids(admin, &issuer.list).await.context(UNKNOWN_HOLDERS)?;
-    let member_names = &names[..spreadsheet.members.len()];
+    (plan.suspended_names, plan.disputed_names, plan.is_confirming) = (suspended_names, disputed_names, options.yes);
     plan.expired_names =
         find_expired_names(admin, &issuer.list, member_names, &comparison).await.context(UNKNOWN_HOLDERS)?;
 
@@ -139,15 +152,23 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
         admin.record_spellings(channel, &spellings).await.context(NO_TICKETS)?;
     }
     if options.record_local_list {
+        if !admin.restore_revocations().await.context(NO_TICKETS)? {
+            return Err(failure!(
+                Unavailable,
+                "the roster lacks a revocation of the local manifest; run `blindrelay manifest push`, and then this again"
+            ));
+        }
         admin.complete_holders(channel, &[""; 0]).await.context(NO_TICKETS)?;
     }
     let change = |list: &mut SubscriberList| {
         removals.record_in_list(list, false);
-        // The list learns the names of members whom another administrator added, and every removal of a name in it.
+        // The list learns the names of members whom another administrator added, and every removal.
         plan.unchanged.iter().for_each(|member| _ = list.insert_entry(&member.subscriber.name));
         for (name, record) in names.iter().zip(&comparison.records) {
             list.record_register(name, record.id, record.register);
         }
+        let aliases = comparison.records.iter().flat_map(|record| &record.aliases);
+        aliases.chain(&unnamed_removals).for_each(|(id, register)| list.merge_register(*id, *register));
         list.gap_serial = list.gap_serial.max(comparison.gap_serial);
     };
     issuer.store.update_list(LOCK_TIMEOUT, change).context(NO_TICKETS)?;
@@ -227,7 +248,7 @@ fn create_plan<'a>(
             Standing::New if is_recovery => plan.deferred.push(member),
             _ => plan.new.push(member),
         }
-        if record.repair == Repair::Removal {
+        if record.repair == Repair::Removal && !record.is_disputed {
             plan.repeated_names.push(name.clone());
         }
         if record.standing == Standing::Unknown && list.find_entry(name).is_some_and(|entry| !entry.is_removed) {
@@ -272,6 +293,8 @@ impl Plan<'_> {
             "absent": self.absent_names,
             "unnamed_absent_count": self.absent_ids.len(),
             "removed_again": self.repeated_names,
+            "suspended": self.suspended_names,
+            "disputed": self.disputed_names,
             "restored_count": self.restored_count + self.repeated_ids.len(),
             "unchanged_count": self.unchanged.len(),
             "removed_count": self.get_removed_count(),
@@ -281,6 +304,7 @@ impl Plan<'_> {
 
     fn describe(&self, is_readmitting: bool, max_name_count: usize) -> String {
         let returning_action = if is_readmitting { "Readmit" } else { "Without --readmit, skip" };
+        let suspended_action = if self.is_confirming { "Confirm" } else { "Without --yes, publishers refuse" };
         let absent_names = self.absent_names.iter().map(String::as_str).collect();
         let repeated_names = self.repeated_names.iter().map(String::as_str).collect();
         let mut lines = vec![format!("Keep {}.", format_count(self.unchanged.len(), "subscriber"))];
@@ -296,6 +320,13 @@ impl Plan<'_> {
             ("Defer", "unrecorded member", list_names(&self.deferred), max_name_count),
             ("Remove", "absent subscriber", absent_names, max_name_count),
             ("Repeat the earlier removal of", "member", repeated_names, usize::MAX),
+            (suspended_action, "suspended ticket", self.suspended_names.clone(), usize::MAX),
+            (
+                &format!("Another directory's list shows a removal. {suspended_action}"),
+                "disputed ticket",
+                self.disputed_names.clone(),
+                usize::MAX,
+            ),
             (returning_action, "returning member", list_names(&self.returning), usize::MAX),
         ] {
             if !names.is_empty() {

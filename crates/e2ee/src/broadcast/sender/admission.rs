@@ -120,6 +120,8 @@ impl BroadcastSender {
             Err(Refusal::IssuerRevoked)
         } else if ticket.expiry <= now.wall {
             Err(Refusal::Expired)
+        } else if self.get_revoked_serial(&ticket.subscriber.get_suspension_key(ticket.serial)).is_suspending() {
+            Err(Refusal::Suspended)
         } else if self.sessions.is_replaced(&ticket) {
             Err(Refusal::Replaced)
         } else {

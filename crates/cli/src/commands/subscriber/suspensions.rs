@@ -1,0 +1,142 @@
+//! Decides about the tickets that the release 0.1.0 may have issued after a removal, which publishers refuse.
+//!
+//! A readmission and an import that lacked the removal left the same ticket and the same entry. So a list that shows
+//! a subscriber confirms nothing without the administrator, and a list that shows the removal disputes a confirmation.
+
+use anyhow::Result;
+use blindrelay_client::admin::SuspensionState::{self, Confirmed, Disputed, Lifted, Undecided};
+use blindrelay_client::admin::{Admin, Register, SubscriberState};
+use blindrelay_client::store::{SubscriberEntry, SubscriberList};
+use blindrelay_proto::{Serial, StreamId, SubscriberId};
+
+use super::records::{Repair, SubscriberRecord};
+use super::store::Standing;
+
+/// The tickets of one pseudonym that have the next serial of `stored_register`.
+struct Suspension {
+    record_index: usize,
+    id: SubscriberId,
+    stored_register: Register,
+    /// Whether the list shows the subscriber as removed, if it has the name.
+    is_removed: Option<bool>,
+    stored_state: SuspensionState,
+    state: SuspensionState,
+}
+
+impl Suspension {
+    fn is_confirmable(&self) -> bool {
+        self.is_removed == Some(false) && matches!(self.state, Undecided | Disputed)
+    }
+
+    fn get_register(&self) -> Register {
+        let is_refused = matches!(self.state, Undecided | Disputed);
+        let state = if is_refused { SubscriberState::Unknown } else { SubscriberState::Active };
+        Register { state, ..self.stored_register }
+    }
+
+    fn update_record(&self, record: &mut SubscriberRecord) {
+        let register = self.get_register();
+        if let Some((_, alias_register)) = record.aliases.iter_mut().find(|(id, _)| *id == self.id) {
+            *alias_register = register;
+            if record.register.state != SubscriberState::Absent {
+                return;
+            }
+        } else {
+            record.register = register;
+        }
+        let is_active = register.state == SubscriberState::Active;
+        record.standing = if is_active { Standing::Active } else { Standing::Unknown };
+        let is_removed = !is_active && self.is_removed == Some(true);
+        record.repair = if is_removed { Repair::Removal } else { Repair::None };
+        // 0.1.0 readmitted only in a list that showed a removal, so another directory needed a second one.
+        record.is_disputed = is_removed && register.revoked_serial > Serial(1);
+    }
+}
+
+/// The suspensions among some [`SubscriberRecord`]s.
+#[derive(Default)]
+pub struct Suspensions(Vec<Suspension>);
+
+impl Suspensions {
+    /// Adds those of `ids` that may be suspended by their `registers`, for [`read_states`](Self::read_states).
+    pub fn add_candidates(
+        &mut self,
+        record_index: usize,
+        entry: Option<&SubscriberEntry>,
+        ids: &[SubscriberId],
+        registers: &[Register],
+    ) {
+        let (is_removed, state) = (entry.map(|entry| entry.is_removed), Undecided);
+        for (&id, &stored_register) in ids.iter().zip(registers) {
+            if stored_register.revoked_serial > Serial(0)
+                && matches!(stored_register.state, SubscriberState::Unknown | SubscriberState::Active)
+            {
+                self.0.push(Suspension { record_index, id, stored_register, is_removed, stored_state: state, state });
+            }
+        }
+    }
+
+    /// Reads the candidates' states, decides what needs no administrator, and updates their `records`.
+    pub async fn read_states(
+        &mut self,
+        admin: &Admin,
+        list: &SubscriberList,
+        records: &mut [SubscriberRecord],
+    ) -> Result<()> {
+        let tickets: Vec<_> = self.0.iter().map(|item| (item.id, item.stored_register.get_next_serial())).collect();
+        let states = admin.read_suspensions(list.get_channel(), &tickets).await?;
+        for (candidate, stored_state) in std::mem::take(&mut self.0).into_iter().zip(states) {
+            let Some(stored_state) = stored_state else { continue };
+            let (stored, listed) = (candidate.stored_register, list.get_register(&candidate.id));
+            let record = &mut records[candidate.record_index];
+            if matches!(record.standing, Standing::Removed | Standing::RemovalLost)
+                || record.register.state == SubscriberState::Removing
+                || listed.revoked_serial > stored.revoked_serial
+            {
+                continue;
+            }
+            let state = match stored_state {
+                Lifted => Lifted,
+                // A readmission was interrupted, or a node had missed it when it migrated its database.
+                Undecided if stored.state == SubscriberState::Active => Lifted,
+                _ if candidate.is_removed == Some(true) => Disputed,
+                // The roster has lost the decision.
+                Undecided if listed == (Register { state: SubscriberState::Active, ..stored }) => Confirmed,
+                state => state,
+            };
+            let suspension = Suspension { stored_state, state, ..candidate };
+            let is_settled = state == stored_state && stored.state == SubscriberState::Active && state != Disputed;
+            if !is_settled {
+                suspension.update_record(record);
+                self.0.push(suspension);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns those of `names`, which belong to the leading records, whose tickets are in `state` and can be confirmed.
+    pub fn list_confirmable_names<'a>(&self, names: &[&'a String], state: SuspensionState) -> Vec<&'a str> {
+        let confirmable = self.0.iter().filter(|item| item.is_confirmable() && item.state == state);
+        confirmable.filter_map(|item| Some(names.get(item.record_index)?.as_str())).collect()
+    }
+
+    /// Confirms the tickets of those of the leading `records` whom the list shows as subscribers.
+    pub fn confirm_tickets(&mut self, records: &mut [SubscriberRecord]) {
+        for suspension in self.0.iter_mut().filter(|item| item.is_confirmable()) {
+            if let Some(record) = records.get_mut(suspension.record_index) {
+                suspension.state = if suspension.state == Disputed { Lifted } else { Confirmed };
+                suspension.update_record(record);
+            }
+        }
+    }
+
+    /// Writes the states that have changed, and then the registers of the subscribers.
+    pub async fn write_decisions(&self, admin: &Admin, channel: StreamId) -> Result<()> {
+        let changed = self.0.iter().filter(|item| item.state != item.stored_state);
+        let tickets: Vec<_> =
+            changed.map(|item| (item.id, item.stored_register.get_next_serial(), item.state)).collect();
+        admin.write_suspensions(channel, &tickets).await?;
+        let registers = self.0.iter().map(|item| (item.id, item.get_register())).collect();
+        Ok(admin.restore_registers(channel, Serial(0), registers).await?)
+    }
+}
