@@ -41,3 +41,20 @@ fn refusal_ends_a_viewer_whose_own_clock_agrees() {
     network.run_for(2);
     assert_eq!(network.state, ViewerState::Ended(ViewerEnd::Expired));
 }
+
+#[test]
+fn viewer_whose_handshakes_are_refused_reports_full_relays() {
+    let mut network = start_refusing(Refusal::Full);
+    let set_queue_limits = |network: &mut Network, limit| {
+        network.relays.iter_mut().for_each(|relay| relay.endpoint.set_viewer_queue_limit(network.now.instant, limit));
+    };
+    set_queue_limits(&mut network, 0);
+    network.relays.iter_mut().for_each(|relay| relay.refusal = None);
+    for _ in 0..10 {
+        network.run_for(3);
+        assert_eq!(network.state, ViewerState::NoRelay(RelayFault::Full));
+    }
+    set_queue_limits(&mut network, usize::MAX);
+    network.run_for(2);
+    assert_eq!(network.state, ViewerState::Playing);
+}

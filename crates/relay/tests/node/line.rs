@@ -91,3 +91,27 @@ fn probes_pass_only_a_bridge_and_only_at_a_limited_rate() {
     let forwarded_count = send_probes(&mut call);
     assert!((64..80).contains(&forwarded_count), "{forwarded_count} probes passed");
 }
+
+#[test]
+fn unread_datagrams_delay_viewers_by_a_few_turns_and_calls_not_at_all() {
+    let mut call = Call::new();
+    call.bridge_parties();
+    let network = &mut call.network;
+    let (publisher, identity, incarnation) = network.connect_publisher();
+    let viewer = network.connect_viewer();
+    let (start, renditions) = (Start::Keyframe, Default::default());
+    network.send_message(viewer, &Message::Subscribe { incarnation, start, next_generation: None, renditions });
+    let send_call_bundles = |network: &mut Network, sequences: std::ops::Range<u64>| {
+        for sequence in sequences {
+            network.send_bundle(call.source_link, &Bundle { sequence, ..Bundle::default() });
+        }
+        assert!(network.sequences.iter().any(|(link, _)| *link != viewer));
+        network.sequences.drain(..).any(|(link, _)| link == viewer)
+    };
+    send_call_bundles(network, 1..50);
+    network.relay.record_input(network.now.instant, true);
+    network.send_heartbeat(publisher, &identity, 1);
+    assert!(!send_call_bundles(network, 50..100), "the viewer was fed before the socket was read");
+    (0..3).for_each(|_| network.relay.record_input(network.now.instant, true));
+    assert!(send_call_bundles(network, 100..150), "a lasting backlog starves the viewer");
+}
