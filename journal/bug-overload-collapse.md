@@ -34,7 +34,8 @@ of a relay's working time. The viewer counts of the two are therefore not compar
 | Two threads, 6,000 viewers and 440 calls, with overloaded generators: that build, and all fixes | 3,700 to 5,300, and 3,400 to 4,000 | 96.4%, and 99.94% |
 | Simulated, 1,500 viewers and then 300: before, and with all fixes | 332 and then at most 64; 530 and then all within 5 s | 100% in both |
 
-The four zones have not been run with all fixes.
+The four zones have not been run with all fixes. **The target of 8,000 playing viewers there, 70% of the old peak, is missed.** The threads work
+85% of the time with 4,400 to 6,100. The slower cipher, the headroom and the refusals all contribute, and their shares were not measured separately.
 
 ## What failed
 
