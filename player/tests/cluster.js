@@ -135,7 +135,7 @@ export class Cluster {
     }
     await Promise.all([this.#startDaemon("-C roster roster"), ...this.relays.map((relay) => this.startRelay(relay))]);
     this.#inputPort = await this.reservePort();
-    await this.#startSite();
+    await this.startSite();
   }
 
   async stop() {
@@ -203,7 +203,8 @@ export class Cluster {
     return this.runCommand(`-C ${directory} key create`);
   }
 
-  async #startSite() {
+  /** Serves the player, and the manifest in `directory`, at `siteUrl`. */
+  async startSite() {
     const server = createServer(async (request, response) => {
       this.siteRequests.push(`${request.url} ${request.rawHeaders}`);
       const name = request.url?.slice(1) || "index.html";

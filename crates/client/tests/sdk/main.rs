@@ -9,6 +9,7 @@ mod drain;
 mod driver;
 mod flood;
 mod hostile_relay;
+mod known_issues;
 
 use std::time::Duration;
 

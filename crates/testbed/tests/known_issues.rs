@@ -1,0 +1,79 @@
+//! Open bugs that the simulator shows. Each test searches many seeds and stops at the first that fails, so that a
+//! change of timing cannot make it pass. After a fix, remove its `should_panic` and its line in the README.
+
+use blindrelay_testbed::report::{Report, Status};
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{FaultConfig, simulate, simulate_random};
+
+const SEED_COUNT: u64 = 40;
+
+fn simulate_seeds(text: &str) -> impl Iterator<Item = Report> {
+    let mut scenario = Scenario::parse(text).unwrap();
+    (1..=SEED_COUNT).map(move |seed| {
+        scenario.seed = seed;
+        simulate(&scenario, &FaultConfig::default()).report
+    })
+}
+
+fn get_p5_status(report: &Report) -> Status {
+    report.promises.iter().find(|promise| promise.name == "P5").unwrap().status
+}
+
+fn assert_p5_holds(reports: impl Iterator<Item = Report>) {
+    for report in reports {
+        assert!(get_p5_status(&report) != Status::Violated, "P5 is violated:\n{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn clock_challenges_fit_a_narrow_uplink() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/challenge-uplink.toml")));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn call_leaves_two_altering_relays() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/altering-call-relays.toml")));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn publisher_leaves_two_isolated_relays() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/isolated-ingest-relays.toml")));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn viewers_find_the_last_relay() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/most-relays-down.toml")));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn viewers_resume_after_a_pause_of_their_zone() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/paused-zone.toml")));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn listeners_on_narrow_links_resume_after_a_relay_failure() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/narrow-failover.toml")));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn every_random_schedule_keeps_p5() {
+    assert_p5_holds((91_000_000..91_001_000).map(|seed| simulate_random(seed).report));
+}
+
+/// Either a fast readmission or a verdict that bounds its exemption would pass.
+#[test]
+#[should_panic(expected = "P5 is reported as held")]
+fn slow_readmission_violates_p5() {
+    for report in simulate_seeds(include_str!("known-issues/restart-on-narrow-uplink.toml")) {
+        let resume_ms = report.viewers.total.restart_resume_ms.max.unwrap();
+        let is_held = get_p5_status(&report) == Status::Held;
+        assert!(resume_ms <= 3000 || !is_held, "P5 is reported as held after {resume_ms} ms without a frame");
+    }
+}
