@@ -36,7 +36,26 @@ A ticket's serial is at least the gap serial, and the ticket is withheld until t
 The first version failed 7 of 90 random histories, by voiding a good ticket in a second recovery. A list that copied a higher
 (r, unknown) kept its removal flag, which then looked like a removal of an earlier format. With that corrected, 100 of 100 passed.
 
+## What the first fix missed
+
+A model tester of that fix found these with the real commands. The first was a regression.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| The original databases returned after an accepted loss, and a confirmed removal without a usable list had no effect | The ticket had a gap serial that they lacked | Such a removal voids every serial up to the Unix time. So do `--include-unknown` for an unlisted name, and the SDK for an unrecorded one |
+| A `sync` met a full disk and was repeated, and a later recovery lacked its removal of another directory's subscriber | The repetition copied only the registers of names | `sync` copies every removal of the channel |
+| The recovery revived a replaced ticket of 0.1.0 for another spelling | Only the canonical ID's register was copied | Aliases are copied and merged too |
+| After a restore of all nodes, a revoked administrator's ticket played | No step pushed the manifest | `sync --record-local-list` pushes a missing revocation, or fails if that would change the nodes |
+
+One case of the first row is open, with a `#[should_panic]` test. The substitute databases renew a ticket, and the originals return. Before
+any list has restored the gap serial, the holder is removed through the SDK, or from a directory that skipped the recovery. Taking every
+removal's serial from the Unix time would cover it. That was not built: by computation it adds 4 bytes to each 17-byte revocation in a
+publisher's feed and a second write to every removal, and it makes every readmitted ticket depend on an administrator's clock.
+
 ## Cost
+
+Computed for the table above: `sync` lists the channel twice, and its list takes 18 bytes for each removal by any directory. A removal
+up to the Unix time takes two more writes, a removal through the SDK one more read, and a readmission up to three more reads and a write.
 
 Computed: format 3 of the list adds 9 bytes for a subscriber with a ticket and 18 for one who was ever removed, so it holds about
 3,000,000 ordinary addresses instead of 4,000,000. An issue reads its registers once more. After an accepted loss, each subscriber who

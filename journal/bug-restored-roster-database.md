@@ -10,6 +10,7 @@ In each case a confirmed removal was lost, and no node reported `data-loss`.
 | --- | --- |
 | A backup of `roster.redb` on a majority; a flipped bit that selects redb's previous commit | The commit count |
 | A backup of a node's directory, also from when the node was the whole roster | The marker's identity |
+| A backup of a directory of 0.1.0 or 0.2.0, restored with its times | A modification time before the file's birth time. So an upgrade on such a copy counts as lost too |
 | Disk snapshots of a majority, while another node has seen a later write | The peers' positions |
 | Another organization's database | Its manifests; the node does not start |
 | `cp` over the open file | redb's super-header, compared before each transaction |
@@ -38,7 +39,7 @@ Rejected without a build:
 
 Let a removal be stored on a majority M. Roll each disk of M back below its file system, to a time after which no other node heard of a write by M.
 Every node is now in a state that also occurs without the removal, after a plain power loss. The roster must serve in that history, and cannot
-tell the two apart. With one node, every disk snapshot is such a rollback. So is a backup of 0.2.0 in an empty directory, which equals an upgrade.
+tell the two apart. With one node, every disk snapshot is such a rollback. So is a backup of 0.2.0 that is copied into an empty directory without its modification times: its contents and the order of its times are those of an upgrade.
 
 Publishers, subscriber lists and the members of a later roster may know more: see [bug-roster-disk-snapshots.md](bug-roster-disk-snapshots.md).
 
@@ -50,5 +51,6 @@ So does a new roster whose keys were copied. Stored format 3.
 
 ## Tests
 
+`restored_directory_of_the_release_does_not_serve`;
 `restores.rs` and `rollbacks.rs` in `crates/roster/tests/roster/`; `backup_of_a_directory_from_before_or_after_the_first_start_does_not_serve`
 and `node_exits_when_its_directory_is_replaced`.
