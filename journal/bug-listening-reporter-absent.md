@@ -29,3 +29,9 @@ A reporter whose relays answer none of the source's relays still counts as absen
 
 `source_reaches_a_reporter_at_any_relay_and_never_calls_it_absent` and `reporter_that_no_relay_has_is_absent_within_3_seconds` in
 `crates/client/tests/calls/relay_limit.rs`, and the unit test of `relay_subset.rs`.
+
+## A bug of the fix
+
+A model tester of this fix found that a relay which a scan prefers displaces the fourth best from the transit's links, while later passes
+still skipped that one. They now start one rank earlier, at the cost of one handshake for each pass. Test:
+`source_follows_a_reporter_to_the_relay_that_a_scan_has_displaced`.

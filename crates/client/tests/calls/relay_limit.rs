@@ -76,3 +76,22 @@ fn reporter_that_no_relay_has_is_absent_within_3_seconds() {
         assert!(has_reported_absence(&network.events[caller]), "{relay_count} relays");
     }
 }
+
+#[test]
+fn source_follows_a_reporter_to_the_relay_that_a_scan_has_displaced() {
+    let mut network = Network::new(8, 3);
+    network.parties[LISTENER].node.node_mut().set_relay_budget(RelayBudget::new(8));
+    let caller = network.add_caller(LinkProfile::default());
+    network.parties[caller].node.node_mut().set_relay_budget(RelayBudget::new(2));
+    network.parties[caller].blocked_sources = vec![network.ranking[1]];
+    for rank in [5, 4] {
+        network.parties[LISTENER].blocked_sources = network.ranking.clone();
+        network.parties[LISTENER].blocked_sources.remove(rank);
+        network.run_for(20_000);
+        let last_state = network.events[caller].iter().rfind(|event| matches!(event, CallEvent::State(_)));
+        assert!(
+            matches!(last_state, Some(CallEvent::State(CallState::Connected { .. }))),
+            "rank {rank}: {last_state:?}"
+        );
+    }
+}

@@ -29,7 +29,9 @@ struct Batch {
 pub struct Scan {
     stream: StreamId,
     batch: Option<Batch>,
-    /// The rank of the next batch's first relay. The transit's own links cover the best ranks.
+    /// The rank at which a pass starts. The transit's own links cover the better ones.
+    first_rank: usize,
+    /// The rank of the next batch's first relay.
     next_rank: usize,
     pass_start: Instant,
     /// Whether a pass has ended without finding the reporter.
@@ -38,7 +40,18 @@ pub struct Scan {
 
 impl Scan {
     pub fn new(now: Instant, stream: StreamId) -> Self {
-        Self { stream, batch: None, next_rank: POLICY.link_count, pass_start: now + START_DELAY, has_failed: false }
+        Self::from_rank(now, stream, POLICY.link_count)
+    }
+
+    fn from_rank(now: Instant, stream: StreamId, first_rank: usize) -> Self {
+        Self {
+            stream,
+            batch: None,
+            first_rank,
+            next_rank: first_rank,
+            pass_start: now + START_DELAY,
+            has_failed: false,
+        }
     }
 
     pub fn selector(&self) -> Option<&RelaySelector> {
@@ -85,7 +98,11 @@ impl Scan {
         let now = context.now.instant;
         let relay_count = context.config.trust.manifest().map_or(0, |manifest| manifest.relays.len());
         if self.next_rank + 1 >= relay_count {
-            *self = Self { pass_start: now + PASS_INTERVAL, has_failed: true, ..Self::new(now, self.stream) };
+            *self = Self {
+                pass_start: now + PASS_INTERVAL,
+                has_failed: true,
+                ..Self::from_rank(now, self.stream, self.first_rank)
+            };
         } else if context.call_load.admit_scan_batch(now) {
             let relays = rank_other_relays(context.config, &self.stream);
             let relays = Vec::from_iter(relays.into_iter().skip(self.next_rank).take(BATCH_RELAY_COUNT));
@@ -103,11 +120,13 @@ impl Scan {
         if let Some(selector) = self.selector_mut() {
             selector.close(context.endpoint);
         }
-        *self = Self::new(context.now.instant, self.stream);
+        *self = Self::from_rank(context.now.instant, self.stream, self.first_rank);
     }
 
     /// Delays the next batch, and the end of the pass, while the transit connects to a relay that claims the reporter.
     pub fn delay_pass(&mut self, now: Instant) {
         self.pass_start = now + BATCH_TIMEOUT;
+        // That relay takes one of the transit's links.
+        self.first_rank = POLICY.link_count - 1;
     }
 }
