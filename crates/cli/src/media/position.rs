@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{FRESHNESS_WINDOW, Position};
 use blindrelay_proto::id::{hash_parts, truncate};
+use blindrelay_proto::time::MAX_CLOCK_RATE;
 use blindrelay_proto::{Instant, Ticket, codec};
 use serde::{Deserialize, Serialize};
 
@@ -120,7 +121,7 @@ impl PositionFile {
         let records = take_records(directory, viewer).await?;
         let now = read_clock();
         let records = records.iter().filter(|record| record.position.is_some() && record.saved_at <= now);
-        let is_fresh = |saved_at| saved_at >= now - FRESHNESS_WINDOW;
+        let is_fresh = |saved_at| saved_at >= now - FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE);
         let (position, saved_at) = records
             .max_by_key(|record| (is_fresh(record.saved_at), record.position))
             .map_or((None, now), |record| (record.position, record.saved_at));

@@ -41,7 +41,7 @@ async fn next_run_gets_the_highest_fresh_position_of_the_exited_runs_of_its_chan
         drop(run);
         assert_eq!(find(create_ticket(1), START).await, PreviousRun::EndedAt(create_position(counter)));
     }
-    let expiry = START + FRESHNESS_WINDOW;
+    let expiry = START + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE);
     assert_eq!(find(create_ticket(2), expiry).await, PreviousRun::EndedAt(create_position(700)));
     assert_eq!(find(Ticket { channel: StreamId([9; 16]), ..create_ticket(1) }, START).await, PreviousRun::Unknown);
     let other_ticket = Ticket { subscriber: SubscriberId([9; 16]), ..create_ticket(1) };
