@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::FrameHeader;
+use blindrelay_proto::time::{MAX_CLOCK_RATE, MIN_CLOCK_RATE};
 use blindrelay_proto::{Bundle, Incarnation, Instant};
 use blindrelay_sframe::{Header, OpeningKey};
 
@@ -47,6 +48,8 @@ pub struct FrameOpener {
     pub newest_timestamp_ms: Option<u64>,
     /// An earlier run may have accepted the frames with a lower timestamp.
     pub first_timestamp_ms: u64,
+    /// The end of a suspension, until the sender's timestamp of that instant is bounded. No frame is accepted meanwhile.
+    resumed_at: Option<Instant>,
     incarnation: Incarnation,
     last_counter: Option<u64>,
     /// The counter and the rendition of the last accepted video frame.
@@ -68,6 +71,7 @@ impl FrameOpener {
             echo_origin: None,
             newest_timestamp_ms: None,
             first_timestamp_ms: 0,
+            resumed_at: None,
             incarnation,
             last_counter,
             epochs: VecDeque::new(),
@@ -82,6 +86,22 @@ impl FrameOpener {
     /// Returns whether a frame of this incarnation was accepted, by this opener or before `new`.
     pub fn has_accepted_frame(&self) -> bool {
         self.last_counter.is_some()
+    }
+
+    /// Rejects every frame that was sealed before `resumed_at`. This process may be a restored memory snapshot, whose
+    /// original has accepted them. The caller must challenge the sender.
+    pub fn record_suspension(&mut self, resumed_at: Instant) {
+        self.resumed_at = Some(resumed_at);
+    }
+
+    /// Records that the sender's clock read `timestamp_ms` no earlier than `sent_at`, which may be rounded down by 1 ms.
+    pub fn record_answer(&mut self, now: Instant, sent_at: Instant, timestamp_ms: u64) {
+        self.anchor.tighten(now, sent_at, timestamp_ms);
+        if let Some(resumed_at) = self.resumed_at.take_if(|time| *time < sent_at + Duration::from_millis(1)) {
+            let min_elapsed_ms = (sent_at - resumed_at).mul_f64(MIN_CLOCK_RATE / MAX_CLOCK_RATE).as_millis() as u64;
+            let first_timestamp_ms = timestamp_ms.saturating_add(1).saturating_sub(min_elapsed_ms);
+            self.first_timestamp_ms = self.first_timestamp_ms.max(first_timestamp_ms);
+        }
     }
 
     /// Adds an authenticated epoch, unless it precedes the last accepted frame.
@@ -154,12 +174,13 @@ impl FrameOpener {
         };
         let (description, payload, echo_offset_ms) = decode_plaintext(plaintext.into()).ok_or(OpenError::Malformed)?;
         self.newest_timestamp_ms = self.newest_timestamp_ms.max(Some(header.timestamp_ms));
+        let was_suspended = self.resumed_at.is_some();
         if let Some(origin) = self.echo_origin.filter(|_| echo_offset_ms != 0)
             && let Some(echoed_ms) = header.timestamp_ms.checked_sub_signed(echo_offset_ms)
         {
-            self.anchor.tighten(now, origin + Duration::from_millis(echoed_ms), header.timestamp_ms);
+            self.record_answer(now, origin + Duration::from_millis(echoed_ms), header.timestamp_ms);
         }
-        if !self.anchor.check_freshness(now, header.timestamp_ms) {
+        if !self.anchor.check_freshness(now, header.timestamp_ms) || was_suspended {
             return Err(OpenError::Stale);
         }
         self.last_counter = Some(counter);

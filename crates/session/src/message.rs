@@ -2,8 +2,8 @@
 
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_proto::{
-    Credential, Delegated, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature, Signed,
-    StreamHeader, StreamId, Ticket, Trust, TrustError, VerifyingKey, codec,
+    Bundle, Credential, Delegated, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature,
+    Signed, StreamHeader, StreamId, Ticket, Trust, TrustError, VerifyingKey, codec,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -102,8 +102,18 @@ pub enum Message {
     KeepOpen,
     /// The sender has long lacked credit, after `sent_count` joins. The answer is a `JoinCredit`.
     JoinBlocked { sent_count: u64 },
-    /// The relay's newest bundle without its frames, for a publisher that has sent an older one.
+    /// A relay's or viewer's newest bundle without its frames, for a publisher that sends older ones.
     NewestBundle(Bytes),
+    /// Asks a viewer for `NewestBundle`, because the relay stays behind the start of its subscription.
+    NewestBundleRequest,
+}
+
+impl Message {
+    /// Returns `NewestBundle` with the signature and hashes of `bundle`, which belongs to `stream`.
+    pub fn create_newest_bundle(stream: &StreamId, mut bundle: Bundle<'_>) -> Self {
+        bundle.remove_earlier_frames(stream, &bundle.get_frame_counts());
+        Self::NewestBundle(bundle.encode().into())
+    }
 }
 
 /// The start of a hello, or its index in the table that both ends of a link keep.

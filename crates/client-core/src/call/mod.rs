@@ -39,6 +39,7 @@ pub use self::relay_budget::RelayBudget;
 use self::sender::MediaSender;
 use crate::TrustHolder;
 use crate::relay_connection::{Membership, RANKED_POLICY, RelayConnection};
+use crate::suspension::was_suspended;
 
 /// The call counts as reconnecting after this much silence.
 const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -79,6 +80,8 @@ pub struct CallNode {
     last_frame: Instant,
     /// When the newest authentic packet of any relay arrived.
     last_packet: Instant,
+    /// When the driver last passed a datagram or ran the timers.
+    last_run: Option<Instant>,
     next_check: Instant,
     state: CallState,
     /// The `Ringing` or `Connected` state of the current call.
@@ -145,6 +148,7 @@ impl CallNode {
             has_gap: false,
             last_frame: Instant::ZERO,
             last_packet: now.instant,
+            last_run: None,
             next_check: now.instant,
             state: CallState::Connecting,
             call_state: None,
@@ -298,6 +302,12 @@ impl CallNode {
         Some(event)
     }
 
+    fn detect_suspension(&mut self, now: Instant) {
+        if was_suspended(now, self.last_run.replace(now), || self.poll_timeout()) {
+            self.session.record_suspension(now);
+        }
+    }
+
     fn set_state(&mut self, state: CallState) {
         if self.state != state && self.phase != Phase::Ended {
             self.state = state.clone();
@@ -364,12 +374,14 @@ impl TrustHolder for CallNode {
 
 impl Node for CallNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.detect_suspension(now.instant);
         self.connection.endpoint.handle_datagram(now, source, datagram);
         self.detect_outage(now.instant);
         self.process_events(now);
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.detect_suspension(now.instant);
         if self.phase != Phase::Ended {
             self.detect_outage(now.instant);
             self.replace_suspended_links(now.instant);

@@ -2,7 +2,8 @@
 
 use blindrelay_e2ee::BundleError;
 use blindrelay_proto::{Bundle, Now};
-use blindrelay_session::FailoverReason;
+use blindrelay_session::message::Message;
+use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
@@ -45,6 +46,14 @@ impl ViewerNode {
             && Bundle::decode(bytes).is_ok_and(|bundle| self.renditions.is_undecodable(&bundle))
     }
 
+    /// Sends the proof that the publisher has reached `newest_bundle`. One that has not was restored from a memory snapshot.
+    pub(super) fn send_newest_bundle(&mut self, link: LinkId) {
+        if let Ok(bundle) = Bundle::decode(&self.newest_bundle) {
+            let message = Message::create_newest_bundle(&self.connection.stream(), bundle);
+            self.connection.endpoint.send(link, &message);
+        }
+    }
+
     pub(super) fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
         let is_deferred = self.awaits_rendition(&bytes)
             || self.relay_monitor.defer_bundle(now.instant, link, &bytes, &mut self.connection);
@@ -66,6 +75,7 @@ impl ViewerNode {
         let Ok(bundle) = Bundle::decode(&bytes) else { return };
         if self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
             self.renditions.record_bundle(&bundle);
+            self.newest_bundle = bytes.clone();
         }
         if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended) {
             self.ended_incarnation = Some(current_incarnation);

@@ -22,6 +22,7 @@ use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, Message, Start};
 use blindrelay_session::{FailoverReason, LinkRole, MessageEndpoint};
 use blindrelay_transport::{LinkId, Tap};
+use bytes::Bytes;
 
 pub use self::event::{ViewerEnd, ViewerEvent, ViewerState};
 use self::relay_candidates::select_candidates;
@@ -30,6 +31,7 @@ pub use self::renditions::Rendition;
 use self::renditions::RenditionTracker;
 use self::reorder_buffer::ReorderBuffer;
 use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection};
+use crate::suspension::was_suspended;
 
 /// The settings of a [`ViewerNode`].
 #[derive(Clone, Debug)]
@@ -58,12 +60,16 @@ pub struct ViewerNode {
     relay: Option<SocketAddr>,
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
+    /// When the driver last passed a datagram or ran the timers.
+    last_run: Option<Instant>,
     /// The last accepted frame, which may be that of an earlier run.
     last_position: Option<Position>,
     /// The newest incarnation that has signed its end.
     ended_incarnation: Option<Incarnation>,
     /// The highest announcement that the receiver has deferred, and until when.
     deferred_header: Option<(Instant, Box<Delegated<StreamHeader>>)>,
+    /// The newest authentic bundle that a link has delivered, or empty.
+    newest_bundle: Bytes,
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
     state: ViewerState,
@@ -93,9 +99,11 @@ impl ViewerNode {
             relay: None,
             first_admission: None,
             last_frame: None,
+            last_run: None,
             last_position: config.last_position,
             ended_incarnation: None,
             deferred_header: None,
+            newest_bundle: Bytes::new(),
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
             state: ViewerState::Connecting,
@@ -112,6 +120,7 @@ impl ViewerNode {
 
     /// Reports the frames that wait behind a gap, says goodbye to the publisher and closes the links.
     pub fn leave(&mut self, now: Now) {
+        self.detect_suspension(now.instant);
         for bytes in self.reorder_buffer.take_all_bundles() {
             self.use_held_bundle(now, bytes);
         }
@@ -187,6 +196,12 @@ impl ViewerNode {
         self.connection.close();
     }
 
+    fn detect_suspension(&mut self, now: Instant) {
+        if was_suspended(now, self.last_run.replace(now), || self.poll_timeout()) {
+            self.receiver.record_suspension(now);
+        }
+    }
+
     fn set_state(&mut self, state: ViewerState) {
         if self.state != state && !self.has_ended() {
             self.state = state;
@@ -215,7 +230,13 @@ impl ViewerNode {
                 ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
                 ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
                 ConnectionEvent::Refused(error) => self.end(error.into()),
-                ConnectionEvent::Released(link) => self.relay_monitor.handle_release(link),
+                ConnectionEvent::Released(link) => {
+                    // A resumed clock shows no gap. A relay that lies about this could withhold those frames anyway.
+                    if self.media_link == Some(link) && self.connection.endpoint.was_rolled_back(link) {
+                        self.receiver.record_suspension(now.instant);
+                    }
+                    self.relay_monitor.handle_release(link);
+                }
                 ConnectionEvent::Foreign(_) => {}
             }
             self.process_receiver_output(now);
@@ -241,6 +262,7 @@ impl ViewerNode {
             // The receiver counts a bad slice and recovers by itself.
             Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
             Message::SourceLost => self.relay_monitor.handle_source_lost(now.instant, link, &mut self.connection),
+            Message::NewestBundleRequest => self.send_newest_bundle(link),
             Message::Welcome { .. } => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
@@ -359,11 +381,13 @@ impl crate::TrustHolder for ViewerNode {
 
 impl Node for ViewerNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.detect_suspension(now.instant);
         self.connection.endpoint.handle_datagram(now, source, datagram);
         self.process_events(now);
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.detect_suspension(now.instant);
         if !self.has_ended() {
             for bytes in self.reorder_buffer.take_due_bundles(now.instant) {
                 self.use_held_bundle(now, bytes);

@@ -90,6 +90,7 @@ impl BroadcastReceiver {
             attempt: 0,
             initial_position: last_position,
             earlier_run_expiry: now.instant + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE),
+            resumed_at: None,
             entropy,
             signature_cache: None,
             key_log: None,
@@ -256,6 +257,16 @@ impl BroadcastReceiver {
         if let Some((subscription, context)) = self.get_newest() {
             subscription.handle_path_change();
             subscription.advance(now.instant, context);
+        }
+    }
+
+    /// Skips every frame that was sealed before `now`, the end of a suspension. This process may be a restored memory
+    /// snapshot, whose original has accepted them.
+    pub fn record_suspension(&mut self, now: Instant) {
+        self.context.resumed_at = Some(now);
+        self.erase_superseded_incarnation();
+        if let Some(adopted) = &mut self.adopted {
+            adopted.record_suspension(now);
         }
     }
 

@@ -63,6 +63,8 @@ pub struct Context {
     pub initial_position: Option<Position>,
     /// Until when an earlier run may have accepted a frame that is still fresh.
     pub earlier_run_expiry: Instant,
+    /// The end of the newest suspension.
+    pub resumed_at: Option<Instant>,
     pub entropy: Entropy,
     pub signature_cache: Option<Arc<dyn SignatureCache>>,
     pub key_log: Option<Arc<dyn KeyLog>>,
@@ -210,7 +212,7 @@ impl Subscription {
         match membership.channel.open(sealed)? {
             PublisherMessage::Response { nonce, timestamp_ms } => {
                 let sent_at = membership.admitted_at + Duration::from_millis(nonce);
-                membership.opener.anchor.tighten(now, sent_at, timestamp_ms);
+                membership.opener.record_answer(now, sent_at, timestamp_ms);
                 membership.anchor_deadline = None;
                 membership.hello_delay = Duration::ZERO;
                 membership.lacks_answer = false;
@@ -256,12 +258,15 @@ impl Subscription {
             let last_counter = position.map(|position| position.counter);
             let mut opener = FrameOpener::new(self.auditor.clone(), anchor, incarnation, last_counter);
             opener.first_timestamp_ms = first_timestamp_ms;
+            if let Some(resumed_at) = context.resumed_at {
+                opener.record_suspension(resumed_at);
+            }
             if self.is_successor {
                 opener.gaps = GapCounter::from_start();
             }
             opener
         });
-        opener.anchor.tighten(now, hello.first_sent_at, timestamp_ms);
+        opener.record_answer(now, hello.first_sent_at, timestamp_ms);
         for (key_id, base_key) in epochs {
             opener.insert_epoch(Epoch { key_id, base_key: BaseKey::new(&base_key) });
         }
@@ -387,6 +392,13 @@ impl Subscription {
         match &mut self.hello_schedule {
             Some(schedule) => *schedule = HelloSchedule::default(),
             None => self.challenge_retry = Some(Retry::default()),
+        }
+    }
+
+    pub fn record_suspension(&mut self, resumed_at: Instant) {
+        if let Some(membership) = &mut self.membership {
+            membership.opener.record_suspension(resumed_at);
+            self.challenge_retry = Some(Retry::default());
         }
     }
 

@@ -172,6 +172,7 @@ impl Caller {
             return;
         };
         let Some((header, ciphertext)) = bundle.frames().next() else { return };
+        session.apply_suspension(now, context);
         if let Ok(frame) = session.opener.open_frame(now, header, ciphertext) {
             self.adopt_pending(now, Answer::Accepted, slot, context);
             slot.release_frame(now, frame, context);

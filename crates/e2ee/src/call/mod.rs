@@ -126,7 +126,8 @@ impl CallSession {
     }
 
     fn new(role: Role, entropy: Entropy) -> Self {
-        let context = Context { entropy, key_log: None, output: Output::new(), queue_delay: Duration::ZERO };
+        let context =
+            Context { entropy, key_log: None, output: Output::new(), queue_delay: Duration::ZERO, resumed_at: None };
         Self {
             role,
             slot: CallSlot::default(),
@@ -164,6 +165,15 @@ impl CallSession {
     pub fn record_outage(&mut self, start: Instant, now: Instant) {
         if let Role::Listener(listener) = &mut self.role {
             listener.record_outage(start, now, &self.slot);
+        }
+    }
+
+    /// Skips every frame that was sealed before `now`, the end of a suspension. This process may be a restored memory
+    /// snapshot, whose original has accepted them.
+    pub fn record_suspension(&mut self, now: Instant) {
+        self.context.resumed_at = Some(now);
+        if let Some(session) = self.slot.get_session_mut() {
+            session.apply_suspension(now, &self.context);
         }
     }
 

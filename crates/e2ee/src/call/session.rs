@@ -58,6 +58,8 @@ pub struct Context {
     pub output: Output<CallEvent>,
     /// What queues add to a round trip between the parties. Retries wait that much longer, or they would keep those full.
     pub queue_delay: Duration,
+    /// The end of the newest suspension.
+    pub resumed_at: Option<Instant>,
 }
 
 /// One side's progress in renewing the keys. The caller starts every exchange.
@@ -100,6 +102,8 @@ pub struct Session {
     generation: u64,
     renewal: Renewal,
     last_sent: Instant,
+    /// The start of the handshake, or the end of the newest suspension that `opener` has recorded.
+    running_since: Instant,
     /// When the pending challenge was first requested, and its next send.
     challenge: Option<(Instant, Instant)>,
 }
@@ -148,6 +152,7 @@ impl Session {
                 false => Renewal::Listener { answer: None, pending: None },
             },
             last_sent: now,
+            running_since: first_sent_at,
             challenge: None,
         };
         session.channel.log_keys(&session.sealer.auditor);
@@ -235,6 +240,15 @@ impl Session {
         self.sealer.valid_until = now;
     }
 
+    /// Skips the frames that were sealed before `context.resumed_at`, if the handshake began before that.
+    pub fn apply_suspension(&mut self, now: Instant, context: &Context) {
+        if let Some(resumed_at) = context.resumed_at.filter(|time| *time > self.running_since) {
+            self.running_since = resumed_at;
+            self.opener.record_suspension(resumed_at);
+            self.schedule_challenge(now, Duration::ZERO);
+        }
+    }
+
     /// Tells the peer that this side has ended the call and waits for nothing.
     pub fn send_close(&mut self, now: Instant, reason: CallEnd, context: &mut Context) {
         self.send(now, Body::End { reason, sent_count: self.sent_count, stage: EndStage::Closed }, context);
@@ -289,7 +303,7 @@ impl Session {
             return Err(SignalError::Stale);
         }
         if let Body::Response { challenge_timestamp_ms } = message.body {
-            self.opener.anchor.tighten(now, self.sealer.get_instant(challenge_timestamp_ms), message.timestamp_ms);
+            self.opener.record_answer(now, self.sealer.get_instant(challenge_timestamp_ms), message.timestamp_ms);
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
         self.confirmed_count = message.received_count;

@@ -86,6 +86,7 @@ impl CallSlot {
         self.session_count += 1;
         session.opener.set_incarnation_number(self.session_count);
         session.last_heard = now;
+        session.apply_suspension(now, context);
         report_answer(&session, context);
         self.call = Some(Call { session, token, peer_sent_count: None, closing: None });
     }

@@ -12,6 +12,7 @@ use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
 use super::Broadcast;
+use super::rollback::RollbackDetector;
 use super::sources::Neighbor;
 use crate::Context;
 
@@ -27,6 +28,7 @@ pub struct Content {
     pub header: Box<Delegated<StreamHeader>>,
     pub fanout: Fanout,
     pub monitor: StreamMonitor,
+    pub rollback_detector: RollbackDetector,
     batch_key: Option<BatchKey>,
     /// The bundle whose signature a batch has just verified.
     batch_verified_bundle: Option<Bytes>,
@@ -52,6 +54,7 @@ impl Content {
             monitor: StreamMonitor::new(VideoNeed::AllRenditions),
             keyframe_period: Instant::MAX..Instant::ZERO,
             has_gap: false,
+            rollback_detector: RollbackDetector::default(),
             updates: UpdateCache::default(),
             frame_counts: [0; MAX_LAYER_COUNT],
             last_bundle: None,
@@ -123,9 +126,7 @@ impl Content {
     /// Returns the signed proof that the incarnation has passed the sequence number of `bundle`, if it has.
     pub fn create_rollback_proof(&self, bundle: &Bundle<'_>) -> Option<Message> {
         self.fanout.get_last_sequence().filter(|sequence| *sequence > bundle.sequence)?;
-        let mut newest = self.fanout.get_last_bundle()?;
-        newest.remove_earlier_frames(&self.header.get_unverified().channel, &self.frame_counts);
-        Some(Message::NewestBundle(newest.encode().into()))
+        Some(Message::create_newest_bundle(&self.header.get_unverified().channel, self.fanout.get_last_bundle()?))
     }
 
     /// Returns whether a keyframe after the cached one has probably been missed. A joiner gets no key for the older one.

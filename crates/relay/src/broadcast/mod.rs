@@ -7,6 +7,7 @@ mod audience;
 mod bundle_interval;
 mod content;
 mod joins;
+mod rollback;
 mod sources;
 
 use std::collections::BTreeMap;
@@ -152,6 +153,7 @@ impl Broadcast {
         if let Some(content) = &mut self.content {
             content.fanout.unsubscribe(link);
             content.monitor.remove_link(link);
+            content.rollback_detector.remove_link(link);
         }
     }
 
@@ -179,6 +181,11 @@ impl Broadcast {
                         start = Start::Recent(0);
                         context.endpoint.send(link, &Message::SourceLost);
                     }
+                    if let Start::After(sequence) = start
+                        && Some(sequence) > content.fanout.get_last_sequence()
+                    {
+                        content.rollback_detector.add_viewer(link, sequence);
+                    }
                     content.fanout.subscribe_viewer(context.now.instant, link, start, renditions);
                     content.fanout.serve_link(context.now.instant, link, context.endpoint);
                 }
@@ -188,6 +195,9 @@ impl Broadcast {
             }
             (Parent | Child, Message::Subscribe { incarnation, start, next_generation, .. }) => {
                 self.handle_subscription(context, link, incarnation, start, next_generation);
+            }
+            (Viewer | Parent | Child, Message::NewestBundle(bytes)) => {
+                self.handle_newest_bundle(context, link, role, &bytes)
             }
             (Viewer, Message::Join(join)) => {
                 self.joins.push_from_viewer(context.now.instant, context.endpoint, link, join)

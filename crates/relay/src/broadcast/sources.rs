@@ -209,6 +209,9 @@ impl Broadcast {
         if !content.insert_bundle(now, link, bytes, &mut bundle) {
             return;
         }
+        if let Some(viewer) = content.rollback_detector.record_bundle(now, bundle.sequence) {
+            context.endpoint.send(viewer, &Message::NewestBundleRequest);
+        }
         // Other relays go first, so that a backlog of viewers here does not delay theirs.
         self.neighbors.keys().for_each(|neighbor| content.fanout.serve_link(now, *neighbor, context.endpoint));
         if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.role != PeerRole::Parent) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindrelay_client::node::{
     CallEvent, CallNode, PublisherConfig, PublisherNode, ViewerConfig, ViewerEvent, ViewerNode,
 };
-use blindrelay_e2ee::{Frame, OutgoingFrame, ReceivedFrame};
+use blindrelay_e2ee::{Frame, OutgoingFrame, Position, ReceivedFrame};
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Track, UnixTime};
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
@@ -118,6 +118,9 @@ pub struct Cluster {
     in_flight: Vec<(u16, u16, Vec<u8>)>,
     /// Pairs of a source and a destination port whose datagrams are lost.
     pub blocked_paths: Vec<(u16, u16)>,
+    /// The destination whose datagrams are kept for `replay_datagrams`.
+    pub recorded_port: Option<u16>,
+    recorded_datagrams: Vec<(u16, u16, Vec<u8>)>,
     /// By the receiver's port, when each of its frames was sent.
     pub send_times_ms: BTreeMap<u16, Vec<u64>>,
     /// The received video frames.
@@ -160,6 +163,8 @@ impl Cluster {
             processes,
             in_flight: Vec::new(),
             blocked_paths: Vec::new(),
+            recorded_port: None,
+            recorded_datagrams: Vec::new(),
             send_times_ms: BTreeMap::new(),
             pictures: Vec::new(),
         };
@@ -208,6 +213,19 @@ impl Cluster {
         node.set_max_rendition(Some(rendition));
     }
 
+    pub fn restart_viewer(&mut self, last_position: Position) {
+        let access = self.deployment.issue_ticket(0, 0);
+        let config = ViewerConfig { access, trust: None, zone: None, last_position: Some(last_position) };
+        let role = Role::Viewer(ViewerNode::new(config, self.get_now(), Entropy::from_seed(self.time_ms)).into());
+        self.processes.insert(VIEWER, Process { role, clock_lag_ms: 0 });
+    }
+
+    /// Ends the recording, and delivers its datagrams again.
+    pub fn replay_datagrams(&mut self) {
+        self.recorded_port = None;
+        self.in_flight.splice(..0, self.recorded_datagrams.drain(..));
+    }
+
     /// Restarts the roster node with an empty disk.
     pub fn wipe_roster(&mut self) {
         let role = create_roster(&self.deployment, self.get_now(), Entropy::from_seed(self.time_ms));
@@ -245,6 +263,8 @@ impl Cluster {
             self.time_ms.is_multiple_of(20).then_some(Frame { track: Track::Audio, is_keyframe: false, payload });
         let mut arrivals = std::mem::take(&mut self.in_flight);
         arrivals.retain(|(source, destination, _)| !self.blocked_paths.contains(&(*source, *destination)));
+        self.recorded_datagrams
+            .extend(arrivals.iter().filter(|(_, port, _)| Some(*port) == self.recorded_port).cloned());
         for (&port, Process { role, clock_lag_ms }) in &mut self.processes {
             let (now, mut outbox) = (get_now(self.time_ms - *clock_lag_ms), Outbox::default());
             for (source, _, datagram) in arrivals.iter_mut().filter(|(_, destination, _)| *destination == port) {

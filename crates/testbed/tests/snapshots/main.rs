@@ -5,6 +5,8 @@ mod renditions;
 mod takeovers;
 
 use blindrelay_client::node::{PublisherEnd, PublisherState};
+use blindrelay_e2ee::Position;
+use blindrelay_proto::Incarnation;
 
 use self::cluster::{CALLER, Cluster, LISTENER, PUBLISHER, RELAY, ROSTER, Restore, VIEWER};
 
@@ -42,14 +44,74 @@ fn restored_viewer_plays() {
     [false, true].into_iter().for_each(|resumes_clock| assert_recovery(&[VIEWER], &[VIEWER], resumes_clock));
 }
 
-/// The record of accepted frames is part of the restored memory.
+/// Asserts that the process at `port` outputs each frame at most once and in order, across its restore.
+fn assert_no_repeats(port: u16, resumes_clock: bool) {
+    // With a resumed clock, only the link shows the restore, once the original has sent several reports.
+    let short_restores = [(1000, 200), (50, 950), (980, 20), (300, 1500)].into_iter().filter(|_| !resumes_clock);
+    for (age_ms, downtime_ms) in short_restores.chain([(2000, 200), (8000, 200)]) {
+        let (mut cluster, restore) = (Cluster::start(), Restore { age_ms, downtime_ms, resumes_clock });
+        cluster.restore_processes(&[port], restore);
+        cluster.run_for(5000);
+        assert_ordered_output(&cluster, port, restore);
+    }
+}
+
+fn assert_ordered_output(cluster: &Cluster, port: u16, restore: Restore) {
+    let times_ms = &cluster.send_times_ms[&port];
+    assert!(times_ms.is_sorted_by(|earlier, later| earlier < later), "port {port} repeated a frame after {restore:?}");
+    assert!(*times_ms.last().unwrap() > cluster.time_ms - 500, "port {port} stalled after {restore:?}");
+}
+
 #[test]
-#[should_panic(expected = "a frame was output twice")]
 fn restored_viewer_repeats_no_frame_of_its_original() {
-    let mut cluster = Cluster::start();
-    cluster.restore_processes(&[VIEWER], Restore { age_ms: 1000, downtime_ms: 200, resumes_clock: false });
+    [false, true].into_iter().for_each(|resumes_clock| assert_no_repeats(VIEWER, resumes_clock));
+}
+
+#[test]
+fn restored_call_party_repeats_no_frame_of_its_original() {
+    for port in [CALLER, LISTENER] {
+        [false, true].into_iter().for_each(|resumes_clock| assert_no_repeats(port, resumes_clock));
+    }
+}
+
+/// The copy's input equals that of a short stall with packet loss, after which the link repairs the missing frames.
+#[test]
+#[should_panic(expected = "repeated a frame")]
+fn viewer_that_is_restored_within_a_second_repeats_no_frame() {
+    let (mut cluster, restore) = (Cluster::start(), Restore { age_ms: 300, downtime_ms: 200, resumes_clock: false });
+    cluster.restore_processes(&[VIEWER], restore);
     cluster.run_for(5000);
-    assert!(cluster.send_times_ms[&VIEWER].is_sorted_by(|earlier, later| earlier < later), "a frame was output twice");
+    assert_ordered_output(&cluster, VIEWER, restore);
+}
+
+/// The original's datagrams are lost, so only the copy's clock shows the restore.
+#[test]
+fn restored_receiver_rejects_a_replay_of_its_originals_datagrams() {
+    for port in [VIEWER, CALLER, LISTENER] {
+        let (mut cluster, restore) =
+            (Cluster::start(), Restore { age_ms: 300, downtime_ms: 700, resumes_clock: false });
+        cluster.blocked_paths.push((port, RELAY));
+        cluster.recorded_port = Some(port);
+        cluster.restore_processes(&[port], restore);
+        cluster.blocked_paths.clear();
+        cluster.replay_datagrams();
+        cluster.run_for(5000);
+        assert_ordered_output(&cluster, port, restore);
+    }
+}
+
+#[test]
+fn paused_receiver_loses_only_the_frames_of_a_long_pause_and_does_not_handshake() {
+    for (port, downtime_ms) in [(VIEWER, 900), (VIEWER, 2000), (CALLER, 300), (CALLER, 1500), (LISTENER, 1500)] {
+        let mut cluster = Cluster::start();
+        let start_ms = cluster.time_ms + if downtime_ms < 1000 { 0 } else { downtime_ms + 100 };
+        cluster.restore_processes(&[port], Restore { age_ms: 0, downtime_ms, resumes_clock: false });
+        cluster.run_for(5000);
+        let times_ms = cluster.send_times_ms[&port].iter();
+        let frame_count = times_ms.filter(|time_ms| (start_ms..start_ms + 4000).contains(time_ms)).count();
+        assert_eq!(frame_count, 200, "port {port} was paused for {downtime_ms} ms");
+        assert_eq!(cluster.get_publisher(PUBLISHER).get_stats().admission_count, 1);
+    }
 }
 
 #[test]
@@ -71,11 +133,25 @@ fn restored_relay_serves_its_clients() {
         .for_each(|resumes_clock| assert_recovery(&[RELAY], &[VIEWER, LISTENER, CALLER], resumes_clock));
 }
 
-/// Only the viewer remembers the original's later bundles, and it does not report them.
+/// Only the viewer remembers the original's later bundles.
 #[test]
-#[should_panic(expected = "frames are missing")]
 fn publisher_that_is_restored_with_all_servers_reaches_its_viewer() {
-    assert_recovery(&[PUBLISHER, RELAY, ROSTER], &[VIEWER], false);
+    for resumes_clock in [false, true] {
+        assert_recovery(&[PUBLISHER, RELAY, ROSTER], &[VIEWER], resumes_clock);
+    }
+}
+
+/// The position is that of a publisher whose credential was revoked while the viewer did not run.
+#[test]
+fn viewer_follows_an_incarnation_below_its_stored_position_once_that_is_stale() {
+    let mut cluster = Cluster::start();
+    let incarnation = Incarnation { number: u64::MAX, ..cluster.get_publisher(PUBLISHER).get_incarnation().unwrap() };
+    let restart_ms = cluster.time_ms;
+    cluster.restart_viewer(Position { incarnation, counter: 0 });
+    cluster.send_times_ms.clear();
+    cluster.run_for(12_000);
+    let first_ms = cluster.send_times_ms[&VIEWER].first();
+    assert!(first_ms > Some(&restart_ms), "the first frame after {restart_ms} ms was sent at {first_ms:?}");
 }
 
 #[test]
