@@ -45,6 +45,8 @@ use crate::suspension::was_suspended;
 const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The state and the bitrate estimate are updated at this interval.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A node runs every `CHECK_INTERVAL`, so this interval between two runs is a stall.
+const MIN_STALL: Duration = Duration::from_millis(150);
 
 enum Role {
     Caller(Box<Caller>),
@@ -80,7 +82,7 @@ pub struct CallNode {
     last_frame: Instant,
     /// When the newest authentic packet of any relay arrived.
     last_packet: Instant,
-    /// When the driver last passed a datagram or ran the timers.
+    /// When the driver last passed a datagram or a frame, or ran the timers.
     last_run: Option<Instant>,
     next_check: Instant,
     state: CallState,
@@ -190,6 +192,7 @@ impl CallNode {
 
     /// Seals `frame` and returns its counter. A reporter is paused until its owner has polled the call's `Connected`.
     pub fn send_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
+        self.detect_suspension(now.instant);
         self.check_sending()?;
         let frame = frame.into();
         let track = frame.frame.track;
@@ -205,6 +208,7 @@ impl CallNode {
     /// Seals the one of a picture's renditions that fits the path. Each of the video `frames` states its `rendition`.
     /// Frames of other tracks are all sealed.
     pub fn send_renditions(&mut self, now: Now, mut frames: Vec<OutgoingFrame>) -> Result<(), SealError> {
+        self.detect_suspension(now.instant);
         self.check_sending()?;
         for frame in frames.extract_if(.., |frame| frame.frame.track != Track::Video) {
             self.send_frame(now, frame)?;
@@ -243,6 +247,7 @@ impl CallNode {
 
     /// Ends the current call once its last frames have arrived, or declines one that rings. A reporter goes on listening.
     pub fn hang_up(&mut self, now: Now) {
+        self.detect_suspension(now.instant);
         self.sender.finish_bundle(now.instant, &mut self.session);
         self.session.hang_up(now);
         self.process_session_output(now);
@@ -250,6 +255,7 @@ impl CallNode {
 
     /// Hangs up, and then closes the links.
     pub fn stop(&mut self, now: Now) {
+        self.detect_suspension(now.instant);
         if self.phase == Phase::Running {
             self.phase = Phase::Stopping;
             self.hang_up(now);
@@ -303,6 +309,9 @@ impl CallNode {
     }
 
     fn detect_suspension(&mut self, now: Instant) {
+        if self.last_run.is_some_and(|time| now - time >= MIN_STALL) {
+            self.session.record_stall(now);
+        }
         if was_suspended(now, self.last_run.replace(now), || self.poll_timeout()) {
             self.session.record_suspension(now);
         }

@@ -7,6 +7,7 @@ mod padding;
 mod session;
 mod signal;
 mod slot;
+mod stall_check;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -174,6 +175,14 @@ impl CallSession {
         self.context.resumed_at = Some(now);
         if let Some(session) = self.slot.get_session_mut() {
             session.apply_suspension(now, &self.context);
+        }
+    }
+
+    /// Records that this process did not run until `now`. Later frames count as confirmed only once the peer has reported
+    /// that no original of a memory snapshot used their counters.
+    pub fn record_stall(&mut self, now: Instant) {
+        if let Some(session) = self.slot.get_session_mut().filter(|session| !session.is_lapsed(now)) {
+            session.stall_check.record_stall(session.sealer.get_timestamp_ms(now), session.sent_count);
         }
     }
 

@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 
 use super::CallEvent;
 use super::signal::{Answer, Body, CallEnd, CallSignal, EndStage, Message};
+use super::stall_check::{ReceiveHistory, StallCheck};
 use crate::anchor::Anchor;
 use crate::audit::{Auditor, KeyLog, Scope, SecretName};
 use crate::channel::SignalChannel;
@@ -92,6 +93,8 @@ pub struct Session {
     pub confirmed_count: u64,
     /// The peer's frames that this side has accepted or skipped.
     pub received_count: u64,
+    pub receive_history: ReceiveHistory,
+    pub stall_check: StallCheck,
     /// Whether `advance` has found the session lapsed, which stops its timers.
     has_lapsed: bool,
     channel: SignalChannel,
@@ -142,6 +145,8 @@ impl Session {
             sent_count: 0,
             confirmed_count: 0,
             received_count: 0,
+            receive_history: ReceiveHistory::default(),
+            stall_check: StallCheck::default(),
             has_lapsed: false,
             channel: SignalChannel::new(secrets),
             next_channel: None,
@@ -229,6 +234,7 @@ impl Session {
     /// Records an accepted `frame`, and returns how many frames are missing before it.
     pub fn record_received_frame(&mut self, now: Instant, frame: &ReceivedFrame) -> u64 {
         let missing_count = frame.position.counter.saturating_sub(self.received_count);
+        self.receive_history.record_frame(frame.timestamp_ms, self.received_count);
         self.received_count = frame.position.counter.saturating_add(1);
         self.last_heard = now;
         missing_count
@@ -306,7 +312,16 @@ impl Session {
             self.opener.record_answer(now, self.sealer.get_instant(challenge_timestamp_ms), message.timestamp_ms);
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
-        self.confirmed_count = message.received_count;
+        if let Body::CountReport { timestamp_ms, received_count } = message.body
+            && self.stall_check.handle_report(timestamp_ms, received_count)
+        {
+            self.record_rollback(now);
+            return Err(SignalError::Stale);
+        }
+        if message.received_count <= self.sent_count {
+            self.confirmed_count =
+                message.received_count.min(self.stall_check.get_confirmation_limit().unwrap_or(u64::MAX));
+        }
         // After an outage, a signal may have to supply the route on which a challenge can tighten the anchor.
         let is_fresh = self.opener.anchor.check_freshness(now, message.timestamp_ms)
             || self.opener.anchor.is_doubtful(now, message.timestamp_ms, Duration::ZERO);
@@ -378,6 +393,9 @@ impl Session {
             let key = offer.get_or_insert_with(|| (ExchangeSecret::generate(&mut context.entropy), now)).0.public_key();
             self.send(now, Body::Renewal { generation: self.generation + 1, key }, context);
         }
+        if let Some(timestamp_ms) = self.stall_check.poll_request(now, RETRY_INTERVAL + context.queue_delay) {
+            self.send(now, Body::CountRequest { timestamp_ms }, context);
+        }
         if self.last_sent + KEEP_ALIVE_INTERVAL <= now {
             self.send(now, Body::KeepAlive, context);
         }
@@ -390,7 +408,12 @@ impl Session {
         };
         let challenge_deadline =
             self.challenge.map(|(_, deadline)| deadline).or(self.opener.anchor.get_challenge_deadline());
-        find_earliest([renewal_deadline, challenge_deadline, Some(self.last_sent + KEEP_ALIVE_INTERVAL)])
-            .filter(|_| !self.has_lapsed)
+        find_earliest([
+            renewal_deadline,
+            challenge_deadline,
+            self.stall_check.poll_timeout(),
+            Some(self.last_sent + KEEP_ALIVE_INTERVAL),
+        ])
+        .filter(|_| !self.has_lapsed)
     }
 }

@@ -107,6 +107,15 @@ pub enum Body {
         stage: EndStage,
     },
     Path(PathProposal),
+    /// Follows a stall of the sender that ended at `timestamp_ms`.
+    CountRequest {
+        timestamp_ms: u64,
+    },
+    /// How many of the requester's frames before `timestamp_ms` were accepted or skipped.
+    CountReport {
+        timestamp_ms: u64,
+        received_count: u64,
+    },
 }
 
 /// How far the sender of [`Body::End`] has come.

@@ -156,6 +156,10 @@ impl CallSlot {
                 let response = Body::Response { challenge_timestamp_ms: message.timestamp_ms };
                 session.send_on_route(now, route, response, context);
             }
+            Body::CountRequest { timestamp_ms } => {
+                let received_count = session.receive_history.find_count(timestamp_ms).unwrap_or(session.received_count);
+                session.send_on_route(now, route, Body::CountReport { timestamp_ms, received_count }, context);
+            }
             Body::End { reason, sent_count, stage } => {
                 call.peer_sent_count = Some(sent_count);
                 if stage == EndStage::Closed {
@@ -168,7 +172,7 @@ impl CallSlot {
             Body::KeyframeRequest => context.output.push_event(CallEvent::KeyframeRequested),
             Body::Renewal { generation, key } => session.handle_renewal(now, generation, &key, context),
             Body::Path(proposal) => context.output.push_event(CallEvent::PathProposed { route, proposal }),
-            Body::Response { .. } | Body::KeepAlive => {}
+            Body::Response { .. } | Body::CountReport { .. } | Body::KeepAlive => {}
         }
     }
 
@@ -225,7 +229,8 @@ impl CallSlot {
 
     fn advance_closing(&mut self, now: Instant, context: &mut Context) {
         let Some(Call { session, peer_sent_count, closing: Some(closing), .. }) = &mut self.call else { return };
-        let is_drained = peer_sent_count.is_some_and(|sent_count| session.received_count >= sent_count);
+        let is_drained = peer_sent_count.is_some_and(|sent_count| session.received_count >= sent_count)
+            && session.stall_check.get_confirmation_limit().is_none();
         if (is_drained && closing.is_peer_drained) || now >= closing.deadline {
             return self.end_call(now, CallEnd::HungUp, context);
         }

@@ -51,7 +51,7 @@ impl Role {
     }
 
     /// Does the work of the node's driver, and returns the received frames.
-    fn drive_node(&mut self, now: Now, input: Option<&Frame>) -> Vec<ReceivedFrame> {
+    fn drive_node(&mut self, now: Now, input: Option<&Frame>, unconfirmed_count: &mut u64) -> Vec<ReceivedFrame> {
         let mut frames = Vec::new();
         match self {
             Self::Relay(_) => {}
@@ -76,8 +76,10 @@ impl Role {
             }
             Self::Party(node) => {
                 while let Some(event) = node.poll_event() {
-                    if let CallEvent::Frame(frame) = event {
-                        frames.push(frame);
+                    match event {
+                        CallEvent::Frame(frame) => frames.push(frame),
+                        CallEvent::Unconfirmed { frame_count } => *unconfirmed_count += frame_count,
+                        _ => {}
                     }
                 }
                 _ = input.map(|frame| node.send_frame(now, frame));
@@ -123,6 +125,10 @@ pub struct Cluster {
     recorded_datagrams: Vec<(u16, u16, Vec<u8>)>,
     /// By the receiver's port, when each of its frames was sent.
     pub send_times_ms: BTreeMap<u16, Vec<u64>>,
+    /// By the party's port, the frames that it has reported as unconfirmed.
+    pub unconfirmed_counts: BTreeMap<u16, u64>,
+    /// Whether every sender gets an audio frame each 20 ms.
+    pub has_audio: bool,
     /// The received video frames.
     pub pictures: Vec<ReceivedFrame>,
 }
@@ -166,6 +172,8 @@ impl Cluster {
             recorded_port: None,
             recorded_datagrams: Vec::new(),
             send_times_ms: BTreeMap::new(),
+            unconfirmed_counts: BTreeMap::new(),
+            has_audio: true,
             pictures: Vec::new(),
         };
         cluster.start_publisher(PUBLISHER);
@@ -220,6 +228,22 @@ impl Cluster {
         self.processes.insert(VIEWER, Process { role, clock_lag_ms: 0 });
     }
 
+    /// Makes the party at `port` send `frame_count` data frames at once, and then hang up if `is_last`.
+    pub fn send_burst(&mut self, port: u16, frame_count: usize, is_last: bool) {
+        let Some(Process { role: Role::Party(node), clock_lag_ms }) = self.processes.get_mut(&port) else {
+            panic!("port {port} has no call party")
+        };
+        let now = get_now(self.time_ms - *clock_lag_ms);
+        let frame =
+            Frame { track: Track::Data, is_keyframe: false, payload: self.time_ms.to_be_bytes().to_vec().into() };
+        for _ in 0..frame_count {
+            node.send_frame(now, &frame).unwrap();
+        }
+        if is_last {
+            node.hang_up(now);
+        }
+    }
+
     /// Ends the recording, and delivers its datagrams again.
     pub fn replay_datagrams(&mut self) {
         self.recorded_port = None;
@@ -259,8 +283,11 @@ impl Cluster {
     fn run_step(&mut self) {
         self.time_ms += STEP_MS;
         let payload = self.time_ms.to_be_bytes().to_vec().into();
-        let input =
-            self.time_ms.is_multiple_of(20).then_some(Frame { track: Track::Audio, is_keyframe: false, payload });
+        let input = (self.has_audio && self.time_ms.is_multiple_of(20)).then_some(Frame {
+            track: Track::Audio,
+            is_keyframe: false,
+            payload,
+        });
         let mut arrivals = std::mem::take(&mut self.in_flight);
         arrivals.retain(|(source, destination, _)| !self.blocked_paths.contains(&(*source, *destination)));
         self.recorded_datagrams
@@ -270,7 +297,7 @@ impl Cluster {
             for (source, _, datagram) in arrivals.iter_mut().filter(|(_, destination, _)| *destination == port) {
                 role.get_node().handle_datagram(now, get_address(*source), datagram);
             }
-            let mut frames = role.drive_node(now, input.as_ref());
+            let mut frames = role.drive_node(now, input.as_ref(), self.unconfirmed_counts.entry(port).or_default());
             self.pictures.extend(frames.extract_if(.., |received| received.rendition > 0));
             let send_times =
                 frames.iter().map(|received| u64::from_be_bytes(received.frame.payload[..].try_into().unwrap()));

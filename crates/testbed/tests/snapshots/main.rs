@@ -114,6 +114,51 @@ fn paused_receiver_loses_only_the_frames_of_a_long_pause_and_does_not_handshake(
     }
 }
 
+/// Returns how many of the last `frame_count` frames of the party at `port` arrive, and how many it reports as unconfirmed.
+fn count_last_frames(port: u16, frame_count: usize, restore: Restore) -> (usize, usize) {
+    let mut cluster = Cluster::start();
+    cluster.has_audio = false;
+    cluster.send_burst(port, if restore.age_ms > 0 { 20 } else { 0 }, false);
+    cluster.restore_processes(&[port], restore);
+    let send_time_ms = cluster.time_ms;
+    cluster.send_burst(port, frame_count, true);
+    cluster.run_for(5000);
+    let times_ms = &cluster.send_times_ms[&if port == CALLER { LISTENER } else { CALLER }];
+    (times_ms.iter().filter(|time_ms| **time_ms == send_time_ms).count(), cluster.unconfirmed_counts[&port] as usize)
+}
+
+fn assert_no_silent_loss(resumes_clock: bool) {
+    for (port, frame_count) in [CALLER, LISTENER].into_iter().flat_map(|port| [10, 20, 30].map(|count| (port, count))) {
+        for age_ms in [100, 400, 1500] {
+            let restore = Restore { age_ms, downtime_ms: 50, resumes_clock };
+            let (received_count, unconfirmed_count) = count_last_frames(port, frame_count, restore);
+            assert!(
+                received_count + unconfirmed_count >= frame_count,
+                "port {port} took lost frames as confirmed: {received_count} of {frame_count} arrived after {restore:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn restored_call_party_takes_no_lost_frame_as_confirmed() {
+    assert_no_silent_loss(false);
+}
+
+/// A confirmation is only a count, and the party sees no stall after which it would check that.
+#[test]
+#[should_panic(expected = "took lost frames as confirmed")]
+fn restored_call_party_with_a_resumed_clock_takes_no_lost_frame_as_confirmed() {
+    assert_no_silent_loss(true);
+}
+
+#[test]
+fn frames_that_follow_a_pause_are_confirmed() {
+    for (port, downtime_ms) in [(CALLER, 200), (CALLER, 1100), (LISTENER, 200), (LISTENER, 1100)] {
+        assert_eq!(count_last_frames(port, 20, Restore { age_ms: 0, downtime_ms, resumes_clock: false }), (20, 0));
+    }
+}
+
 #[test]
 fn restored_caller_continues_its_call() {
     [false, true].into_iter().for_each(|resumes_clock| assert_recovery(&[CALLER], &[LISTENER, CALLER], resumes_clock));
