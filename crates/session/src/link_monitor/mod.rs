@@ -415,6 +415,12 @@ impl LinkMonitor {
             let recovery_time = other.activated_at + other.sample.rtt + MAX_SEND_INTERVAL;
             return (!other.is_silent() && now >= recovery_time.max(since + TRIAL_DURATION)).then_some(reason);
         }
+        // An overflow of the own link would delay both links alike, so this needs no measurement of the other's loss.
+        let is_much_slower =
+            self.is_slower_than(other.sample.rtt) && self.sample.rtt > other.sample.rtt + MAX_SEND_INTERVAL;
+        if self.is_idle && self.has_heavy_loss() && is_much_slower && other.is_proven() && other.suspicion().is_none() {
+            return Some(FailoverReason::Loss);
+        }
         let since = self.degradation.map_or(since, |(_, start)| start.min(since));
         let trial_end = (other.proven_at? + TRIAL_DURATION).max(since + TRIAL_DURATION / 2);
         if now < trial_end || !other.has_caught_up_with(self) {
@@ -444,5 +450,26 @@ impl LinkMonitor {
         // A policer, or a link that is almost wide enough, carries a trial for a second.
         let trial_end = trial_end.max(other.activated_at + TRIAL_DURATION * 2);
         (defect.latest >= trial_end.max(repair_end)).then_some(defect.reason)
+    }
+}
+
+#[test]
+fn publisher_leaves_a_lossy_link_at_once_only_for_a_much_faster_one() {
+    let now = Instant::from_micros(60_000_000);
+    let create_monitor = |rtt_ms, counts| {
+        let rtt = Duration::from_millis(rtt_ms);
+        let sample =
+            LinkSample { last_received: now, rtt, base_rtt: rtt, packet_counts: [counts; 2], ..LinkSample::default() };
+        let mut monitor = LinkMonitor { is_idle: true, ..LinkMonitor::new(now, None, sample) };
+        monitor.record_progress(now);
+        monitor.update(now, sample);
+        monitor
+    };
+    for (arrived, rtt_ms, standby_rtt_ms, expected) in
+        [(200, 600, 150, Some(FailoverReason::Loss)), (400, 600, 150, None), (200, 600, 350, None), (200, 60, 20, None)]
+    {
+        let ingest = create_monitor(rtt_ms, PacketCounts { expected: 500, arrived });
+        let standby = create_monitor(standby_rtt_ms, PacketCounts::default());
+        assert_eq!(ingest.find_disadvantage(now, &standby), expected, "arrived = {arrived}, rtt_ms = {rtt_ms}");
     }
 }

@@ -193,6 +193,11 @@ impl BucketFit {
         self.apply_floor(self.get_reachable_rate().min(demand * MAX_HEADROOM));
     }
 
+    #[cfg(test)]
+    pub fn set_measured_rate(&mut self, rate: f64) {
+        (self.rate, self.bottleneck_rate) = (rate, rate);
+    }
+
     pub fn apply_floor(&mut self, floor: f64) {
         self.rate = self.rate.max(floor).clamp(MIN_RATE, MAX_RATE);
     }

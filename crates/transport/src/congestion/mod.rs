@@ -192,6 +192,12 @@ impl Controller {
         self.update_policy(now);
     }
 
+    #[cfg(test)]
+    pub fn set_measured_rate(&mut self, now: Instant, rate: f64) {
+        self.bucket.set_measured_rate(rate);
+        self.update_policy(now);
+    }
+
     /// Starts a feed on `layer`. Layer 0 means that the peer's previous link carried no more.
     pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
         self.layers.start(now, demand, layer);

@@ -23,7 +23,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(350);
 /// The handshakes of an endpoint share this many copies in each attempt, which outlast a run of losses on its access
 /// link. More would fill a narrow or overloaded path with responses.
 const TOTAL_COPY_COUNT: usize = 4;
-/// Each of them has this many in its first attempt, so that most of a race's responses arrive together.
+/// Each of them has this many in its first attempt, so that most of a race's responses arrive together. On an
+/// overloaded path no attempt has more.
 const MIN_FIRST_COPY_COUNT: usize = 2;
 /// The interval of [`RetryPolicy::Minimal`].
 const MINIMAL_POLICY_INTERVAL: Duration = Duration::from_secs(1);
@@ -116,10 +117,11 @@ impl Initiator {
             // A cookie shows that the path works, and that the responder is short of time.
             let copy_count = if matches!(self.retry_policy, RetryPolicy::SingleCopy | RetryPolicy::Minimal) {
                 1
-            } else if is_overloaded || self.has_cookie() {
+            } else if self.has_cookie() {
                 min_count
             } else {
-                (TOTAL_COPY_COUNT / connecting_count).max(min_count)
+                let max_count = if is_overloaded { MIN_FIRST_COPY_COUNT } else { TOTAL_COPY_COUNT };
+                (TOTAL_COPY_COUNT / connecting_count).clamp(min_count, max_count)
             };
             (0..copy_count).for_each(|_| outbox.push(self.contact.address, &datagram));
             let interval = match self.retry_policy {

@@ -31,6 +31,16 @@ fn respond(responder: &mut Responder, initiation: &[u8], answer: &[u8]) -> Resul
 }
 
 #[test]
+fn repeat_on_an_overloaded_path_has_two_copies_unless_many_handshakes_share_it() {
+    for (connecting_count, expected_count) in [(1, 2), (2, 2), (3, 1), (12, 1)] {
+        let (mut initiator, ..) = start_handshake(b"");
+        let mut outbox = Outbox::default();
+        initiator.advance(initiator.poll_timeout(), connecting_count, true, &mut outbox);
+        assert_eq!(outbox.iter().flat_map(|transmit| transmit.datagrams()).count(), expected_count);
+    }
+}
+
+#[test]
 fn response_carries_the_answer_and_at_most_triples_the_initiation() {
     for answer_length in 0..1000 {
         let (mut initiator, mut responder, initiation) = start_handshake(b"stream");

@@ -117,7 +117,10 @@ impl Link {
         }
         let may_repeat = self.may_repeat(flow);
         let loss = self.get_repair_loss();
-        let failure_target = self.relax_failure_target(FAILURE_TARGETS[flow as usize]);
+        let failure_target = match self.is_setup_flow(flow) {
+            true => FAILURE_TARGETS[flow as usize],
+            false => self.relax_failure_target(FAILURE_TARGETS[flow as usize]),
+        };
         let sender = &mut self.senders[flow as usize];
         if flow != Flow::Media {
             sender.encode_messages(loss, failure_target, may_repeat, max_length);
@@ -125,6 +128,12 @@ impl Link {
         let (count, length) = sender.measure_symbols(max_length);
         burst.symbol_counts[flow as usize] = count;
         length
+    }
+
+    /// Returns whether `flow` carries the messages that start the link's media, such as a hello and a subscription. They
+    /// are few, so they keep their redundancy on an overloaded path, where each round of repair takes 300 ms or more.
+    pub(super) fn is_setup_flow(&self, flow: Flow) -> bool {
+        flow == Flow::Control && self.is_initiator && !self.media.has_started
     }
 
     fn plan_probe(&mut self, now: Instant, flow: Flow) {

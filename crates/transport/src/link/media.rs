@@ -32,6 +32,8 @@ const SHORT_INTERVAL_S: f32 = 0.035;
 const SHORT_INTERVAL_FACTOR: f64 = 1.035;
 /// Media and its redundancy fill at most this share of a measured bottleneck.
 const MAX_BOTTLENECK_SHARE: f64 = 0.75;
+/// Below this multiple of the source rate, a second copy of each batch takes more than that share of the pacing rate.
+const MIN_PROBE_RATIO: f64 = 2.0 / MAX_BOTTLENECK_SHARE;
 /// The limits of the credit for redundancy. The debt covers the repair of several runs of losses, so little is forgiven.
 const MAX_CREDIT_LENGTH: f32 = 12_000.0;
 const MAX_DEBT_LENGTH: f32 = 48_000.0;
@@ -83,6 +85,8 @@ pub struct MediaState {
     pub is_padding_due: bool,
     pub is_size_probe_due: bool,
     pub needs_resend: bool,
+    /// Whether media has been sent or received.
+    pub has_started: bool,
     /// Whether the media of each direction has data frames.
     pub sends_data: bool,
     pub receives_data: bool,
@@ -107,6 +111,7 @@ impl Link {
         self.controller.start_media(now, demand, layer);
         self.media.start_end = now + START_DURATION;
         self.media.is_first_batch = true;
+        self.media.has_started = true;
         self.media.last_batch = now;
         self.media.repair_credit = MAX_CREDIT_LENGTH;
     }
@@ -156,6 +161,11 @@ impl Link {
         let max_failure_target = if self.media.has_repair_credit() { MEDIAN_FAILURE_TARGET } else { 1.0 };
         let datagram_length = batch.get_datagram_length() as f32;
         let allowed_length = (self.get_max_wire_ratio(source_rate) * batch.get_length() as f64) as f32;
+        // Only a train raises the rate, and redundancy from saved credit would leave the padding no room for one.
+        let is_probe_at_low_rate = policy.padding_rate > 0.0 && policy.pacing_rate < source_rate * MIN_PROBE_RATIO;
+        if is_probe_at_low_rate {
+            self.media.repair_credit = self.media.repair_credit.min(datagram_length);
+        }
         let mut credit = self.media.repair_credit + allowed_length;
         let mut wire_length = 0.0;
         let mut remaining_length = batch.get_length() as f32;

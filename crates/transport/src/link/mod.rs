@@ -6,6 +6,8 @@ mod media;
 mod ping_allowance;
 mod receive;
 mod status;
+#[cfg(test)]
+mod tests;
 mod transmit;
 
 use std::net::SocketAddr;

@@ -144,7 +144,15 @@ impl Link {
         deliver: &mut impl FnMut(Delivery),
     ) -> Result<(), DropReason> {
         let (header, symbol) = SymbolHeader::decode(body).ok_or(DropReason::MalformedDatagram)?;
+        // Flows are not ordered relative to each other, and the owner refuses a link whose first message is no hello.
+        // The ignored symbol is repaired like a lost one.
+        let awaits_hello =
+            self.authorization_deadline != Instant::MAX && self.receivers[Flow::Control as usize].next_sequence() == 0;
+        if flow != Flow::Control && awaits_hello {
+            return Ok(());
+        }
         if flow == Flow::Media {
+            self.media.has_started = true;
             if self.config.is_batched {
                 self.ping_allowance.record_media(now);
             }
@@ -244,10 +252,10 @@ impl Link {
         self.skip_media_before(feedback.oldest_media_block, counters, deliver);
     }
 
-    fn get_repair_policy(&self) -> RepairPolicy {
+    fn get_repair_policy(&self, flow: Flow) -> RepairPolicy {
         let loss = self.get_repair_loss();
         // Behind a queue, another round of repair costs too much delay to save the margin.
-        let has_margin = !self.is_overloaded() || self.controller.has_queue();
+        let has_margin = !self.is_overloaded() || self.controller.has_queue() || self.is_setup_flow(flow);
         let is_distant = self.controller.base_rtt() >= LONG_RTT && !self.is_overloaded();
         let spare_duration_s =
             if is_distant { self.controller.base_rtt().as_secs_f64() * SPARE_RTT_SHARE } else { 0.0 };
@@ -256,8 +264,8 @@ impl Link {
 
     fn handle_requests(&mut self, now: Instant, feedback: &Feedback, covered_time: Instant, counters: &mut Counters) {
         let retry_rate = RETRY_SHARE * self.controller.policy().pacing_rate;
-        let policy = self.get_repair_policy();
         for request in &feedback.requests {
+            let policy = self.get_repair_policy(request.flow);
             let sender = &mut self.senders[request.flow as usize];
             if request.flow == Flow::Media && !sender.holds_block(request) {
                 // The reply's `oldest_media_block` tells the peer to stop waiting.

@@ -1,0 +1,109 @@
+//! The first messages of a link, and the first trains of a probe.
+
+use blindrelay_proto::noise::SessionSecrets;
+use blindrelay_proto::{Counters, Entropy, Outbox};
+
+use super::*;
+use crate::{Batch, MediaDemand};
+
+const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+const START: Instant = Instant::from_micros(60_000_000);
+
+fn create_link(is_initiator: bool) -> Link {
+    let [sending, receiving] = [is_initiator, !is_initiator].map(|side| [u8::from(side); 32].into());
+    let secrets = LinkSecrets::new(SessionSecrets { sending, receiving, transcript_hash: [0; 32] });
+    Link::new(START, &secrets, ADDRESS, ConnectionId::default(), Duration::from_millis(100), is_initiator)
+}
+
+fn push_message(link: &mut Link, flow: Flow, message: &'static str) {
+    link.senders[flow as usize].push_message(START, message.into(), Urgency::Immediate);
+    link.sending_flows.set_flow(flow, true);
+}
+
+fn take_datagrams(link: &mut Link, time_ms: u64) -> Vec<Vec<u8>> {
+    let mut outbox = Outbox::default();
+    link.advance(START + Duration::from_millis(time_ms), &mut outbox, &mut Counters::default(), &mut |_| {});
+    outbox.iter().flat_map(|transmit| transmit.datagrams()).map(<[u8]>::to_vec).collect()
+}
+
+/// Returns the messages that `datagrams` complete.
+fn receive_datagrams(link: &mut Link, time_ms: u64, datagrams: impl IntoIterator<Item = Vec<u8>>) -> Vec<Bytes> {
+    let (now, mut entropy) = (START + Duration::from_millis(time_ms), Entropy::from_seed(0));
+    let mut messages = Vec::new();
+    let mut deliver = |delivery| {
+        if let Delivery::Message(_, message) = delivery {
+            messages.push(message);
+        }
+    };
+    for mut datagram in datagrams {
+        link.handle_datagram(now, ADDRESS, &mut datagram, &mut entropy, &mut Counters::default(), &mut deliver)
+            .unwrap();
+    }
+    messages
+}
+
+/// Returns a client on an overloaded path, which has queued a hello and a subscription.
+fn create_overloaded_client() -> Link {
+    let mut client = create_link(true);
+    client.is_egress_overloaded = true;
+    push_message(&mut client, Flow::Control, "hello");
+    push_message(&mut client, Flow::Control, "subscription");
+    client
+}
+
+#[test]
+fn subscription_on_an_overloaded_path_survives_the_loss_of_any_datagram() {
+    let datagrams = take_datagrams(&mut create_overloaded_client(), 0);
+    assert!((2..=4).contains(&datagrams.len()), "{} datagrams", datagrams.len());
+    for lost_index in 0..datagrams.len() {
+        let mut datagrams = datagrams.clone();
+        datagrams.remove(lost_index);
+        assert_eq!(receive_datagrams(&mut create_link(false), 50, datagrams), ["hello", "subscription"]);
+    }
+}
+
+#[test]
+fn repair_of_a_hello_on_an_overloaded_path_survives_the_loss_of_a_datagram() {
+    let (mut client, mut server) = (create_overloaded_client(), create_link(false));
+    assert!(receive_datagrams(&mut server, 50, take_datagrams(&mut client, 0).pop()).is_empty());
+    receive_datagrams(&mut client, 200, take_datagrams(&mut server, 150));
+    let repair = take_datagrams(&mut client, 200).into_iter().skip(1);
+    assert_eq!(receive_datagrams(&mut server, 250, repair), ["hello", "subscription"]);
+}
+
+#[test]
+fn control_messages_on_an_overloaded_path_have_no_redundancy_once_media_has_started() {
+    let mut client = create_overloaded_client();
+    client.start_media(START, &MediaDemand::default(), 0);
+    assert_eq!(take_datagrams(&mut client, 0).len(), 2);
+}
+
+#[test]
+fn message_of_another_flow_does_not_overtake_a_lost_hello() {
+    for flow in [Flow::Bulk, Flow::Background] {
+        let (mut client, mut server) = (create_link(true), create_link(false));
+        push_message(&mut client, Flow::Control, "hello");
+        take_datagrams(&mut client, 0);
+        push_message(&mut client, flow, "join");
+        let exchange = |time_ms| receive_datagrams(&mut server, time_ms, take_datagrams(&mut client, time_ms));
+        assert_eq!((1..500).flat_map(exchange).collect::<Vec<_>>(), ["hello", "join"]);
+    }
+}
+
+#[test]
+fn probe_sends_a_train_although_redundancy_could_fill_its_rate() {
+    let mut link = create_link(true);
+    let mut demand = MediaDemand::default();
+    demand.layer_rates[..2].copy_from_slice(&[4400.0, 150_000.0]);
+    link.start_media(START, &demand, 0);
+    link.controller.set_measured_rate(START, 10_000.0);
+    let has_padding = |time_ms: u64| {
+        let now = START + Duration::from_millis(time_ms);
+        if time_ms.is_multiple_of(40) {
+            link.update_media(now, &demand, 0.0);
+            link.push_media(now, &Batch::new([Bytes::from(vec![0; 176])].iter(), link.get_batch_shape()), 0);
+        }
+        take_datagrams(&mut link, time_ms).iter().any(|datagram| datagram.len() >= crate::packet::BASE_DATAGRAM_LENGTH)
+    };
+    assert!((0..2000).any(has_padding));
+}
