@@ -9,6 +9,7 @@ use crate::Context;
 
 const MAX_REQUEST_LENGTH: usize = 2048;
 const MAX_REPLY_LENGTH: usize = 4096;
+const MAX_LEAF_SIGNAL_LENGTH: usize = 64;
 /// Signals are dropped while this much waits on the next link. Their senders retry.
 /// It holds the challenges of 100,000 viewers that change relays together.
 const MAX_QUEUED_LENGTH: usize = 4 * 1024 * 1024;
@@ -45,6 +46,24 @@ pub fn forward_reply(context: &mut Context<'_>, mut route: Route, payload: Bytes
     }
     let next_hop = route.0.pop().map(LinkId).filter(|link| is_member(*link));
     send_signal(context, Flow::Control, next_hop, &Message::Reply { route, payload });
+}
+
+/// Forwards a signal for `leaf`, which has crossed `hop_count` relays, to `viewer_links` and `relay_links`.
+pub fn forward_leaf_signal(
+    context: &mut Context<'_>,
+    leaf: u32,
+    hop_count: u8,
+    payload: Bytes,
+    viewer_links: impl Iterator<Item = LinkId>,
+    relay_links: impl Iterator<Item = LinkId>,
+) {
+    if usize::from(hop_count) >= Route::MAX_LENGTH || payload.len() > MAX_LEAF_SIGNAL_LENGTH {
+        return context.count_drop("signal_too_long");
+    }
+    let reply = Message::Reply { route: Route::default(), payload: payload.clone() };
+    viewer_links.for_each(|link| send_signal(context, Flow::Control, Some(link), &reply));
+    let message = Message::LeafSignal { leaf, hop_count: hop_count + 1, payload };
+    relay_links.for_each(|link| send_signal(context, Flow::Background, Some(link), &message));
 }
 
 fn send_signal(context: &mut Context<'_>, flow: Flow, next_hop: Option<LinkId>, message: &Message) {

@@ -106,6 +106,8 @@ pub enum Message {
     NewestBundle(Bytes),
     /// Asks a viewer for `NewestBundle`, because the relay stays behind the start of its subscription.
     NewestBundleRequest,
+    /// An end-to-end signal that follows the stream to every relay. The viewer that follows `leaf` gets it as a `Reply`.
+    LeafSignal { leaf: u32, hop_count: u8, payload: Bytes },
 }
 
 impl Message {

@@ -1,8 +1,8 @@
 //! The position of the last frame that `watch` has output, so that a restarted `watch` continues exactly after it (P4).
 //!
 //! Each run writes a file of its own and holds its lock. A new run takes over only unlocked files, so viewers that run
-//! side by side do not affect each other. A position that may be outdated is never used: without one, the publisher
-//! tells the viewer where to start.
+//! side by side do not affect each other. A run may leave no file, so a position covers only the device that saved
+//! it, and the publisher bounds the frames of all others.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -35,6 +35,8 @@ struct Record {
     saved_at: Instant,
     /// Whether the writer has begun to exit. It may still output frames.
     is_closing: bool,
+    /// The run that output `position`, which may precede the writer.
+    device_id: u64,
 }
 
 /// What the files say about the previous run of a channel and subscriber.
@@ -51,6 +53,8 @@ pub struct PositionFile {
     file: File,
     path: PathBuf,
     record: Record,
+    /// The identifier that is saved with this run's positions. The initial 0 names no device.
+    pub device_id: u64,
 }
 
 /// Returns the user's private directory for position files, which need not survive a reboot.
@@ -122,9 +126,9 @@ impl PositionFile {
         let now = read_clock();
         let records = records.iter().filter(|record| record.position.is_some() && record.saved_at <= now);
         let is_fresh = |saved_at| saved_at >= now - FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE);
-        let (position, saved_at) = records
+        let (position, saved_at, device_id) = records
             .max_by_key(|record| (is_fresh(record.saved_at), record.position))
-            .map_or((None, now), |record| (record.position, record.saved_at));
+            .map_or((None, now, 0), |record| (record.position, record.saved_at, record.device_id));
         let previous_run = match position {
             Some(position) if is_fresh(saved_at) => PreviousRun::EndedAt(position),
             Some(_) => PreviousRun::Stale,
@@ -132,14 +136,21 @@ impl PositionFile {
         };
         let (file, path) = tempfile::Builder::new().prefix("position-").tempfile_in(directory)?.keep()?;
         file.lock()?;
-        let position_file = Self { file, path, record: Record { viewer, position, saved_at, is_closing: false } };
+        let record = Record { viewer, position, saved_at, is_closing: false, device_id };
+        let position_file = Self { file, path, record, device_id: 0 };
         position_file.write_record()?;
         Ok((position_file, previous_run))
+    }
+
+    /// Returns the identifier of the run that output the file's position, if the file has one.
+    pub fn get_saved_device_id(&self) -> Option<u64> {
+        self.record.position.map(|_| self.record.device_id)
     }
 
     /// Saves `position` with one write, which survives the process. Call it before the frame is output.
     pub fn save(&mut self, position: Position, now: Instant) -> io::Result<()> {
         (self.record.position, self.record.saved_at) = (Some(position), now);
+        self.record.device_id = self.device_id;
         self.write_record()
     }
 

@@ -49,13 +49,18 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
     let sink = Sink::open(&options.sink).await?;
     let open_position_file =
         async { PositionFile::open(&create_directory()?, access.ticket.get_unverified(), || get_now().instant).await };
-    let (position_file, previous_run) =
+    let (mut position_file, previous_run) =
         open_position_file.await.inspect_err(|error| warn_about_position(context.output, error)).ok().unzip();
     let last_position = if let Some(PreviousRun::EndedAt(position)) = previous_run { Some(position) } else { None };
     let config = ViewerConfig { access, trust: None, zone: options.zone, last_position };
-    let start_viewer =
-        if previous_run == Some(PreviousRun::Stale) { Viewer::start_without_recent_run } else { Viewer::start };
-    let viewer = start_viewer(config, &options.session.get_network_options())?;
+    let network_options = options.session.get_network_options();
+    let viewer = match position_file.as_ref().and_then(PositionFile::get_saved_device_id) {
+        Some(device_id) => Viewer::start_after_device(config, device_id, &network_options)?,
+        None => Viewer::start(config, &network_options)?,
+    };
+    if let (Some(file), Ok(device_id)) = (&mut position_file, viewer.get_device_id().await) {
+        file.device_id = device_id;
+    }
     // This fails only if the viewer has ended, which the session reports.
     let _ = viewer.set_max_rendition(options.max_rendition).await;
     run_session(

@@ -247,6 +247,14 @@ impl Broadcast {
         while let Some((route, payload)) = self.sender.poll_signal() {
             send_signal(&mut connection.endpoint, route, payload);
         }
+        while let Some((leaf, payload)) = self.sender.poll_leaf_signal() {
+            let message = Message::LeafSignal { leaf, hop_count: 0, payload };
+            for link in connection.selector.active_links().filter(|link| self.outgoing.fanout.is_subscribed(*link)) {
+                if connection.endpoint.get_queued_length(link) < MAX_QUEUED_LENGTH {
+                    send_admission_message(&mut connection.endpoint, link, &message);
+                }
+            }
+        }
     }
 
     /// Answers hellos while `ingest_link` has room. `is_covered` is that of [`BroadcastSender::poll_reply`].

@@ -22,16 +22,22 @@ impl Viewer {
         Driver::spawn_client(options, None, bootstrap, |now, entropy| ViewerNode::new(config, now, entropy)).map(Self)
     }
 
-    /// Like [`start`](Self::start), for an application that knows that its last run ended more than 10 s ago. The viewer
-    /// starts at the cached keyframe even if that run crashed.
-    pub fn start_without_recent_run(config: ViewerConfig, options: &NetworkOptions) -> Result<Self, Error> {
+    /// Like [`start`](Self::start), after the exit of the run with [`device_id`](Self::get_device_id).
+    /// `config.last_position` is that run's, and may be `None` if its frames are stale. The viewer also skips what any
+    /// other exited run may have accepted, so it repeats no frame even if a later run could not store its position.
+    pub fn start_after_device(config: ViewerConfig, device_id: u64, options: &NetworkOptions) -> Result<Self, Error> {
         let bootstrap = config.access.bootstrap.clone();
         let create_node = |now, entropy| {
             let mut node = ViewerNode::new(config, now, entropy);
-            node.receiver_mut().exclude_recent_run();
+            node.receiver_mut().set_exited_device(device_id);
             node
         };
         Driver::spawn_client(options, None, bootstrap, create_node).map(Self)
+    }
+
+    /// Returns the random identifier of this run, to be stored with its positions.
+    pub async fn get_device_id(&self) -> Result<u64, Error> {
+        self.0.call(|node, _| node.receiver_mut().get_device_id()).await
     }
 
     /// Returns the next event, or `None` after the last. It is cancel safe.

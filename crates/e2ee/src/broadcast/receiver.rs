@@ -89,6 +89,7 @@ impl BroadcastReceiver {
             device: entropy.generate_u64(),
             attempt: 0,
             initial_position: last_position,
+            exited_device: None,
             earlier_run_expiry: now.instant + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE),
             resumed_at: None,
             entropy,
@@ -109,9 +110,15 @@ impl BroadcastReceiver {
         }
     }
 
-    /// States that no earlier run has accepted a frame that is still fresh. Call it before the first header.
-    pub fn exclude_recent_run(&mut self) {
-        self.context.earlier_run_expiry = Instant::ZERO;
+    /// Returns the random identifier by which the publisher knows this run.
+    pub fn get_device_id(&self) -> u64 {
+        self.context.device
+    }
+
+    /// States that the run with `device_id` has exited, and that its frames end at `last_position` or are stale. The
+    /// publisher then bounds the frames of all other runs. Call it before the first header.
+    pub fn set_exited_device(&mut self, device_id: u64) {
+        self.context.exited_device = Some(device_id);
     }
 
     /// Shares the results of signature checks with the other users of `cache`.

@@ -88,6 +88,8 @@ pub struct BroadcastSender {
     /// They wait for a fresh roster view, and for room on the uplink and in the next key update.
     finished_handshakes: VecDeque<(HelloId, Box<FinishedHandshake>)>,
     earlier_runs: EarlierRuns,
+    /// Signals that are addressed by leaf instead of by route.
+    leaf_signals: VecDeque<(u32, Bytes)>,
     relay_wait: RelayWait,
     /// In the order of their deadlines, and at most one for each ticket.
     probe_rounds: VecDeque<ProbeRound>,
@@ -125,6 +127,7 @@ impl BroadcastSender {
             hellos: HelloTable::default(),
             finished_handshakes: VecDeque::new(),
             earlier_runs: EarlierRuns::default(),
+            leaf_signals: VecDeque::new(),
             relay_wait: RelayWait::default(),
             probe_rounds: VecDeque::new(),
             revoked_serials: FxHashMap::default(),
@@ -197,6 +200,11 @@ impl BroadcastSender {
     /// Returns the next signal to send, with its route. First replies to hellos come from `poll_reply` instead.
     pub fn poll_signal(&mut self) -> Option<(Route, Bytes)> {
         self.output.signals.pop_front()
+    }
+
+    /// Returns the next signal that travels along the stream to every relay, with the leaf of its viewer.
+    pub fn poll_leaf_signal(&mut self) -> Option<(u32, Bytes)> {
+        self.leaf_signals.pop_front()
     }
 
     /// Commits the changes of the key tree. Without a rotation that is due, the new secret seals no frame.

@@ -37,6 +37,8 @@ pub struct Session {
     pub round_trip: Option<Duration>,
     /// Whether the leave signal has arrived.
     pub has_left: bool,
+    /// The arrival of the first hello in which another run reported that this device has exited.
+    pub exit_reported_at: Option<Instant>,
 }
 
 #[derive(Default)]

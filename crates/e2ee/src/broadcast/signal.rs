@@ -96,6 +96,9 @@ pub enum EarlierRun {
     Known,
     /// The viewer needs [`Grant::first_timestamp_ms`].
     Unknown,
+    /// `device` has exited, and the viewer repeats none of its frames. Other runs may have followed it, so the viewer
+    /// needs [`Grant::first_timestamp_ms`] for all other devices.
+    Exited { device: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -63,6 +63,8 @@ pub struct Context {
     pub initial_position: Option<Position>,
     /// Until when an earlier run may have accepted a frame that is still fresh.
     pub earlier_run_expiry: Instant,
+    /// An exited device whose frames are stale or precede `initial_position`. It need not be the newest earlier run.
+    pub exited_device: Option<u64>,
     /// The end of the newest suspension.
     pub resumed_at: Option<Instant>,
     pub entropy: Entropy,
@@ -73,10 +75,11 @@ pub struct Context {
 
 impl Context {
     fn get_earlier_run(&self, now: Instant) -> EarlierRun {
-        match self.initial_position {
+        match (self.exited_device, self.initial_position) {
             _ if now >= self.earlier_run_expiry => EarlierRun::Absent,
-            Some(_) => EarlierRun::Known,
-            None => EarlierRun::Unknown,
+            (Some(device), _) => EarlierRun::Exited { device },
+            (None, Some(_)) => EarlierRun::Known,
+            (None, None) => EarlierRun::Unknown,
         }
     }
 

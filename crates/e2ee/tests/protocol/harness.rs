@@ -81,6 +81,8 @@ pub struct Broadcast {
     pub signal_delay_ms: u64,
     pub signal_loss_percent: u64,
     pub paused_frame_count: usize,
+    /// The last element of new routes. Signals on routes with another one are lost, as after a failover.
+    pub ingest_link: u64,
     /// Every signal that a viewer sent.
     pub viewer_signals: Vec<Bytes>,
     /// The arrival time, the viewer, whether the signal travels to the publisher, and its bytes.
@@ -113,6 +115,7 @@ impl Broadcast {
             signal_delay_ms: 40,
             signal_loss_percent: 0,
             paused_frame_count: 0,
+            ingest_link: 0,
             viewer_signals: Vec::new(),
             in_flight: VecDeque::new(),
             revoked_subscribers: Vec::new(),
@@ -238,7 +241,7 @@ impl Broadcast {
         }
         while let Some((_, index, is_upstream, signal)) = self.in_flight.pop_front_if(|signal| signal.0 <= time_ms) {
             if is_upstream {
-                self.sender.handle_signal(now, Route(vec![index as u64]), &signal);
+                self.sender.handle_signal(now, Route(vec![index as u64, self.ingest_link]), &signal);
             } else if self.viewers[index].receives_signals {
                 self.viewers[index].receiver.handle_signal(get_now(time_ms), &signal);
             }
@@ -257,7 +260,15 @@ impl Broadcast {
             self.send_signal(route.0[0] as usize, false, reply);
         }
         while let Some((route, signal)) = self.sender.poll_signal() {
-            self.send_signal(route.0[0] as usize, false, signal);
+            if route.0.get(1).is_none_or(|link| *link == self.ingest_link) {
+                self.send_signal(route.0[0] as usize, false, signal);
+            }
+        }
+        while let Some((leaf, signal)) = self.sender.poll_leaf_signal() {
+            let has_leaf = |viewer: &Viewer| viewer.receiver.key_cursor().is_some_and(|cursor| cursor.leaf == leaf);
+            if let Some(index) = self.viewers.iter().rposition(has_leaf) {
+                self.send_signal(index, false, signal);
+            }
         }
         if time_ms.is_multiple_of(40) {
             for frame in [

@@ -1,8 +1,8 @@
-//! A viewer that restarts without its last position.
+//! A viewer that restarts without a position or with an outdated one, and the subscriber's other devices.
 
-use blindrelay_e2ee::SenderEvent;
+use blindrelay_e2ee::{Refusal, SenderEvent};
 
-use crate::harness::{Broadcast, get_send_time_ms};
+use crate::harness::{Broadcast, STEP_MS, get_send_time_ms};
 
 /// Returns a broadcast with a keyframe every 9 s, 0.5 s after one that subscriber 0 has accepted as viewer 0.
 fn start_broadcast() -> Broadcast {
@@ -94,4 +94,88 @@ fn restart_with_or_without_a_position_requests_one_keyframe_in_time() {
         broadcast.run(5000);
         assert_eq!(broadcast.sender.poll_event(), None);
     }
+}
+
+#[test]
+fn second_device_starts_at_the_cached_keyframe_after_an_ingest_failover() {
+    let mut broadcast = start_broadcast();
+    broadcast.ingest_link += 1;
+    let keyframe_ms = broadcast.time_ms - 500;
+    assert_eq!(join_again(&mut broadcast), keyframe_ms);
+}
+
+#[test]
+fn fourth_device_replaces_only_the_oldest_after_an_ingest_failover() {
+    let mut broadcast = start_broadcast();
+    let ticket = broadcast.issue_ticket(1, |_| {});
+    for device_index in 0..4 {
+        let index = broadcast.add_restarted_device(&ticket, None);
+        // A failover between the pings and the probes leaves the older devices' routes stale.
+        while broadcast.viewers[index].admission_count == 0 {
+            broadcast.run(STEP_MS);
+        }
+        broadcast.ingest_link += u64::from(device_index == 3);
+        broadcast.run(3000);
+    }
+    let outcomes: Vec<_> =
+        broadcast.viewers[1..].iter().map(|viewer| (viewer.refusal, viewer.admission_count)).collect();
+    assert_eq!(outcomes, [(Some(Refusal::Replaced), 1), (None, 1), (None, 1), (None, 1)]);
+}
+
+/// Starts a viewer of subscriber 0 that names viewer `exited_index` as exited, and returns its index after 1 s.
+fn restart_after(broadcast: &mut Broadcast, exited_index: usize, has_position: bool) -> usize {
+    let exited = &broadcast.viewers[exited_index];
+    let device_id = exited.receiver.get_device_id();
+    let position = exited.frames.last().map(|frame| frame.position).filter(|_| has_position);
+    let ticket = broadcast.issue_ticket(0, |_| {});
+    let index = broadcast.add_restarted_device(&ticket, position);
+    broadcast.viewers[index].receiver.set_exited_device(device_id);
+    broadcast.run(1000);
+    index
+}
+
+fn end_run(broadcast: &mut Broadcast, index: usize, has_crashed: bool) {
+    let now = broadcast.now();
+    broadcast.viewers[index].has_crashed = has_crashed;
+    broadcast.viewers[index].receiver.leave(now);
+    broadcast.run(400);
+}
+
+#[test]
+fn outdated_position_repeats_no_frame_of_another_run() {
+    for (has_position, has_crashed) in [(false, false), (false, true), (true, false), (true, true)] {
+        for leaves_last in [false, true] {
+            let mut broadcast = start_broadcast();
+            broadcast.viewers[0].receives_bundles = false;
+            join_again(&mut broadcast);
+            for index in if leaves_last { [1, 0] } else { [0, 1] } {
+                end_run(&mut broadcast, index, has_crashed);
+            }
+            let index = restart_after(&mut broadcast, 0, has_position);
+            assert!(broadcast.viewers[index].frames[0].position > broadcast.viewers[1].frames.last().unwrap().position);
+        }
+    }
+}
+
+#[test]
+fn consecutive_restarts_with_current_positions_lose_no_frame() {
+    for has_crashed in [false, true] {
+        let mut broadcast = start_broadcast();
+        for index in 0..4 {
+            end_run(&mut broadcast, index, has_crashed);
+            restart_after(&mut broadcast, index, true);
+            let expected = broadcast.viewers[index].frames.last().unwrap().position.counter + 1;
+            assert_eq!(broadcast.viewers[index + 1].frames[0].position.counter, expected);
+        }
+    }
+}
+
+#[test]
+fn crashed_device_with_stale_frames_costs_its_successor_no_keyframe() {
+    let mut broadcast = start_broadcast();
+    broadcast.viewers[0].has_crashed = true;
+    broadcast.run(18_000);
+    let keyframe_ms = broadcast.time_ms - 500;
+    let index = restart_after(&mut broadcast, 0, false);
+    assert_eq!(get_send_time_ms(&broadcast.viewers[index].frames[0].frame.payload), keyframe_ms);
 }

@@ -1,5 +1,7 @@
 //! A broadcast's viewers at one worker, and the slices of key updates that each still lacks.
 
+use std::collections::BTreeSet;
+
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_session::message::Message;
 use blindrelay_session::{LinkRole, MessageEndpoint};
@@ -8,10 +10,14 @@ use rustc_hash::FxHashMap;
 
 use super::content::Content;
 
+type LeafIndex = BTreeSet<(u32, LinkId)>;
+
 #[derive(Default)]
 pub struct Audience {
     /// Each viewer's cursor, once the publisher has admitted it.
     viewers: FxHashMap<LinkId, Option<KeyCursor>>,
+    /// The leaf of each cursor. Cursors are not authenticated, so several links may name one leaf.
+    leaves: LeafIndex,
 }
 
 impl Audience {
@@ -30,7 +36,14 @@ impl Audience {
     }
 
     pub fn remove_viewer(&mut self, link: LinkId) {
-        self.viewers.remove(&link);
+        if let Some(Some(cursor)) = self.viewers.remove(&link) {
+            self.leaves.remove(&(cursor.leaf, link));
+        }
+    }
+
+    /// Iterates over the viewers whose cursor names `leaf`.
+    pub fn find_links(&self, leaf: u32) -> impl Iterator<Item = LinkId> + '_ {
+        self.leaves.range((leaf, LinkId(0))..=(leaf, LinkId(u64::MAX))).map(|(_, link)| *link)
     }
 
     pub fn send_to_all(&self, endpoint: &mut Endpoint, message: &Message) {
@@ -47,23 +60,34 @@ impl Audience {
         new_cursor: KeyCursor,
     ) {
         let Some(cursor) = self.viewers.get_mut(&link) else { return };
-        *cursor = Some(new_cursor);
+        if let Some(previous_cursor) = cursor.replace(new_cursor) {
+            self.leaves.remove(&(previous_cursor.leaf, link));
+        }
+        self.leaves.insert((new_cursor.leaf, link));
         if let Some(content) = content {
-            send_slices(content, link, cursor, |message| endpoint.send(link, &message));
+            send_slices(content, link, cursor, &mut self.leaves, |message| endpoint.send(link, &message));
         }
     }
 
     /// Adds the slices that `link` lacks to the media batch that it is about to send.
     pub fn attach_slices(&mut self, endpoint: &mut Endpoint, content: &mut Content, link: LinkId) {
         if let Some(cursor) = self.viewers.get_mut(&link) {
-            send_slices(content, link, cursor, |message| endpoint.send_deferred_message(link, message.encode()));
+            send_slices(content, link, cursor, &mut self.leaves, |message| {
+                endpoint.send_deferred_message(link, message.encode())
+            });
         }
     }
 }
 
 /// An evicted leaf gets its last slice, from which the viewer learns of the eviction, and then no more media.
 /// That only saves bandwidth; the keys enforce the removal.
-fn send_slices(content: &mut Content, link: LinkId, slot: &mut Option<KeyCursor>, mut send: impl FnMut(Message)) {
+fn send_slices(
+    content: &mut Content,
+    link: LinkId,
+    slot: &mut Option<KeyCursor>,
+    leaves: &mut LeafIndex,
+    mut send: impl FnMut(Message),
+) {
     let Some(cursor) = slot.as_mut().filter(|cursor| cursor.incarnation == content.incarnation().number) else {
         return;
     };
@@ -73,6 +97,7 @@ fn send_slices(content: &mut Content, link: LinkId, slot: &mut Option<KeyCursor>
         update.is_evicted(cursor.leaf)
     });
     if is_evicted {
+        leaves.remove(&(cursor.leaf, link));
         *slot = None;
         content.fanout.unsubscribe(link);
     }

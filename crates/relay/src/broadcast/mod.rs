@@ -232,6 +232,23 @@ impl Broadcast {
                     self.audience.contains(link) || self.neighbors.contains_key(&link)
                 });
             }
+            (Publisher | Parent | Child, Message::LeafSignal { leaf, hop_count, payload }) => {
+                // A relay with two sources forwards only one copy.
+                let Some(content) = self.content.as_ref().filter(|_| self.source == Some(link)) else { return };
+                let relay_links = self
+                    .neighbors
+                    .keys()
+                    .copied()
+                    .filter(|other| *other != link && content.fanout.is_subscribed(*other));
+                signal::forward_leaf_signal(
+                    context,
+                    leaf,
+                    hop_count,
+                    payload,
+                    self.audience.find_links(leaf),
+                    relay_links,
+                );
+            }
             (Publisher | Parent | Child, Message::Announce(header)) => self.handle_announcement(context, link, header),
             (Publisher | Parent | Child, Message::KeyUpdate(bytes))
                 if self.neighbors.get(&link).is_some_and(Neighbor::may_supply) =>

@@ -198,3 +198,24 @@ fn worker_that_stays_behind_its_socket_sheds_and_refuses_the_streams_with_the_fe
     network.run_for(500);
     network.connect_hostile_relay(StreamId([20; 16]));
 }
+
+#[test]
+fn only_short_leaf_signals_of_the_source_reach_their_viewer_and_the_subscribed_relays() {
+    let mut network = Network::new();
+    let (publisher, _, incarnation) = network.connect_publisher();
+    let (viewer, other_viewer) = (network.connect_viewer(), network.connect_viewer());
+    for (link, leaf) in [(viewer, 5), (other_viewer, 5), (other_viewer, 6)] {
+        network.send_message(link, &Message::FollowKeys(KeyCursor { incarnation: 1, leaf, next_generation: 1 }));
+    }
+    let child = network.connect_hostile_relay(CHANNEL);
+    let (start, renditions) = (Start::Keyframe, Default::default());
+    network.send_message(child, &Message::Subscribe { incarnation, start, next_generation: None, renditions });
+    let create_signal = |hop_count, length| Message::LeafSignal { leaf: 5, hop_count, payload: vec![0; length].into() };
+    for (link, hop_count, length) in [(child, 0, 1), (publisher, 0, 65), (publisher, 12, 3), (publisher, 0, 2)] {
+        network.send_message(link, &create_signal(hop_count, length));
+    }
+    network.messages.retain(|(_, message)| matches!(message, Message::Reply { .. } | Message::LeafSignal { .. }));
+    network.messages.sort_by_key(|(link, _)| *link);
+    let reply = Message::Reply { route: Route::default(), payload: vec![0; 2].into() };
+    assert_eq!(network.messages, [(viewer, reply), (child, create_signal(1, 2))]);
+}

@@ -82,3 +82,18 @@ async fn failed_write_leaves_no_outdated_position() {
     drop(run);
     assert_eq!(find_previous_run(&directory, create_ticket(1), START).await, PreviousRun::Unknown);
 }
+
+#[tokio::test]
+async fn position_names_the_device_that_output_it() {
+    let (directory, ticket) = (tempdir().unwrap(), create_ticket(1));
+    // Run 2 outputs no frame.
+    for (device_id, expected) in [(1, None), (2, Some(1)), (u64::MAX, Some(1)), (4, Some(u64::MAX))] {
+        let (mut file, _) = PositionFile::open(directory.path(), &ticket, || START).await.unwrap();
+        file.device_id = device_id;
+        assert_eq!(file.get_saved_device_id(), expected);
+        if device_id != 2 {
+            file.save(create_position(u64::MAX), START).unwrap();
+        }
+        file.mark_closing().unwrap();
+    }
+}

@@ -164,6 +164,7 @@ impl BroadcastSender {
                     running_at: None,
                     round_trip: None,
                     has_left: false,
+                    exit_reported_at: None,
                 });
                 self.hellos.insert_answered(now, hello_id, leaf, reply.clone());
             }
@@ -186,7 +187,8 @@ impl BroadcastSender {
         self.admission_count += 1;
         if self.schedule.poll_keyframe_request(now) {
             self.output.push_event(SenderEvent::KeyframeRequested);
-        } else if first_timestamp_ms > 0 || ticket.earlier_run == EarlierRun::Known {
+        } else if first_timestamp_ms > 0 || matches!(ticket.earlier_run, EarlierRun::Known | EarlierRun::Exited { .. })
+        {
             self.schedule.defer_keyframe_request();
         }
         let member_since = (now < self.started_at + REJOIN_PERIOD)

@@ -1,4 +1,4 @@
-//! Bounds the frames that an earlier run of a viewer may have accepted, for a viewer that has no position (I6).
+//! Bounds the frames that an earlier run of a viewer may have accepted, unless the viewer has that run's position (I6).
 //!
 //! Any other device of the subscriber may be that run, unless it answers a ping that was sent after the viewer's hello
 //! arrived. So a first join and a second device still start at the cached keyframe.
@@ -34,10 +34,44 @@ struct WaitingHandshake {
     deadline: Instant,
 }
 
+/// A subscriber's ended sessions. A session has accepted no frame that was sealed after its end.
+struct EndedSessions {
+    latest_end: Instant,
+    /// The device of `latest_end`.
+    device: u64,
+    /// The latest end among the sessions of all other devices.
+    other_end: Option<Instant>,
+}
+
+impl EndedSessions {
+    fn record_end(&mut self, device: u64, end: Instant) {
+        if device != self.device {
+            self.other_end = self.other_end.max(Some(end.min(self.latest_end)));
+        }
+        if end > self.latest_end {
+            (self.device, self.latest_end) = (device, end);
+        }
+    }
+
+    /// Returns the latest end among the devices that `ticket` does not name as exited.
+    fn get_unknown_end(&self, ticket: &VerifiedTicket) -> Option<Instant> {
+        if names_exited_device(ticket, self.device) { self.other_end } else { Some(self.latest_end) }
+    }
+}
+
+fn names_exited_device(ticket: &VerifiedTicket, device: u64) -> bool {
+    ticket.earlier_run == EarlierRun::Exited { device }
+}
+
+/// Returns the latest possible end of `session` if no further challenge arrives.
+fn get_silent_end(session: &Session) -> Instant {
+    let end = session.challenged_at + MAX_SILENCE;
+    session.exit_reported_at.map_or(end, |reported_at| reported_at.min(end))
+}
+
 #[derive(Default)]
 pub struct EarlierRuns {
-    /// For each subscriber, the instant after which no frame was sealed that an ended session accepted.
-    ended_sessions: FxHashMap<SubscriberId, Instant>,
+    ended_sessions: FxHashMap<SubscriberId, EndedSessions>,
     next_cleanup: Instant,
     waiting: Vec<WaitingHandshake>,
     next_ping: Instant,
@@ -58,9 +92,19 @@ fn iter_silent_sessions<'a>(
 ) -> impl Iterator<Item = &'a Session> {
     sessions.iter_subscriber(&ticket.subscriber).filter(move |session| {
         session.ticket.device != ticket.device
+            && !names_exited_device(ticket, session.ticket.device)
             && (session.admitted_at..session.challenged_at + MAX_SILENCE + FRESHNESS_WINDOW).contains(&since)
             && sessions.iter_device(&session.ticket).all(|session| session.running_at < Some(since))
     })
+}
+
+/// Iterates over the silent sessions that may still answer.
+fn iter_awaited_sessions<'a>(
+    sessions: &'a SessionTable,
+    ticket: &'a VerifiedTicket,
+    since: Instant,
+) -> impl Iterator<Item = &'a Session> {
+    iter_silent_sessions(sessions, ticket, since).filter(|session| session.exit_reported_at.is_none())
 }
 
 impl BroadcastSender {
@@ -70,24 +114,37 @@ impl BroadcastSender {
             return;
         }
         // A viewer that misses the notice of its eviction plays until the frozen generations expire.
-        let end = if session.has_left { now } else { (now + VALIDITY).min(session.challenged_at + MAX_SILENCE) };
-        let latest_end = self.earlier_runs.ended_sessions.entry(session.ticket.subscriber).or_insert(end);
-        *latest_end = end.max(*latest_end);
+        let end = if session.has_left { now } else { (now + VALIDITY).min(get_silent_end(session)) };
+        let VerifiedTicket { subscriber, device, .. } = session.ticket;
+        let initial = EndedSessions { latest_end: end, device, other_end: None };
+        self.earlier_runs.ended_sessions.entry(subscriber).or_insert(initial).record_end(device, end);
+    }
+
+    /// Marks the sessions of the device that `ticket` names as exited, so that they cost later restarts no frames.
+    fn record_reported_exit(&mut self, now: Instant, ticket: &VerifiedTicket) {
+        let sessions = self.sessions.iter_subscriber(&ticket.subscriber);
+        for leaf in collect_leaves(sessions.filter(|session| names_exited_device(ticket, session.ticket.device))) {
+            if let Some(session) = self.sessions.get_mut(leaf) {
+                session.exit_reported_at.get_or_insert(now);
+            }
+        }
     }
 
     /// Sets `first_timestamp_ms` of the oldest finished handshake, whose valid ticket is `ticket`. Returns false if
     /// the handshake has left the queue instead, to wait for the subscriber's other devices.
     pub(super) fn check_earlier_runs(&mut self, now: Instant, ticket: VerifiedTicket) -> bool {
         let is_unchecked = |(_, handshake): &mut (_, Box<FinishedHandshake>)| {
-            ticket.earlier_run == EarlierRun::Unknown && handshake.first_timestamp_ms.is_none()
+            matches!(ticket.earlier_run, EarlierRun::Unknown | EarlierRun::Exited { .. })
+                && handshake.first_timestamp_ms.is_none()
         };
         let Some((hello_id, handshake)) = self.finished_handshakes.pop_front_if(is_unchecked) else { return true };
-        let timeout = iter_silent_sessions(&self.sessions, &ticket, now)
+        self.record_reported_exit(now, &ticket);
+        let timeout = iter_awaited_sessions(&self.sessions, &ticket, now)
             .map(|session| session.round_trip.map_or(MAX_PING_TIMEOUT, |round_trip| round_trip + PING_TIMEOUT_MARGIN))
             .fold(Duration::ZERO, Duration::max);
         let deadline = now + timeout.min(MAX_PING_TIMEOUT);
         let waiting = WaitingHandshake { hello_id, handshake, ticket, started_at: now, deadline };
-        let leaves = collect_leaves(iter_silent_sessions(&self.sessions, &ticket, now));
+        let leaves = collect_leaves(iter_awaited_sessions(&self.sessions, &ticket, now));
         if leaves.is_empty() || self.earlier_runs.waiting.len() == MAX_WAITING_COUNT {
             self.release_handshake(waiting);
             return true;
@@ -96,23 +153,27 @@ impl BroadcastSender {
             self.earlier_runs.next_ping = now + PING_INTERVAL;
         }
         self.earlier_runs.waiting.push(waiting);
-        self.send_pings(now, leaves);
+        for leaf in leaves {
+            self.send_liveness_check(now, leaf, &self.create_ping(now));
+        }
         false
     }
 
-    fn send_pings(&mut self, now: Instant, leaves: Vec<u32>) {
-        let nonce = (now - self.started_at).as_micros() as u64;
-        for leaf in leaves {
-            self.send_message(now, leaf, &PublisherMessage::Ping { nonce });
-        }
+    fn create_ping(&self, now: Instant) -> PublisherMessage {
+        PublisherMessage::Ping { nonce: (now - self.started_at).as_micros() as u64 }
     }
 
     /// Returns `waiting` to the front of the queue, with the first timestamp that no earlier run can have accepted.
     fn release_handshake(&mut self, waiting: WaitingHandshake) {
         let WaitingHandshake { hello_id, mut handshake, ticket, started_at, .. } = waiting;
         let latest_end = iter_silent_sessions(&self.sessions, &ticket, started_at)
-            .map(|session| session.challenged_at + MAX_SILENCE)
-            .chain(self.earlier_runs.ended_sessions.get(&ticket.subscriber).copied())
+            .map(get_silent_end)
+            .chain(
+                self.earlier_runs
+                    .ended_sessions
+                    .get(&ticket.subscriber)
+                    .and_then(|ended| ended.get_unknown_end(&ticket)),
+            )
             .max();
         // An earlier run ended before this one sent its hello.
         handshake.first_timestamp_ms =
@@ -124,7 +185,7 @@ impl BroadcastSender {
     pub(super) fn release_answered_handshakes(&mut self, subscriber: SubscriberId) {
         let is_answered = |waiting: &mut WaitingHandshake| {
             waiting.ticket.subscriber == subscriber
-                && iter_silent_sessions(&self.sessions, &waiting.ticket, waiting.started_at).next().is_none()
+                && iter_awaited_sessions(&self.sessions, &waiting.ticket, waiting.started_at).next().is_none()
         };
         let answered: Vec<_> = self.earlier_runs.waiting.extract_if(.., is_answered).collect();
         answered.into_iter().for_each(|waiting| self.release_handshake(waiting));
@@ -147,17 +208,19 @@ impl BroadcastSender {
         if runs.next_cleanup <= now {
             runs.next_cleanup = now + FRESHNESS_WINDOW;
             // Twice the window covers any difference of clock rates.
-            runs.ended_sessions.retain(|_, end| now < *end + 2 * FRESHNESS_WINDOW);
+            runs.ended_sessions.retain(|_, ended| now < ended.latest_end + 2 * FRESHNESS_WINDOW);
         }
         if runs.next_ping <= now {
             runs.next_ping = now + PING_INTERVAL;
             let mut leaves = collect_leaves(
                 (runs.waiting.iter())
-                    .flat_map(|waiting| iter_silent_sessions(&self.sessions, &waiting.ticket, waiting.started_at)),
+                    .flat_map(|waiting| iter_awaited_sessions(&self.sessions, &waiting.ticket, waiting.started_at)),
             );
             leaves.sort_unstable();
             leaves.dedup();
-            self.send_pings(now, leaves);
+            for leaf in leaves {
+                self.send_message(now, leaf, &self.create_ping(now));
+            }
         }
     }
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, Now, Route, Serial, SubscriberId, VerifyingKey};
+use blindrelay_proto::{Instant, Now, Route, Serial, SubscriberId, VerifyingKey, codec};
+use bytes::Bytes;
 
 use super::BroadcastSender;
 use crate::broadcast::handshake::VerifiedTicket;
@@ -14,6 +15,8 @@ use crate::output::SignalError;
 /// A session of a ticket above its device limit ends if it does not answer a probe within this time.
 /// A live device that answers later only has to repeat its handshake.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The capacity of `leaf_signals`.
+const MAX_LEAF_SIGNAL_COUNT: usize = 4096;
 
 /// A ticket above its device limit, whose older sessions were asked whether they still exist.
 pub struct ProbeRound {
@@ -71,6 +74,7 @@ impl BroadcastSender {
                 return Ok(());
             }
             ViewerMessage::Pong { nonce } => {
+                session.route = route;
                 self.handle_pong(now, leaf, nonce);
                 return Ok(());
             }
@@ -106,7 +110,7 @@ impl BroadcastSender {
             return;
         }
         for other_leaf in collect_leaves(self.sessions.iter_confirmed(&ticket).filter(|other| other.leaf != leaf)) {
-            self.send_message(now, other_leaf, &PublisherMessage::Probe);
+            self.send_liveness_check(now, other_leaf, &PublisherMessage::Probe);
             if let Some(session) = self.sessions.get_mut(other_leaf) {
                 session.is_probed = true;
             }
@@ -153,10 +157,28 @@ impl BroadcastSender {
     }
 
     pub(super) fn send_message(&mut self, now: Instant, leaf: u32, message: &PublisherMessage) {
-        let Some(session) = self.sessions.get_mut(leaf) else { return };
+        if let Some((route, signal)) = self.seal_message(now, leaf, message) {
+            self.output.push_encoded_signal(route, signal);
+        }
+    }
+
+    /// Sends `message` on the session's route and along the stream. A viewer does not notice a failover above its own
+    /// relay, so silence on the route alone does not show that it has exited.
+    pub(super) fn send_liveness_check(&mut self, now: Instant, leaf: u32, message: &PublisherMessage) {
+        self.send_message(now, leaf, message);
+        if self.leaf_signals.len() == MAX_LEAF_SIGNAL_COUNT {
+            self.output.counters.increment("signal_queue_full");
+        } else if let Some((_, signal)) = self.seal_message(now, leaf, message) {
+            self.leaf_signals.push_back((leaf, signal));
+        }
+    }
+
+    /// Returns the route of the session `leaf`, and the encoded signal with `message`.
+    fn seal_message(&mut self, now: Instant, leaf: u32, message: &PublisherMessage) -> Option<(Route, Bytes)> {
+        let session = self.sessions.get_mut(leaf)?;
         let timestamp_ms = self.schedule.sealer.get_timestamp_ms(now);
         let sealed = session.channel.seal(timestamp_ms, message, &self.schedule.sealer.auditor);
-        self.output.push_signal(session.route.clone(), &PublisherSignal::Session(&sealed));
+        Some((session.route.clone(), codec::encode(&PublisherSignal::Session(&sealed)).into()))
     }
 }
 
