@@ -20,6 +20,7 @@ the ping's time, so a relay cannot keep one for later. A restart also requests a
 
 `watch` keeps its file, now by channel and subscriber, because a position loses no frame in a restart. A new run waits up to
 250 ms for locked files, and deletes those that it takes over. If a run is still closing, or a write fails, no position is used.
+Two defects of this fix have their own entries: [an outdated position](bug-outdated-position.md) and [stale routes](bug-stale-signal-routes.md).
 
 ## Options that lost
 
