@@ -22,6 +22,8 @@ the ping's time, so a relay cannot keep one for later. A restart also requests a
 250 ms for locked files, and deletes those that it takes over. If a run is still closing, or a write fails, no position is used.
 Two defects of this fix have their own entries: [an outdated position](bug-outdated-position.md) and [stale routes](bug-stale-signal-routes.md).
 
+A review found that `watch` took its position for stale after 10 s, which is 9.2 s on a fast clock (computed). It now waits 10.8 s.
+
 ## Options that lost
 
 A fixed ping timeout of 600 ms failed `sessions_of_a_crashing_device_do_not_displace_a_live_one`, in which a restarted

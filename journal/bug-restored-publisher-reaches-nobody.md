@@ -16,6 +16,7 @@ resumed clock. Instead, a process acts on evidence that a peer has received more
 | --- | --- |
 | A link's report counts packets that were not sealed. A peer that gets only repeated counters for 100 ms sends a report | The link ends, because its reliable flows have lost messages |
 | That happens on a link to a roster node, or a relay returns a later bundle with the incarnation's signature | The publisher freezes its keys, which the original may have given to unknown viewers, and registers a new incarnation |
+| A relay stays behind a viewer's subscription for 1 s, as after its own restore or restart | It asks for that viewer's newest bundle, verifies it, and forwards it toward the publisher |
 | A call's signal confirms more frames than were sealed | The session lapses, and the caller handshakes again |
 
 A relay's word alone is not enough, or a hostile one could restart the broadcast at will. The publisher registers only after
@@ -23,18 +24,10 @@ its next roster view, so a successor makes it exit as superseded instead.
 
 ## Cost
 
-One new message of a bundle's signature and hashes, at most once for each link of a publisher and incarnation. A restore costs
+One new message of a bundle's signature and hashes, once for each link of a publisher and incarnation, or from viewers at most twice a second. A restore costs
 what a restart does, and the frames that are sealed before the evidence arrives are lost.
-
-## Still open
-
-- If every server that knows the stream is restored together with the publisher, only viewers hold the evidence, and they do not
-  report it. They wait for the snapshot's age, or until the publisher is restarted.
-- A restored receiver accepts the fresh frames that its original accepted after the snapshot. With a resumed clock no fix is
-  possible: its state and input equal the original's, so it must act alike. With a clock that has advanced it could discard
-  what was sealed during the gap, at the price of losing those frames after every plain pause too.
 
 ## Tests
 
 `transport/tests/link/rollback.rs`, `only_an_authentic_later_bundle_proves_a_rollback`, and `testbed/tests/snapshots`, which restores
-a publisher, viewer, caller, listener or relay at ages from 0.3 to 25 s with both kinds of clock. It marks both open cases as expected to fail.
+a publisher, viewer, caller, listener or relay at ages from 0.3 to 25 s with both kinds of clock.
