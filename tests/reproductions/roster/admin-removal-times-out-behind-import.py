@@ -10,11 +10,13 @@ importer = Program("admin", "admin")
 remover = importer if sys.argv[1] == "same" else Program("admin", "admin")
 if not remover.run_request("first", "issue", "eve", "100").startswith("ok"):
     abort_setup("the roster does not answer")
-importer.send_command("import", "issue", "member", "300000")
-for index in range(30):
+importer.send_command("import", "issue", "member", "600000")
+for index in range(60):
     time.sleep(1)
+    if len(remover.list_lines(" error ")) >= 2:
+        break
     remover.send_command(f"eve{index}", "remove", f"eve{index}@example.org")
 if importer.results.get("import", "ok") != "ok":
     abort_setup(f"import: {importer.results['import']}")
 failures = remover.list_lines(" error ")
-exit_with_result(not failures, f"{len(failures)} of 30 removals failed: {failures[:1]}")
+exit_with_result(not failures, f"{len(failures)} removals failed: {failures[:1]}")
