@@ -2,7 +2,7 @@
 
 use blindrelay_e2ee::{Refusal, SenderEvent};
 
-use crate::harness::{Broadcast, STEP_MS, get_send_time_ms};
+use crate::harness::{Broadcast, get_send_time_ms};
 
 /// Returns a broadcast with a keyframe every 9 s, 0.5 s after one that subscriber 0 has accepted as viewer 0.
 fn start_broadcast() -> Broadcast {
@@ -109,12 +109,9 @@ fn fourth_device_replaces_only_the_oldest_after_an_ingest_failover() {
     let mut broadcast = start_broadcast();
     let ticket = broadcast.issue_ticket(1, |_| {});
     for device_index in 0..4 {
-        let index = broadcast.add_restarted_device(&ticket, None);
-        // A failover between the pings and the probes leaves the older devices' routes stale.
-        while broadcast.viewers[index].admission_count == 0 {
-            broadcast.run(STEP_MS);
-        }
         broadcast.ingest_link += u64::from(device_index == 3);
+        // A device with a position causes no pings, whose answers would update the routes before the probes.
+        broadcast.add_restarted_device(&ticket, Some(broadcast.viewers[0].frames[0].position));
         broadcast.run(3000);
     }
     let outcomes: Vec<_> =
