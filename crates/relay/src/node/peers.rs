@@ -32,6 +32,10 @@ impl RelayNode {
         } else {
             self.prepare_stream(now, stream, &grant)?;
         }
+        // Resuming viewers have their keys, and arrive together.
+        if role == PeerRole::Viewer && !hello.is_resuming {
+            self.endpoint.set_joining(now.instant, link);
+        }
         self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
         *self.link_counts.entry(grant.key).or_default() += 1;
         if role == PeerRole::Viewer {

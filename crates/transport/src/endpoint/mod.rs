@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_proto::{Contact, Counters, Entropy, Instant, Node, Now, Outbox};
 use bytes::Bytes;
 use slab::Slab;
@@ -244,6 +245,14 @@ impl Endpoint {
     /// Returns a value that only the two ends of `link` share. A signature over it proves an identity on this link.
     pub fn get_channel_binding(&self, link: LinkId) -> Option<[u8; 32]> {
         self.get_link(link).map(|link| link.channel_binding)
+    }
+
+    /// Declares that the peer of the accepted `link` plays nothing until it has the answers to its first messages, so that
+    /// an overload does not reduce their redundancy.
+    pub fn set_joining(&mut self, now: Instant, link: LinkId) {
+        if let Some(link) = self.get_link_mut(link) {
+            link.join_end = now + MAX_RESUME_DURATION;
+        }
     }
 
     /// Declares that the path of `link` has room, so that the overload of other links does not reduce its repair.

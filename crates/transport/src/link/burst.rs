@@ -130,10 +130,11 @@ impl Link {
         length
     }
 
-    /// Returns whether `flow` carries the messages that start the link's media, such as a hello and a subscription. They
+    /// Returns whether `flow` carries the messages that start playback: a subscription, or the answers to a joiner. They
     /// are few, so they keep their redundancy on an overloaded path, where each round of repair takes 300 ms or more.
     pub(super) fn is_setup_flow(&self, flow: Flow) -> bool {
-        flow == Flow::Control && self.is_initiator && !self.media.has_started
+        let is_starting = if self.is_initiator { !self.media.has_started } else { self.last_received < self.join_end };
+        flow == Flow::Control && is_starting
     }
 
     fn plan_probe(&mut self, now: Instant, flow: Flow) {

@@ -112,6 +112,8 @@ pub(crate) struct Link {
     pending_address: Option<(SocketAddr, [u8; 8])>,
     pub channel_binding: [u8; 32],
     pub peer_load: u32,
+    /// Until when the peer counts as a joiner.
+    pub join_end: Instant,
 }
 
 impl Link {
@@ -162,6 +164,7 @@ impl Link {
             pending_address: None,
             channel_binding: secrets.transcript_hash,
             peer_load: 0,
+            join_end: Instant::ZERO,
         }
     }
 

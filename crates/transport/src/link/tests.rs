@@ -79,6 +79,15 @@ fn control_messages_on_an_overloaded_path_have_no_redundancy_once_media_has_star
 }
 
 #[test]
+fn reply_on_an_overloaded_path_has_redundancy_only_for_a_joiner() {
+    for (join_end, expected_count) in [(START + Duration::from_secs(1), 2), (START, 1)] {
+        let mut server = Link { is_egress_overloaded: true, join_end, ..create_link(false) };
+        push_message(&mut server, Flow::Control, "reply");
+        assert_eq!(take_datagrams(&mut server, 0).len(), expected_count);
+    }
+}
+
+#[test]
 fn message_of_another_flow_does_not_overtake_a_lost_hello() {
     for flow in [Flow::Bulk, Flow::Background] {
         let (mut client, mut server) = (create_link(true), create_link(false));
