@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use blindrelay_proto::{Manifest, NodeEndpoint, Reachable, RelayEntry};
+use blindrelay_proto::{HostName, Manifest, NodeEndpoint, Reachable, RelayEntry};
 
 use crate::context::Context;
 use crate::failure::failure;
@@ -27,9 +27,19 @@ pub fn check_roster_change(context: &Context, previous: &Manifest, next: &Manife
     Ok(())
 }
 
-/// Returns a warning if tickets and invites that were issued under `previous` lose ways to reach the relays of `next`.
+/// Returns whether a relay of `manifest` has the port of the bootstrap name `name`.
+fn has_relay_port(manifest: &Manifest, name: &HostName) -> bool {
+    manifest.relays.iter().flat_map(RelayEntry::list_contacts).any(|contact| contact.address.port() == name.port)
+}
+
+/// Returns a warning if tickets and invites that were issued up to `previous` lose ways to reach the relays of `next`.
 pub fn describe_stranded_tickets(previous: &Manifest, next: &Manifest) -> Option<String> {
-    let keeps_name = previous.bootstrap_names.iter().any(|name| next.bootstrap_names.contains(name));
+    let (common_names, mut lost_names): (Vec<_>, Vec<_>) =
+        previous.bootstrap_names.iter().partition(|name| next.bootstrap_names.contains(name));
+    let (usable_names, stale_names): (Vec<_>, Vec<_>) =
+        common_names.into_iter().partition(|name| has_relay_port(next, name));
+    lost_names.extend(stale_names.iter().filter(|name| has_relay_port(previous, name)));
+    let keeps_name = !usable_names.is_empty();
     // Only a name of the first version is known to be in every ticket and invite.
     if keeps_name && previous.version <= 1 {
         return None;
@@ -43,13 +53,15 @@ pub fn describe_stranded_tickets(previous: &Manifest, next: &Manifest) -> Option
     let is_lost = |relay: &&RelayEntry| !list_endpoints(relay).iter().any(|endpoint| next_endpoints.contains(endpoint));
     let lost_count = previous.relays.iter().filter(is_lost).count();
     let relay_count = previous.relays.len();
-    let consequence = if keeps_name {
-        (lost_count > 0).then(|| {
-            format!(
-                "{lost_count} of {relay_count} relays keep no address or name, and a ticket or invite that is older \
-                 than the remaining bootstrap names stops working once all relays that it lists are gone"
-            )
-        })?
+    let lost_endpoint = lost_names.first().map(ToString::to_string).or_else(|| {
+        let mut endpoints = previous.relays.iter().flat_map(list_endpoints);
+        endpoints.find(|endpoint| !next_endpoints.contains(endpoint)).map(|endpoint| endpoint.to_string())
+    });
+    let mut consequence = if keeps_name && lost_count > 0 {
+        format!(
+            "{lost_count} of {relay_count} relays keep no address or name, and a ticket or invite that is older than \
+             the remaining bootstrap names stops working once all relays that it lists are gone"
+        )
     } else if lost_count == relay_count {
         "no relay keeps its address or name, so every issued ticket and invite stops working with this manifest"
             .to_owned()
@@ -58,10 +70,18 @@ pub fn describe_stranded_tickets(previous: &Manifest, next: &Manifest) -> Option
             "{lost_count} of {relay_count} relays keep no address or name, and an issued ticket or invite stops \
              working once all relays that it lists are gone"
         )
-    } else if !previous.bootstrap_names.is_empty() {
+    } else if !keeps_name && !lost_names.is_empty() {
         "no bootstrap name remains, so issued tickets and invites depend on the relays that they list".to_owned()
     } else {
-        return None;
+        // A ticket of a version before `previous` may lack every address and name that remains.
+        let endpoint = lost_endpoint.filter(|_| previous.version > 1)?;
+        format!(
+            "this manifest has no relay at {endpoint}, so a ticket or invite that is older than the remaining \
+             addresses and names stops working"
+        )
     };
+    for name in stale_names {
+        consequence += &format!("; no relay has the port of the bootstrap name {name}");
+    }
     Some(format!("{consequence}; see \"Moving relays\" in docs/operations.md before you push"))
 }

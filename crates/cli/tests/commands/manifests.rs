@@ -334,6 +334,7 @@ fn old_ticket_invite_and_credentials_work_after_every_node_has_moved() {
     cluster.write_file("named.txt", cluster.read_file("hosts.txt") + &bootstrap_line);
     // Version 1 had no bootstrap name.
     let warning = cluster.run_to_exit("manifest sign named.txt").1.get_stderr();
+    assert!(warning.contains("2 of 2 relays keep no address or name"), "{warning}");
     assert!(warning.contains("older than the remaining bootstrap names") && warning.lines().count() == 1, "{warning}");
     cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
     cluster.start_nodes("");

@@ -76,23 +76,58 @@ fn relay_that_outlives_all_nodes_of_its_manifest_finds_the_next_through_the_boot
     viewer.wait_for_frames();
 }
 
+/// Signs one manifest for each of `versions` in a new organization, and returns the standard error of each command.
+fn sign_versions<const COUNT: usize>(versions: [&str; COUNT]) -> [String; COUNT] {
+    let operator = Workspace::new();
+    operator.run_command("organization create");
+    versions.map(|hosts| {
+        operator.write_file("hosts.txt", hosts);
+        let (exit_code, process) = operator.run_to_exit("manifest sign hosts.txt");
+        assert_eq!(exit_code, 0, "{}", process.get_stderr());
+        process.get_stderr()
+    })
+}
+
+/// Returns a list of hosts whose only relay is at `127.0.0.1:7400`.
+fn create_hosts() -> String {
+    let cluster = Cluster::create(1, 1);
+    cluster.read_file("hosts.txt").replace(&format!("relay {}", cluster.relays[0].address), "relay 127.0.0.1:7400")
+}
+
 #[test]
 fn sign_warns_about_moved_relays_unless_every_version_had_the_bootstrap_name() {
-    let hosts = Cluster::create(1, 1).read_file("hosts.txt");
-    let named_hosts = hosts.clone() + "bootstrap localhost:7400\n";
-    for (versions, expects_warning) in [(vec![&named_hosts], false), (vec![&hosts, &named_hosts], true)] {
-        let operator = Workspace::new();
-        operator.run_command("organization create");
-        let sign_hosts = |text: &str| {
-            operator.write_file("hosts.txt", text);
-            let (exit_code, process) = operator.run_to_exit("manifest sign hosts.txt");
-            assert_eq!(exit_code, 0, "{}", process.get_stderr());
-            process.get_stderr()
-        };
-        versions.into_iter().for_each(|text| assert_eq!(sign_hosts(text), ""));
-        let stderr = sign_hosts(&named_hosts.replace("relay 127.0.0.1", "relay 127.0.0.2"));
-        assert_eq!(stderr.contains("1 of 1 relays keep no address"), expects_warning, "{stderr}");
-        assert_eq!(stderr.is_empty(), !expects_warning, "{stderr}");
+    let hosts = create_hosts();
+    let named = hosts.clone() + "bootstrap localhost:7400\n";
+    let moved = named.replace("relay 127.0.0.1", "relay 127.0.0.2");
+    assert_eq!(sign_versions([&named, &moved]), ["", ""]);
+    let [earlier @ .., warning] = sign_versions([&hosts, &named, &moved]);
+    assert_eq!(earlier, ["", ""]);
+    assert!(warning.contains("1 of 1 relays keep no address"), "{warning}");
+}
+
+#[test]
+fn sign_warns_if_the_relays_leave_the_port_of_the_bootstrap_name() {
+    let named = create_hosts() + "bootstrap localhost:7400\n";
+    let [_, warning] = sign_versions([&named, &named.replace("127.0.0.1:7400", "127.0.0.1:7500")]);
+    assert!(warning.contains("every issued ticket and invite stops working"), "{warning}");
+    assert!(warning.contains("no relay has the port of the bootstrap name localhost:7400"), "{warning}");
+}
+
+#[test]
+fn sign_warns_if_a_name_or_address_is_replaced_in_two_steps() {
+    let hosts = create_hosts();
+    let with_endpoints = |endpoints| hosts.replace("127.0.0.1:7400", endpoints);
+    let (old_name, new_name) = ("bootstrap localhost:7400\n", "bootstrap localhost:7500\n");
+    let moved = with_endpoints("127.0.0.2:7400 127.0.0.3:7500") + new_name;
+    for (dropped, versions) in [
+        ("localhost:7400", [hosts.clone() + old_name, moved.clone() + old_name, moved]),
+        ("127.0.0.1:7400", ["127.0.0.1:7400", "127.0.0.1:7400 127.0.0.2:7400", "127.0.0.2:7400"].map(with_endpoints)),
+    ] {
+        let [first, second, third] = &versions;
+        let [earlier @ .., warning, repeated] = sign_versions([first, second, third, third]);
+        assert_eq!(earlier, ["", ""]);
+        assert!(warning.contains(&format!("this manifest has no relay at {dropped},")), "{warning}");
+        assert_eq!(repeated, "");
     }
 }
 
