@@ -16,3 +16,9 @@ reaches the original's count before the peer's next signal. A digest of the acce
 
 **Tests.** `restored_call_party_takes_no_lost_frame_as_confirmed` and `frames_that_follow_a_pause_are_confirmed`.
 `restored_call_party_with_a_resumed_clock_takes_no_lost_frame_as_confirmed` is expected to fail.
+
+## A bug of the fix
+
+A model tester of this fix stalled a caller more often than once in a round trip. Each round trip checked one stall, so the queue grew: 450 delivered
+frames were unconfirmed, and after 15 s a false rollback lost about 100. Up to 16 stalls are now checked at once. Test:
+`stalls_within_a_round_trip_are_checked_in_one_round_trip`.
