@@ -6,6 +6,7 @@ mod peers;
 mod pressure;
 mod small_streams;
 mod status;
+mod worker_availability;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -22,6 +23,7 @@ use blindrelay_session::{MessageEndpoint, send_train};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLimit, Tap};
 use bytes::Bytes;
 
+pub use self::worker_availability::WorkerAvailability;
 use crate::Context;
 use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
@@ -116,6 +118,7 @@ pub struct RelayNode {
     manifest_responder: ManifestResponder,
     stored_manifest: ManifestId,
     capacity: Capacity,
+    worker_availability: WorkerAvailability,
     call_load: CallLoad,
     /// The links that are not admitted yet, and have had their train or are kept open.
     anonymous_links: BTreeSet<LinkId>,
@@ -143,6 +146,7 @@ impl RelayNode {
         endpoint.defer_handshakes();
         Self {
             capacity,
+            worker_availability: WorkerAvailability::new(config.worker_count),
             call_load: CallLoad::default(),
             manifest_messages: ManifestMessages::new(&config.trust),
             manifest_responder: ManifestResponder::new(config.trust.organization()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use blindrelay_net::{EventLoop, Socket, Waker, get_now};
 use blindrelay_proto::{Entropy, Identity, ManifestId, Node, Now, Trust};
 
-use crate::{RelayConfig, RelayNode, RelayStats};
+use crate::{RelayConfig, RelayNode, RelayStats, WorkerAvailability};
 
 /// Under load a worker wakes once in this interval, not once for each datagram. See `journal/udp-io.md`.
 const COALESCING_QUANTUM: Duration = Duration::from_millis(2);
@@ -93,6 +93,7 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
         let exchange = Arc::new(Mutex::new(ManifestExchange { trust: config.trust.clone(), wakers }));
         let mut server = Self { local_address, workers: Vec::new(), threads: Vec::new(), exchange };
 
+        let availability = WorkerAvailability::new(config.worker_count);
         for (event_loop, worker_index) in event_loops.into_iter().zip(0..config.worker_count) {
             let relay_config = RelayConfig {
                 identity: config.identity.clone(),
@@ -103,7 +104,9 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
                 max_viewer_count: config.max_viewer_count.div_ceil(config.worker_count.into()),
                 max_egress_rate: config.max_egress_rate.map(|rate| rate / f64::from(config.worker_count)),
             };
-            let node = wrap_relay(RelayNode::new(relay_config, get_now(), Entropy::from_system()), worker_index);
+            let mut relay = RelayNode::new(relay_config, get_now(), Entropy::from_system());
+            relay.set_worker_availability(availability.clone());
+            let node = wrap_relay(relay, worker_index);
             let (sender, commands) = mpsc::channel();
             server.workers.push((sender, event_loop.create_waker()));
             let exchange = server.exchange.clone();

@@ -19,7 +19,7 @@ pub use config::{EndpointConfig, LinkConfig, TRAFFIC_CLASS_COUNT};
 pub use congestion::{MediaDemand, SendPolicy};
 pub use endpoint::{Endpoint, Event, LinkId};
 pub use flow::{Batch, BatchShape, Flow};
-pub use handshake::{MAX_ANSWER_LENGTH, RetryPolicy};
+pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy};
 pub use link::{LinkStatus, MediaStatus, PacketCounts};
 pub use rate_limit::RateLimit;
 pub use tap::Tap;

@@ -129,6 +129,12 @@ impl ViewerNode {
         self.end(ViewerEnd::Left);
     }
 
+    /// Returns the highest manifest version that a full relay has stated since the last call, or 0. It is not
+    /// authenticated.
+    pub fn take_hinted_manifest_version(&mut self) -> u64 {
+        self.connection.endpoint.take_hinted_manifest_version().into()
+    }
+
     /// Returns whether the viewer has ended and has nothing more to send.
     pub fn is_finished(&self) -> bool {
         self.has_ended() && !self.connection.endpoint.has_links()

@@ -1,4 +1,5 @@
-//! Looks for a newer manifest while none of a client's nodes answers, since all of them may have moved.
+//! Looks for a newer manifest while none of a client's nodes answers, since all of them may have moved, and when
+//! a full relay claims to have one, since it may list more relays.
 
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, TryRecvError};
@@ -31,12 +32,15 @@ enum SearchResult {
     Resolved(Vec<SocketAddr>),
 }
 
-/// Watches a client's traffic, and runs [`fetch_trust`] on another thread during a silence.
+/// Watches a client's traffic, and runs [`fetch_trust`] on another thread during a silence or after a hint.
 #[derive(Default)]
 pub struct DiscoveryFallback {
     /// The sources in the client's ticket or invite. They stay in use, since a relay may supply an obsolete manifest.
     bootstrap: Bootstrap,
     silence: Option<Silence>,
+    /// Hints are not authenticated, so their searches are spaced like those of a silence until one finds a new manifest.
+    next_hinted_search: Instant,
+    hinted_search_interval: Duration,
     search: Option<mpsc::Receiver<SearchResult>>,
 }
 
@@ -58,16 +62,26 @@ impl DiscoveryFallback {
         create_waker: impl FnOnce() -> Waker,
     ) -> Option<Trust> {
         node.get_trust()?;
+        let has_hint = node.take_manifest_hint();
         let (sources, deferred_names) = if let Some(search) = &self.search {
             let result = search.try_recv();
             self.search.take_if(|_| !matches!(result, Err(TryRecvError::Empty)));
             match result.ok()? {
-                SearchResult::Found(trust) => return Some(*trust),
+                SearchResult::Found(trust) => {
+                    if trust.manifest_id().version > node.get_trust()?.manifest_id().version {
+                        self.hinted_search_interval = Duration::ZERO;
+                    }
+                    return Some(*trust);
+                }
                 SearchResult::Resolved(addresses) => {
                     self.silence.as_ref().filter(|silence| silence.has_searched)?;
                     (ManifestSources::from_resolved(addresses, node.get_relay_budget()?)?, Vec::new())
                 }
             }
+        } else if has_hint && now >= self.next_hinted_search {
+            self.hinted_search_interval = (2 * self.hinted_search_interval).clamp(SILENCE_TIMEOUT, MAX_SEARCH_INTERVAL);
+            self.next_hinted_search = now + self.hinted_search_interval;
+            self.select_sources(node)?
         } else {
             let is_due =
                 |silence: &&mut Silence| silence.send_count >= MIN_UNANSWERED_SEND_COUNT && now >= silence.next_search;

@@ -69,6 +69,12 @@ pub trait Driven: Node + Send + 'static {
     /// Adopts the result of such a search.
     fn adopt_trust(&mut self, _now: Now, _trust: &Trust) {}
 
+    /// Returns whether a relay that refused the node has claimed a newer manifest since the last call, which also starts
+    /// a search.
+    fn take_manifest_hint(&mut self) -> bool {
+        false
+    }
+
     /// Returns the limit on the relays that such a search may ask, if the node has one.
     fn get_relay_budget(&mut self) -> Option<&mut RelayBudget> {
         None

@@ -93,6 +93,10 @@ impl Driven for ViewerNode {
         self.merge_trust(trust);
     }
 
+    fn take_manifest_hint(&mut self) -> bool {
+        self.take_hinted_manifest_version() > self.trust().manifest().map_or(0, |manifest| manifest.version)
+    }
+
     fn start_shutdown(&mut self, now: Now) {
         self.leave(now);
     }

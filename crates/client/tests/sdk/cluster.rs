@@ -43,10 +43,15 @@ impl Cluster {
 
     /// Starts one relay for each of `worker_counts`.
     pub fn start_with(worker_counts: &[u8], max_viewer_count: usize) -> Self {
+        Self::start_with_limits(&Vec::from_iter(worker_counts.iter().map(|&count| (count, max_viewer_count))))
+    }
+
+    /// Starts one relay for each `(worker_count, max_viewer_count)` in `limits`.
+    pub fn start_with_limits(limits: &[(u8, usize)]) -> Self {
         let organization = OrganizationKey::generate(&mut Entropy::from_system());
         let bind_address = ([127, 0, 0, 1], 0).into();
         let mut manifest = Manifest { version: 1, expiry: get_expiry(), ..Manifest::default() };
-        let relays = worker_counts.iter().map(|&worker_count| {
+        let relays = limits.iter().map(|&(worker_count, max_viewer_count)| {
             let (identity, trust) = (generate_identity(), Trust::new(organization.public_key()));
             let keys = *identity.public();
             let config =

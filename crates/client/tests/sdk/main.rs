@@ -8,6 +8,7 @@ mod cluster;
 mod drain;
 mod driver;
 mod flood;
+mod full_relays;
 mod hostile_relay;
 mod known_issues;
 

@@ -129,7 +129,10 @@ impl RelayNode {
         let is_congested = is_update_due && self.is_congested();
         let actions =
             self.capacity.advance(now.instant, &self.config, self.viewer_count, is_congested, &mut self.endpoint);
-        self.endpoint.set_viewer_queue_limit(now.instant, self.get_viewer_queue_limit());
+        let viewer_queue_limit = self.get_viewer_queue_limit();
+        self.endpoint.set_viewer_queue_limit(now.instant, viewer_queue_limit);
+        // A worker that is short of CPU must not attract the viewers that all its siblings refuse.
+        self.update_refusal_hint(viewer_queue_limit == usize::MAX);
         if self.drain_deadline.is_some() {
             return self.endpoint.set_load(u32::MAX);
         }

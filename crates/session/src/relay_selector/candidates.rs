@@ -51,6 +51,16 @@ pub(super) enum Penalty {
     Heavy = 4,
 }
 
+/// Whether an attempt follows a refusal's steering hint ahead of the other candidates.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HintState {
+    Absent,
+    /// The next attempt does.
+    Pending,
+    /// The last attempt did. The next one does not, so that false hints cannot starve the other candidates.
+    Followed,
+}
+
 struct Entry {
     candidate: Candidate,
     /// How many other relays precede this one.
@@ -60,6 +70,7 @@ struct Entry {
     penalty_sum: u32,
     has_served_badly: bool,
     distrust_end: Instant,
+    hint_state: HintState,
 }
 
 impl Entry {
@@ -98,6 +109,7 @@ impl CandidateList {
                 penalty_sum: 0,
                 has_served_badly: false,
                 distrust_end: Instant::ZERO,
+                hint_state: HintState::Absent,
             },
         };
         self.entries = candidates.into_iter().map(create_entry).collect();
@@ -186,9 +198,27 @@ impl CandidateList {
         }
     }
 
+    /// Directs the next attempt on the unranked `contact` to the worker that `steering` selects.
+    pub fn record_steering_hint(&mut self, contact: &Contact, steering: u8) {
+        let Some(index) = self.find_index(contact).filter(|_| !self.is_ranked) else { return };
+        let entry = &mut self.entries[index];
+        entry.candidate.steering = steering;
+        if entry.hint_state == HintState::Absent {
+            entry.hint_state = HintState::Pending;
+        }
+    }
+
+    /// Returns whether the next attempt on `contact` follows a hint. It does not wait, because the slot may soon be taken.
+    pub fn has_pending_hint(&self, contact: &Contact) -> bool {
+        self.find_index(contact).is_some_and(|index| self.entries[index].hint_state == HintState::Pending)
+    }
+
     pub fn record_attempt(&mut self, now: Instant, contact: &Contact) {
         if let Some(index) = self.find_index(contact) {
-            self.entries[index].last_attempt = Some(now);
+            let entry = &mut self.entries[index];
+            entry.last_attempt = Some(now);
+            entry.hint_state =
+                if entry.hint_state == HintState::Pending { HintState::Followed } else { HintState::Absent };
         }
     }
 
@@ -199,7 +229,8 @@ impl CandidateList {
 
     /// Returns the next candidate to try, with its rank: of those that `is_allowed`, the best whose retry time has
     /// come. Those in the zone of `degraded_contact`, and those that were tried since `search_start`, come last. If
-    /// there is none and `is_urgent`, it is the one that failed longest ago, after `RETRY_DELAY`.
+    /// there is none and `is_urgent`, it is the one that failed longest ago, after `RETRY_DELAY`. One with a pending
+    /// steering hint precedes all of these.
     pub fn find_next(
         &self,
         now: Instant,
@@ -214,6 +245,9 @@ impl CandidateList {
                 .enumerate()
                 .filter(|(index, entry)| is_allowed(&entry.candidate.contact, self.get_rank(*index)))
         };
+        if let Some((index, entry)) = allowed().find(|(_, entry)| entry.hint_state == HintState::Pending) {
+            return Some((entry.candidate, self.get_rank(index)));
+        }
         let (index, entry) = allowed()
             .filter(|(_, entry)| entry.get_retry_time() <= now)
             .min_by_key(|(index, entry)| {

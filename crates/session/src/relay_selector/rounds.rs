@@ -129,14 +129,12 @@ impl RelaySelector {
         let has_working_link = self.links.iter().any(|link| !link.monitor.has_failed());
         let degraded_contact = self.find_bad_path();
         for _ in 0..round_size {
-            if self.search.attempts.len() >= MAX_ATTEMPT_COUNT
-                || self.search.budget.get_usage(now) >= 1.0
-                || !self.refusals.is_attempt_due(now)
-            {
+            if self.search.attempts.len() >= MAX_ATTEMPT_COUNT || self.search.budget.get_usage(now) >= 1.0 {
                 return;
             }
             let is_allowed = |contact: &Contact, rank: usize| {
                 goal.accepts_rank(rank)
+                    && (self.refusals.is_attempt_due(now) || self.candidates.has_pending_hint(contact))
                     && (!self.is_remote(rank) || self.may_leave_zone(now, endpoint))
                     && self.search.attempts.iter().all(|attempt| attempt.contact != *contact)
                     && !self.has_link_to(now, contact)

@@ -189,12 +189,17 @@ impl RelaySelector {
 
     fn update_refused_attempts(&mut self, now: Instant, goal: Option<Goal>, endpoint: &mut Endpoint) {
         self.search.close_refused_attempts(if goal.is_some() { now } else { Instant::MAX }, endpoint);
-        let is_refused = |attempt: &Attempt| endpoint.is_handshake_refused(attempt.link);
+        let is_refused = |attempt: &Attempt| endpoint.get_handshake_refusal(attempt.link).is_some();
         while let Some(index) = self.search.attempts.iter().position(is_refused) {
             let attempt = self.search.attempts.remove(index);
             match goal {
                 Some(Goal::Comparison(_)) => self.comparison_backoff.start_pause(now, Duration::ZERO),
                 _ => self.candidates.record_failure(now, &attempt.contact, Penalty::Light),
+            }
+            if goal == Some(Goal::Replacement)
+                && let Some(steering) = endpoint.get_handshake_refusal(attempt.link).and_then(|hint| hint.steering)
+            {
+                self.candidates.record_steering_hint(&attempt.contact, steering);
             }
             self.record_full_relay(now);
             self.search.refused_attempts.push((attempt, now + REFUSED_ATTEMPT_LIFETIME));

@@ -1,5 +1,7 @@
 //! What a viewer costs the relays that do not serve it.
 
+use blindrelay_transport::RefusalHint;
+
 use crate::network::{Network, VIEWER_POLICY};
 
 fn set_full(network: &mut Network, index: usize, is_full: bool) {
@@ -70,4 +72,21 @@ fn relay_keeps_free_slots_for_the_waiting_viewers_of_its_zone() {
     assert_eq!(network.relays[1].initiation_count, 0);
     network.run_for_ms(1500);
     assert_eq!(network.get_healthy_relays(), [1]);
+}
+
+#[test]
+fn false_steering_hints_at_most_double_the_attempts_and_hide_no_relay() {
+    for seed in 0..10 {
+        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        for index in 0..4 {
+            set_full(&mut network, index, true);
+            network.relays[index].endpoint.set_refusal_hint(RefusalHint { manifest_version: 0, steering: Some(1) });
+        }
+        network.run_for_ms(3000);
+        let datagram_count = count_datagrams(&mut network);
+        assert!(datagram_count <= 2 * 35, "datagram_count = {datagram_count}, seed = {seed}");
+        set_full(&mut network, 3, false);
+        network.run_for_ms(5000);
+        assert_eq!(network.get_healthy_relays(), [3], "seed = {seed}");
+    }
 }

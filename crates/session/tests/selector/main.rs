@@ -243,13 +243,12 @@ fn viewer_tries_rarely_while_every_relay_is_too_busy_and_connects_soon_after() {
     for seed in SEEDS {
         let mut network = Network::new(VIEWER_POLICY, 6, seed);
         network.relays.iter_mut().for_each(|relay| relay.is_accepting = false);
-        let count_attempts =
-            |network: &Network| network.relays.iter().map(|relay| relay.initiation_count).sum::<usize>();
         network.run_for_ms(6000);
-        let initial_count = count_attempts(&network);
+        let initial_count = network.attempted_links.len();
         network.run_for_ms(40_000);
-        let attempt_count = count_attempts(&network) - initial_count;
-        assert!(attempt_count <= 11, "{attempt_count} attempts in 40 s with seed {seed}");
+        let attempt_count = network.attempted_links.len() - initial_count;
+        // A waiting viewer tries each of the 6 relays at most once in 3 s.
+        assert!((1..=80).contains(&attempt_count), "{attempt_count} attempts in 40 s with seed {seed}");
         network.relays.iter_mut().for_each(|relay| relay.is_accepting = true);
         network.run_for_ms(2500);
         assert_eq!(network.get_healthy_relays().len(), 1, "seed {seed}");

@@ -1,5 +1,6 @@
 //! A selector and emulated relays on virtual time. A relay's stream is a datagram on each activated link every step.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -50,6 +51,8 @@ pub struct Network {
     pub activation_count: usize,
     /// The datagrams that the client has sent.
     pub datagram_count: usize,
+    /// The links of all handshakes that the client has started.
+    pub attempted_links: BTreeSet<LinkId>,
     pub failovers: Vec<FailoverReason>,
     last_media: Instant,
     /// The longest time without media since [`start`](Self::start) returned.
@@ -91,6 +94,7 @@ impl Network {
             selector,
             activation_count: 0,
             datagram_count: 0,
+            attempted_links: BTreeSet::new(),
             failovers: Vec::new(),
             last_media: Instant::ZERO,
             max_gap: Duration::ZERO,
@@ -173,6 +177,7 @@ impl Network {
         if self.selector.poll_timeout().is_some_and(|timeout| timeout <= now) {
             self.selector.advance(now, endpoint);
         }
+        self.attempted_links.extend(self.selector.links());
         self.failovers.extend(self.selector.take_failover_reason());
         while let Some(event) = self.selector.poll_event() {
             if let SelectorEvent::Activated(link) = event {

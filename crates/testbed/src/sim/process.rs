@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox};
-use blindrelay_relay::{RelayConfig, RelayNode};
+use blindrelay_relay::{RelayConfig, RelayNode, WorkerAvailability};
 use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
 
 use super::cpu::WorkerThread;
@@ -86,7 +86,10 @@ impl Relay {
         };
         let slowdown = scenario.simulator.relay_slowdown;
         let threads = (0..worker_count).filter(|_| slowdown > 0).map(|_| WorkerThread::new(slowdown)).collect();
-        Self { workers: (0..worker_count).map(create_worker).collect(), threads, index, instance, drain_deadline: None }
+        let mut workers: Vec<ServerActor<RelayNode>> = (0..worker_count).map(create_worker).collect();
+        let availability = WorkerAvailability::new(worker_count);
+        workers.iter_mut().for_each(|worker| worker.as_mut().set_worker_availability(availability.clone()));
+        Self { workers, threads, index, instance, drain_deadline: None }
     }
 
     fn poll_worker_timeout(&self, index: usize) -> Option<Instant> {

@@ -123,3 +123,15 @@ fn cpu_bound_relays_keep_serving_and_admit_everyone_within_10_s_once_the_load_fi
     assert_eq!(playing_counts.last(), Some(&300), "{playing_counts:?}");
     assert!(report.calls.audio.deliveries.steady.delivered_percent >= Some(99.0), "{report}");
 }
+
+#[test]
+fn joiners_find_the_last_free_slots_of_a_relay_with_threads_within_3_s() {
+    let mut scenario =
+        create_scenario(8, "relay_count = 1, relay_thread_count = 16, max_viewers_per_relay = 32", 32, "");
+    for seed in 0..5 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert_eq!(get_playing_count(&report, 6), 32, "{report}");
+        assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 3000), "{report}");
+    }
+}

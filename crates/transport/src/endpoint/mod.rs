@@ -62,6 +62,7 @@ pub struct Endpoint {
     responder: Option<Responder>,
     defers_handshakes: bool,
     peer_versions: Option<std::ops::RangeInclusive<u8>>,
+    hinted_manifest_version: u32,
     slots: Slab<Slot>,
     next_serial: u64,
     /// Links with new input or output.
@@ -92,6 +93,7 @@ impl Endpoint {
             config,
             entropy,
             peer_versions: None,
+            hinted_manifest_version: 0,
             defers_handshakes: false,
             slots: Slab::new(),
             ready: VecDeque::new(),

@@ -8,7 +8,7 @@ use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 
 use super::{Endpoint, Event, INDEX_BIT_COUNT, LinkId, Slot, State};
 use crate::DropReason;
-use crate::handshake::{Responder, RetryPolicy, Verdict, decode_version_refusal};
+use crate::handshake::{RefusalHint, Responder, RetryPolicy, Verdict, decode_version_refusal};
 use crate::link::Delivery;
 use crate::packet::{PREFIX_LENGTH, PacketType, decode_prefix};
 
@@ -67,13 +67,25 @@ impl Endpoint {
         self.counters.get(DropReason::HandshakeRefused.into())
     }
 
-    /// Returns whether the handshake of `link` is unfinished, and its responder has stated that it is full. That is not
-    /// authenticated, so a response still establishes the link.
-    pub fn is_handshake_refused(&self, link: LinkId) -> bool {
-        matches!(
-            self.slots.get(link.index()),
-            Some(Slot { id, state: State::Connecting(initiator), .. }) if *id == link && initiator.is_refused
-        )
+    /// Sets what this endpoint's capacity refusals state.
+    pub fn set_refusal_hint(&mut self, hint: RefusalHint) {
+        if let Some(responder) = &mut self.responder {
+            responder.refusal_hint = hint;
+        }
+    }
+
+    /// Returns the highest manifest version in the capacity refusals received since the last call, or 0.
+    pub fn take_hinted_manifest_version(&mut self) -> u32 {
+        std::mem::take(&mut self.hinted_manifest_version)
+    }
+
+    /// Returns a hint if the handshake of `link` is unfinished, and its responder has stated that it is full. That is
+    /// not authenticated, so a response still establishes the link.
+    pub fn get_handshake_refusal(&self, link: LinkId) -> Option<RefusalHint> {
+        match self.slots.get(link.index()) {
+            Some(Slot { id, state: State::Connecting(initiator), .. }) if *id == link => initiator.refusal,
+            _ => None,
+        }
     }
 
     /// Sets how often the unfinished handshake of `link` repeats its initiation, and whether it states that this
@@ -173,7 +185,8 @@ impl Endpoint {
                 }
             }
             (State::Connecting(initiator), PacketType::CapacityRefusal) => {
-                initiator.handle_capacity_refusal(&datagram[PREFIX_LENGTH..])?
+                let hint = initiator.handle_capacity_refusal(&datagram[PREFIX_LENGTH..])?;
+                self.hinted_manifest_version = self.hinted_manifest_version.max(hint.manifest_version);
             }
             (State::Connecting(_), PacketType::VersionRefusal) => {
                 self.peer_versions = Some(decode_version_refusal(&datagram[PREFIX_LENGTH..])?);

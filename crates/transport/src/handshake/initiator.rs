@@ -7,7 +7,7 @@ use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
 use super::{
-    Cookie, Initiation, InitiationPayload, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH, ResponsePayload,
+    Cookie, Initiation, InitiationPayload, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH, RefusalHint, ResponsePayload,
     encode_prologue,
 };
 use crate::DropReason;
@@ -49,8 +49,8 @@ pub(crate) struct Initiator {
     pub is_viewer: bool,
     pub is_remote: bool,
     pub retry_policy: RetryPolicy,
-    /// Whether a capacity refusal has arrived. The initiation is not sent again, but a response is still accepted.
-    pub is_refused: bool,
+    /// Set once a capacity refusal has arrived. The initiation is not sent again, but a response is still accepted.
+    pub refusal: Option<RefusalHint>,
     contact: Contact,
     steering: u8,
     local_id: ConnectionId,
@@ -82,7 +82,7 @@ impl Initiator {
             is_viewer: false,
             is_remote: false,
             retry_policy: RetryPolicy::Regular,
-            is_refused: false,
+            refusal: None,
             contact,
             steering,
             local_id,
@@ -148,13 +148,12 @@ impl Initiator {
         Ok(())
     }
 
-    pub fn handle_capacity_refusal(&mut self, body: &[u8]) -> Result<(), DropReason> {
-        if self.noise_message.get(..REFUSAL_ECHO_LENGTH) != Some(body) {
-            return Err(DropReason::UnauthenticatedDatagram);
-        }
-        self.is_refused = true;
+    pub fn handle_capacity_refusal(&mut self, body: &[u8]) -> Result<RefusalHint, DropReason> {
+        let hint_bytes = self.noise_message.get(..REFUSAL_ECHO_LENGTH).and_then(|echo| body.strip_prefix(echo));
+        let hint = RefusalHint::decode(hint_bytes.ok_or(DropReason::UnauthenticatedDatagram)?)?;
+        self.refusal = Some(hint);
         self.next_send = self.started + CONNECT_TIMEOUT;
-        Ok(())
+        Ok(hint)
     }
 
     /// Returns the link, and the answer to the request.

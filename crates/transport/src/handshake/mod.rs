@@ -26,9 +26,32 @@ const RESPONSE_OVERHEAD: usize = 68;
 /// An initiation with a request is padded to this length, which allows an answer of `MAX_ANSWER_LENGTH`.
 const PADDED_INITIATION_LENGTH: usize = (MAX_ANSWER_LENGTH + RESPONSE_OVERHEAD).div_ceil(MAX_AMPLIFICATION);
 /// A capacity refusal repeats this many bytes of the initiator's ephemeral key, so only an observer can forge one.
-const REFUSAL_ECHO_LENGTH: usize = 16;
+const REFUSAL_ECHO_LENGTH: usize = 12;
 
 type Cookie = [u8; 16];
+
+/// What a capacity refusal states about other workers and relays. It is not authenticated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RefusalHint {
+    /// The version of the responder's manifest, which may list more relays than the initiator's.
+    pub manifest_version: u32,
+    /// The steering byte of a worker of the same relay that has a free slot.
+    pub steering: Option<u8>,
+}
+
+impl RefusalHint {
+    fn encode(self) -> Vec<u8> {
+        [&self.manifest_version.to_le_bytes(), self.steering.as_slice()].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, DropReason> {
+        let (version, steering) = bytes
+            .split_first_chunk()
+            .filter(|(_, steering)| steering.len() <= 1)
+            .ok_or(DropReason::MalformedDatagram)?;
+        Ok(Self { manifest_version: u32::from_le_bytes(*version), steering: steering.first().copied() })
+    }
+}
 
 /// The body of an initiation packet, before its padding. Every version starts with the first two fields.
 #[derive(Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use super::queue::{InitiationKey, InitiationQueue, QueuedInitiation};
 use super::{
     Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, MAX_ANSWER_LENGTH, REFUSAL_ECHO_LENGTH,
-    RESPONSE_OVERHEAD, ResponsePayload, encode_prologue,
+    RESPONSE_OVERHEAD, RefusalHint, ResponsePayload, encode_prologue,
 };
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
@@ -70,6 +70,7 @@ pub(crate) struct Responder {
     pub load: u32,
     /// Viewers are refused while this many of their initiations wait.
     pub viewer_queue_limit: usize,
+    pub refusal_hint: RefusalHint,
     refusal_limit: RateLimit,
     /// Until then, viewers of other zones are refused.
     reservation_end: Instant,
@@ -87,6 +88,7 @@ impl Responder {
             response_expiries: VecDeque::new(),
             load: 0,
             viewer_queue_limit: usize::MAX,
+            refusal_hint: RefusalHint::default(),
             refusal_limit: RateLimit::default(),
             reservation_end: Instant::ZERO,
         }
@@ -103,7 +105,9 @@ impl Responder {
         }
         let (_, ephemeral_key) = key;
         let prefix = encode_prefix(PacketType::CapacityRefusal, id);
-        Ok(Verdict::RefuseViewer([&prefix[..], &ephemeral_key[..REFUSAL_ECHO_LENGTH]].concat()))
+        Ok(Verdict::RefuseViewer(
+            [&prefix[..], &ephemeral_key[..REFUSAL_ECHO_LENGTH], &self.refusal_hint.encode()].concat(),
+        ))
     }
 
     /// Refuses the newest queued initiation of a viewer if it exceeds `viewer_queue_limit`, and returns its source.
