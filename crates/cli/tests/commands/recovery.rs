@@ -245,6 +245,40 @@ fn removal_voids_a_ticket_of_substitute_databases_after_the_originals_return() {
     assert!(is_ticket_admitted(&other, "ben-2"));
 }
 
+/// Runs `readmit_ada`, which writes the ticket `ada-2`, with a substitute database that has a removal at the Unix time.
+/// Asserts that a removal voids the ticket after the original database has returned.
+fn assert_readmission_is_removable(readmit_ada: impl FnOnce(&Workspace)) {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    substitute_database(&mut cluster, |workspace| {
+        remove_subscriber(workspace, "ada");
+        // The Unix time must exceed the gap serial, which that removal has written.
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        workspace.run_command("subscriber remove other@example.org --channel news --include-unknown");
+        readmit_ada(workspace);
+    });
+    remove_subscriber(&cluster, "ada");
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&cluster, "ada-2"));
+}
+
+#[test]
+fn removal_voids_a_readmission_at_the_unix_time_after_the_original_databases_return() {
+    assert_readmission_is_removable(|workspace| issue_ticket(workspace, "readmit", "ada-2"));
+}
+
+#[test]
+fn removal_voids_the_ticket_of_an_interrupted_readmission_after_the_original_databases_return() {
+    assert_readmission_is_removable(|workspace| {
+        // Printing the result fails after the ticket file is written, and before the list records the delivery.
+        let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        let arguments = "subscriber readmit ada@example.org --channel news -o ada-2";
+        let output = workspace.create_command(crate::support::BINARY, arguments).stdout(full_device).output().unwrap();
+        assert!(!output.status.success() && workspace.get_path("ada-2").exists(), "{output:?}");
+        assert_eq!(format_states(workspace), "ada undelivered");
+    });
+}
+
 #[test]
 #[should_panic(expected = "the renewal plays")]
 fn removal_voids_a_renewal_of_substitute_databases_from_a_directory_that_skipped_their_recovery() {

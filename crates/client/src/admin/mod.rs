@@ -29,6 +29,7 @@ pub use self::relay_probe::RelayReport;
 use self::relay_probe::{ProbeConfig, RelayProbe};
 use self::roster::RosterClient;
 pub use self::roster::{Holders, combine_states};
+pub use self::subscribers::IssuedTickets;
 pub use self::tickets::Subscriber;
 use crate::sdk::driver::Driver;
 use crate::store::CredentialFile;

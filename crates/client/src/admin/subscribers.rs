@@ -3,11 +3,22 @@
 
 use std::collections::BTreeMap;
 
-use blindrelay_proto::{StreamId, SubscriberId, TicketFile, UnixTime};
+use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
 
 use super::roster::Aliased;
 use super::tickets::{Batch, TicketRequest};
 use super::{Admin, AdminError, Holders, Register, Subscriber, SubscriberState};
+
+/// The result of [`Admin::create_tickets`]. After [`Admin::restore_registers`] with `gap_serial` and `registers`, a
+/// removal voids the tickets, whatever the roster has lost.
+pub struct IssuedTickets {
+    /// The ticket of each subscriber, or `None` for one who needs a readmission.
+    pub tickets: Vec<Option<TicketFile>>,
+    /// The register that the issue wrote for the pseudonym of each ticket.
+    pub registers: BTreeMap<SubscriberId, Register>,
+    /// The gap serial that the issue read, or 0 if there is no ticket.
+    pub gap_serial: Serial,
+}
 
 impl Admin {
     /// Returns a ticket for each of `subscribers`, in order. It signs on all cores.
@@ -35,7 +46,7 @@ impl Admin {
         subscribers: &[Subscriber],
         expiry: UnixTime,
     ) -> Result<Vec<Option<TicketFile>>, AdminError> {
-        self.create_tickets(channel, subscribers, expiry, false).await
+        Ok(self.create_tickets(channel, subscribers, expiry, false).await?.tickets)
     }
 
     /// Undoes any removal of `subscribers`, and returns a ticket for each, in order. Their removed tickets stay void.
@@ -45,7 +56,7 @@ impl Admin {
         subscribers: &[Subscriber],
         expiry: UnixTime,
     ) -> Result<Vec<TicketFile>, AdminError> {
-        let tickets = self.create_tickets(channel, subscribers, expiry, true).await?;
+        let tickets = self.create_tickets(channel, subscribers, expiry, true).await?.tickets;
         check_none_is_removed(subscribers, tickets.iter().map(Option::is_none))?;
         Ok(tickets.into_iter().flatten().collect())
     }
@@ -146,13 +157,15 @@ impl Admin {
         if expiry > credential_expiry { Err(AdminError::ExpiryTooLate { credential_expiry }) } else { Ok(()) }
     }
 
-    async fn create_tickets(
+    /// Like [`issue_or_skip`](Self::issue_or_skip), but also returns the values that determined the serials. With
+    /// `is_readmission`, it undoes any removal of `subscribers`.
+    pub async fn create_tickets(
         &self,
         channel: StreamId,
         subscribers: &[Subscriber],
         expiry: UnixTime,
         is_readmission: bool,
-    ) -> Result<Vec<Option<TicketFile>>, AdminError> {
+    ) -> Result<IssuedTickets, AdminError> {
         self.check_expiry(expiry)?;
         let aliased_channel = self.resolve_channel(channel);
         let ids = self.resolve_names(subscribers)?;
@@ -187,7 +200,14 @@ impl Admin {
             channel,
             expiry,
         };
-        Ok(batch.sign_tickets().await?)
+        let registers = issued.into_iter().map(|(id, next_serial)| {
+            (id, Register { revoked_serial: Serial(next_serial.0 - 1), state: SubscriberState::Active })
+        });
+        Ok(IssuedTickets {
+            registers: registers.collect(),
+            gap_serial: min_serial,
+            tickets: batch.sign_tickets().await?,
+        })
     }
 }
 

@@ -2,11 +2,13 @@
 //!
 //! The list records a subscriber as undelivered before the ticket exists, and as delivered once it is written. So the
 //! holder of every ticket can be removed by name, and repeating an interrupted command delivers what it did not.
+//! The list also bounds a ticket's serial before the ticket is written, so a removal voids it whatever the roster loses.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::admin::{Register, Subscriber, SubscriberState};
+use blindrelay_client::admin::{IssuedTickets, Register, Subscriber, SubscriberState};
 use blindrelay_client::store::{Record, SubscriberList, TicketFile};
 use blindrelay_net::job_pool::map_in_parallel;
 use blindrelay_proto::{PublicIdentity, Serial, SubscriberId, UnixTime, VerifyingKey};
@@ -36,12 +38,20 @@ const NO_TICKET: &str = "no ticket was issued";
 struct Delivery<'a> {
     name: &'a str,
     id: SubscriberId,
-    /// At most the register that the issue wrote.
+    /// The register that the issue wrote.
     register: Register,
     serial: Serial,
     gap_serial: Serial,
     public_key: Option<PublicIdentity>,
     is_renewal: bool,
+}
+
+impl Delivery<'_> {
+    /// Makes every later removal with `list` reach `serial`.
+    fn record_serial(&self, list: &mut SubscriberList) {
+        list.gap_serial = list.gap_serial.max(self.gap_serial);
+        list.record_register(self.name, self.id, self.register);
+    }
 }
 
 /// Issues tickets for one channel and records them in its subscriber list.
@@ -53,6 +63,8 @@ pub struct Issuer {
     pub has_list_file: bool,
     pub expiry: UnixTime,
     player_url: Option<Url>,
+    /// The highest gap serial that [`record_serials`](Self::record_serials) has stored.
+    recorded_gap_serial: Cell<Serial>,
 }
 
 impl Issuer {
@@ -76,6 +88,7 @@ impl Issuer {
             list: list.unwrap_or_else(|| store.create_empty_list()),
             expiry: context.limit_expiry(options.valid_for, &session.credential),
             player_url: options.link.clone(),
+            recorded_gap_serial: Cell::default(),
             session,
             store,
         })
@@ -101,12 +114,23 @@ impl Issuer {
         self.store.reserve_deliveries(LOCK_TIMEOUT, change).context(NO_TICKET)
     }
 
+    /// Records those serials of `deliveries` that exceed the list's bound.
+    fn record_serials<'a>(&self, deliveries: impl Iterator<Item = &'a Delivery<'a>>) -> Result<()> {
+        let gap_serial = self.list.gap_serial.max(self.recorded_gap_serial.get());
+        let get_bound = |id| self.list.get_register(id).get_next_serial().max(gap_serial);
+        let unbounded: Vec<_> = deliveries.filter(|delivery| delivery.serial > get_bound(&delivery.id)).collect();
+        let Some(new_gap_serial) = unbounded.iter().map(|delivery| delivery.gap_serial).max() else { return Ok(()) };
+        let change = |list: &mut SubscriberList| unbounded.iter().for_each(|delivery| delivery.record_serial(list));
+        self.store.reserve_deliveries(LOCK_TIMEOUT, change).context(NO_TICKET)?;
+        self.recorded_gap_serial.set(gap_serial.max(new_gap_serial));
+        Ok(())
+    }
+
     fn record_delivery(&self, deliveries: &[Delivery<'_>]) -> Result<()> {
         let change = |list: &mut SubscriberList| {
             let issuer_index = list.insert_issuer(self.get_signing_key());
             for delivery in deliveries {
-                list.gap_serial = list.gap_serial.max(delivery.gap_serial);
-                list.record_register(delivery.name, delivery.id, delivery.register);
+                delivery.record_serial(list);
                 let is_void = delivery.serial <= list.get_register(&delivery.id).revoked_serial;
                 let entry = list.insert_entry(delivery.name);
                 entry.is_undelivered = false;
@@ -171,13 +195,8 @@ impl Issuer {
         let requests: Vec<_> = subscribers.iter().zip(&records).map(apply_stored_key).collect();
         let admin = &self.session.admin;
         let channel = self.list.get_channel();
-        let tickets = if is_readmission {
-            let tickets = admin.readmit_subscribers(channel, &requests, self.expiry).await;
-            tickets.map(|tickets| tickets.into_iter().map(Some).collect())
-        } else {
-            admin.issue_or_skip(channel, &requests, self.expiry).await
-        };
-        let tickets = tickets.context(NO_TICKET)?;
+        let IssuedTickets { tickets, registers, gap_serial: issue_gap_serial } =
+            admin.create_tickets(channel, &requests, self.expiry, is_readmission).await.context(NO_TICKET)?;
         let player_url = self.player_url.as_ref();
         let format_optional =
             |ticket: &Option<TicketFile>| ticket.as_ref().map(|ticket| format_ticket(ticket, player_url));
@@ -186,15 +205,18 @@ impl Issuer {
             let delivery = Delivery {
                 name: &subscribers[index].name,
                 id: record.id,
-                register: Register { state: SubscriberState::Active, ..record.register },
+                register: registers[&record.id],
                 serial: file.ticket.get_unverified().serial,
-                gap_serial,
+                gap_serial: gap_serial.max(issue_gap_serial),
                 public_key: requests[index].public_key,
                 is_renewal: record.standing == Standing::Active,
             };
             Some((text?, delivery))
         };
-        Ok(map_in_parallel(&tickets, format_optional).into_iter().enumerate().map(add_delivery).collect())
+        let texts: Vec<_> =
+            map_in_parallel(&tickets, format_optional).into_iter().enumerate().map(add_delivery).collect();
+        self.record_serials(texts.iter().flatten().map(|(_, delivery)| delivery))?;
+        Ok(texts)
     }
 
     /// Writes the tickets of `issued` and `readmitted` to `table`, and commits it. Returns those of `issued` who got
