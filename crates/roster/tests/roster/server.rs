@@ -82,7 +82,7 @@ fn samples_of_the_binaries_open_whole() {
         let entries = records.entries.values().filter(|entry| entry.channel != METADATA_CHANNEL);
         let (suspensions, entries): (Vec<_>, Vec<_>) =
             entries.copied().partition(|entry| entry.subscriber.is_suspension_key());
-        assert_eq!(suspensions.len(), if name == "roster-v3.redb" { 0 } else { 2 }, "{name}");
+        assert_eq!(suspensions.len(), 2, "{name}");
         let mut registers: Vec<_> = entries.iter().map(|entry| entry.register).collect();
         registers.sort();
         let expected =
