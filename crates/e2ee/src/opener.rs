@@ -94,6 +94,11 @@ impl FrameOpener {
         self.resumed_at = Some(resumed_at);
     }
 
+    /// Returns whether every frame is rejected until a request from after the newest suspension is answered.
+    pub fn awaits_answer(&self) -> bool {
+        self.resumed_at.is_some()
+    }
+
     /// Records that the sender's clock read `timestamp_ms` no earlier than `sent_at`, which may be rounded down by 1 ms.
     pub fn record_answer(&mut self, now: Instant, sent_at: Instant, timestamp_ms: u64) {
         self.anchor.tighten(now, sent_at, timestamp_ms);

@@ -220,7 +220,10 @@ impl Subscription {
                 membership.hello_delay = Duration::ZERO;
                 membership.lacks_answer = false;
                 self.was_confirmed = true;
-                self.challenge_retry = None;
+                // The answer to a challenge from before a suspension does not bound the timestamp of its end.
+                if !membership.opener.awaits_answer() {
+                    self.challenge_retry = None;
+                }
                 self.release_backlog(now, context);
             }
             PublisherMessage::Probe => self.challenge_retry = Some(Retry::default()),
@@ -463,10 +466,12 @@ impl Subscription {
         if self.get_rejoin_deadline().is_some_and(|deadline| deadline <= now) {
             context.output.counters.increment("handshake_repeated");
             self.hello_schedule = Some(HelloSchedule::default());
-            let is_unanswered =
-                self.challenge_retry.take().is_some_and(|retry| retry.send_count >= MAX_CHALLENGE_COUNT);
+            let retry = self.challenge_retry.take();
+            let is_unanswered = retry.is_some_and(|retry| retry.send_count >= MAX_CHALLENGE_COUNT);
             if let Some(membership) = &mut self.membership {
                 membership.lacks_answer = is_unanswered;
+                // The hello may wait in the publisher's queue, while the session still answers.
+                self.challenge_retry = retry.filter(|_| membership.opener.awaits_answer());
             }
         }
         if self.hello_schedule.as_mut().is_some_and(|schedule| schedule.poll_send(now)) {

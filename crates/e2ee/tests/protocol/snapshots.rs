@@ -6,8 +6,8 @@ use blindrelay_e2ee::{Frame, audit};
 use blindrelay_proto::{Bundle, Track};
 use bytes::Bytes;
 
-use crate::calls::line::Line;
-use crate::harness::Broadcast;
+use crate::calls::line::{DELAY_MS, Line};
+use crate::harness::{Broadcast, STEP_MS, get_send_time_ms};
 use crate::organization::get_now;
 
 fn create_frame(fill_byte: u8) -> Frame {
@@ -81,4 +81,63 @@ fn publisher_that_is_restored_a_millisecond_later_repeats_no_frame_nonce() {
     });
     assert_eq!(HashSet::from(seals.map(|seal| (seal.key_fingerprint, seal.counter))).len(), 1);
     assert_ne!(seals[0].nonce, seals[1].nonce);
+}
+
+/// Asserts that viewer 0, whose suspension ends now, accepts a frame within `timeout_ms`, and no earlier frame.
+fn assert_viewer_resumes(broadcast: &mut Broadcast, timeout_ms: u64) {
+    let (now, resumed_ms) = (broadcast.now(), broadcast.time_ms);
+    broadcast.viewers[0].receiver.record_suspension(now.instant);
+    broadcast.viewers[0].frames.clear();
+    broadcast.run(timeout_ms);
+    let first_ms = broadcast.viewers[0].frames.first().map(|frame| get_send_time_ms(&frame.frame.payload));
+    assert!(first_ms > Some(resumed_ms), "the first frame after {resumed_ms} ms was sent at {first_ms:?}");
+}
+
+#[test]
+fn answer_to_a_request_from_before_a_suspension_does_not_stall_a_viewer() {
+    // The suspension ends at every step of the handshake and of the first challenge.
+    for elapsed_ms in (0..300).step_by(STEP_MS as usize) {
+        let mut broadcast = Broadcast::with_viewers(0);
+        broadcast.add_viewer(0);
+        broadcast.run(elapsed_ms);
+        assert_viewer_resumes(&mut broadcast, 600);
+    }
+}
+
+#[test]
+fn queued_handshake_does_not_stall_a_resumed_viewer() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.viewers[0].receives_slices = false;
+    broadcast.run_rotating(1000);
+    // The timeout for the missing slice expires during the suspension.
+    broadcast.viewers[0].has_crashed = true;
+    broadcast.run(1500);
+    broadcast.sends_replies = false;
+    let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[0]);
+    (viewer.has_crashed, viewer.receives_slices) = (false, true);
+    viewer.receiver.record_suspension(now.instant);
+    viewer.receiver.advance(now);
+    assert_eq!(viewer.receiver.counters().get("handshake_repeated"), 1);
+    viewer.frames.clear();
+    broadcast.run(600);
+    assert!(!broadcast.viewers[0].frames.is_empty());
+}
+
+#[test]
+fn answer_to_a_challenge_from_before_a_suspension_does_not_stall_a_call() {
+    for party_index in 0..2 {
+        for elapsed_ms in (0..150).step_by(STEP_MS as usize) {
+            let mut line = Line::connect();
+            // Without media, no echoed timestamp can replace the answer.
+            line.sends_media = false;
+            line.parties[party_index].session.send_challenge(get_now(line.time_ms));
+            line.run(elapsed_ms);
+            line.parties[party_index].session.record_suspension(get_now(line.time_ms).instant);
+            line.run(200);
+            let frame_count = line.parties[party_index].count_frames();
+            line.sends_media = true;
+            line.run(STEP_MS + DELAY_MS);
+            assert_eq!(line.parties[party_index].count_frames(), frame_count + 1, "{party_index} {elapsed_ms}");
+        }
+    }
 }
