@@ -5,6 +5,7 @@ A model tester of broadcasts found both faults with the real commands.
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | With 47 viewers for 48 slots on three relays with 8 threads, the last joins took 16 to 45 s | Limits are per worker, and the [pacing of waiting viewers](bug-overload-collapse.md) lets them try about one worker a second | Workers share one flag each, and a refusal names a sibling with a free slot. The viewer tries it in its next round |
+| With that fix, one run of three still had a join of 5 s | Workers with two slots redirected viewers to each other forever, and each move occupied a free slot | A worker with siblings moves a viewer only to a target that will then be less loaded than it is itself |
 | A viewer whose listed relays were all full never found an added relay | A refusal carried no manifest, and ended the silence that starts a manifest search | A refusal states the manifest's version, and a higher one starts a search |
 
 ## What failed
@@ -20,9 +21,9 @@ Following a hint at the pace of other attempts: in the simulator, 7 of 8 seeds s
 
 ## What remains
 
-- A viewer that loses the race for a slot needs another cycle of about 3 s over the relays. Workers with very few slots also keep
-  redirecting viewers to each other, which probably occupies the free ones. When the same 47 viewers join within 2 s in the simulator,
-  6 of 12 seeds have one or two joins of 3 to 8 s (`tests/reproductions/broadcast/last-slots-with-threads`).
+- A viewer that loses the race for a slot needs another cycle of about 3 s over the relays. When the same 47 viewers join within 2 s
+  in the simulator, 2 of 24 seeds have joins of 3 to 3.6 s. With 48 viewers, 3 of 8 have one of up to 5.2 s
+  (`tests/reproductions/broadcast/last-slots-with-threads`).
 - The web player, viewers on TCP and viewers with a bound address run no manifest search, so the version does not help them.
 
 ## Tests

@@ -209,10 +209,14 @@ impl Capacity {
         } else {
             0
         };
-        Actions {
-            moves: self.balancer.plan_moves(viewer_count, load, configured_load, is_overloaded, self.survey.samples()),
-            shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count),
+        let mut moves =
+            self.balancer.plan_moves(viewer_count, load, configured_load, is_overloaded, self.survey.samples());
+        // A worker may have so few slots that one viewer makes the target as full as the source was. They would
+        // exchange viewers forever, and each move occupies a free slot.
+        if let Some(plan) = moves.as_mut().filter(|_| config.worker_count > 1 && !is_overloaded) {
+            plan.max_load = plan.max_load.min(load - load / viewer_count.max(1) as u32);
         }
+        Actions { moves, shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count) }
     }
 
     /// Returns the share of its viewers that the worker sheds in this update, after it has had work left for `busy_duration`.

@@ -135,3 +135,14 @@ fn joiners_find_the_last_free_slots_of_a_relay_with_threads_within_3_s() {
         assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 3000), "{report}");
     }
 }
+
+#[test]
+fn workers_with_two_slots_do_not_occupy_the_free_ones_by_exchanging_viewers() {
+    let mut scenario =
+        create_scenario(8, "relay_count = 3, relay_thread_count = 8, max_viewers_per_relay = 16", 47, "");
+    for seed in 0..5 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 5000), "{report}");
+    }
+}
