@@ -102,3 +102,61 @@ Language models wrote these reviews. None is an outside audit.
 | [review-assumptions](review-assumptions.md) | The code against the documentation of its dependencies |
 | [review-structure](review-structure.md) | Structure, and the number of tuning parameters |
 | [review-new-user](review-new-user.md) | The README and the quick start, as a new user |
+
+## Bugs
+
+| Entry | Subject |
+| --- | --- |
+| [bug-address-disclosed](bug-address-disclosed.md) | A call party's address reached too many relays, and left `--interface` |
+| [bug-audio-padding-doubles](bug-audio-padding-doubles.md) | Audio of exactly the stated maximum was padded to twice that |
+| [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
+| [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
+| [bug-fork-replaces-manifest](bug-fork-replaces-manifest.md) | A fork replaced a confirmed manifest |
+| [bug-incomplete-takeover](bug-incomplete-takeover.md) | A takeover that never completed ended the live publisher |
+| [bug-input-reaches-next-caller](bug-input-reaches-next-caller.md) | A reporter's input for one source reached the next |
+| [bug-interrupted-removal](bug-interrupted-removal.md) | An unconfirmed removal voided a later ticket |
+| [bug-list-lacks-serial-of-readmission](bug-list-lacks-serial-of-readmission.md) | A removal missed a readmitted ticket after the roster's databases went back |
+| [bug-list-limit-after-issue](bug-list-limit-after-issue.md) | An import exceeded the list's limit after it had issued everything |
+| [bug-listed-states](bug-listed-states.md) | Lists showed void tickets and revoked credentials as active |
+| [bug-listener-outage-frees-line](bug-listener-outage-frees-line.md) | A reporter's outage gave a live source's line to a second holder |
+| [bug-listening-reporter-absent](bug-listening-reporter-absent.md) | A listening reporter was reported as absent |
+| [bug-lossy-slow-ingest-relay](bug-lossy-slow-ingest-relay.md) | A publisher was slow to leave a lossy and slow ingest relay |
+| [bug-message-before-hello](bug-message-before-hello.md) | A message that overtook a lost hello got a valid link refused |
+| [bug-node-ignores-new-port](bug-node-ignores-new-port.md) | A node stayed on its old port and reported `serving` |
+| [bug-node-reverts-copied-manifest](bug-node-reverts-copied-manifest.md) | A node overwrote a manifest that was being copied to it |
+| [bug-old-answer-cancels-challenge](bug-old-answer-cancels-challenge.md) | A viewer that was paused with a challenge in flight rejected every frame |
+| [bug-old-relay-holds-viewers](bug-old-relay-holds-viewers.md) | Earlier tickets did not follow a move of all relays |
+| [bug-orphaned-call-handshake](bug-orphaned-call-handshake.md) | A call changed relays for 60 s after a short outage |
+| [bug-outdated-position](bug-outdated-position.md) | An outdated position file repeated frames |
+| [bug-overload-collapse](bug-overload-collapse.md) | An overloaded cluster collapsed and stayed down |
+| [bug-passphrase-flags](bug-passphrase-flags.md) | A passphrase consumed the media, or encrypted nothing |
+| [bug-plain-subscriber-list](bug-plain-subscriber-list.md) | A plain subscriber list was accepted for an encrypted one |
+| [bug-probe-without-trains](bug-probe-without-trains.md) | Redundancy left a probe no room for a train |
+| [bug-readmitted-public-key](bug-readmitted-public-key.md) | A readmission bound the new ticket to the stolen key |
+| [bug-recovery-from-lists](bug-recovery-from-lists.md) | The recovery from a data loss left removed tickets playing, and voided good ones |
+| [bug-refused-viewers-miss-free-slots](bug-refused-viewers-miss-free-slots.md) | Refused viewers waited although there was room |
+| [bug-relay-misses-revocation](bug-relay-misses-revocation.md) | A relay with an old manifest connected a source to a revoked reporter |
+| [bug-relay-withholds-revocation](bug-relay-withholds-revocation.md) | One relay could withhold a revocation or outlast an expiry |
+| [bug-relisted-relay-drops-bundle](bug-relisted-relay-drops-bundle.md) | Listing a running relay again lost frames |
+| [bug-rendition-change-loses-keyframe](bug-rendition-change-loses-keyframe.md) | A change of rendition lost its keyframe |
+| [bug-restarted-viewer-repeats-frames](bug-restarted-viewer-repeats-frames.md) | A restarted viewer accepted frames again |
+| [bug-restored-caller-confirms-lost-frames](bug-restored-caller-confirms-lost-frames.md) | A restored caller took lost frames as confirmed |
+| [bug-restored-publisher-reaches-nobody](bug-restored-publisher-reaches-nobody.md) | A restored publisher said `live`, and reached nobody |
+| [bug-restored-receiver-repeats-frames](bug-restored-receiver-repeats-frames.md) | A restored receiver accepted its original's frames again |
+| [bug-restored-roster-database](bug-restored-roster-database.md) | Restored, foreign and overwritten roster databases served |
+| [bug-revoked-invite-returns](bug-revoked-invite-returns.md) | Revoked invites connected again |
+| [bug-roster-disk-snapshots](bug-roster-disk-snapshots.md) | Disk snapshots undid removals that publishers and lists had seen |
+| [bug-roster-false-states](bug-roster-false-states.md) | Roster nodes reported a false `data-loss`, and a false `serving` |
+| [bug-roster-memory-snapshots](bug-roster-memory-snapshots.md) | A memory snapshot of a publisher or a roster node undid a removal |
+| [bug-setup-under-overload](bug-setup-under-overload.md) | A few losses took a join or a failover on an overloaded path past 3 s |
+| [bug-sign-trusts-unusable-bootstrap-name](bug-sign-trusts-unusable-bootstrap-name.md) | `manifest sign` did not warn when tickets lost their bootstrap name |
+| [bug-snapshot-repeats-nonces](bug-snapshot-repeats-nonces.md) | A restored memory snapshot repeated keys and nonces |
+| [bug-spreadsheet-rows-skipped](bug-spreadsheet-rows-skipped.md) | Subscriber files and filters named the wrong people |
+| [bug-stale-signal-routes](bug-stale-signal-routes.md) | A live device counted as silent after a failover |
+| [bug-standby-misjudges-silence](bug-standby-misjudges-silence.md) | A standby replaced a healthy publisher, and waited behind a useless one |
+| [bug-state-outlives-call](bug-state-outlives-call.md) | The output format, gaps and the memory of an end crossed calls |
+| [bug-ticket-lists-unpushed-relays](bug-ticket-lists-unpushed-relays.md) | A ticket listed only relays that were not in service yet |
+| [bug-unlisted-link-blocks-relay](bug-unlisted-link-blocks-relay.md) | A manifest change left the publisher without a usable relay |
+| [bug-unregistered-incarnation](bug-unregistered-incarnation.md) | An incarnation that the roster lacked blocked all later ones |
+| [bug-unstored-reads](bug-unstored-reads.md) | A repeated `sync` confirmed removals that no majority had stored |
+| [bug-upgraded-removals](bug-upgraded-removals.md) | Removals missed tickets of the release 0.1.0 |
