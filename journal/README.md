@@ -107,6 +107,7 @@ Language models wrote these reviews. None is an outside audit.
 
 | Entry | Subject |
 | --- | --- |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost together |
 | [bug-address-disclosed](bug-address-disclosed.md) | A call party's address reached too many relays, and left `--interface` |
 | [bug-audio-padding-doubles](bug-audio-padding-doubles.md) | Audio of exactly the stated maximum was padded to twice that |
 | [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
