@@ -3,6 +3,7 @@
 use crate::AudioCodec;
 
 const ADTS_HEADER_LENGTH: usize = 7;
+const MAX_ADTS_FRAME_LENGTH: usize = 8191;
 /// The sample rates of AAC, by the sampling frequency index of an ADTS header.
 pub const ADTS_SAMPLE_RATES: [u64; 13] =
     [96_000, 88_200, 64_000, 48_000, 44_100, 32_000, 24_000, 22_050, 16_000, 12_000, 11_025, 8000, 7350];
@@ -28,15 +29,40 @@ pub fn split_packet<'a>(codec: AudioCodec, bytes: &mut &'a [u8]) -> Option<Audio
     }
 }
 
+/// Returns the length of the whole ADTS frames at the start of `bytes`, which may end inside a further frame.
+/// Returns `None` if a header is malformed.
+pub fn measure_adts_frames(bytes: &[u8]) -> Option<usize> {
+    let mut end = 0;
+    while let Some(header) = bytes[end..].first_chunk() {
+        let (length, _) = read_adts_header(header)?;
+        if end + length > bytes.len() {
+            break;
+        }
+        end += length;
+    }
+    Some(end)
+}
+
+/// Returns the index of the first ADTS frame in `bytes`, which may start inside another frame.
+pub fn find_adts_frame(bytes: &[u8]) -> Option<usize> {
+    let mut indices = (0..(bytes.len() + 1).saturating_sub(ADTS_HEADER_LENGTH)).take(MAX_ADTS_FRAME_LENGTH);
+    indices.find(|index| measure_adts_frames(&bytes[*index..bytes.len().min(3 * MAX_ADTS_FRAME_LENGTH)]).is_some())
+}
+
 fn split_adts_frame<'a>(bytes: &mut &'a [u8]) -> Option<AudioPacket<'a>> {
-    let header: &[u8; ADTS_HEADER_LENGTH] = bytes.first_chunk()?;
+    let (length, duration_us) = read_adts_header(bytes.first_chunk()?)?;
+    Some(AudioPacket { payload: bytes.split_off(..length)?, duration_us })
+}
+
+/// Returns the frame's length, and its duration in microseconds.
+fn read_adts_header(header: &[u8; ADTS_HEADER_LENGTH]) -> Option<(usize, u64)> {
     let length = usize::from(header[3] & 0x03) << 11 | usize::from(header[4]) << 3 | usize::from(header[5] >> 5);
     if header[0] != 0xff || header[1] & 0xf6 != 0xf0 || length < ADTS_HEADER_LENGTH {
         return None;
     }
     let sample_rate = ADTS_SAMPLE_RATES.get(usize::from(header[2] >> 2 & 0x0f))?;
     let sample_count = AAC_BLOCK_SAMPLE_COUNT * (u64::from(header[6] & 0x03) + 1);
-    Some(AudioPacket { payload: bytes.split_off(..length)?, duration_us: sample_count * 1_000_000 / sample_rate })
+    Some((length, sample_count * 1_000_000 / sample_rate))
 }
 
 fn split_opus_packet<'a>(bytes: &mut &'a [u8]) -> Option<AudioPacket<'a>> {

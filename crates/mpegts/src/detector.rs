@@ -39,9 +39,21 @@ fn examine_datagram(datagram: &[u8]) -> Evidence {
         (is_aligned || packets.len() >= MIN_UNALIGNED_PACKET_COUNT) && packets.into_iter().all(is_packet)
     };
     let Some(offset) = (0..datagram.len().min(PACKET_LENGTH)).find(has_packets_at) else { return Evidence::None };
-    // The start of a payload on PID 0, with a pointer and a table ID of 0.
-    let is_table = |packet: &[u8]| matches!(packet, [_, 0x40, 0, 0x10..=0x1f, 0, 0, ..]);
+    let is_table = |packet: &[u8]| read_table_id(packet) == Some(0);
     if datagram[offset..].chunks(PACKET_LENGTH).any(is_table) { Evidence::ProgramTable } else { Evidence::Packets }
+}
+
+/// Returns the ID of the table that starts in `packet`, if its PID is 0. A datagram's last packet may be incomplete.
+fn read_table_id(packet: &[u8]) -> Option<u8> {
+    let payload = match packet {
+        [_, 0x40 | 0x60, 0, 0x10..=0x1f, payload @ ..] => payload,
+        [_, 0x40 | 0x60, 0, 0x30..=0x3f, field_length, remainder @ ..] => {
+            remainder.get(usize::from(*field_length)..)?
+        }
+        _ => return None,
+    };
+    let (pointer, sections) = payload.split_first()?;
+    sections.get(usize::from(*pointer)).copied()
 }
 
 /// Decides which datagrams of one source belong to a transport stream. They need not be aligned to its packets.
@@ -91,6 +103,15 @@ mod tests {
         let (table, media) = (create_packets([0x47, 0x40, 0, 0x10], 1), create_packets([0x47, 1, 0, 0x10], 8));
         let datagrams = [(0, &media[32..1504]), (0, b"tail"), (1, &table), (60, &media), (60, b"tail"), (70, b"text")];
         assert_eq!(classify_datagrams(&datagrams), [true, true, true, true, true, false]);
+    }
+
+    #[test]
+    fn table_may_have_an_adaptation_field_a_priority_or_a_pointer() {
+        for start in [&[0x47, 0x40, 0, 0x30, 2, 0, 0xff][..], &[0x47, 0x60, 0, 0x10], &[0x47, 0x40, 0, 0x10, 1, 0xff]] {
+            let mut table = start.to_vec();
+            table.resize(PACKET_LENGTH, 0);
+            assert_eq!(classify_datagrams(&[(0, b"text"), (1, &table)]), [false, true], "{start:?}");
+        }
     }
 
     #[test]

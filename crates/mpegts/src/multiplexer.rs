@@ -64,11 +64,10 @@ pub struct Multiplexer {
 impl Multiplexer {
     /// Appends the packets of `unit` to `output`. Returns false if it is a picture that cannot be decoded.
     pub fn write_unit(&mut self, unit: &AccessUnit, output: &mut Vec<u8>) -> bool {
-        let is_decodable = self.pictures.accept_unit(unit);
-        if is_decodable {
-            self.write_packets(unit, output).expect("every field is in range, and a vector takes any length");
-        }
-        is_decodable
+        let Some(payload) = self.pictures.prepare_payload(unit) else { return false };
+        let unit = AccessUnit { payload, ..*unit };
+        self.write_packets(&unit, output).expect("every field is in range, and a vector takes any length");
+        true
     }
 
     fn write_packets(&mut self, unit: &AccessUnit, output: &mut Vec<u8>) -> mpeg2ts::Result<()> {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::SYNC_BYTE;
+use crate::video::mark_broken_link;
 
 /// A video codec. Its value is the stream type in a program map table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -135,14 +136,36 @@ impl AccessUnit {
 pub struct PictureFilter {
     /// The rendition and the index of the picture that may follow.
     expected: Option<(u8, u16)>,
+    /// The presentation time of the keyframe at which decoding resumed, until a picture is presented after it.
+    resume_time_us: Option<u64>,
 }
 
 impl PictureFilter {
+    /// Like [`accept_unit`](Self::accept_unit), but returns the payload for the decoder, in which an H.265 keyframe
+    /// that follows a loss is marked as a broken link.
+    pub fn prepare_payload(&mut self, unit: &AccessUnit) -> Option<Bytes> {
+        self.accept_unit(unit).then(|| {
+            let is_resuming = unit.is_keyframe && self.resume_time_us.is_some();
+            if is_resuming && unit.parameters.program.video == Some(VideoCodec::H265) {
+                mark_broken_link(&unit.payload).into()
+            } else {
+                unit.payload.clone()
+            }
+        })
+    }
+
     /// Returns whether `unit` is decodable, and if so assumes that it is decoded. Audio always is.
     pub fn accept_unit(&mut self, unit: &AccessUnit) -> bool {
         let Some(picture) = unit.parameters.picture else { return true };
-        let is_decodable = unit.is_keyframe || self.expected == Some((unit.rendition, picture.index));
+        let is_consecutive = self.expected == Some((unit.rendition, picture.index));
+        let is_decodable = unit.is_keyframe || is_consecutive;
         self.expected = is_decodable.then_some((unit.rendition, picture.index.wrapping_add(1)));
-        is_decodable
+        if unit.is_keyframe {
+            self.resume_time_us = (!is_consecutive).then_some(unit.presentation_time_us);
+            return true;
+        }
+        // In an open GOP, the pictures that are presented before their keyframe refer to the previous GOP.
+        self.resume_time_us.take_if(|time_us| unit.presentation_time_us >= *time_us);
+        is_decodable && self.resume_time_us.is_none()
     }
 }

@@ -1,4 +1,4 @@
-//! Finds keyframes, and makes each one carry what a decoder needs to start.
+//! Finds the starts of pictures and keyframes, and makes each keyframe carry what a decoder needs to start.
 
 use memchr::memmem;
 
@@ -12,7 +12,8 @@ const MAX_PARAMETER_SETS_LENGTH: usize = 4096;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Delimiter,
-    ParameterSet,
+    /// With the index of its kind: video, sequence or picture parameter set.
+    ParameterSet(usize),
     KeySlice,
     Slice,
     Other,
@@ -23,14 +24,14 @@ fn classify_start_code(codec: VideoCodec, header: &[u8]) -> Role {
         (VideoCodec::H264, [first, ..]) => match first & 0x1f {
             5 => Role::KeySlice,
             1..=4 => Role::Slice,
-            7 | 8 => Role::ParameterSet,
+            kind @ (7 | 8) => Role::ParameterSet(usize::from(kind - 6)),
             9 => Role::Delimiter,
             _ => Role::Other,
         },
         (VideoCodec::H265, [first, ..]) => match first >> 1 & 0x3f {
             16..=23 => Role::KeySlice,
             0..=31 => Role::Slice,
-            32..=34 => Role::ParameterSet,
+            kind @ 32..=34 => Role::ParameterSet(usize::from(kind - 32)),
             35 => Role::Delimiter,
             _ => Role::Other,
         },
@@ -43,19 +44,83 @@ fn classify_start_code(codec: VideoCodec, header: &[u8]) -> Role {
     }
 }
 
+/// Returns whether `header` starts a slice other than its picture's first.
+fn is_later_slice(codec: VideoCodec, header: &[u8]) -> bool {
+    match (codec, header) {
+        (VideoCodec::H264, [first, position, ..]) => matches!(first & 0x1f, 1 | 2 | 5) && position >> 7 == 0,
+        (VideoCodec::H265, [first, _, position, ..]) => first >> 1 & 0x3f < 32 && position >> 7 == 0,
+        (VideoCodec::Mpeg1 | VideoCodec::Mpeg2, [0x01..=0xaf, ..]) => true,
+        _ => false,
+    }
+}
+
+/// Returns whether `header` starts what follows a picture's slices: filler, a suffix message or an end code.
+fn is_suffix(codec: VideoCodec, header: &[u8]) -> bool {
+    match (codec, header) {
+        (VideoCodec::H264, [first, ..]) => matches!(first & 0x1f, 10..=12),
+        (VideoCodec::H265, [first, ..]) => matches!(first >> 1 & 0x3f, 36..=38 | 40),
+        (VideoCodec::Mpeg1 | VideoCodec::Mpeg2, [0xb7, ..]) => true,
+        _ => false,
+    }
+}
+
+/// Iterates over the index of each start code in `bytes`, with the bytes after it.
+fn iter_start_codes(bytes: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    memmem::find_iter(bytes, &START_CODE).map(|index| (index, &bytes[index + START_CODE.len()..]))
+}
+
+pub fn has_start_code(bytes: &[u8]) -> bool {
+    iter_start_codes(bytes).next().is_some()
+}
+
+pub fn has_slice(codec: VideoCodec, bytes: &[u8]) -> bool {
+    iter_start_codes(bytes)
+        .any(|(_, header)| matches!(classify_start_code(codec, header), Role::KeySlice | Role::Slice))
+}
+
+/// Returns how many bytes at the start of a PES packet's `payload` belong to the picture of the previous packet.
+pub fn get_continuation_length(codec: VideoCodec, payload: &[u8], has_new_timestamp: bool) -> usize {
+    let has_slice_data = |(index, header): (usize, &[u8])| {
+        payload[..index].iter().any(|byte| *byte != 0) || is_later_slice(codec, header)
+    };
+    if has_new_timestamp && !iter_start_codes(payload).next().is_some_and(has_slice_data) {
+        return 0;
+    }
+    match iter_start_codes(payload).find(|(_, header)| !is_later_slice(codec, header) && !is_suffix(codec, header)) {
+        Some(start) if has_slice_data(start) => start.0,
+        Some(_) => 0,
+        None => payload.len(),
+    }
+}
+
+/// Turns an H.265 clean random access picture into a broken link access picture, as a splicer does. A decoder then
+/// discards its references, and no longer derives the picture order count from the pictures before the splice.
+pub fn mark_broken_link(keyframe: &[u8]) -> Vec<u8> {
+    const CLEAN_ACCESS_TYPE: u8 = 21;
+    const BROKEN_LINK_TYPE: u8 = 16;
+    let mut picture = keyframe.to_vec();
+    for (index, header) in iter_start_codes(keyframe) {
+        if header.first() == Some(&(CLEAN_ACCESS_TYPE << 1)) {
+            picture[index + START_CODE.len()] = BROKEN_LINK_TYPE << 1;
+        }
+    }
+    picture
+}
+
 /// The newest parameter sets of one video stream.
 #[derive(Debug, Default)]
 pub struct KeyframeDetector {
-    parameter_sets: Vec<u8>,
+    /// By kind, in the order in which a decoder needs them.
+    parameter_sets: [Vec<u8>; 3],
 }
 
 impl KeyframeDetector {
-    /// Returns whether `picture` is a keyframe. If it is and has no parameter sets, inserts the newest.
+    /// Returns whether `picture` is a keyframe. If it is, inserts the newest parameter sets of each kind that it lacks.
     /// `is_random_access` is the transport stream's flag, which also marks the recovery points of intra refresh.
     pub fn prepare_picture(&mut self, codec: VideoCodec, picture: &mut Vec<u8>, is_random_access: bool) -> bool {
         let mut is_keyframe = is_random_access;
-        let mut parameter_sets = Vec::new();
-        let mut insert_index = 0;
+        let mut parameter_sets: [Vec<u8>; 3] = Default::default();
+        let mut insert_indices = [0; 3];
         let mut starts = memmem::find_iter(picture, &START_CODE).peekable();
         while let Some(start) = starts.next() {
             let role = classify_start_code(codec, &picture[start + START_CODE.len()..]);
@@ -64,17 +129,20 @@ impl KeyframeDetector {
                 break;
             }
             let end = starts.peek().copied().unwrap_or(picture.len());
-            if role == Role::ParameterSet {
-                parameter_sets.push(0);
-                parameter_sets.extend_from_slice(&picture[start..end]);
+            if let Role::ParameterSet(kind) = role {
+                parameter_sets[kind].push(0);
+                parameter_sets[kind].extend_from_slice(&picture[start..end]);
+                insert_indices[kind + 1..].fill(end);
             } else if role == Role::Delimiter {
-                insert_index = end;
+                insert_indices.fill(end);
             }
         }
-        if is_keyframe && parameter_sets.is_empty() {
-            picture.splice(insert_index..insert_index, self.parameter_sets.iter().copied());
-        } else if is_keyframe && parameter_sets.len() <= MAX_PARAMETER_SETS_LENGTH {
-            self.parameter_sets = parameter_sets;
+        for (kind, sets) in parameter_sets.into_iter().enumerate().rev().filter(|_| is_keyframe) {
+            if sets.is_empty() {
+                picture.splice(insert_indices[kind]..insert_indices[kind], self.parameter_sets[kind].iter().copied());
+            } else if sets.len() <= MAX_PARAMETER_SETS_LENGTH {
+                self.parameter_sets[kind] = sets;
+            }
         }
         is_keyframe
     }

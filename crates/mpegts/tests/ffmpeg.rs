@@ -183,3 +183,87 @@ fn twenty_switches_between_renditions_decode_without_an_error() {
     assert_eq!(expected.len(), 22 * 15);
     assert_eq!(decode_stream(&multiplex(units), "v"), expected);
 }
+
+#[test]
+fn loss_that_the_continuity_counter_misses_is_skipped() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let source = encode_stream(2, &format!("{H264_OPUS} -an"));
+    let list_payloads =
+        |groups: Vec<Vec<AccessUnit>>| Vec::from_iter(groups.concat().into_iter().map(|unit| unit.payload));
+    let expected = list_payloads(demultiplex([&source[..]]).0);
+    // Two such datagrams often overlap exactly 16 packets.
+    for lost_index in 1..20 {
+        let datagrams =
+            source.chunks(1472).enumerate().filter(|(index, _)| !(lost_index..lost_index + 2).contains(index));
+        let payloads = list_payloads(demultiplex(datagrams.map(|(_, datagram)| datagram)).0);
+        assert!(payloads.len() >= 30 && payloads.iter().all(|payload| expected.contains(payload)), "{lost_index}");
+    }
+}
+
+#[test]
+fn dvb_signaling_of_ac3_is_recognized() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    for codec in ["ac3", "eac3"] {
+        let source = encode_stream(1, &format!("-c:a {codec} -mpegts_flags system_b"));
+        let (groups, stats) = demultiplex([&source[..]]);
+        assert_eq!(stats, DemultiplexerStats::default());
+        assert_eq!(decode_stream(&multiplex(groups.iter().flatten()), "a"), decode_stream(&source, "a"));
+    }
+}
+
+#[test]
+fn streams_of_further_programs_are_reported() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let source = encode_stream(1, "-map 0:v -map 1:a -map 0:v -map 1:a -program st=0:st=1 -program st=2:st=3");
+    let (groups, stats) = demultiplex([&source[..]]);
+    assert_eq!(stats, DemultiplexerStats { ignored_stream_count: 2, ..DemultiplexerStats::default() });
+    assert_eq!(decode_stream(&multiplex(groups.iter().flatten()), "v").len(), 30);
+}
+
+/// Removes parts of a stream, before and after the demultiplexer, and asserts that each decoded picture is intact.
+/// Returns whether ffmpeg also showed every written picture, in order.
+fn decode_after_losses(options: &str) -> bool {
+    let source = encode_stream(12, &format!("{options} -s 160x90 -an"));
+    let expected = decode_stream(&source, "v");
+    let units = demultiplex([&source[..]]).0.concat();
+    let get_offset = |index: usize| source.len() / PACKET_LENGTH * index / units.len() * PACKET_LENGTH;
+    let mut is_complete = true;
+    for (start, end) in [(0, 50), (40, 41), (40, 100), (45, 200), (50, 280)] {
+        let after_network_loss = [&units[..start], &units[end..]].concat();
+        let after_input_loss = demultiplex([&source[..get_offset(start)], &source[get_offset(end) + 1..]]).0.concat();
+        for received in [after_network_loss, after_input_loss] {
+            let copy = multiplex(&received);
+            // H.264's decoder logs an error when a picture releases a reference that was never sent.
+            let hashes = decode_stream(&copy, "v -loglevel fatal");
+            let indices = Vec::from_iter(hashes.iter().map(|hash| expected.iter().position(|other| other == hash)));
+            assert!(indices.len() > 60 && !indices.contains(&None), "{options}, without {start}..{end}: {indices:?}");
+            is_complete &= indices.is_sorted() && indices.len() == demultiplex([&copy[..]]).0.len();
+        }
+    }
+    is_complete
+}
+
+#[test]
+fn every_written_picture_of_open_gops_is_shown() {
+    for options in [
+        "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=28",
+        "-c:v mpeg2video -bf 2 -g 15",
+        "-c:v mpeg4 -bf 2 -g 15",
+    ] {
+        assert!(is_ffmpeg_missing() || decode_after_losses(options), "{options}");
+    }
+}
+
+/// A known issue: H.264 has no picture type that restarts the picture order count and keeps the slice headers.
+#[test]
+#[should_panic(expected = "the decoder skipped or reordered pictures")]
+fn every_written_picture_of_open_h264_gops_is_shown() {
+    let options = "-c:v libx264 -preset veryfast -x264-params open-gop=1:b-adapt=0 -g 30";
+    assert!(!is_ffmpeg_missing() && decode_after_losses(options), "the decoder skipped or reordered pictures");
+}

@@ -25,16 +25,14 @@ impl MediaConverter {
         let Some((parameters, presentation_time_us)) = parameters.zip(received.description.presentation_time_us) else {
             return Some(Event::Unsupported { track: "stream", format: "not MPEG-TS".to_owned() });
         };
-        let unit = AccessUnit {
+        let mut unit = AccessUnit {
             rendition: received.rendition,
             is_keyframe: received.frame.is_keyframe,
             presentation_time_us,
             parameters,
             payload: received.frame.payload,
         };
-        if !self.filter.accept_unit(&unit) {
-            return None;
-        }
+        unit.payload = self.filter.prepare_payload(&unit)?;
         let timestamp = presentation_time_us as f64;
         let event = match parameters.program.video.filter(|_| is_video) {
             Some(codec) => unit

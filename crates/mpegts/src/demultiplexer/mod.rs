@@ -1,6 +1,7 @@
 //! From a transport stream to access units.
 
 mod pes;
+mod picture;
 mod tables;
 
 use std::collections::VecDeque;
@@ -9,8 +10,9 @@ use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use mpeg2ts_reader::packet::{Packet, Pid};
 
 use self::pes::{PesAssembler, PesEvent, PesPacket};
+use self::picture::PictureAssembler;
 use self::tables::{Layout, TableReader};
-use crate::audio::split_packet;
+use crate::audio::{find_adts_frame, measure_adts_frames, split_packet};
 use crate::video::KeyframeDetector;
 use crate::{
     AccessUnit, AudioCodec, CodecParameters, PACKET_LENGTH, Picture, Program, SYNC_BYTE, TIMESTAMP_MODULUS, VideoCodec,
@@ -27,7 +29,7 @@ pub struct DemultiplexerStats {
     pub damage_count: u64,
     /// Intact pictures that were dropped because no keyframe preceded them.
     pub skipped_picture_count: u64,
-    /// Streams of the current program that are not carried: further audio, subtitles, data and unknown codecs.
+    /// Streams that are not carried: further programs and audio, subtitles, data and unknown codecs.
     pub ignored_stream_count: usize,
 }
 
@@ -36,18 +38,43 @@ struct Stream {
     assembler: PesAssembler,
     /// The presentation time of a PES packet that states none.
     default_time_us: Option<u64>,
+    /// The start of an AAC frame that continues in the next PES packet.
+    partial_frame: Vec<u8>,
     /// `None` for audio.
     video: Option<VideoStream>,
+}
+
+impl Stream {
+    /// Discards the unit that later PES packets would complete, and returns whether there was one.
+    fn handle_loss(&mut self) -> bool {
+        let Some(video) = &mut self.video else { return !std::mem::take(&mut self.partial_frame).is_empty() };
+        video.require_keyframe();
+        video.assembler.discard_picture()
+    }
+
+    /// Like [`handle_loss`](Self::handle_loss), but also discards the open PES packet.
+    fn discard_input(&mut self) -> bool {
+        self.assembler.discard_packet() | self.handle_loss()
+    }
 }
 
 struct VideoStream {
     codec: VideoCodec,
     rendition: u8,
+    assembler: PictureAssembler,
     keyframes: KeyframeDetector,
     needs_keyframe: bool,
     next_index: u16,
     /// Pictures that wait for their other renditions.
     pictures: VecDeque<AccessUnit>,
+}
+
+impl VideoStream {
+    fn require_keyframe(&mut self) {
+        // The skipped index tells receivers that the next keyframe's leading pictures lack their references.
+        self.next_index = self.next_index.wrapping_add((!self.needs_keyframe).into());
+        self.needs_keyframe = true;
+    }
 }
 
 /// Carries the first program: its first audio stream, and its first seven video streams as renditions, in the order
@@ -82,8 +109,11 @@ impl Demultiplexer {
                     remainder = &remainder[PACKET_LENGTH..];
                 }
                 None => {
-                    self.stats.damage_count += u64::from(self.is_synchronized);
-                    self.is_synchronized = false;
+                    if std::mem::take(&mut self.is_synchronized) {
+                        // A stream's counter does not show the loss of a multiple of 16 packets.
+                        self.stats.damage_count += 1;
+                        self.discard_partial_units();
+                    }
                     remainder = &remainder[1..];
                 }
             }
@@ -94,32 +124,23 @@ impl Demultiplexer {
 
     /// Releases the pictures that wait only for later input. Call it when the input pauses.
     pub fn flush(&mut self) {
-        self.drain_streams(PesAssembler::flush);
+        self.drain_streams(false);
     }
 
     /// Releases everything at the end of the input.
     pub fn finish(&mut self) {
-        if self.buffer.is_empty() {
-            self.drain_streams(PesAssembler::finish_packet);
-        } else {
-            self.stats.damage_count += 1;
-            self.flush();
-        }
+        let is_truncated = !std::mem::take(&mut self.buffer).is_empty();
+        self.drain_streams(!is_truncated);
+        self.stats.damage_count += self.discard_partial_units().max(is_truncated.into());
     }
 
     /// Discards all input that [`poll_units`](Self::poll_units) has not returned, but not the tables. No later unit
-    /// contains a part of it, and video resumes at a keyframe.
-    pub fn discard_input(&mut self) {
+    /// contains a part of it, and video resumes at a keyframe. Returns the number of discarded units, whole or not.
+    pub fn discard_input(&mut self) -> u64 {
         self.is_synchronized &= self.buffer.is_empty();
         self.buffer.clear();
-        self.groups.clear();
-        for stream in &mut self.streams {
-            stream.assembler = PesAssembler::default();
-            if let Some(video) = &mut stream.video {
-                self.stats.skipped_picture_count += video.pictures.drain(..).count() as u64;
-                video.needs_keyframe = true;
-            }
-        }
+        while self.release_picture() {}
+        self.groups.drain(..).flatten().count() as u64 + self.discard_partial_units()
     }
 
     /// Returns the next audio unit, or the renditions of the next picture, lowest first.
@@ -129,14 +150,28 @@ impl Demultiplexer {
 
     /// Returns what was left out.
     pub fn get_stats(&self) -> DemultiplexerStats {
-        self.stats
+        let ignored_stream_count = self.layout.ignored_stream_count + self.tables.count_further_streams();
+        DemultiplexerStats { ignored_stream_count, ..self.stats }
     }
 
-    fn drain_streams(&mut self, drain_assembler: fn(&mut PesAssembler, &mut Vec<PesEvent>)) {
+    /// Returns how many streams had an incomplete unit.
+    fn discard_partial_units(&mut self) -> u64 {
+        self.streams.iter_mut().map(|stream| u64::from(stream.discard_input())).sum()
+    }
+
+    fn drain_streams(&mut self, has_ended: bool) {
+        let drain_assembler = if has_ended { PesAssembler::finish_packet } else { PesAssembler::flush };
         for index in 0..self.streams.len() {
             let mut events = Vec::new();
             drain_assembler(&mut self.streams[index].assembler, &mut events);
             self.handle_events(index, events);
+            if let Stream { assembler, video: Some(video), .. } = &mut self.streams[index]
+                && !assembler.has_open_packet()
+            {
+                let mut pictures = Vec::new();
+                video.assembler.flush(video.codec, has_ended, &mut pictures);
+                self.handle_units(index, pictures);
+            }
         }
         while self.release_picture() {}
     }
@@ -156,13 +191,20 @@ impl Demultiplexer {
             return;
         }
         self.flush();
-        let create_stream =
-            |pid, video| Stream { pid, assembler: PesAssembler::default(), default_time_us: None, video };
+        self.stats.damage_count += self.discard_partial_units();
+        let create_stream = |pid, video| Stream {
+            pid,
+            assembler: PesAssembler::default(),
+            default_time_us: None,
+            partial_frame: Vec::new(),
+            video,
+        };
         self.streams = layout.audio_stream.iter().map(|&(pid, _)| create_stream(pid, None)).collect();
         for (rendition, &(pid, codec)) in (1..).zip(&layout.video_streams) {
             let video = VideoStream {
                 codec,
                 rendition,
+                assembler: PictureAssembler::default(),
                 keyframes: KeyframeDetector::default(),
                 needs_keyframe: true,
                 next_index: 0,
@@ -170,7 +212,6 @@ impl Demultiplexer {
             };
             self.streams.push(create_stream(pid, Some(video)));
         }
-        self.stats.ignored_stream_count = layout.ignored_stream_count;
         self.layout = layout;
     }
 
@@ -184,6 +225,24 @@ impl Demultiplexer {
 
     fn handle_events(&mut self, index: usize, events: Vec<PesEvent>) {
         for event in events {
+            let (stream, mut units) = (&mut self.streams[index], Vec::new());
+            match (event, &mut stream.video) {
+                (PesEvent::Packet(packet), Some(video)) => {
+                    video.assembler.handle_packet(video.codec, packet, &mut units)
+                }
+                (event @ PesEvent::Packet(_), None) => units.push(event),
+                (PesEvent::Damage, _) => {
+                    stream.handle_loss();
+                    self.stats.damage_count += 1;
+                }
+            }
+            self.handle_units(index, units);
+        }
+    }
+
+    /// Handles `events` in which each packet of video is a whole picture.
+    fn handle_units(&mut self, index: usize, events: Vec<PesEvent>) {
+        for event in events {
             let is_intact = match event {
                 PesEvent::Packet(packet) => self.handle_pes_packet(index, packet).is_some(),
                 PesEvent::Damage => false,
@@ -191,7 +250,7 @@ impl Demultiplexer {
             if !is_intact {
                 self.stats.damage_count += 1;
                 if let Some(video) = &mut self.streams[index].video {
-                    video.needs_keyframe = true;
+                    video.require_keyframe();
                 }
             }
         }
@@ -201,6 +260,9 @@ impl Demultiplexer {
     fn handle_pes_packet(&mut self, index: usize, packet: PesPacket) -> Option<()> {
         let stated_time_us = packet.timestamps.map(|(pts, _)| convert_to_microseconds(self.extend_timestamp(pts)));
         let time_us = stated_time_us.or(self.streams[index].default_time_us)?;
+        if let (None, Some((_, AudioCodec::Aac))) = (&self.streams[index].video, self.layout.audio_stream) {
+            return self.handle_adts_frames(index, stated_time_us, &packet.payload);
+        }
         self.streams[index].default_time_us = Some(time_us);
         match (&self.streams[index].video, self.layout.audio_stream) {
             (None, Some((_, codec))) => self.handle_audio(index, codec, time_us, &packet.payload),
@@ -214,6 +276,26 @@ impl Demultiplexer {
         // The limit keeps input with random timestamps far from an overflow.
         self.newest_ticks = timestamp + wrap_count % (1 << 20) * TIMESTAMP_MODULUS;
         self.newest_ticks
+    }
+
+    /// `stated_time_us` belongs to the first frame that starts in `payload`. Returns `None` if a frame is malformed.
+    fn handle_adts_frames(&mut self, index: usize, stated_time_us: Option<u64>, payload: &[u8]) -> Option<()> {
+        let mut bytes = std::mem::take(&mut self.streams[index].partial_frame);
+        let mut has_partial_frame = !bytes.is_empty();
+        bytes.extend_from_slice(payload);
+        let is_intact = measure_adts_frames(&bytes).is_some();
+        if !is_intact {
+            (bytes, has_partial_frame) = (payload[find_adts_frame(payload)?..].to_vec(), false);
+        }
+        let (mut frames, partial_frame) = bytes.split_at(measure_adts_frames(&bytes)?);
+        self.streams[index].partial_frame = partial_frame.to_vec();
+        if has_partial_frame {
+            let Some(frame) = split_packet(AudioCodec::Aac, &mut frames) else { return Some(()) };
+            self.handle_audio(index, AudioCodec::Aac, self.streams[index].default_time_us?, frame.payload)?;
+        }
+        let time_us = stated_time_us.or(self.streams[index].default_time_us)?;
+        self.streams[index].default_time_us = Some(time_us);
+        self.handle_audio(index, AudioCodec::Aac, time_us, frames).filter(|()| is_intact)
     }
 
     fn handle_audio(&mut self, index: usize, codec: AudioCodec, mut time_us: u64, mut bytes: &[u8]) -> Option<()> {

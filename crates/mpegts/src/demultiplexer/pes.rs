@@ -4,8 +4,6 @@ use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use mpeg2ts_reader::packet::{ContinuityCounter, Packet};
 use mpeg2ts_reader::pes::{PesContents, PesHeader, PesLength, PtsDts};
 
-use crate::PACKET_LENGTH;
-
 /// The start code, the stream ID and the length field.
 const FIXED_HEADER_LENGTH: usize = 6;
 /// The payload lengths of a packet without stuffing: with no adaptation field, with flags, and with a clock reference.
@@ -23,6 +21,12 @@ pub struct PesPacket {
     expected_length: Option<usize>,
 }
 
+impl PesPacket {
+    pub fn has_stated_length(&self) -> bool {
+        self.expected_length.is_some()
+    }
+}
+
 pub enum PesEvent {
     Packet(PesPacket),
     /// Part of the stream is lost.
@@ -32,7 +36,7 @@ pub enum PesEvent {
 pub struct PesAssembler {
     open_packet: Option<PesPacket>,
     counter: Option<ContinuityCounter>,
-    previous_packet: [u8; PACKET_LENGTH],
+    previous_payload: Vec<u8>,
     /// Whether the previous packet had stuffing, and belonged to a PES packet of unknown length.
     has_stuffing: bool,
     /// `None` once stuffing has occurred inside a PES packet.
@@ -44,7 +48,7 @@ impl Default for PesAssembler {
         Self {
             open_packet: None,
             counter: None,
-            previous_packet: [0; PACKET_LENGTH],
+            previous_payload: Vec::new(),
             has_stuffing: false,
             stuffed_end_count: Some(0),
         }
@@ -53,12 +57,13 @@ impl Default for PesAssembler {
 
 impl PesAssembler {
     pub fn handle_packet(&mut self, packet: &Packet<'_>, events: &mut Vec<PesEvent>) {
-        // The standard allows a packet to be sent twice.
-        if !packet.adaptation_control().has_payload() || packet.buffer() == self.previous_packet {
+        let counter = packet.continuity_counter();
+        // The standard allows a packet to be sent twice, with a newer clock reference.
+        let is_duplicate = self.counter == Some(counter) && packet.payload() == Some(&self.previous_payload);
+        if !packet.adaptation_control().has_payload() || is_duplicate {
             return;
         }
-        self.previous_packet.copy_from_slice(packet.buffer());
-        let counter = packet.continuity_counter();
+        packet.payload().unwrap_or_default().clone_into(&mut self.previous_payload);
         let is_continuous = self.counter.replace(counter).is_none_or(|previous| counter.follows(previous))
             || packet.adaptation_field().is_some_and(|field| field.discontinuity_indicator());
         if !is_continuous {
@@ -113,6 +118,17 @@ impl PesAssembler {
         }
         packet.payload.truncate(length);
         events.push(PesEvent::Packet(packet));
+    }
+
+    /// Discards the open PES packet, and accepts any counter next. Returns whether one was open.
+    pub fn discard_packet(&mut self) -> bool {
+        self.counter = None;
+        self.has_stuffing = false;
+        self.open_packet.take().is_some()
+    }
+
+    pub fn has_open_packet(&self) -> bool {
+        self.open_packet.is_some()
     }
 
     fn report_damage(&mut self, events: &mut Vec<PesEvent>) {

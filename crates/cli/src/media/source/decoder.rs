@@ -70,15 +70,14 @@ impl InputDecoder {
         self.demultiplexer.flush();
     }
 
-    /// Discards the input that is not yet a complete frame, and returns how many length-prefixed frames that drops.
+    /// Discards the input that is not yet a complete frame, and returns how many frames that drops.
     /// [`take_frames`](Self::take_frames) must have returned `None`.
     pub fn discard_partial_input(&mut self) -> u64 {
         // Only the start of a transport stream stays undetected.
         if !self.undetected_bytes.is_empty() {
             self.set_format(MediaFormat::Mpegts);
         }
-        self.demultiplexer.discard_input();
-        self.parser.discard_partial_frame().into()
+        self.demultiplexer.discard_input() + u64::from(self.parser.discard_partial_frame())
     }
 
     /// Releases everything at the end of a byte stream.
