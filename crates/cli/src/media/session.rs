@@ -33,7 +33,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// How often a frame from standard input is offered again before the session is established.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a stopping session may take to deliver the frames that it has already received.
+/// After a stop signal, the output has this long to take the frames that were already received.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
@@ -182,21 +182,36 @@ pub async fn run_session(
     };
     let has_source = source.is_some();
     let (discard_sender, discard_requests) = mpsc::unbounded_channel();
+    let output_abort = sink.get_abort_handle();
     let mut updates = pin!(session.handle_updates(sink, discard_sender));
-    let mut has_updates_ended = false;
+    let (mut has_updates_ended, mut has_signal) = (false, false);
     let mut result = tokio::select! {
-        result = &mut updates => {
-            has_updates_ended = true;
-            result
-        }
-        result = session.send_input(source.map(|source| (source, discard_requests))) => result,
-        () = signals.wait_for_signal() => Ok(()),
-        () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
-        () = session.report_progress(has_source) => Ok(()),
-    };
+            result = &mut updates => {
+                has_updates_ended = true;
+                result
+            }
+            result = session.send_input(source.map(|source| (source, discard_requests))) => result,
+            () = signals.wait_for_signal() => {
+    has_signal = true;
+    Ok(())
+    }
+            () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
+            () = session.report_progress(has_source) => Ok(()),
+        };
     client.close().await;
     if !has_updates_ended {
-        result = result.and(tokio::time::timeout(FLUSH_TIMEOUT, updates).await.unwrap_or(Ok(())));
+        let abort_output = async {
+            if !has_signal {
+                signals.wait_for_signal().await;
+            }
+            tokio::time::sleep(FLUSH_TIMEOUT).await;
+            output_abort.notify_one();
+            pending().await
+        };
+        result = result.and(tokio::select! {
+            result = updates => result,
+            result = abort_output => result,
+        });
     }
     standard_error::set_status(String::new());
     let totals = session.totals.borrow();
@@ -346,13 +361,14 @@ impl<C: Client> Session<'_, C> {
                     if received.rendition > 0 && self.rendition.replace(received.rendition) != received.rendition {
                         self.print_json_event("rendition", json!({ "rendition": received.rendition }));
                     }
+                    self.totals.borrow_mut().received_frame_count += 1;
+                    self.totals.borrow_mut().received_byte_count += received.frame.payload.len() as u64;
                     sink.write_frame(&received, &self.totals).await?;
-                    let mut totals = self.totals.borrow_mut();
-                    totals.received_frame_count += 1;
-                    totals.received_byte_count += received.frame.payload.len() as u64;
                 }
                 Update::Gap { frame_count } => {
-                    self.totals.borrow_mut().missing_frame_count += frame_count;
+                    // The other party of a call chooses `frame_count`.
+                    let missing_count = self.totals.borrow().missing_frame_count.saturating_add(frame_count);
+                    self.totals.borrow_mut().missing_frame_count = missing_count;
                     self.print_json_event("gap", json!({ "frame_count": frame_count }));
                 }
                 Update::KeyframeRequested => {

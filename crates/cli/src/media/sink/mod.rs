@@ -5,14 +5,16 @@ mod udp;
 
 use std::cell::RefCell;
 use std::io::{self, IsTerminal};
+use std::sync::Arc;
 
 use anyhow::Result;
 use blindrelay_client::ReceivedFrame;
 use blindrelay_mpegts::Multiplexer;
 use blindrelay_proto::Incarnation;
 use clap::Args;
+use tokio::sync::Notify;
 
-use self::standard_output::StandardOutput;
+use self::standard_output::{Chunk, StandardOutput};
 use self::udp::UdpOutput;
 use super::endpoint::{MediaEndpoint, MediaFormat, parse_output};
 use super::framing::append_frame;
@@ -53,9 +55,9 @@ pub struct Sink {
     format: MediaFormat,
     incarnation: Option<Incarnation>,
     multiplexer: Multiplexer,
-    /// Encoded frames that are not yet written, and their number.
+    /// Encoded frames that are not yet written, and the offset at which each ends.
     buffer: Vec<u8>,
-    buffered_frame_count: u64,
+    frame_ends: Vec<usize>,
 }
 
 impl Sink {
@@ -70,6 +72,12 @@ impl Sink {
             MediaEndpoint::Udp(address) => Destination::Udp(UdpOutput::open(address).await?),
         };
         Ok(Self { destination, requested_format: options.output_format, ..Self::default() })
+    }
+
+    /// Returns a handle whose `notify_one` stops the wait for a slow reader. All frames that are not yet written then
+    /// count as unwritten, and [`close`](Self::close) fails.
+    pub fn get_abort_handle(&self) -> Arc<Notify> {
+        if let Destination::Stdout(output) = &self.destination { output.abort_request.clone() } else { Arc::default() }
     }
 
     /// Writes `received`, or buffers it until [`flush`](Self::flush). A frame that is lost is added to `totals`, and an
@@ -89,7 +97,7 @@ impl Sink {
         }
         if let Some(unit) = unit {
             if self.multiplexer.write_unit(&unit, &mut self.buffer) {
-                self.buffered_frame_count += 1;
+                self.frame_ends.push(self.buffer.len());
             } else {
                 totals.borrow_mut().undecodable_picture_count += 1;
             }
@@ -97,6 +105,7 @@ impl Sink {
             totals.borrow_mut().record_unwritten_frames(1, "the output is MPEG-TS, and the sender's input is not");
         } else if matches!(self.destination, Destination::Stdout(_)) {
             append_frame(&mut self.buffer, &received.frame);
+            self.frame_ends.push(self.buffer.len());
         } else {
             self.flush(totals).await?;
             if let Destination::Udp(output) = &mut self.destination
@@ -110,12 +119,14 @@ impl Sink {
 
     pub async fn flush(&mut self, totals: &RefCell<Totals>) -> io::Result<()> {
         let buffer = std::mem::take(&mut self.buffer);
-        let frame_count = std::mem::take(&mut self.buffered_frame_count);
+        let frame_ends = std::mem::take(&mut self.frame_ends);
         match &mut self.destination {
-            Destination::Stdout(output) if !buffer.is_empty() => output.write_chunk(buffer).await?,
+            Destination::Stdout(output) if !buffer.is_empty() => {
+                output.write_chunk(Chunk { bytes: buffer, frame_ends }, totals).await?
+            }
             Destination::Udp(output) => {
                 if let Err(error) = output.send_packets(&buffer).await {
-                    totals.borrow_mut().record_unwritten_frames(frame_count, error);
+                    totals.borrow_mut().record_unwritten_frames(frame_ends.len() as u64, error);
                     self.multiplexer = Multiplexer::default();
                 }
             }
@@ -127,6 +138,6 @@ impl Sink {
     /// Waits until every frame is written.
     pub async fn close(mut self, totals: &RefCell<Totals>) -> io::Result<()> {
         self.flush(totals).await?;
-        if let Destination::Stdout(output) = self.destination { output.close().await } else { Ok(()) }
+        if let Destination::Stdout(output) = self.destination { output.close(totals).await } else { Ok(()) }
     }
 }
