@@ -161,6 +161,11 @@ impl FrameSealer {
         Ok(counter)
     }
 
+    /// Returns the ciphertext of the open bundle's newest frame, which is empty if there is none.
+    pub fn get_last_ciphertext(&self) -> &[u8] {
+        self.frames.last().map_or(&[], |(_, range)| &self.ciphertexts[range.clone()])
+    }
+
     pub fn is_bundle_full(&self) -> bool {
         self.frames.len() >= MAX_BUNDLE_FRAME_COUNT || self.ciphertexts.len() >= FULL_BUNDLE_LENGTH
     }

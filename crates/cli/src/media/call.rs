@@ -144,6 +144,7 @@ impl CallCommand {
                 let (source, sink) = media.open_media().await?;
                 let entries = invites.entries.values().cloned();
                 options.answer_mode = answer_mode;
+                options.waits_for_recovery = source.supports_backpressure();
                 let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
                 let party = Party::new(call, context.output, Some(invites));
                 let session = run_session(context.output, &media.session, &party, Some(source), sink);
@@ -159,7 +160,9 @@ impl CallCommand {
                 context.check_access("the invite", invite.organization, &invite.pass, &invite.bootstrap)?;
                 let (source, sink) = media.open_media().await?;
                 let is_input_finite = source.supports_backpressure();
-                let call = Call::dial_with_options(invite, &media.get_client_options())?;
+                let mut options = media.get_client_options();
+                options.waits_for_recovery = is_input_finite;
+                let call = Call::dial_with_options(invite, &options)?;
                 let party = Party::new(call, context.output, None);
                 run_session(context.output, &media.session, &party, Some(source), sink).await?;
                 match party.unconfirmed_frame_count.get() {
@@ -328,7 +331,7 @@ fn classify_end(reason: CallEnd, is_listener: bool) -> Option<FailureKind> {
 }
 
 fn describe_unconfirmed_frames(frame_count: u64) -> String {
-    format!("the other party did not confirm the last {}", format_count(frame_count as usize, "frame"))
+    format!("the other party did not confirm {}", format_count(frame_count as usize, "frame"))
 }
 
 fn describe_invites(invite_count: usize) -> String {

@@ -84,12 +84,15 @@ pub enum CallEvent {
     },
     /// The other party's next frame, authentic and in order.
     Frame(ReceivedFrame),
-    /// Frames before the next one, or before the end of the call, are missing.
+    /// Frames before the next one, or before the end of the call, are missing. The gap before a new handshake can follow
+    /// the first frames after it.
     Gap {
-        /// How many, over all tracks.
+        /// How many, over all tracks. If the other party has restarted, or was not heard at the end of the call, it is
+        /// a lower bound, and may be 0.
         frame_count: u64,
     },
-    /// The call has ended or has new keys, and the last frames that were sent before may not have arrived.
+    /// The call has ended or has had a new handshake, and the other party did not accept some of the frames before that,
+    /// or is not known to have. It has accepted all others.
     Unconfirmed {
         /// How many, over all tracks.
         frame_count: u64,

@@ -47,6 +47,8 @@ const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A node runs every `CHECK_INTERVAL`, so this interval between two runs is a stall.
 const MIN_STALL: Duration = Duration::from_millis(150);
+/// Input waits this long for an interrupted call. A listener has ended the call by then.
+const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(15);
 
 enum Role {
     Caller(Box<Caller>),
@@ -85,6 +87,8 @@ pub struct CallNode {
     /// When the driver last passed a datagram or a frame, or ran the timers.
     last_run: Option<Instant>,
     next_check: Instant,
+    /// Since when no frame could reach the peer, while this process ran.
+    interrupted_since: Option<Instant>,
     state: CallState,
     /// The `Ringing` or `Connected` state of the current call.
     call_state: Option<CallState>,
@@ -152,6 +156,7 @@ impl CallNode {
             last_packet: now.instant,
             last_run: None,
             next_check: now.instant,
+            interrupted_since: None,
             state: CallState::Connecting,
             call_state: None,
             events: VecDeque::from([CallEvent::State(CallState::Connecting)]),
@@ -206,17 +211,21 @@ impl CallNode {
     }
 
     /// Seals the one of a picture's renditions that fits the path. Each of the video `frames` states its `rendition`.
-    /// Frames of other tracks are all sealed.
+    /// Frames of other tracks are all sealed. A picture without the rendition that is being sent, and without a keyframe
+    /// to change at, is counted as `rendition_frame_dropped`.
     pub fn send_renditions(&mut self, now: Now, mut frames: Vec<OutgoingFrame>) -> Result<(), SealError> {
         self.detect_suspension(now.instant);
         self.check_sending()?;
         for frame in frames.extract_if(.., |frame| frame.frame.track != Track::Video) {
             self.send_frame(now, frame)?;
         }
-        let path_rate = self.sender.get_path_rate();
+        let (path_rate, has_picture) = (self.sender.get_path_rate(), !frames.is_empty());
         let frame = self.sender.renditions.select_frame(now.instant, frames, path_rate)?;
         if self.sender.renditions.take_keyframe_request() {
             self.events.push_back(CallEvent::KeyframeRequested);
+        }
+        if has_picture && frame.is_none() {
+            self.connection.endpoint.counters_mut().increment("rendition_frame_dropped");
         }
         frame.map_or(Ok(()), |frame| self.send_frame(now, frame).map(drop))
     }
@@ -231,6 +240,20 @@ impl CallNode {
     pub fn get_backlog(&self, now: Instant) -> Duration {
         let link = self.paths.get_current().map(|path| path.link).filter(|_| self.session.is_connected());
         self.sender.get_backlog(now, link, &self.connection)
+    }
+
+    /// Returns whether a frame would be lost now, in a call that may still recover. That lasts for at most 15 s.
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        self.is_interrupted(now) && self.interrupted_since.is_none_or(|time| now < time + INTERRUPTION_TIMEOUT)
+    }
+
+    fn is_interrupted(&self, now: Instant) -> bool {
+        let can_deliver = self.is_peer_heard(now) && self.sender.has_link() && !self.session.is_changing_session(now);
+        self.session.is_connected() && !can_deliver
+    }
+
+    fn is_peer_heard(&self, now: Instant) -> bool {
+        self.session.get_last_heard().is_some_and(|time| now < time + RECONNECTING_TIMEOUT)
     }
 
     /// Asks the other party for a keyframe.
@@ -267,6 +290,7 @@ impl CallNode {
 
     /// Ends the node for `reason` and closes its links, without delivering queued frames or repairs.
     pub fn abort(&mut self, reason: CallEnd) {
+        self.abort_call();
         self.set_state(CallState::Ended(reason));
         self.phase = Phase::Ended;
         self.connection.close();
@@ -314,6 +338,7 @@ impl CallNode {
         }
         if was_suspended(now, self.last_run.replace(now), || self.poll_timeout()) {
             self.session.record_suspension(now);
+            self.interrupted_since = None;
         }
     }
 
@@ -326,9 +351,8 @@ impl CallNode {
 
     fn update_state(&mut self, now: Instant) {
         let is_served = !self.connection.get_healthy_links(now).is_empty();
-        let is_peer_heard = self.session.get_last_heard().is_some_and(|time| now < time + RECONNECTING_TIMEOUT);
         let state = match (&self.call_state, self.connection.get_relay_fault(now), &self.role) {
-            (Some(call_state), ..) if is_peer_heard => call_state.clone(),
+            (Some(call_state), ..) if self.is_peer_heard(now) => call_state.clone(),
             (_, Some(fault), _) => CallState::NoRelay(fault),
             (Some(_), ..) => CallState::Reconnecting,
             _ if !is_served && self.state == CallState::Connecting => CallState::Connecting,
@@ -355,6 +379,8 @@ impl CallNode {
             self.next_check = now.instant + CHECK_INTERVAL;
             self.session.set_queue_delay(self.paths.estimate_queue_delay(&self.connection));
             self.update_state(now.instant);
+            self.interrupted_since =
+                self.is_interrupted(now.instant).then(|| self.interrupted_since.unwrap_or(now.instant));
             self.sender.update_bundle_interval(&self.connection);
             self.report_bitrate(now.instant);
             self.probe_standby(now.instant);

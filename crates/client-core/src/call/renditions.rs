@@ -18,11 +18,43 @@ const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_DURATION_S: f64 = 0.12;
 /// The padding delays the audio, so it is repeated only after this time, or once the rate has grown by `UPGRADE_HEADROOM`.
 const PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// After this many of its frames, it is known how many pictures a rendition leaves out.
+const MIN_CADENCE_FRAME_COUNT: u64 = 8;
+/// A rendition that lacks more consecutive pictures than this has not just a lower frame rate.
+const MAX_REGULAR_ABSENCE_COUNT: u64 = 15;
+
+/// Tells a rendition that has ended from one with a lower frame rate than the others.
+#[derive(Default)]
+struct Cadence {
+    frame_count: u64,
+    /// The pictures since the rendition's last frame, and the most between two of its frames.
+    absence_count: u64,
+    max_absence_count: u64,
+}
+
+impl Cadence {
+    fn record_picture(&mut self, has_rendition: bool) {
+        if !has_rendition {
+            self.absence_count += 1;
+            return;
+        }
+        let absence_count = std::mem::take(&mut self.absence_count);
+        if self.frame_count > 0 && absence_count <= MAX_REGULAR_ABSENCE_COUNT {
+            self.max_absence_count = self.max_absence_count.max(absence_count);
+        }
+        self.frame_count += 1;
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.frame_count >= MIN_CADENCE_FRAME_COUNT && self.absence_count > self.max_absence_count
+    }
+}
 
 #[derive(Default)]
 pub struct RenditionSelector {
     /// The rates of all supplied frames, sent or not.
     rates: LayerTable,
+    cadences: [Cadence; MAX_LAYER_COUNT],
     current: Option<u8>,
     next_upgrade: Instant,
     next_keyframe_request: Instant,
@@ -50,6 +82,9 @@ impl RenditionSelector {
             return Err(SealError::InvalidRendition);
         }
         frames.iter().for_each(|frame| self.rates.record_frame(now, frame.rendition, frame.frame.payload.len()));
+        for (rendition, cadence) in (0..).zip(&mut self.cadences) {
+            cadence.record_picture(frames.iter().any(|frame| frame.rendition == rendition));
+        }
         if self.current.is_none() {
             self.next_upgrade = now + FIRST_UPGRADE_DELAY;
         }
@@ -92,7 +127,8 @@ impl RenditionSelector {
     /// Returns the highest supplied rendition that fits `path_rate`, or else the lowest.
     fn find_target(&self, now: Instant, path_rate: f64) -> Option<u8> {
         let get_rate = |layer: u8| f64::from(self.rates.layers()[usize::from(layer)].kbps) * 1000.0 / 8.0;
-        let mut supplied = (1..self.rates.layers().len() as u8).filter(|layer| get_rate(*layer) > 0.0);
+        let is_supplied = |layer: &u8| get_rate(*layer) > 0.0 && !self.cadences[usize::from(*layer)].is_overdue();
+        let mut supplied = (1..self.rates.layers().len() as u8).filter(is_supplied);
         let lowest = supplied.next()?;
         let fits = |layer: &u8| {
             let rate = get_rate(0) + get_rate(*layer);

@@ -171,6 +171,10 @@ impl MediaSender {
         self.relay_interval * 2
     }
 
+    pub fn has_link(&self) -> bool {
+        self.link.is_some()
+    }
+
     pub fn has_had_link(&self) -> bool {
         self.start_time.is_some()
     }

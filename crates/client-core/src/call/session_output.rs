@@ -20,6 +20,16 @@ impl CallNode {
         }
     }
 
+    /// Drops the current call, and reports its lost frames.
+    pub(super) fn abort_call(&mut self) {
+        self.session.abort_call();
+        self.events.extend(std::iter::from_fn(|| self.session.poll_event()).filter_map(|event| match event {
+            e2ee::CallEvent::Gap { frame_count } => Some(CallEvent::Gap { frame_count }),
+            e2ee::CallEvent::Unconfirmed { frame_count } => Some(CallEvent::Unconfirmed { frame_count }),
+            _ => None,
+        }));
+    }
+
     fn send_signals(&mut self) {
         while let Some((mut route, payload)) = self.session.poll_signal() {
             let link = route.0.pop().map(LinkId).or(self.paths.get_current().map(|path| path.link));
@@ -49,6 +59,7 @@ impl CallNode {
                 self.has_gap = true;
                 CallEvent::Gap { frame_count }
             }
+            e2ee::CallEvent::SessionGap { frame_count } => CallEvent::Gap { frame_count },
             e2ee::CallEvent::Incoming { call, invite } => {
                 if let Role::Listener(listener) = &mut self.role {
                     listener.start_call(call, &mut self.paths);

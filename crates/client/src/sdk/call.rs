@@ -38,6 +38,9 @@ pub struct CallOptions {
     /// The longest audio payload that the encoder produces, 160 bytes by default. Every audio frame is padded to it.
     /// A longer frame doubles it from then on, which relays can see.
     pub max_audio_length: Option<usize>,
+    /// Whether sending waits, for up to 15 s, while the call is interrupted. It suits input that is not live, such as a
+    /// file. By default the frames of that time are lost, or fail with [`SealError::Paused`].
+    pub waits_for_recovery: bool,
 }
 
 impl From<&NetworkOptions> for CallOptions {
@@ -107,7 +110,12 @@ impl Call {
             if let Some(payload_length) = options.max_audio_length {
                 node.session_mut().set_max_audio_length(payload_length);
             }
-            Party { node, interface: interface.clone(), next_interface_check: now.instant }
+            Party {
+                node,
+                waits_for_recovery: options.waits_for_recovery,
+                interface: interface.clone(),
+                next_interface_check: now.instant,
+            }
         };
         let driver = Driver::spawn_client(&options.network, interface.as_ref(), bootstrap, create_party)?;
         Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default() })
@@ -283,6 +291,7 @@ implement_media_event!(CallEvent, CallEvent::State(CallState::Ended(_)));
 /// A node, and the interface whose loss ends it.
 struct Party {
     node: CallNode,
+    waits_for_recovery: bool,
     interface: Option<Interface>,
     next_interface_check: proto::Instant,
 }
@@ -322,6 +331,9 @@ impl Driven for Party {
     }
 
     fn get_send_backlog(&self, now: Now) -> Duration {
+        if self.waits_for_recovery && self.node.is_recovering(now.instant) {
+            return Duration::MAX;
+        }
         self.node.get_backlog(now.instant)
     }
 

@@ -4,3 +4,4 @@ mod network;
 mod outages;
 mod relay_limit;
 mod stalls;
+mod totals;

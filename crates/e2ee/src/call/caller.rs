@@ -74,7 +74,7 @@ impl Caller {
     /// Drops lapsed handshakes and sessions, and the handshakes that the listener's last message made unnecessary.
     pub fn expire_handshakes(&mut self, now: Instant, slot: &CallSlot) {
         let last_heard = slot.get_last_heard().unwrap_or_default();
-        if slot.is_closing() || self.hellos.back().is_some_and(|hello| hello.sent_at < last_heard) {
+        if self.hellos.back().is_some_and(|hello| hello.sent_at < last_heard) {
             self.cancel_hellos();
             self.refused_since = None;
         }
@@ -150,6 +150,7 @@ impl Caller {
         let (message, is_fresh) = session.open_message(now, sealed)?;
         match (&message.body, message.answer) {
             (Body::End { reason, .. }, Answer::Busy) => self.end_call(now, *reason, slot, context),
+            (Body::Summary { sessions, .. }, Answer::Busy) => slot.handle_summary(sessions, context),
             _ if !is_fresh => return Err(SignalError::Stale),
             (_, Answer::Busy) => {
                 session.schedule_challenge(now, BUSY_RETRY_INTERVAL);
@@ -175,7 +176,7 @@ impl Caller {
         session.apply_suspension(now, context);
         if let Ok(frame) = session.opener.open_frame(now, header, ciphertext) {
             self.adopt_pending(now, Answer::Accepted, slot, context);
-            slot.release_frame(now, frame, context);
+            slot.release_frame(now, frame, ciphertext, context);
         }
     }
 
@@ -198,16 +199,19 @@ impl Caller {
         slot.end_call(now, reason, context);
     }
 
-    /// Returns when to start the next handshake, or `None` once the call is ending.
-    fn get_hello_time(&self, slot: &CallSlot, context: &Context) -> Option<Instant> {
+    /// Returns when to start the next handshake. A hang-up needs one too if either party's session has lapsed.
+    fn get_hello_time(&self, slot: &CallSlot, context: &Context) -> Instant {
         let last_heard = slot.get_last_heard().max(self.get_pending_last_heard());
         let silence_timeout = SILENCE_TIMEOUT + self.round_trip + context.queue_delay;
         let silence_deadline = last_heard.map(|last_heard| last_heard + silence_timeout);
-        (!slot.is_closing()).then(|| self.next_hello.max(silence_deadline.unwrap_or_default()))
+        self.next_hello.max(silence_deadline.unwrap_or_default())
     }
 
     pub fn advance(&mut self, now: Instant, slot: &mut CallSlot, context: &mut Context) {
-        if self.get_hello_time(slot, context).is_some_and(|hello_time| hello_time <= now) {
+        if slot.is_closing_overdue(now) {
+            return self.end_call(now, CallEnd::HungUp, slot, context);
+        }
+        if self.get_hello_time(slot, context) <= now {
             // The challenge goes first: a listener that still has the session answers it before the handshake.
             slot.send_challenge(now, context);
             self.send_hello(now, slot.get_last_heard(), context);
@@ -218,7 +222,7 @@ impl Caller {
     }
 
     pub fn poll_timeout(&self, slot: &CallSlot, context: &Context) -> Option<Instant> {
-        find_earliest([self.get_hello_time(slot, context), self.pending.as_ref().and_then(Session::poll_timeout)])
+        find_earliest([Some(self.get_hello_time(slot, context)), self.pending.as_ref().and_then(Session::poll_timeout)])
     }
 
     fn send_hello(&mut self, now: Instant, last_heard: Option<Instant>, context: &mut Context) {

@@ -242,13 +242,16 @@ impl Listener {
         let invite = candidate.session.invite;
         candidate.session.route = route.clone();
         if let Some(reason) = slot.find_end_reason(&candidate.token) {
+            if let Some(summary) = slot.find_summary(&candidate.token) {
+                candidate.session.send(now, summary, context);
+            }
             candidate.session.send_close(now, reason, context);
             return Ok(());
         }
         let is_resumption = slot.is_current_caller(invite, &candidate.token);
-        if !is_line_free && (!is_resumption || slot.is_closing()) {
+        if !is_line_free && !is_resumption {
             candidate.session.send(now, Body::Response { challenge_timestamp_ms: message.timestamp_ms }, context);
-            if !is_resumption && !candidate.has_found_busy {
+            if !candidate.has_found_busy {
                 candidate.has_found_busy = true;
                 context.output.push_event(CallEvent::BusyCaller { invite });
             }

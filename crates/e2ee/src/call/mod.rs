@@ -2,6 +2,7 @@
 
 mod caller;
 mod handshake;
+mod ledger;
 mod listener;
 mod padding;
 mod session;
@@ -83,12 +84,17 @@ pub enum CallEvent {
     },
     /// The peer's next frame.
     Frame(ReceivedFrame),
-    /// Frames of the peer are missing, before the next frame or the end of the session.
+    /// Frames of the peer are missing, before the next frame or the end of the call.
     Gap {
-        /// How many, over all tracks.
+        /// How many, over all tracks. At the end of a call whose peer was not heard it is a lower bound, and may be 0.
         frame_count: u64,
     },
-    /// A session has ended, and the peer has not confirmed this side's last frames.
+    /// The peer's last frames of earlier sessions are missing. That says nothing about the current path.
+    SessionGap {
+        /// How many, over all tracks. If the peer has restarted it is a lower bound, and may be 0.
+        frame_count: u64,
+    },
+    /// A session has ended, and the peer did not accept some of this side's frames, or is not known to have.
     Unconfirmed {
         /// How many, over all tracks.
         frame_count: u64,
@@ -182,7 +188,7 @@ impl CallSession {
     /// that no original of a memory snapshot used their counters.
     pub fn record_stall(&mut self, now: Instant) {
         if let Some(session) = self.slot.get_session_mut().filter(|session| !session.is_lapsed(now)) {
-            session.stall_check.record_stall(session.sealer.get_timestamp_ms(now), session.sent_count);
+            session.ledger.stall_check.record_stall(session.sealer.get_timestamp_ms(now), session.ledger.sent_count);
         }
     }
 
@@ -317,15 +323,21 @@ impl CallSession {
         self.expire_sessions(now);
         let Self { role, slot, context, .. } = self;
         match (role, slot.get_session().map(|session| session.answer)) {
-            // The listener may have left the current session for the pending one, on which it has no frames to await.
-            (Role::Caller(caller), _) if caller.get_pending_last_heard().is_some() => {
-                caller.end_call(now.instant, CallEnd::HungUp, slot, context);
-            }
             (_, Some(Answer::Accepted)) => slot.hang_up(now.instant, context),
             (Role::Caller(caller), _) => caller.end_call(now.instant, CallEnd::HungUp, slot, context),
             (_, Some(_)) => slot.end_call(now.instant, CallEnd::Declined, context),
             (_, None) => {}
         }
+    }
+
+    /// Drops the call without telling the peer. Its `Gap` and `Unconfirmed` events follow, and no `Ended`.
+    pub fn abort_call(&mut self) {
+        self.slot.abort_call(&mut self.context);
+    }
+
+    /// Returns whether the call's session has lapsed or is being replaced, so that a frame would not arrive.
+    pub fn is_changing_session(&self, now: Instant) -> bool {
+        self.slot.get_session().is_some_and(|session| session.is_lapsed(now)) || self.get_last_answer().is_some()
     }
 
     /// Returns the next event.

@@ -12,8 +12,9 @@ use blindrelay_proto::{Entropy, ExchangeKey, Incarnation, Instant, InviteId, Rou
 use zeroize::Zeroizing;
 
 use super::CallEvent;
+use super::ledger::{Ledger, get_frame_checksum};
 use super::signal::{Answer, Body, CallEnd, CallSignal, EndStage, Message};
-use super::stall_check::{ReceiveHistory, StallCheck};
+use super::stall_check::ReceiveHistory;
 use crate::anchor::Anchor;
 use crate::audit::{Auditor, KeyLog, Scope, SecretName};
 use crate::channel::SignalChannel;
@@ -88,13 +89,8 @@ pub struct Session {
     /// When the newest fresh, authentic frame or signal arrived.
     pub last_heard: Instant,
     pub answer: Answer,
-    /// The frames that this side has sealed, and how many of the first ones the peer has accepted or skipped.
-    pub sent_count: u64,
-    pub confirmed_count: u64,
-    /// The peer's frames that this side has accepted or skipped.
-    pub received_count: u64,
+    pub ledger: Ledger,
     pub receive_history: ReceiveHistory,
-    pub stall_check: StallCheck,
     /// Whether `advance` has found the session lapsed, which stops its timers.
     has_lapsed: bool,
     channel: SignalChannel,
@@ -142,11 +138,8 @@ impl Session {
             opener: FrameOpener::new(create_auditor(!is_caller), anchor, unnumbered, None),
             last_heard: now,
             answer: Answer::Busy,
-            sent_count: 0,
-            confirmed_count: 0,
-            received_count: 0,
+            ledger: Ledger::new(incarnation),
             receive_history: ReceiveHistory::default(),
-            stall_check: StallCheck::default(),
             has_lapsed: false,
             channel: SignalChannel::new(secrets),
             next_channel: None,
@@ -226,21 +219,19 @@ impl Session {
         self.sealer.ratchet_if_due(now);
         self.sealer.peer_timestamp_ms = self.opener.newest_timestamp_ms;
         let counter = self.sealer.seal_frame(now, frame)?;
-        self.sent_count = counter + 1;
+        self.ledger.record_sent_frame(get_frame_checksum(self.sealer.get_last_ciphertext()));
         self.last_sent = now;
         Ok(counter)
     }
 
-    /// Records an accepted `frame`, and returns how many frames are missing before it.
-    pub fn record_received_frame(&mut self, now: Instant, frame: &ReceivedFrame) -> u64 {
-        let missing_count = frame.position.counter.saturating_sub(self.received_count);
-        self.receive_history.record_frame(frame.timestamp_ms, self.received_count);
-        self.received_count = frame.position.counter.saturating_add(1);
+    /// Records the accepted `frame` of `ciphertext`, and returns how many frames are missing before it.
+    pub fn record_received_frame(&mut self, now: Instant, frame: &ReceivedFrame, ciphertext: &[u8]) -> u64 {
+        self.receive_history.record_frame(frame.timestamp_ms, self.ledger.receipt.received_count);
         self.last_heard = now;
-        missing_count
+        self.ledger.record_received_frame(frame.position.counter, get_frame_checksum(ciphertext))
     }
 
-    /// Lapses the session, because the peer has heard more than this process has sent. The process was restored from a
+    /// Lapses the session, because the peer has frames that this process has not sent. The process was restored from a
     /// memory snapshot, and the peer would discard its frames as repeats until a new handshake.
     fn record_rollback(&mut self, now: Instant) {
         self.sealer.valid_until = now;
@@ -257,7 +248,7 @@ impl Session {
 
     /// Tells the peer that this side has ended the call and waits for nothing.
     pub fn send_close(&mut self, now: Instant, reason: CallEnd, context: &mut Context) {
-        self.send(now, Body::End { reason, sent_count: self.sent_count, stage: EndStage::Closed }, context);
+        self.send(now, Body::End { reason, sent_count: self.ledger.sent_count, stage: EndStage::Closed }, context);
     }
 
     pub fn send(&mut self, now: Instant, body: Body, context: &mut Context) {
@@ -272,7 +263,7 @@ impl Session {
             timestamp_ms: self.sealer.get_timestamp_ms(now),
             generation: self.sealer.get_generation(),
             answer: self.answer,
-            received_count: self.received_count,
+            receipt: self.ledger.receipt,
             body,
         };
         let sealed = self.channel.seal(message.timestamp_ms, &message, &self.sealer.auditor);
@@ -304,7 +295,7 @@ impl Session {
             _ => self.channel.open(sealed)?,
         };
         // An `End` is still acted on, because no handshake follows it.
-        if message.received_count > self.sent_count && !matches!(message.body, Body::End { .. }) {
+        if self.ledger.handle_receipt(message.receipt) && !matches!(message.body, Body::End { .. }) {
             self.record_rollback(now);
             return Err(SignalError::Stale);
         }
@@ -313,15 +304,13 @@ impl Session {
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
         if let Body::CountReport { timestamp_ms, received_count } = message.body
-            && self.stall_check.handle_report(timestamp_ms, received_count)
+            && self.ledger.stall_check.handle_report(timestamp_ms, received_count)
         {
             self.record_rollback(now);
             return Err(SignalError::Stale);
         }
-        if message.received_count <= self.sent_count {
-            self.confirmed_count =
-                message.received_count.min(self.stall_check.get_confirmation_limit().unwrap_or(u64::MAX));
-        }
+        // The report may have lifted the limit on confirmations.
+        self.ledger.handle_receipt(message.receipt);
         // After an outage, a signal may have to supply the route on which a challenge can tighten the anchor.
         let is_fresh = self.opener.anchor.check_freshness(now, message.timestamp_ms)
             || self.opener.anchor.is_doubtful(now, message.timestamp_ms, Duration::ZERO);
@@ -393,7 +382,7 @@ impl Session {
             let key = offer.get_or_insert_with(|| (ExchangeSecret::generate(&mut context.entropy), now)).0.public_key();
             self.send(now, Body::Renewal { generation: self.generation + 1, key }, context);
         }
-        if let Some(timestamp_ms) = self.stall_check.poll_request(now, RETRY_INTERVAL + context.queue_delay) {
+        if let Some(timestamp_ms) = self.ledger.stall_check.poll_request(now, RETRY_INTERVAL + context.queue_delay) {
             self.send(now, Body::CountRequest { timestamp_ms }, context);
         }
         if self.last_sent + KEEP_ALIVE_INTERVAL <= now {
@@ -411,7 +400,7 @@ impl Session {
         find_earliest([
             renewal_deadline,
             challenge_deadline,
-            self.stall_check.poll_timeout(),
+            self.ledger.stall_check.poll_timeout(),
             Some(self.last_sent + KEEP_ALIVE_INTERVAL),
         ])
         .filter(|_| !self.has_lapsed)

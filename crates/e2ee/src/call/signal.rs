@@ -81,9 +81,30 @@ pub struct Message {
     pub generation: u64,
     /// The listener's decision, as the sender knows it.
     pub answer: Answer,
-    /// The successor of the last counter that the sender accepted.
-    pub received_count: u64,
+    pub receipt: Receipt,
     pub body: Body,
+}
+
+/// The XOR of the last bytes of some frames' authentication tags.
+pub type Checksum = [u8; 4];
+
+/// What a party has received of its peer's frames in one session.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The successor of the last accepted counter.
+    pub received_count: u64,
+    /// How many of the lower counters were not accepted.
+    pub skipped_count: u64,
+    /// Of the accepted frames. It tells those of a restored memory snapshot from its original's with the same counters.
+    pub checksum: Checksum,
+}
+
+/// A party's final counts of a session that has ended.
+#[derive(Serialize, Deserialize)]
+pub struct SessionSummary {
+    pub incarnation: u64,
+    pub sent_count: u64,
+    pub receipt: Receipt,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,6 +136,11 @@ pub enum Body {
     CountReport {
         timestamp_ms: u64,
         received_count: u64,
+    },
+    /// The call's newest ended sessions. With `needs_reply`, the sender lacks the peer's.
+    Summary {
+        sessions: Vec<SessionSummary>,
+        needs_reply: bool,
     },
 }
 

@@ -8,8 +8,9 @@ use blindrelay_proto::{Bundle, Instant, InviteId, Route};
 
 use super::CallEvent;
 use super::handshake::CallerToken;
+use super::ledger::LedgerHistory;
 use super::session::{Context, RETRY_INTERVAL, Session};
-use super::signal::{Answer, Body, CallEnd, EndStage, Message, PathProposal};
+use super::signal::{Answer, Body, CallEnd, EndStage, Message, PathProposal, SessionSummary};
 use crate::frame::{BundleError, ReceivedFrame};
 use crate::opener::OpenError;
 use crate::output::SignalError;
@@ -32,8 +33,8 @@ struct Closing {
 struct Call {
     session: Session,
     token: CallerToken,
-    /// How many frames the peer sealed in all, once it has sealed its last.
-    peer_sent_count: Option<u64>,
+    /// The next request for the peer's summary of the earlier sessions, until that has arrived.
+    next_summary: Option<Instant>,
     closing: Option<Closing>,
 }
 
@@ -43,6 +44,9 @@ pub struct CallSlot {
     call: Option<Call>,
     ended: Option<(Call, CallEnd)>,
     end_reasons: VecDeque<(CallerToken, CallEnd)>,
+    /// The ended sessions of the newest caller. They outlast its call, since it may not have learned of the end.
+    history: LedgerHistory,
+    history_token: Option<CallerToken>,
     session_count: u64,
     has_ended: bool,
 }
@@ -64,6 +68,11 @@ impl CallSlot {
         self.call.as_ref().is_some_and(|call| call.closing.is_some())
     }
 
+    /// Returns whether a hang-up has waited for as long as it may.
+    pub fn is_closing_overdue(&self, now: Instant) -> bool {
+        self.call.as_ref().and_then(|call| call.closing.as_ref()).is_some_and(|closing| closing.deadline <= now)
+    }
+
     /// Returns whether any call, or attempt to connect, has ended.
     pub fn has_ended(&self) -> bool {
         self.has_ended
@@ -80,15 +89,51 @@ impl CallSlot {
 
     /// Starts a call with the confirmed `session`, or continues the current call with it.
     pub fn set_session(&mut self, now: Instant, mut session: Session, token: CallerToken, context: &mut Context) {
-        if let Some(previous) = &self.call {
-            previous.report_missing_frames(context);
+        let previous = self.retire_call(context);
+        if self.history_token.replace(token.clone()).is_some_and(|previous_token| previous_token != token) {
+            self.history = LedgerHistory::default();
         }
         self.session_count += 1;
         session.opener.set_incarnation_number(self.session_count);
         session.last_heard = now;
         session.apply_suspension(now, context);
         report_answer(&session, context);
-        self.call = Some(Call { session, token, peer_sent_count: None, closing: None });
+        let closing = previous.and_then(|call| call.closing).map(|closing| Closing::new(now, closing.deadline));
+        let next_summary = (!self.history.is_empty()).then_some(now);
+        self.call = Some(Call { session, token, next_summary, closing });
+        self.request_summary(now, context);
+    }
+
+    /// Removes the current call, and adds its session to the history.
+    fn retire_call(&mut self, context: &mut Context) -> Option<Call> {
+        let call = self.call.take()?;
+        let Session { ledger, answer, .. } = &call.session;
+        self.history.push_ledger(ledger.clone(), *answer == Answer::Accepted, &mut context.output);
+        Some(call)
+    }
+
+    fn request_summary(&mut self, now: Instant, context: &mut Context) {
+        if let Some(Call { session, next_summary: Some(deadline), .. }) = &mut self.call
+            && *deadline <= now
+        {
+            *deadline = now + RETRY_INTERVAL + context.queue_delay;
+            session.send(now, Body::Summary { sessions: self.history.list_summaries(), needs_reply: true }, context);
+        }
+    }
+
+    /// Returns the summary of the ended call of the caller with `token`, unless another call has followed it.
+    pub fn find_summary(&self, token: &CallerToken) -> Option<Body> {
+        (self.history_token.as_ref() == Some(token))
+            .then(|| Body::Summary { sessions: self.history.list_summaries(), needs_reply: false })
+    }
+
+    /// Applies the peer's final counts of `sessions`.
+    pub fn handle_summary(&mut self, sessions: &[SessionSummary], context: &mut Context) {
+        if let Some(Call { session, next_summary, .. }) = &mut self.call {
+            *next_summary = None;
+            let is_caller = session.is_caller();
+            self.history.handle_summaries(sessions, &mut session.ledger, is_caller, &mut context.output);
+        }
     }
 
     /// Connects a ringing call.
@@ -157,11 +202,19 @@ impl CallSlot {
                 session.send_on_route(now, route, response, context);
             }
             Body::CountRequest { timestamp_ms } => {
-                let received_count = session.receive_history.find_count(timestamp_ms).unwrap_or(session.received_count);
+                let received_count =
+                    session.receive_history.find_count(timestamp_ms).unwrap_or(session.ledger.receipt.received_count);
                 session.send_on_route(now, route, Body::CountReport { timestamp_ms, received_count }, context);
             }
+            Body::Summary { sessions, needs_reply } => {
+                if needs_reply {
+                    let reply = Body::Summary { sessions: self.history.list_summaries(), needs_reply: false };
+                    session.send_on_route(now, route, reply, context);
+                }
+                self.handle_summary(&sessions, context);
+            }
             Body::End { reason, sent_count, stage } => {
-                call.peer_sent_count = Some(sent_count);
+                session.ledger.peer_sent_count = Some(sent_count);
                 if stage == EndStage::Closed {
                     return self.finish_call(reason, context);
                 }
@@ -189,7 +242,7 @@ impl CallSlot {
                 .filter(|session| session.get_incarnation() == bundle.incarnation && session.can_receive_frames(now))
                 .ok_or(BundleError::UnknownIncarnation)?;
             match session.opener.open_frame(now, header, ciphertext) {
-                Ok(frame) => self.release_frame(now, frame, context),
+                Ok(frame) => self.release_frame(now, frame, ciphertext, context),
                 Err(error) => {
                     context.output.counters.increment(error);
                     match error {
@@ -208,12 +261,12 @@ impl CallSlot {
     }
 
     /// Reports an accepted `frame` of the current call, and the gap before it.
-    pub fn release_frame(&mut self, now: Instant, mut frame: ReceivedFrame, context: &mut Context) {
+    pub fn release_frame(&mut self, now: Instant, mut frame: ReceivedFrame, ciphertext: &[u8], context: &mut Context) {
         // A listener seals frames only after it has accepted the call.
         self.accept_call(context);
         frame.position.incarnation.number = self.session_count;
         let Some(session) = self.get_session_mut() else { return };
-        if let frame_count @ 1.. = session.record_received_frame(now, &frame) {
+        if let frame_count @ 1.. = session.record_received_frame(now, &frame, ciphertext) {
             context.output.push_event(CallEvent::Gap { frame_count });
         }
         context.output.push_event(CallEvent::Frame(frame));
@@ -228,9 +281,11 @@ impl CallSlot {
     }
 
     fn advance_closing(&mut self, now: Instant, context: &mut Context) {
-        let Some(Call { session, peer_sent_count, closing: Some(closing), .. }) = &mut self.call else { return };
-        let is_drained = peer_sent_count.is_some_and(|sent_count| session.received_count >= sent_count)
-            && session.stall_check.get_confirmation_limit().is_none();
+        let Some(Call { session, next_summary, closing: Some(closing), .. }) = &mut self.call else { return };
+        let ledger = &session.ledger;
+        let is_drained = ledger.peer_sent_count.is_some_and(|sent_count| ledger.receipt.received_count >= sent_count)
+            && ledger.stall_check.get_confirmation_limit().is_none()
+            && next_summary.is_none();
         if (is_drained && closing.is_peer_drained) || now >= closing.deadline {
             return self.end_call(now, CallEnd::HungUp, context);
         }
@@ -238,7 +293,11 @@ impl CallSlot {
         if stage != closing.stage || now >= closing.next_send {
             closing.stage = stage;
             closing.next_send = now + RETRY_INTERVAL;
-            session.send(now, Body::End { reason: CallEnd::HungUp, sent_count: session.sent_count, stage }, context);
+            session.send(
+                now,
+                Body::End { reason: CallEnd::HungUp, sent_count: session.ledger.sent_count, stage },
+                context,
+            );
         }
     }
 
@@ -251,16 +310,27 @@ impl CallSlot {
         self.finish_call(reason, context);
     }
 
+    /// Removes the current call, and reports the frames of either direction that did not arrive, or are not known to have.
+    fn settle_call(&mut self, context: &mut Context) -> Option<Call> {
+        let call = self.retire_call(context)?;
+        self.history.report_losses(|frame_count| CallEvent::Gap { frame_count }, &mut context.output);
+        Some(call)
+    }
+
+    /// Drops the current call without telling the peer, and reports only its lost frames.
+    pub fn abort_call(&mut self, context: &mut Context) {
+        self.settle_call(context);
+    }
+
     fn finish_call(&mut self, reason: CallEnd, context: &mut Context) {
-        if let Some(call) = self.call.take() {
-            call.report_missing_frames(context);
-            if reason != CallEnd::TimedOut {
-                if self.end_reasons.len() == MAX_END_REASON_COUNT {
-                    self.end_reasons.pop_front();
-                }
-                self.end_reasons.push_back((call.token.clone(), reason));
-                self.ended = Some((call, reason));
+        if let Some(call) = self.settle_call(context)
+            && reason != CallEnd::TimedOut
+        {
+            if self.end_reasons.len() == MAX_END_REASON_COUNT {
+                self.end_reasons.pop_front();
             }
+            self.end_reasons.push_back((call.token.clone(), reason));
+            self.ended = Some((call, reason));
         }
         self.has_ended = true;
         context.output.push_event(CallEvent::Ended(reason));
@@ -274,6 +344,7 @@ impl CallSlot {
         if self.get_erase_time().is_some_and(|erase_time| erase_time <= now) {
             self.ended = None;
         }
+        self.request_summary(now, context);
         self.advance_closing(now, context);
         if let Some(session) = self.get_session_mut() {
             session.advance(now, context);
@@ -283,29 +354,25 @@ impl CallSlot {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let closing = self.call.as_ref().and_then(|call| call.closing.as_ref());
         let closing_time = closing.map(|closing| closing.deadline.min(closing.next_send));
-        find_earliest([closing_time, self.get_erase_time(), self.get_session().and_then(Session::poll_timeout)])
+        let summary_time = self.call.as_ref().and_then(|call| call.next_summary);
+        find_earliest([
+            closing_time,
+            summary_time,
+            self.get_erase_time(),
+            self.get_session().and_then(Session::poll_timeout),
+        ])
+    }
+}
+
+impl Closing {
+    fn new(now: Instant, deadline: Instant) -> Self {
+        Self { deadline, next_send: now, stage: EndStage::Draining, is_peer_drained: false }
     }
 }
 
 impl Call {
     fn start_closing(&mut self, now: Instant) -> &mut Closing {
-        let deadline = now + CLOSING_TIMEOUT;
-        self.closing.get_or_insert(Closing {
-            deadline,
-            next_send: now,
-            stage: EndStage::Draining,
-            is_peer_drained: false,
-        })
-    }
-
-    /// Reports the last frames of either direction that did not arrive, or are not known to have.
-    fn report_missing_frames(&self, context: &mut Context) {
-        if let frame_count @ 1.. = self.peer_sent_count.unwrap_or(0).saturating_sub(self.session.received_count) {
-            context.output.push_event(CallEvent::Gap { frame_count });
-        }
-        if let frame_count @ 1.. = self.session.sent_count.saturating_sub(self.session.confirmed_count) {
-            context.output.push_event(CallEvent::Unconfirmed { frame_count });
-        }
+        self.closing.get_or_insert(Closing::new(now, now + CLOSING_TIMEOUT))
     }
 }
 

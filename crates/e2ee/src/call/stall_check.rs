@@ -13,6 +13,7 @@ const MAX_HISTORY_AGE_MS: u64 = 15_000;
 const MAX_REQUEST_COUNT: usize = 16;
 
 /// The end of a stall.
+#[derive(Clone)]
 struct Stall {
     timestamp_ms: u64,
     sent_count: u64,
@@ -20,7 +21,7 @@ struct Stall {
 }
 
 /// The sender's stalls that the peer has not yet reported on.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StallCheck {
     /// Oldest first.
     stalls: VecDeque<Stall>,

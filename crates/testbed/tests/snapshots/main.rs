@@ -145,9 +145,8 @@ fn restored_call_party_takes_no_lost_frame_as_confirmed() {
     assert_no_silent_loss(false);
 }
 
-/// A confirmation is only a count, and the party sees no stall after which it would check that.
+/// The party sees no stall, so only the checksum of the peer's receipt shows the restore.
 #[test]
-#[should_panic(expected = "took lost frames as confirmed")]
 fn restored_call_party_with_a_resumed_clock_takes_no_lost_frame_as_confirmed() {
     assert_no_silent_loss(true);
 }

@@ -187,8 +187,9 @@ fn stolen_signal_keys_stop_working_after_a_renewal() {
         let secrets = line.recorder.secrets.lock().unwrap().clone();
         line.run(delay_ms);
         for (_, key) in secrets.iter().filter(|(name, key)| *name == SecretName::Session && key.len() == 16) {
-            // Timestamp 0, generation 1, an accepted call and its closing `End(HungUp)`, under a counter above the peer's.
-            let (counter, mut message) = (100_000, vec![0, 1, 2, 0, 5, 0, 0, 2]);
+            // Timestamp 0, generation 1, an accepted call, an empty receipt and a closing `End(HungUp)`, under a counter
+            // above the peer's.
+            let (counter, mut message) = (100_000, vec![0, 1, 2, 0, 0, 0, 0, 0, 0, 5, 0, 0, 2]);
             let tag = AesGcmSivKey::new(key).seal_in_place(encode_nonce(counter), &[], &mut message);
             message.extend(tag);
             let signal = codec::encode(&(3u8, [codec::encode(&counter), message].concat()));
