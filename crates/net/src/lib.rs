@@ -9,6 +9,7 @@
 mod alarm;
 mod blocking;
 pub mod clock;
+mod continuity;
 pub mod event_loop;
 pub mod impairment;
 mod interface;
@@ -22,6 +23,7 @@ pub mod tcp;
 pub use alarm::Alarm;
 pub use blocking::Blocking;
 pub use clock::get_now;
+pub use continuity::ContinuityMonitor;
 pub use event_loop::{EventLoop, Waker};
 pub use impairment::{Direction, Impaired, Impairment, LinkModel, LinkProfile};
 pub use interface::Interface;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_net::ContinuityMonitor;
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::manifest_fetch::{ManifestFetcher, ManifestResponder};
 use blindrelay_proto::time::find_earliest;
@@ -34,7 +35,8 @@ const FETCH_PAGE_ENTRY_COUNT: usize = 16_384;
 /// An initial history takes at most 35 ms for each node at 2 Mbit/s. A longer one travels in probe datagrams.
 const HISTORY_LIMITS: HistoryLimits = HistoryLimits { max_initial_count: 512, page_count: DATAGRAM_PAGE_ENTRY_COUNT };
 
-/// A node that has not run for this long cannot tell a pause from the restore of a memory snapshot, and recovers again.
+/// A node that has not run for this long may be a restored memory snapshot. It recovers again, unless its
+/// [`ContinuityMonitor`] shows that only the process was paused.
 const MAX_CLOCK_GAP: Duration = Duration::from_secs(1);
 /// An idle node runs at this interval, so that it sees no gap.
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -112,6 +114,7 @@ pub struct RosterNode {
     advance_time: Now,
     /// The time of the latest check for a gap in the clock.
     clock_check_time: Instant,
+    continuity_monitor: Option<ContinuityMonitor>,
     probe_count: u64,
     write_count: u64,
     restored_count: u64,
@@ -142,6 +145,7 @@ impl RosterNode {
             presence: Presence::default(),
             advance_time: now,
             clock_check_time: now.instant,
+            continuity_monitor: None,
             probe_count: 0,
             write_count: 0,
             restored_count: 0,
@@ -179,6 +183,11 @@ impl RosterNode {
         self.endpoint.set_tap(tap);
     }
 
+    /// Lets the node keep serving after a pause that `monitor` tells from a restore. It needs the system clock.
+    pub fn set_continuity_monitor(&mut self, monitor: ContinuityMonitor) {
+        self.continuity_monitor = Some(monitor);
+    }
+
     /// Returns the current figures.
     pub fn get_stats(&self) -> RosterStats {
         RosterStats {
@@ -193,6 +202,10 @@ impl RosterNode {
 
     /// Returns records to append to storage and fsync. It returns no more until that write has finished.
     pub fn poll_storage_write(&mut self, now: Now) -> Option<Records> {
+        // Every write passes this point between its arrival and its acknowledgement.
+        if let Some(monitor) = &mut self.continuity_monitor {
+            monitor.record_step(self.clock_check_time);
+        }
         self.replica.poll_storage_write(now.instant)
     }
 
@@ -240,7 +253,10 @@ impl RosterNode {
 
     /// Runs before any input is processed. A node without peers has nothing to recover from.
     fn check_clock_gap(&mut self, now: Instant) {
-        if now >= self.clock_check_time + MAX_CLOCK_GAP && self.peers.get_node_count() > 1 {
+        if now >= self.clock_check_time + MAX_CLOCK_GAP
+            && self.peers.get_node_count() > 1
+            && !self.continuity_monitor.as_mut().is_some_and(ContinuityMonitor::verify_continuity)
+        {
             self.endpoint.counters_mut().increment(DropReason::ClockGap);
             self.restart_replica();
         }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use blindrelay_net::{EventLoop, Socket, get_now};
+use blindrelay_net::{ContinuityMonitor, EventLoop, Socket, get_now};
 use blindrelay_proto::{Entropy, ManifestId, Node, Now, Trust};
 
 use crate::membership::Membership;
@@ -196,7 +196,12 @@ pub fn run_with<W: Node + AsMut<RosterNode>>(
     config.trust = trust;
     storage.merge_manifests(&mut config.trust).map_err(create_storage_error)?;
     handle.lock_state().database_manifest = config.trust.manifest_id();
-    let mut wrapper = wrap_node(RosterNode::new(config, stored, get_now(), Entropy::from_system())?);
+    let mut node = RosterNode::new(config, stored, get_now(), Entropy::from_system())?;
+    match ContinuityMonitor::new() {
+        Ok(monitor) => node.set_continuity_monitor(monitor),
+        Err(error) => tracing::warn!(%error, "cannot tell a pause from a restore, so a pause will count as a restart"),
+    }
+    let mut wrapper = wrap_node(node);
     let mut event_loop = EventLoop::new(socket)?;
     let waker = event_loop.create_waker();
 
