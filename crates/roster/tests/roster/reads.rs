@@ -212,9 +212,8 @@ fn announcement_that_a_node_has_lost_does_not_let_a_removal_void_a_later_ticket(
     }
 }
 
-/// A publisher gets a removal before it is on disk, and restores it after a power loss of all nodes.
+/// All nodes lose power as soon as a publisher has the removal.
 #[test]
-#[should_panic(expected = "the publisher's removal voids the ticket")]
 fn removal_that_only_a_publisher_has_does_not_void_a_later_ticket() {
     let mut cluster = Cluster::start(3);
     cluster.start_publisher();

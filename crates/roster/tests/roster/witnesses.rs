@@ -92,7 +92,6 @@ fn node_from_before_a_roster_change_takes_the_manifest_of_the_new_members() {
 }
 
 #[test]
-#[should_panic(expected = "the successor lacks the removal")]
 fn publisher_restores_a_removal_after_an_accepted_loss() {
     let mut cluster = Cluster::start(1);
     let snapshot = cluster.machines[0].disk.clone();

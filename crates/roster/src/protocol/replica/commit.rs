@@ -67,6 +67,10 @@ impl<W> GroupCommit<W> {
         groups.filter_map(|group| group.records.entries.keys().next().copied()).min().unwrap_or(u64::MAX)
     }
 
+    pub fn get_in_flight_records(&self) -> Option<&Records> {
+        self.in_flight.as_ref().map(|group| &group.records)
+    }
+
     pub fn take_released(&mut self) -> Vec<W> {
         take(&mut self.released)
     }

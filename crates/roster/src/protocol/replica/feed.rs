@@ -1,7 +1,7 @@
 //! The revocations that a node owes to each publisher.
 //!
 //! A feed covers the subscribers that its publisher has looked up, and a range of IDs that grows by one page whenever
-//! the feed is empty. A subscriber's revoked serial enters the feed when the coverage begins, and whenever it rises. So
+//! the feed is empty. A subscriber's stored serial enters the feed when the coverage begins, and whenever it rises. So
 //! neither a long history nor a bulk removal of other subscribers delays the revocations that a publisher waits for.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -8,6 +8,8 @@ mod provenance;
 mod schedule;
 mod table;
 
+use std::collections::BTreeMap;
+
 use blindrelay_proto::id::truncate;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Incarnation, Instant, StreamId, SubscriberId};
@@ -25,7 +27,7 @@ use crate::message::{
     Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, HolderPage, LISTING_BUCKET_COUNT, NodeState, NodeStatus,
     Provenance, Refusal, RegisterValues, Revocation, StoredPosition, SyncReply, SyncRequest, Update,
 };
-use crate::register::{Register, SubscriberState};
+use crate::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL, Register, SubscriberState};
 use crate::storage::{Header, Records};
 
 /// The most entries in the reply to a periodic sync.
@@ -269,18 +271,18 @@ impl<T> Replica<T> {
         Some(Ok(()))
     }
 
-    /// Merges `revocations` that this node has held, except those from before an accepted loss. Returns how many it
-    /// lacked, or `None` unless the node is serving.
+    /// Merges `revocations` that this node has stored before. Returns how many it lacked, or
+    /// `None` unless the node is serving.
     pub fn restore_revocations(&mut self, channel: StreamId, revocations: &[Revocation]) -> Option<u64> {
         self.get_serving_boot()?;
-        let (old_length, gap_serial) = (self.table.log_length(), self.table.get_gap_serial());
+        let old_length = self.table.log_length();
         // A readmission may have followed.
         let create_entry = |&(subscriber, revoked_serial): &Revocation| {
             (subscriber, Register { revoked_serial, state: SubscriberState::Unknown })
         };
-        let entries: Vec<_> =
-            revocations.iter().filter(|(_, serial)| *serial >= gap_serial).map(create_entry).collect();
+        let entries: Vec<_> = revocations.iter().map(create_entry).collect();
         self.merge_entries(channel, &entries);
+        self.publish_revocations(channel, revocations.to_vec());
         self.update_pending_header();
         Some(self.table.log_length() - old_length)
     }
@@ -301,10 +303,11 @@ impl<T> Replica<T> {
         let get_limit = |limit: usize| if is_removal { limit } else { limit - limit / REMOVAL_RESERVE_DIVISOR };
         let free_count = get_limit(self.limits.max_entry_count).saturating_sub(self.table.get_entry_count());
         let is_new = |(subscriber, _): &&Entry| self.table.get_register(channel, subscriber) == Register::default();
+        let is_removal_bound = *channel == METADATA_CHANNEL && matches!(entries, [(CLOCK_REMOVAL_KEY, _)]);
         let do_entries_fit = entries.len() <= free_count || entries.iter().filter(is_new).count() <= free_count;
         let does_channel_fit =
             self.table.has_channel(channel) || self.table.get_channel_count() < get_limit(MAX_CHANNEL_COUNT);
-        if !do_entries_fit || !does_channel_fit {
+        if !is_removal_bound && (!do_entries_fit || !does_channel_fit) {
             Err(Refusal::Full)
         } else if self.commit.has_failed() {
             Err(Refusal::StorageFailed)
@@ -316,7 +319,13 @@ impl<T> Replica<T> {
     }
 
     fn merge_entries(&mut self, channel: StreamId, entries: &[Entry]) {
-        let revocations = self.table.merge_entries(channel, entries, self.commit.records_mut());
+        self.table.merge_entries(channel, entries, self.commit.records_mut());
+    }
+
+    /// Passes `revocations` on to publishers. They must have been on disk: a publisher enforces them for good, so after a
+    /// power loss it would refuse a ticket that the roster had confirmed.
+    fn publish_revocations(&mut self, channel: StreamId, mut revocations: Vec<Revocation>) {
+        revocations.retain(|revocation| self.table.publish_revocation(&channel, *revocation));
         self.feeds.push_revocations(&channel, &revocations);
     }
 
@@ -495,6 +504,12 @@ impl<T> Replica<T> {
     }
 
     pub fn finish_storage_write(&mut self, now: Instant, is_durable: bool) {
+        let stored = self.commit.get_in_flight_records().filter(|_| is_durable);
+        let mut revocations = BTreeMap::<_, Vec<_>>::new();
+        for entry in stored.into_iter().flat_map(|records| records.entries.values()) {
+            revocations.entry(entry.channel).or_default().push((entry.subscriber, entry.register.revoked_serial));
+        }
+        revocations.into_iter().for_each(|(channel, revocations)| self.publish_revocations(channel, revocations));
         self.commit.finish_write(now, is_durable);
         if is_durable {
             self.positions.stored.clone_from(&self.positions.writing);

@@ -18,6 +18,8 @@ struct Channel {
     revoked: BTreeMap<SubscriberId, u64>,
     /// The other subscribers, whom no feed contains.
     unrevoked: BTreeMap<SubscriberId, u64>,
+    /// The serial that feeds contain, for each subscriber whose current revoked serial is not on disk yet.
+    published_serials: BTreeMap<SubscriberId, Serial>,
     incarnation: Option<Incarnation>,
 }
 
@@ -103,23 +105,42 @@ impl Table {
         self.channels.iter().filter_map(|(channel, state)| Some((*channel, state.incarnation?))).collect()
     }
 
-    /// Returns the revocations of the `subscribers` of `channel`, in the order of their IDs.
+    /// Returns the published revocations of the `subscribers` of `channel`, in the order of their IDs.
     pub fn iterate_revocations(
         &self,
         channel: &StreamId,
         subscribers: impl RangeBounds<SubscriberId>,
     ) -> impl Iterator<Item = Revocation> {
-        let indices = self.channels.get(channel).map(|state| state.revoked.range(subscribers));
-        indices.into_iter().flatten().map(|(subscriber, index)| (*subscriber, self.log[index].register.revoked_serial))
+        let revocations = self.channels.get(channel).map(|state| {
+            state.revoked.range(subscribers).map(|(subscriber, index)| {
+                let serial =
+                    state.published_serials.get(subscriber).unwrap_or(&self.log[index].register.revoked_serial);
+                (*subscriber, *serial)
+            })
+        });
+        revocations.into_iter().flatten().filter(|(_, serial)| *serial > Serial(0))
+    }
+
+    /// Lets feeds contain a revocation that the table has merged. Returns whether the published serial rose.
+    pub fn publish_revocation(&mut self, channel: &StreamId, (subscriber, serial): Revocation) -> bool {
+        let Some(state) = self.channels.get_mut(channel) else { return false };
+        let Some(published) = state.published_serials.get_mut(&subscriber).filter(|published| **published < serial)
+        else {
+            return false;
+        };
+        *published = serial;
+        if serial == self.log[&state.revoked[&subscriber]].register.revoked_serial {
+            state.published_serials.remove(&subscriber);
+        }
+        true
     }
 
     pub fn iterate_log(&self, indices: Range<u64>) -> impl Iterator<Item = (u64, &LogEntry)> {
         self.log.range(indices.start..indices.end.max(indices.start)).map(|(index, entry)| (*index, entry))
     }
 
-    /// Raises registers of `channel`, and adds the changes to `changes`. Returns the revoked serials that rose.
-    pub fn merge_entries(&mut self, channel: StreamId, entries: &[Entry], changes: &mut Records) -> Vec<Revocation> {
-        let mut revocations = Vec::new();
+    /// Raises registers of `channel`, and adds the changes to `changes`. It publishes no revocation.
+    pub fn merge_entries(&mut self, channel: StreamId, entries: &[Entry], changes: &mut Records) {
         for &(subscriber, register) in entries {
             let old_index = self.find_index(&channel, &subscriber);
             let old_register = old_index.map(|index| self.log[&index].register).unwrap_or_default();
@@ -131,15 +152,15 @@ impl Table {
                 changes.remove_entry(index);
             }
             let entry = LogEntry { channel, subscriber, register };
-            self.channels.entry(channel).or_default().set_index(&entry, self.log_length);
+            let state = self.channels.entry(channel).or_default();
+            state.set_index(&entry, self.log_length);
             self.log.insert(self.log_length, entry);
             changes.entries.insert(self.log_length, entry);
             self.log_length += 1;
             if register.revoked_serial > old_register.revoked_serial {
-                revocations.push((subscriber, register.revoked_serial));
+                state.published_serials.entry(subscriber).or_insert(old_register.revoked_serial);
             }
         }
-        revocations
     }
 
     /// Raises the incarnations of channels, and adds the changes to `changes`.
