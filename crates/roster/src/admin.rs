@@ -165,6 +165,29 @@ impl AdminNode {
         self.start_request(now, Kind::Removal, channel, subscribers)
     }
 
+    /// Like [`start_removal`](Self::start_removal), and revokes at least the serials up to `min_serial`. The caller must
+    /// keep later tickets above `min_serial` even if the request fails.
+    pub fn start_removal_up_to(
+        &mut self,
+        now: Now,
+        channel: StreamId,
+        subscribers: Vec<SubscriberId>,
+        min_serial: Serial,
+    ) -> RequestId {
+        let (request, previous) =
+            (self.allocate_request_id(), Register::removed(Serial(min_serial.0.saturating_sub(1))));
+        let entries = subscribers.into_iter().map(|subscriber| (subscriber, previous)).collect();
+        self.coordinator.start_request(now.instant, request, Kind::Removal, channel, entries);
+        request
+    }
+
+    /// Like [`start_merge`](Self::start_merge) without its read, so the result repeats the values in `entries`.
+    pub fn start_write(&mut self, now: Now, channel: StreamId, entries: Vec<Entry>) -> RequestId {
+        let request = self.allocate_request_id();
+        self.coordinator.start_request(now.instant, request, Kind::Write, channel, entries);
+        request
+    }
+
     /// Reads registers from a majority. Ends with [`AdminEvent::Read`] or [`AdminEvent::Failed`].
     pub fn start_read(&mut self, now: Now, channel: StreamId, subscribers: Vec<SubscriberId>) -> RequestId {
         self.start_request(now, Kind::Read, channel, subscribers)
@@ -240,7 +263,7 @@ impl AdminNode {
                     AdminEvent::Issued { request, issuances: registers.into_iter().map(create_issuance).collect() }
                 }
                 Ok((Kind::Removal, registers)) => AdminEvent::Removed { request, registers },
-                Ok((Kind::Read, registers)) => AdminEvent::Read { request, registers },
+                Ok((Kind::Read | Kind::Write, registers)) => AdminEvent::Read { request, registers },
                 Err(error) => AdminEvent::Failed { request, error },
             })
         })

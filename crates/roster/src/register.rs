@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 pub const METADATA_CHANNEL: StreamId = StreamId([0; 16]);
 /// The key of the gap serial in [`METADATA_CHANNEL`]. No removal writes a lower serial than the gap serial.
 pub const GAP_SUBSCRIBER: SubscriberId = SubscriberId([0; 16]);
-/// The key in [`METADATA_CHANNEL`] of the highest serial that a removal has taken from the Unix time.
+/// The key in [`METADATA_CHANNEL`] of the highest serial that a removal has taken from the Unix time while the roster
+/// had no room for a bound per subscriber.
 pub const CLOCK_REMOVAL_KEY: SubscriberId = SubscriberId([u8::MAX; 16]);
 /// The highest serial that a clock can produce, which leaves serials for later readmissions.
 const MAX_CLOCK_GAP_SERIAL: u32 = u32::MAX - (1 << 24);

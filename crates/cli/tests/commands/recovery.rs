@@ -280,7 +280,6 @@ fn removal_voids_the_ticket_of_an_interrupted_readmission_after_the_original_dat
 }
 
 #[test]
-#[should_panic(expected = "the renewal plays")]
 fn removal_voids_a_renewal_of_substitute_databases_from_a_directory_that_skipped_their_recovery() {
     let mut cluster = Cluster::start(1, 1);
     issue_ticket(&cluster, "add", "ada");

@@ -1,6 +1,9 @@
 //! Publishers and subscriber lists that have seen more than a disk snapshot of the only roster node.
 
 use std::path::PathBuf;
+use std::time::Duration;
+
+use blindrelay_net::process::Signal;
 
 use crate::recovery::{is_ticket_admitted, issue_ticket, remove_subscriber};
 use crate::support::{Cluster, wait_until};
@@ -57,4 +60,36 @@ fn status_reports_a_lost_removal_and_commands_for_other_names_restore_it() {
     }
     let _publisher = cluster.start_publisher("");
     assert_eq!(["ada", "ada-2"].map(|name| is_ticket_admitted(&cluster, name)), [false, true]);
+}
+
+#[test]
+fn removal_after_a_rollback_voids_the_ticket_that_another_directory_readmitted() {
+    for command in ["remove ada@example.org", "sync members.csv -o new.csv --yes"] {
+        let mut cluster = Cluster::start(1, 1);
+        issue_ticket(&cluster, "add", "ada");
+        let other = cluster.copy_files();
+        let restore_snapshot = take_snapshot(&mut cluster);
+        remove_subscriber(&cluster, "ada");
+        issue_ticket(&cluster, "readmit", "ada-2");
+        restore_snapshot(&mut cluster);
+        other.write_file("members.csv", "ben@example.org\n");
+        other.run_command(&format!("subscriber {command} --channel news"));
+        let _publisher = cluster.start_publisher("");
+        assert!(!is_ticket_admitted(&cluster, "ada-2"), "the ticket plays after `{command}`");
+    }
+}
+
+#[test]
+fn roster_with_a_dead_node_serves_after_a_pause_of_another() {
+    let mut cluster = Cluster::start(1, 3);
+    let _publisher = cluster.start_publisher("");
+    let viewer = cluster.start_viewer("ada", "");
+    cluster.roster[0].kill_process();
+    for duration_ms in [1_200, 4_000] {
+        cluster.roster[1].process().send_signal(Signal::Stop);
+        std::thread::sleep(Duration::from_millis(duration_ms));
+        cluster.roster[1].process().send_signal(Signal::Continue);
+        issue_ticket(&cluster, "add", &format!("member{duration_ms}"));
+        viewer.wait_for_frames();
+    }
 }

@@ -24,7 +24,7 @@ const RENEWALS: &str = "blindrelay renewals";
 const SENTINEL: SubscriberId = SubscriberId([0; 16]);
 const HALF_ID_LENGTH: usize = 8;
 
-fn get_table_id(context: &str, parts: &[&[u8]]) -> StreamId {
+pub(super) fn get_table_id(context: &str, parts: &[&[u8]]) -> StreamId {
     StreamId(truncate(&hash_parts(context, parts)))
 }
 
@@ -37,7 +37,7 @@ fn get_renewal_key(&(id, next_serial): &(SubscriberId, Serial)) -> SubscriberId 
     SubscriberId(truncate(&hash_parts("blindrelay renewal", &[&id.0, &next_serial.0.to_be_bytes()])))
 }
 
-fn create_value(number: u32) -> Register {
+pub(super) fn create_value(number: u32) -> Register {
     Register { revoked_serial: Serial(number), state: SubscriberState::Active }
 }
 

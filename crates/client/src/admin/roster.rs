@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use blindrelay_net::get_now;
 use blindrelay_proto::{Instant, Manifest, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust};
-use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_completeness_marker};
+use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_clock_serial, get_completeness_marker};
 use blindrelay_roster::{AdminEvent, AdminNode, Issuance, NodeReport, Register, RequestId, SubscriberState};
 use tokio::sync::oneshot;
 
@@ -16,6 +16,8 @@ use crate::{Error, NetworkOptions};
 
 /// The longest that an issue waits for the Unix time to reach a serial. A larger lead comes from a wrong clock.
 const MAX_SERIAL_LEAD: Duration = Duration::from_secs(30);
+/// The same for a removal, whose serial is ahead if it repeats one of the same second.
+const MAX_REMOVAL_LEAD: Duration = Duration::from_secs(2);
 
 /// The ID of a name, and the other IDs that an earlier release may have stored for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +63,25 @@ pub fn combine_states(states: &[SubscriberState]) -> SubscriberState {
 
 fn list_all_ids(subscribers: &[Aliased<SubscriberId>]) -> Vec<SubscriberId> {
     subscribers.iter().flat_map(Aliased::iterate_ids).collect()
+}
+
+/// Waits for `duration` without a timer of the caller's executor, which may have none.
+pub(super) async fn sleep_on_thread(duration: Duration) -> Result<(), Error> {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new().name("blindrelay-wait".into()).spawn(move || {
+        std::thread::sleep(duration);
+        _ = sender.send(());
+    })?;
+    receiver.await.map_err(|_| Error::Closed)
+}
+
+/// Waits until the Unix time has reached `serial`, unless that takes longer than `max_lead`.
+async fn wait_for_serial(serial: Serial, max_lead: Duration) -> Result<(), Error> {
+    let target_time = SystemTime::UNIX_EPOCH + Duration::from_secs(serial.0.into());
+    match target_time.duration_since(SystemTime::now()) {
+        Ok(lead) if lead <= max_lead => sleep_on_thread(lead).await,
+        _ => Ok(()),
+    }
 }
 
 /// Results are in the order of a request's subscribers. `timeout` is how long a request may make no progress.
@@ -158,11 +179,8 @@ impl RosterClient {
         let gap_serial = self.read_gap_serial(timeout).await?;
         let raised_ids = subscribers.iter().filter(|(_, serial)| *serial < gap_serial).map(|(id, _)| *id).collect();
         self.record_gap_issues(timeout, channel, raised_ids, gap_serial).await?;
-        // The next accepted loss takes its gap serial from the Unix time, so no ticket's serial may be ahead of that.
-        let lead = Duration::from_secs(u64::from(max_serial.max(gap_serial).0).saturating_sub(get_now().wall.0));
-        if !lead.is_zero() && lead <= MAX_SERIAL_LEAD {
-            tokio::time::sleep(lead).await;
-        }
+        // Removals and accepted losses take their serials from the Unix time, so no ticket's serial may be ahead of that.
+        wait_for_serial(max_serial.max(gap_serial), MAX_SERIAL_LEAD).await?;
         Ok(gap_serial)
     }
 
@@ -181,10 +199,15 @@ impl RosterClient {
         let mut ids = BTreeSet::from_iter(list_all_ids(subscribers));
         ids.extend(subscribers.iter().flat_map(|subscriber| recorded.get_aliases(&subscriber.canonical)));
         let ids = Vec::from_iter(ids);
-        let registers = self.remove_ids(timeout, channel.canonical, ids.clone()).await?;
+        let clock_serial = get_clock_serial(get_now().wall);
+        self.record_removal_bounds(timeout, channel.canonical, &ids, clock_serial).await?;
+        let registers = self.remove_ids(timeout, channel.canonical, ids.clone(), clock_serial).await?;
         for alias in &channel.aliases {
-            self.remove_ids(timeout, *alias, ids.clone()).await?;
+            self.remove_ids(timeout, *alias, ids.clone(), Serial(0)).await?;
         }
+        // The gap serial of a later accepted loss must exceed every confirmed removal.
+        let max_serial = registers.iter().map(|register| register.revoked_serial).max().unwrap_or_default();
+        wait_for_serial(max_serial, MAX_REMOVAL_LEAD).await?;
         Ok(ids.into_iter().zip(registers).collect())
     }
 
@@ -193,8 +216,11 @@ impl RosterClient {
         timeout: Duration,
         channel: StreamId,
         ids: Vec<SubscriberId>,
+        min_serial: Serial,
     ) -> Result<Vec<Register>, AdminError> {
-        let event = self.submit_request(timeout, move |node, now| node.start_removal(now, channel, ids)).await?;
+        let event = self
+            .submit_request(timeout, move |node, now| node.start_removal_up_to(now, channel, ids, min_serial))
+            .await?;
         let AdminEvent::Removed { registers, .. } = event else { unreachable!("a removal ends with registers") };
         Ok(registers)
     }
@@ -207,6 +233,16 @@ impl RosterClient {
         entries: Vec<(SubscriberId, Register)>,
     ) -> Result<(), AdminError> {
         self.submit_request(timeout, move |node, now| node.start_merge(now, channel, entries)).await.map(drop)
+    }
+
+    /// Like [`merge_registers`](Self::merge_registers), but sends all `entries` without reading them first.
+    pub async fn write_registers(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        entries: Vec<(SubscriberId, Register)>,
+    ) -> Result<(), AdminError> {
+        self.submit_request(timeout, move |node, now| node.start_write(now, channel, entries)).await.map(drop)
     }
 
     pub async fn read_gap_serial(&self, timeout: Duration) -> Result<Serial, AdminError> {
@@ -319,7 +355,7 @@ impl RosterClient {
     /// Records the operator's statement that the roster knows every ticket holder of `channel`.
     pub async fn mark_complete(&self, timeout: Duration, channel: &Aliased<StreamId>) -> Result<(), AdminError> {
         let marker = get_completeness_marker(channel.canonical);
-        self.remove_ids(timeout, METADATA_CHANNEL, vec![marker]).await.map(drop)
+        self.remove_ids(timeout, METADATA_CHANNEL, vec![marker], Serial(0)).await.map(drop)
     }
 
     /// Asks every node for its state, and about the publisher of `channel`.

@@ -65,12 +65,7 @@ impl Admin {
     /// They cannot decrypt a frame that is sent more than 3 s later.
     pub async fn remove_subscribers(&self, channel: StreamId, names: &[impl AsRef<str>]) -> Result<(), AdminError> {
         let subscribers = self.resolve_names(names)?;
-        let aliased_channel = self.resolve_channel(channel);
-        let states = self.roster.read_states(self.timeout, &aliased_channel, &subscribers).await?;
-        let registers = self.roster.remove_subscribers(self.timeout, &aliased_channel, &subscribers).await?;
-        let unrecorded = subscribers.iter().zip(states).filter(|(_, state)| *state == SubscriberState::Absent);
-        let mut registers = unrecorded.map(|(id, _)| (id.canonical, registers[&id.canonical])).collect();
-        self.extend_removals(channel, &mut registers).await
+        self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &subscribers).await.map(drop)
     }
 
     /// Like [`remove_subscribers`](Self::remove_subscribers), for [`Holders`] whose names are not known.
@@ -169,8 +164,9 @@ impl Admin {
         self.check_expiry(expiry)?;
         let aliased_channel = self.resolve_channel(channel);
         let ids = self.resolve_names(subscribers)?;
+        let canonical_ids = ids.iter().map(|id| id.canonical).collect();
+        self.roster.resume_interrupted_removals(self.timeout, channel, canonical_ids, is_readmission).await?;
         let issuances = if is_readmission {
-            self.complete_extensions(channel, ids.iter().map(|id| id.canonical).collect()).await?;
             self.roster.readmit_subscribers(self.timeout, &aliased_channel, &ids).await?
         } else {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?

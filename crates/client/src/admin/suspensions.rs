@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::{Serial, StreamId, SubscriberId};
 
+use super::roster::sleep_on_thread;
 use super::{Admin, AdminError, SuspensionState};
 
 /// How long a publisher gets to learn that a suspension has ended. A viewer whom it refuses does not try again.
@@ -29,7 +30,7 @@ impl Admin {
         let entries = tickets.iter().map(|(id, serial, state)| (id.get_suspension_key(*serial), state.to_register()));
         self.roster.merge_registers(self.timeout, channel, entries.collect()).await?;
         if tickets.iter().any(|(_, _, state)| !state.to_register().revoked_serial.is_suspending()) {
-            tokio::time::sleep(PROPAGATION_DELAY).await;
+            sleep_on_thread(PROPAGATION_DELAY).await?;
         }
         Ok(())
     }

@@ -1,49 +1,69 @@
-//! Removals of subscribers whose tickets the roster has no record of.
+//! Removals of tickets that the roster has no record of.
 //!
-//! Other databases may have issued such a ticket after an accepted loss, with a gap serial that these databases lack.
-//! The only bound of its serial is the Unix time.
+//! Other databases may have issued such a ticket, or these before a rollback. The only bound of its serial is the Unix
+//! time, so every removal revokes the serials up to that time. That value does not follow from the register, and its
+//! write may reach only a minority or a publisher. So it is first stored as a removal bound, which issues read.
 
-use std::collections::BTreeMap;
+use std::time::Duration;
 
-use blindrelay_net::get_now;
-use blindrelay_proto::{StreamId, SubscriberId};
-use blindrelay_roster::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL, get_clock_serial};
+use blindrelay_proto::{Serial, StreamId, SubscriberId};
+use blindrelay_roster::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL};
 
-use super::{Admin, AdminError, Register, SubscriberState};
+use super::auxiliary::{create_value, get_table_id};
+use super::roster::RosterClient;
+use super::{AdminError, Register, RequestError, RosterRefusal, SubscriberState};
 
-impl Admin {
-    /// Raises the `registers` of a confirmed removal to the Unix time, in the roster and in place. The removal then also
-    /// voids the tickets that were issued while the roster ran with other databases.
-    pub async fn extend_removals(
+/// For each subscriber, the highest serial that a removal has taken from the Unix time.
+const REMOVAL_BOUNDS: &str = "blindrelay removal bounds";
+
+impl RosterClient {
+    /// Records that a removal is about to revoke the serials of `ids` up to `serial`.
+    pub async fn record_removal_bounds(
         &self,
+        timeout: Duration,
         channel: StreamId,
-        registers: &mut BTreeMap<SubscriberId, Register>,
+        ids: &[SubscriberId],
+        serial: Serial,
     ) -> Result<(), AdminError> {
-        if registers.is_empty() {
-            return Ok(());
+        let entries = ids.iter().map(|id| (*id, create_value(serial.0))).collect();
+        match self.write_registers(timeout, get_table_id(REMOVAL_BOUNDS, &[&channel.0]), entries).await {
+            // A full roster must still remove, so it has one bound for all subscribers.
+            Err(AdminError::Unconfirmed(RequestError::Refused(RosterRefusal::Full))) => {
+                let entries = vec![(CLOCK_REMOVAL_KEY, Register::removed(serial))];
+                self.write_registers(timeout, METADATA_CHANNEL, entries).await
+            }
+            result => result,
         }
-        let removal = Register::removed(get_clock_serial(get_now().wall));
-        // The second write may reach only a minority, so a readmission must be able to find its value.
-        self.roster.merge_registers(self.timeout, METADATA_CHANNEL, vec![(CLOCK_REMOVAL_KEY, removal)]).await?;
-        self.roster.merge_registers(self.timeout, channel, registers.keys().map(|id| (*id, removal)).collect()).await?;
-        registers.values_mut().for_each(|register| *register = removal.max(*register));
-        Ok(())
     }
 
-    /// Completes any interrupted [`extend_removals`](Self::extend_removals) of `ids`, which could void their next tickets.
-    pub(super) async fn complete_extensions(
+    /// Marks each of `ids` whose register is below its removal bound as [`SubscriberState::Removing`]. An issue then
+    /// skips the subscriber. With `is_readmission`, the readmission that follows revokes the serials up to the bound.
+    pub async fn resume_interrupted_removals(
         &self,
+        timeout: Duration,
         channel: StreamId,
         ids: Vec<SubscriberId>,
+        is_readmission: bool,
     ) -> Result<(), AdminError> {
-        let removal = self.read_registers(METADATA_CHANNEL, vec![CLOCK_REMOVAL_KEY]).await?[0];
-        if removal == Register::default() {
-            return Ok(());
+        let bounds = self.read_registers(timeout, get_table_id(REMOVAL_BOUNDS, &[&channel.0]), ids.clone()).await?;
+        let shared_bound = if is_readmission {
+            self.read_registers(timeout, METADATA_CHANNEL, vec![CLOCK_REMOVAL_KEY]).await?[0].revoked_serial
+        } else {
+            Serial(0)
+        };
+        let bounds = ids.into_iter().zip(bounds).map(|(id, bound)| (id, bound.revoked_serial));
+        let bounds: Vec<_> = bounds.filter(|(_, bound)| shared_bound.max(*bound) > Serial(0)).collect();
+        let registers = self.read_registers(timeout, channel, bounds.iter().map(|(id, _)| *id).collect()).await?;
+        let mut entries = Vec::new();
+        for ((id, mut bound), register) in bounds.into_iter().zip(registers) {
+            if matches!(register.state, SubscriberState::Removed | SubscriberState::Removing) {
+                bound = bound.max(shared_bound);
+            }
+            if bound > register.revoked_serial {
+                let revoked_serial = if is_readmission { Serial(bound.0 - 1) } else { register.revoked_serial };
+                entries.push((id, Register { revoked_serial, state: SubscriberState::Removing }));
+            }
         }
-        let registers = self.read_registers(channel, ids.clone()).await?;
-        let is_removed =
-            |register: &Register| matches!(register.state, SubscriberState::Removed | SubscriberState::Removing);
-        let entries = ids.into_iter().zip(registers).filter(|(_, register)| is_removed(register));
-        self.roster.merge_registers(self.timeout, channel, entries.map(|(id, _)| (id, removal)).collect()).await
+        self.write_registers(timeout, channel, entries).await
     }
 }

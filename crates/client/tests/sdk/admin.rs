@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use blindrelay_client::admin::{Admin, AdminError, Subscriber, SubscriberState};
+use blindrelay_client::admin::{Admin, AdminError, Register, Subscriber, SubscriberState};
 use blindrelay_client::{Call, Entropy, Manifest, Role, StreamId, TrustError, VerifyingKey, Viewer, get_now};
+use blindrelay_proto::Serial;
+use blindrelay_proto::id::{hash_parts, truncate};
 
 use crate::TIMEOUT;
 use crate::cluster::{Cluster, get_expiry, get_loopback_options};
@@ -98,4 +100,23 @@ async fn viewer_and_reporter_fetch_a_manifest_that_is_too_long_to_send_at_once()
         }
     };
     tokio::time::timeout(TIMEOUT, wait_for_manifests).await.unwrap();
+}
+
+/// Only the bound has survived, as when the one disk that stored the removal is lost and the other nodes lose power.
+#[tokio::test]
+async fn no_ticket_is_issued_within_the_bound_of_an_interrupted_removal() {
+    let cluster = Cluster::start();
+    let admin = start_admin(&cluster, Role::Administrator);
+    let (channel, subscribers) = (admin.get_channel("news"), create_subscribers(["ada@example.org"]));
+    let tickets = admin.issue_tickets(channel, &subscribers, get_expiry()).await.unwrap();
+    let table = StreamId(truncate(&hash_parts("blindrelay removal bounds", &[&channel.0])));
+    let bound = Register { revoked_serial: Serial(1_000), state: SubscriberState::Active };
+    let entries = vec![(tickets[0].ticket.get_unverified().subscriber, bound)];
+    admin.restore_registers(table, Serial(0), entries).await.unwrap();
+
+    assert!(admin.issue_or_skip(channel, &subscribers, get_expiry()).await.unwrap()[0].is_none());
+    for _ in 0..2 {
+        let tickets = admin.readmit_subscribers(channel, &subscribers, get_expiry()).await.unwrap();
+        assert_eq!(tickets[0].ticket.get_unverified().serial, Serial(1_001));
+    }
 }

@@ -53,6 +53,8 @@ pub enum Kind {
     Readmission,
     /// Revokes the next serial.
     Removal,
+    /// The supplied registers, without a read.
+    Write,
 }
 
 impl Kind {

@@ -44,6 +44,8 @@ pub struct BatchOperation {
     /// The values that every node that has replied has on disk.
     stored_registers: Option<Vec<Register>>,
     gap_serial: Serial,
+    /// The minimum values of a removal. They void tickets, so they apply only after the announcement.
+    deferred_registers: Vec<Register>,
 }
 
 fn create_announcement(register: Register) -> Register {
@@ -53,21 +55,30 @@ fn create_announcement(register: Register) -> Register {
 impl BatchOperation {
     /// Returns an operation that takes the registers of `entries` as minimum values, and its first stage.
     pub fn new(kind: Kind, entries: Vec<Entry>, node_count: usize) -> (Self, Stage) {
-        let (subscribers, registers) = entries.into_iter().unzip();
+        let (subscribers, mut registers): (Vec<_>, Vec<_>) = entries.iter().copied().unzip();
+        let mut deferred_registers = Vec::new();
+        if kind == Kind::Removal {
+            deferred_registers = std::mem::replace(&mut registers, vec![Register::default(); subscribers.len()]);
+        }
         let operation = Self {
             kind,
             subscribers,
             quorum: QuorumWrite::new(node_count),
             node_count,
             peer_boots: Vec::new(),
-            is_writing: false,
-            has_read: false,
+            is_writing: kind == Kind::Write,
+            has_read: kind == Kind::Write,
             registers,
             stored_registers: None,
             gap_serial: Serial::default(),
+            deferred_registers,
         };
-        // Most subscribers have no revoked serial, so the announcement that is sent with the read is usually sufficient.
-        let stage = if kind == Kind::Removal { Stage::Prepare(operation.list_announcements()) } else { Stage::Read };
+        let stage = match kind {
+            // Most subscribers have no revoked serial, so the announcement that is sent with the read is usually sufficient.
+            Kind::Removal => Stage::Prepare(operation.list_announcements()),
+            Kind::Write => Stage::Write(entries),
+            Kind::Read | Kind::Issue | Kind::Readmission => Stage::Read,
+        };
         (operation, stage)
     }
 
@@ -157,6 +168,9 @@ impl BatchOperation {
             }
         }
         self.is_writing = true;
+        for (register, min_register) in self.registers.iter_mut().zip(&self.deferred_registers) {
+            *register = (*register).max(*min_register);
+        }
         let entries = self.select_entries(|highest, stored| {
             self.kind.get_new_register(highest, self.gap_serial).or((highest > stored).then_some(highest))
         });

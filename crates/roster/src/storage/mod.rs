@@ -80,8 +80,8 @@ impl Records {
 
     /// Returns the write that makes a database with these contents serve although confirmed writes may be lost.
     ///
-    /// It raises the gap serial to `wall`, which is above the serial of every ticket whose record may be lost. A later
-    /// removal therefore voids those tickets too.
+    /// It raises the gap serial above `wall`, and so above the serial of every ticket and removal whose record may be
+    /// lost. A later removal therefore voids those tickets too, and a lost removal voids no later ticket.
     pub fn create_loss_acceptance(&self, wall: UnixTime) -> Self {
         let header = Header {
             provenance: Provenance::Accepted,
@@ -89,7 +89,7 @@ impl Records {
             ..self.header.clone().unwrap_or_default()
         };
         let mut write = Self { header: Some(header), ..Self::default() };
-        let mut gap_serial = get_clock_serial(wall);
+        let mut gap_serial = Serial(get_clock_serial(wall).0 + 1);
         for (index, entry) in self.entries.iter().filter(|(_, entry)| entry.channel == METADATA_CHANNEL) {
             gap_serial = gap_serial.max(entry.register.get_next_serial());
             if entry.subscriber == GAP_SUBSCRIBER {

@@ -91,11 +91,7 @@ pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Re
         return Ok(());
     }
 
-    let mut removals = remove_names(context, admin, &list, &names, &[]).await?;
-    // Without a list's gap serial, or without a record of the name, nothing else bounds the serials of its tickets.
-    if !is_list_readable || options.include_unknown {
-        removals.extend_unlisted(admin, &list).await.context(NOT_CONFIRMED)?;
-    }
+    let removals = remove_names(context, admin, &list, &names, &[]).await?;
     let record_removals = async {
         store.check_encryption(admin).await?;
         store.update_list(LOCK_TIMEOUT, |list| removals.record_in_list(list, !options.include_unknown))
@@ -135,15 +131,6 @@ pub struct Removals<'a> {
 }
 
 impl Removals<'_> {
-    /// Applies [`Admin::extend_removals`] to the names that `list` lacks.
-    async fn extend_unlisted(&mut self, admin: &Admin, list: &SubscriberList) -> Result<()> {
-        let unlisted = self.names.iter().filter(|(name, _)| list.find_entry(name).is_none());
-        let mut registers = unlisted.map(|(_, id)| (*id, self.registers[id])).collect();
-        admin.extend_removals(list.get_channel(), &mut registers).await?;
-        self.registers.append(&mut registers);
-        Ok(())
-    }
-
     /// Records the register of every pseudonym. Only with `adds_names` does a name without an entry get one.
     pub fn record_in_list(&self, list: &mut SubscriberList, adds_names: bool) {
         for (name, id) in &self.names {
