@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: "The publisher {{ $labels.instance }} does not answer."
       - alert: BlindrelayBroadcastInterrupted
-        expr: blindrelay_state{job="blindrelay-publisher", state!="serving"}
+        expr: blindrelay_state{job="blindrelay-publisher", state!~"serving|standby"}
         for: 10s
         labels: { severity: critical }
         annotations:
@@ -28,6 +28,11 @@ groups:
         annotations:
           summary: "The publisher {{ $labels.instance }} drops input: {{ $labels.reason }}."
           description: "Late frames mean that the uplink is slower than the encoder's bitrate."
+      - alert: BlindrelayCredentialExpiring
+        expr: blindrelay_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The credential of the publisher {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
       - alert: BlindrelayAdmissionSlow
         expr: blindrelay_admission_delay_seconds > 3
         for: 15s

@@ -87,6 +87,24 @@ impl Context {
         }
     }
 
+    /// Warns if the credential expires soon. A command that keeps running warns once that is so, and then daily.
+    fn start_expiry_warnings(&self, expiry: UnixTime) {
+        const POLL_INTERVAL: Duration = Duration::from_secs(1);
+        const WARNING_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+        let output = self.output;
+        let print_warning = move || {
+            describe_expiry("the credential", expiry).inspect(|warning| output.print_warning(warning)).is_some()
+        };
+        let mut has_warned = print_warning();
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        runtime.spawn(async move {
+            loop {
+                tokio::time::sleep(if has_warned { WARNING_INTERVAL } else { POLL_INTERVAL }).await;
+                has_warned = print_warning();
+            }
+        });
+    }
+
     /// Checks the signatures and expiry of the ticket or invite `subject`, and warns if it expires soon or
     /// this machine cannot reach its relays.
     pub fn check_access<T: Delegable>(
@@ -150,7 +168,7 @@ impl Context {
         trust
             .verify_credential(&file.signer.credential, get_now().wall)
             .with_context(|| format!("the credential {path:?} is not valid under the manifest {manifest_path:?}"))?;
-        self.warn_about_expiry("the credential", file.credential().expiry);
+        self.start_expiry_warnings(file.credential().expiry);
         if let Some(manifest) = trust.manifest() {
             self.warn_about_expiry("the manifest", manifest.expiry);
             let relays: Vec<_> = manifest.relays.iter().flat_map(Reachable::list_contacts).collect();

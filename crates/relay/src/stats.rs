@@ -23,7 +23,7 @@ impl LinkQuality {
         for status in
             links.step_by(link_count.div_ceil(SAMPLE_SIZE).max(1)).filter_map(|link| endpoint.get_status(link))
         {
-            quality.merge(Self { link_count: 1, loss_sum: status.loss, round_trip_sum: status.rtt });
+            quality.merge(Self { link_count: 1, loss_sum: status.total_loss, round_trip_sum: status.rtt });
         }
         quality
     }

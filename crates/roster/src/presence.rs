@@ -18,7 +18,9 @@ struct ChannelPresence {
     registered: Option<IncarnationRank>,
     /// The latest heartbeat of a registered publisher that was not superseded.
     heartbeat: Option<(Instant, Heartbeat)>,
-    /// The time since that publisher was last ready, as far as the node heard another ready one during it.
+    /// The arrival of the latest probe of a publisher that has not registered.
+    unregistered_time: Option<Instant>,
+    /// The time since the registered publisher was last ready, as far as the node heard another ready one during it.
     silence: Duration,
     /// The arrival of the latest probe of any ready publisher.
     ready_time: Option<Instant>,
@@ -85,6 +87,7 @@ impl Presence {
             }
             return Occupancy { is_vacant: false, is_superseded: false };
         }
+        presence.unregistered_time = Some(now);
         let is_unused = highest.is_none() && presence.heartbeat.is_none();
         if is_unused {
             (presence.silence, presence.ready_time) = (VACANCY_TIMEOUT, Some(now));
@@ -100,8 +103,15 @@ impl Presence {
         Occupancy { is_vacant, is_superseded: false }
     }
 
+    /// Describes the registered publisher, unless it is silent and another one tries to register.
     pub fn get_status(&self, now: Instant, channel: &StreamId) -> Option<PublisherStatus> {
-        let (time, Heartbeat { view_age, input_idle, .. }) = self.channels.get(channel)?.heartbeat?;
+        let presence = self.channels.get(channel)?;
+        if let Some(time) = presence.unregistered_time
+            && presence.heartbeat.is_none_or(|(heartbeat_time, _)| time > heartbeat_time + VACANCY_TIMEOUT)
+        {
+            return Some(PublisherStatus { silence: now - time, view_age: None, input_idle: None });
+        }
+        let (time, Heartbeat { view_age, input_idle, .. }) = presence.heartbeat?;
         Some(PublisherStatus { silence: now - time, view_age, input_idle })
     }
 }

@@ -179,18 +179,22 @@ async fn create_channel_report(session: &AdminSession, name: String, status: &Cl
 fn get_channel_state(status: &ClusterStatus) -> ChannelState {
     let is_recent = |age_ms: Option<u64>| age_ms.is_some_and(|age_ms| Duration::from_millis(age_ms) < MAX_ACTIVITY_AGE);
     let mut ingest_relays = status.relays.iter().filter_map(|relay| relay.status).filter(|relay| relay.has_publisher);
+    let has_relay = ingest_relays.clone().next().is_some();
     let has_frames = ingest_relays.clone().any(|relay| is_recent(relay.frame_age_ms));
     let has_heartbeats = ingest_relays.any(|relay| is_recent(relay.bundle_age_ms));
 
     let publishers = status.roster.iter().filter_map(|node| node.status?.publisher);
-    let publisher = publishers.min_by_key(|publisher| publisher.silence);
-    let publisher = publisher.filter(|publisher| publisher.silence < MAX_ACTIVITY_AGE);
+    let publishers = publishers.filter(|publisher| publisher.silence < MAX_ACTIVITY_AGE);
+    // A node that misses the live publisher describes a standby, which has no view.
+    let publisher = publishers.min_by_key(|publisher| (publisher.view_age.is_none(), publisher.silence));
     // A publisher stops sealing frames before its view of the roster reaches this age.
     let has_current_view = |publisher: PublisherStatus| publisher.view_age.is_some_and(|age| age < MAX_ACTIVITY_AGE);
     if has_frames {
         ChannelState::Live
     } else if publisher.is_some_and(has_current_view) {
         if has_heartbeats { ChannelState::Idle } else { ChannelState::NoRelay }
+    } else if publisher.is_some() && !has_relay && has_roster_majority(status) {
+        ChannelState::NoRelay
     } else if has_heartbeats || publisher.is_some() {
         ChannelState::Paused
     } else {

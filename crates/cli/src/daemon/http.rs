@@ -30,10 +30,11 @@ pub fn start_http_server(
     shutdown: impl Future + Send + 'static,
     handle_request: impl Fn(&str) -> Response<Full<Bytes>> + Clone + Send + Sync + 'static,
 ) -> io::Result<SocketAddr> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = std::net::TcpListener::bind(address)?;
     let local_address = listener.local_addr()?;
     listener.set_nonblocking(true)?;
+    // This follows the bind, because dropping a runtime panics if the caller is asynchronous.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = {
         let _guard = runtime.enter();
         TcpListener::from_std(listener)?

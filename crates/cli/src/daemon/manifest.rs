@@ -9,12 +9,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use blindrelay_client::discovery::{ManifestSources, fetch_trust};
-use blindrelay_client::store::{StagedFile, save_applied_trust};
+use blindrelay_client::store::{FileError, StagedFile, save_applied_trust};
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
 use blindrelay_proto::{Entropy, HostName, Instant, Manifest, ManifestId, Reachable, Trust};
@@ -29,6 +30,8 @@ const POLLED_NODE_COUNT: usize = 2;
 /// A missing or invalid file may be a copy in progress, so it is repaired only after this long without a change.
 const REPAIR_DELAY: Duration = Duration::from_secs(2);
 const MAX_REPLACED_FILE_COUNT: usize = 8;
+/// A write that takes longer continues in the background.
+const WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time between two fetches from the bootstrap names.
 const MIN_BOOTSTRAP_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits a large cluster to ten such fetches a second.
@@ -65,6 +68,13 @@ fn get_stamp(metadata: io::Result<Metadata>) -> Option<FileStamp> {
     metadata.ok().and_then(|metadata| Some((metadata.ino(), metadata.len(), metadata.modified().ok()?)))
 }
 
+/// A write of the file. It has a thread, so that a stalled disk blocks neither a drain nor further manifests.
+struct PendingWrite {
+    id: ManifestId,
+    previous_file: Option<File>,
+    result: Receiver<Result<bool, FileError>>,
+}
+
 pub struct ManifestKeeper {
     path: PathBuf,
     /// The state of the file when it was last read.
@@ -77,6 +87,7 @@ pub struct ManifestKeeper {
     repair_time: Instant,
     /// The files that the node has replaced, oldest first. A copy that had one open continues to write to it.
     replaced_files: VecDeque<(File, Option<FileStamp>)>,
+    pending_write: Option<PendingWrite>,
     is_reload_requested: Arc<AtomicBool>,
     fetcher: ManifestFetcher,
     event_loop: EventLoop,
@@ -99,6 +110,7 @@ impl ManifestKeeper {
             unstored_id: None,
             repair_time: Instant::ZERO,
             replaced_files: VecDeque::new(),
+            pending_write: None,
             is_reload_requested,
             fetcher: ManifestFetcher::new(trust, entropy.fork()),
             event_loop: EventLoop::new(Socket::bind_ephemeral()?)?,
@@ -164,11 +176,16 @@ impl ManifestKeeper {
     pub fn synchronize(&mut self, service: &impl Service) {
         let previous_stored_id = self.stored_id;
         self.fetcher.merge_applied_trust(&service.get_trust());
-        self.read_changed_file();
+        // During a write, the file can have contents that are not yet durable.
+        if self.pending_write.is_none() {
+            self.read_changed_file();
+        }
         self.read_replaced_files();
         service.merge_trust(self.trust());
         let may_be_incomplete = self.stored_id == ManifestId::default() && get_now().instant < self.repair_time;
-        if !self.is_stored() && !may_be_incomplete {
+        if self.pending_write.is_some() {
+            self.finish_write(Duration::ZERO);
+        } else if !self.is_stored() && !may_be_incomplete {
             self.write_file();
         }
         if self.stored_id != previous_stored_id {
@@ -214,11 +231,23 @@ impl ManifestKeeper {
 
     /// A failed write is logged once, and retried in every round.
     fn write_file(&mut self) {
-        let id = self.trust().manifest_id();
-        let previous_file = File::open(&self.path).ok();
-        match save_applied_trust(self.trust(), &self.path) {
-            Ok(is_replaced) => {
-                self.replaced_files.extend(previous_file.filter(|_| is_replaced).map(|file| (file, None)));
+        let (trust, path) = (self.trust().clone(), self.path.clone());
+        let (sender, result) = mpsc::channel();
+        self.pending_write =
+            Some(PendingWrite { id: trust.manifest_id(), previous_file: File::open(&path).ok(), result });
+        let run_write = move || drop(sender.send(save_applied_trust(&trust, &path)));
+        if let Err(cause) = thread::Builder::new().name("blindrelay-store".into()).spawn(run_write) {
+            error!(%cause, "cannot start the thread that stores the manifest");
+        }
+        self.finish_write(WRITE_TIMEOUT);
+    }
+
+    fn finish_write(&mut self, timeout: Duration) {
+        let Some(write) = self.pending_write.take() else { return };
+        let id = write.id;
+        match write.result.recv_timeout(timeout) {
+            Ok(Ok(is_replaced)) => {
+                self.replaced_files.extend(write.previous_file.filter(|_| is_replaced).map(|file| (file, None)));
                 if self.replaced_files.len() > MAX_REPLACED_FILE_COUNT {
                     self.replaced_files.pop_front();
                 }
@@ -226,11 +255,12 @@ impl ManifestKeeper {
                 self.is_reload_requested.store(true, Ordering::Relaxed);
                 self.read_changed_file();
             }
-            Err(cause) if self.unstored_id != Some(id) => {
+            Ok(Err(cause)) if self.unstored_id != Some(id) => {
                 error!(manifest_version = id.version, %cause, "cannot store the manifest");
                 self.unstored_id = Some(id);
             }
-            Err(_) => {}
+            Err(RecvTimeoutError::Timeout) => self.pending_write = Some(write),
+            Ok(Err(_)) | Err(RecvTimeoutError::Disconnected) => {}
         }
     }
 }

@@ -17,6 +17,8 @@ use super::http::start_http_server;
 
 /// A node whose newest sample is older than this is reported as unresponsive.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
+/// These events are exported from 0 on, because Prometheus computes no increase for the first sample of a series.
+const ALERT_REASONS: [&str; 2] = ["socket_receive_buffer_full", "socket_send_buffer_full"];
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const TEXT_TYPE: &str = "text/plain; charset=utf-8";
 
@@ -42,6 +44,12 @@ pub enum Health {
     Unreachable,
     /// A publisher is ready to take over its channel.
     Standby,
+}
+
+impl Health {
+    fn is_healthy(self) -> bool {
+        matches!(self, Self::Serving | Self::Standby)
+    }
 }
 
 /// The name, help text and value of a metric.
@@ -89,11 +97,7 @@ fn create_response(path: &str, sample: Sample) -> Response<String> {
     let (status, content_type, body) = match path {
         "/metrics" => (StatusCode::OK, OPENMETRICS_TYPE, encode_metrics(sample)),
         "/health" => {
-            let status = if matches!(sample.health, Health::Serving | Health::Standby) {
-                StatusCode::OK
-            } else {
-                StatusCode::SERVICE_UNAVAILABLE
-            };
+            let status = if sample.health.is_healthy() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
             (status, TEXT_TYPE, format!("{}\n", <&str>::from(sample.health)))
         }
         _ => (StatusCode::NOT_FOUND, TEXT_TYPE, "the paths are /metrics and /health\n".to_owned()),
@@ -106,7 +110,7 @@ fn create_response(path: &str, sample: Sample) -> Response<String> {
 
 fn encode_metrics(sample: Sample) -> String {
     let mut registry = Registry::with_prefix("blindrelay");
-    let serving = ("serving", "1 if the node is serving, otherwise 0", u64::from(sample.health == Health::Serving));
+    let serving = ("serving", "1 while /health is 200, otherwise 0", u64::from(sample.health.is_healthy()));
     for (name, help, value) in sample.gauges.into_iter().chain([serving]) {
         registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
     }
@@ -120,7 +124,7 @@ fn encode_metrics(sample: Sample) -> String {
         registry.register(name, help, ConstCounter::new(value));
     }
     let events = Family::<[(&str, &str); 1], Counter>::default();
-    for (reason, count) in sample.events.iter() {
+    for (reason, count) in sample.events.iter().chain(ALERT_REASONS.map(|reason| (reason, 0))) {
         events.get_or_create(&[("reason", reason)]).inc_by(count);
     }
     registry.register("events", "Dropped input, refusals and other events, by reason", events);

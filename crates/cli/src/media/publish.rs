@@ -41,7 +41,8 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     options.source.check_exclusive_input(context.passphrase_file.as_deref(), "--passphrase-file")?;
     let (credential, trust) = context.load_credential(&options.credential, &options.manifest, "publisher")?;
     let source = Source::open(&options.source).await?;
-    let metrics = options.metrics.map(PublisherMetrics::start).transpose()?;
+    let expiry = credential.credential().expiry;
+    let metrics = options.metrics.map(|address| PublisherMetrics::start(address, expiry)).transpose()?;
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
     let start = if options.standby { Publisher::start_standby } else { Publisher::start };
     let publisher = start(config, &options.session.get_network_options())?;

@@ -6,25 +6,30 @@ use std::time::Instant;
 
 use anyhow::Result;
 use blindrelay_client::node::{PublisherState, PublisherStatus};
-use blindrelay_proto::Counters;
+use blindrelay_proto::{Counters, UnixTime};
 
 use super::totals::Totals;
 use crate::daemon::metrics::{Health, MetricsServer, Sample};
 
 pub struct PublisherMetrics {
     server: MetricsServer,
-    /// The input's byte count, and when it last grew.
-    last_input: Cell<Option<(u64, Instant)>>,
+    /// The input's byte count, and when it last grew or the publisher started.
+    last_input: Cell<(u64, Instant)>,
+    credential_expiry: UnixTime,
 }
 
 impl PublisherMetrics {
-    pub fn start(address: SocketAddr) -> Result<Self> {
-        Ok(Self { server: MetricsServer::start(address)?, last_input: Cell::new(None) })
+    pub fn start(address: SocketAddr, credential_expiry: UnixTime) -> Result<Self> {
+        Ok(Self {
+            server: MetricsServer::start(address)?,
+            last_input: Cell::new((0, Instant::now())),
+            credential_expiry,
+        })
     }
 
     pub fn update_sample(&self, status: &PublisherStatus, mut events: Counters, totals: &Totals) {
-        if totals.input_byte_count > self.last_input.get().map_or(0, |(byte_count, _)| byte_count) {
-            self.last_input.set(Some((totals.input_byte_count, Instant::now())));
+        if totals.input_byte_count > self.last_input.get().0 {
+            self.last_input.set((totals.input_byte_count, Instant::now()));
         }
         events.add("input_frame_unsent", totals.unsent_frame_count);
         events.add("input_frame_late", totals.late_frame_count);
@@ -37,13 +42,8 @@ impl PublisherMetrics {
             "How long the oldest joiner has waited",
             status.admission_delay.as_secs_f64(),
         )];
-        if let Some((_, time)) = self.last_input.get() {
-            measurements.push((
-                "input_age_seconds",
-                "The time since the encoder's last frame",
-                time.elapsed().as_secs_f64(),
-            ));
-        }
+        let input_age = self.last_input.get().1.elapsed().as_secs_f64();
+        measurements.push(("input_age_seconds", "The time since the encoder's last frame, or the start", input_age));
         if let Some(age) = status.roster_view_age {
             let help = "The age of the newest answer of a roster majority; the broadcast pauses at 2.5 s";
             measurements.push(("roster_view_age_seconds", help, age.as_secs_f64()));
@@ -72,6 +72,7 @@ impl PublisherMetrics {
                 _ => Health::Draining,
             },
             gauges: vec![
+                ("credential_expiry_timestamp_seconds", "When the credential expires", self.credential_expiry.0),
                 (
                     "audience",
                     "Viewers' sessions, including those that ended without notice",

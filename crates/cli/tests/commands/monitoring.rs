@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use blindrelay_net::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{Cluster, Node, Port, Process, fetch_path, is_tool_missing, wait_until};
@@ -115,6 +116,8 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
     let prometheus = Prometheus::start(&cluster, &metrics_port, &gateway_metrics_port);
     list_rule_metrics().iter().for_each(|name| prometheus.wait_for_data(name));
     prometheus.wait_for_data("count(blindrelay_serving == 1) == 8");
+    // `increase` misses the first event of a counter that does not start at 0.
+    prometheus.wait_for_data("count(blindrelay_events_total{reason=~'socket_(send|receive)_buffer_full'}) == 16");
     prometheus.wait_for_alerts(&[]);
     assert_eq!(fetch_path(metrics_port.number, "/health"), (200, "serving\n".to_owned()));
 
@@ -137,4 +140,82 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
         "BroadcastInterrupted",
     ]);
     assert_eq!(fetch_path(metrics_port.number, "/health"), (503, "paused\n".to_owned()));
+}
+
+#[test]
+fn standby_is_serving_and_reports_its_silent_input_and_its_expiry() {
+    let cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("");
+    let [input_port, metrics_port] = [(); 2].map(|()| Port::reserve());
+    let flags = format!("--input udp://127.0.0.1:{} --metrics 127.0.0.1:{}", input_port.number, metrics_port.number);
+    let standby = cluster.spawn_process(&format!("publish --standby {flags}"));
+    standby.wait_for_state("standby");
+    let fetch_metrics = || fetch_path(metrics_port.number, "/metrics").1;
+    for expected in
+        ["state{state=\"standby\"} 1", "serving 1", "input_age_seconds ", "credential_expiry_timestamp_seconds "]
+    {
+        wait_until(|| fetch_metrics().contains(&format!("\nblindrelay_{expected}")), fetch_metrics);
+    }
+}
+
+#[test]
+fn standby_fires_no_alert() {
+    if is_tool_missing("promtool") {
+        return;
+    }
+    let cluster = Cluster::create(1, 1);
+    let test = json!({
+        "interval": "1m",
+        "input_series": [{ "series": "blindrelay_state{job='blindrelay-publisher', state='standby'}", "values": "1+0x5" }],
+        "alert_rule_test": [{ "eval_time": "3m", "alertname": "BlindrelayBroadcastInterrupted", "exp_alerts": [] }],
+    });
+    let rule_files = [Path::new(DEPLOY_DIRECTORY).join("prometheus-rules.yml")];
+    cluster.write_file("test.yml", json!({ "rule_files": rule_files, "tests": [test] }).to_string());
+    Process::spawn(&mut cluster.create_command("promtool", "test rules test.yml")).assert_exit(0);
+}
+
+#[test]
+fn publisher_names_a_metrics_address_that_is_in_use() {
+    let cluster = Cluster::start(1, 1);
+    cluster.assert_failure(
+        &format!("publish --metrics {}", cluster.relays[0].address),
+        1,
+        "cannot serve metrics on TCP",
+    );
+}
+
+#[test]
+fn running_commands_warn_when_their_credential_begins_to_expire() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create publisher --channel news --name service --valid-for 30d3s");
+    cluster.start_publisher("--credential service.key").wait_for_stderr("the credential expires at");
+}
+
+#[test]
+fn publisher_that_starts_during_an_outage_is_not_offline() {
+    for expected_state in ["no-relay", "paused"] {
+        let mut cluster = Cluster::start(2, 3);
+        let nodes = if expected_state == "paused" { &mut cluster.roster } else { &mut cluster.relays };
+        nodes[..2].iter_mut().for_each(Node::kill_process);
+        let _publisher = cluster.spawn_process("publish");
+        cluster.wait_for_status(|status| status["channel"]["state"] == expected_state);
+    }
+}
+
+#[test]
+fn relay_drains_while_its_disk_stalls() {
+    if is_tool_missing("strace") {
+        return;
+    }
+    let mut cluster = Cluster::start(1, 1);
+    cluster.relays[0].kill_process();
+    let arguments = "-D -f -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=20s";
+    let mut command = cluster.relays[0].workspace.create_command("strace", arguments);
+    let mut relay = Process::spawn(command.args([env!("CARGO_BIN_EXE_blindrelay"), "relay"]));
+    relay.wait_for_stderr("the state changed");
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_to_exit("manifest push --timeout 2s");
+    relay.send_signal(Signal::Terminate);
+    relay.wait_for_stderr("the relay drained");
+    assert!(!relay.get_stderr().contains("stored a newer manifest"));
 }

@@ -200,7 +200,7 @@ impl PublisherNode {
         let uplink = self.ingest.link().and_then(|link| endpoint.get_status(link)).map(|status| UplinkStatus {
             relay: status.address,
             capacity_bits_per_second: (status.rate * 8.0) as u64,
-            loss: status.loss,
+            loss: status.total_loss,
             round_trip: status.rtt,
             backlog: self.get_backlog(now.instant),
         });

@@ -36,18 +36,30 @@ pub struct LossEstimator {
     recent: Counts,
     /// The samples that showed no overflow.
     baseline: Counts,
+    /// All samples.
+    total: Counts,
 }
 
 impl Default for LossEstimator {
     fn default() -> Self {
         let baseline = Counts { expected: PRIOR_COUNT, lost: PRIOR_COUNT * PRIOR_LOSS, tail_lost: 0.0 };
-        Self { link_loss: PRIOR_LOSS, recent: Counts::default(), baseline }
+        Self { link_loss: PRIOR_LOSS, recent: Counts::default(), baseline, total: Counts::default() }
     }
 }
 
 impl LossEstimator {
     pub fn link_loss(&self) -> f64 {
         self.link_loss
+    }
+
+    /// Returns the share of packets that are lost for any reason.
+    pub fn get_total_loss(&self) -> f64 {
+        (self.total.lost / self.total.expected.max(1.0)).clamp(0.0, 1.0)
+    }
+
+    /// Updates the total loss.
+    pub fn record_sample(&mut self, sample: &Sample) {
+        self.total.add_sample(sample, LOSS_WINDOW_S);
     }
 
     /// Starts the test for an overflow anew, after a decrease.

@@ -128,6 +128,10 @@ impl Controller {
         self.round_trip = RoundTrip::new(rtt);
     }
 
+    pub fn get_total_loss(&self) -> f64 {
+        self.loss.get_total_loss()
+    }
+
     pub fn policy(&self) -> &SendPolicy {
         &self.policy
     }
@@ -233,6 +237,7 @@ impl Controller {
         }
         self.round_trip.record_report(now, &report.totals, report_timestamp);
         let mut sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
+        self.loss.record_sample(&sample);
         sample.previous_link_rate = self.bucket.last_train_rate();
         self.has_queue = sample.min_delay_s > TARGET_DELAY_S;
         let vote = self.voter.cast_vote(&sample, self.bucket.decrease_time());

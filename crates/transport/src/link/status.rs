@@ -45,6 +45,8 @@ pub struct LinkStatus {
     pub unanswered_since: Option<Instant>,
     /// The share of sent packets that the path loses by itself, up to 25%.
     pub loss: f64,
+    /// The share of sent packets that are lost for any reason.
+    pub total_loss: f64,
     /// The pacing rate towards the peer, in bytes per second.
     pub rate: f64,
     /// Whether `rate` is near a bottleneck that the link has met, rather than a lower bound.
@@ -92,6 +94,7 @@ impl Link {
             ping_allowance: self.get_ping_allowance(),
             unanswered_since: Some(self.unanswered_since).filter(|time| *time != Instant::MAX),
             loss: controller.policy().repair_loss,
+            total_loss: controller.get_total_loss(),
             rate: controller.policy().pacing_rate,
             is_rate_measured: controller.is_rate_measured(),
             max_layer: controller.policy().max_layer,

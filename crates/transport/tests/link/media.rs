@@ -187,3 +187,14 @@ fn rate_hint_from_the_previous_link_shortens_the_catch_up() {
     });
     assert!(hinted_count >= 2 * unhinted_count + 10, "{hinted_count} bundles with the hint, {unhinted_count} without");
 }
+
+#[test]
+fn total_loss_is_not_limited_to_what_repair_covers() {
+    for loss_percent in [0.0, 10.0, 40.0] {
+        let mut session = Session::start(create_profile(0.0, 50.0), 1);
+        session.pair.set_profile(create_profile(loss_percent, 50.0));
+        session.play(30_000);
+        let loss = session.pair.server.get_status(session.pair.server_link).unwrap().total_loss;
+        assert!((loss * 100.0 - loss_percent).abs() < 6.0, "{loss} at {loss_percent}%");
+    }
+}
