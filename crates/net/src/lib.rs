@@ -30,3 +30,4 @@ pub use interface::Interface;
 pub use job_pool::JobPool;
 pub use route::has_route;
 pub use socket::{ReceiveBuffer, Socket};
+pub use system::read_file_handle;

@@ -20,6 +20,38 @@ pub fn read_clock(clock: libc::clockid_t) -> io::Result<Duration> {
     Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
+/// Returns the handle of `file` in its file system. Unlike an inode number, it is not reused for a later file.
+#[cfg(target_os = "linux")]
+pub fn read_file_handle(file: BorrowedFd<'_>) -> io::Result<Vec<u8>> {
+    const MAX_HANDLE_LENGTH: usize = 128;
+    #[repr(C)]
+    struct FileHandle {
+        length: libc::c_uint,
+        kind: libc::c_int,
+        bytes: [u8; MAX_HANDLE_LENGTH],
+    }
+    let mut handle = FileHandle { length: MAX_HANDLE_LENGTH as _, kind: 0, bytes: [0; MAX_HANDLE_LENGTH] };
+    let (descriptor, path, mut mount_id) = (file.as_raw_fd(), c"".as_ptr(), 0 as libc::c_int);
+    // SAFETY: `handle` has the layout of `struct file_handle` and states its capacity, and both outputs are writable.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            descriptor,
+            path,
+            &raw mut handle,
+            &raw mut mount_id,
+            libc::AT_EMPTY_PATH,
+        )
+    };
+    check_result(result as libc::c_int).map(|_| handle.bytes[..handle.length as usize].to_vec())
+}
+
+/// Fails, because only Linux has file handles.
+#[cfg(not(target_os = "linux"))]
+pub fn read_file_handle(_file: BorrowedFd<'_>) -> io::Result<Vec<u8>> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 /// Blocks until a descriptor has one of `events`, `timeout` passes or a signal arrives. Returns which are ready.
 ///
 /// Unlike an epoll registration, this leaves no entry in a socket's wait queue between calls, so the kernel runs no

@@ -53,7 +53,7 @@ impl<'a> InviteRevocations<'a> {
     /// Returns the contents of the confirmation `file`: a tag of the credential, and one of the entry and the file.
     fn compute_tags(&self, name: &str, entry: &InviteEntry, file: &File) -> io::Result<Vec<u8>> {
         let secret = Zeroizing::new([*self.key, *entry.psk]);
-        let (id, identity) = (HEXLOWER.encode(&entry.id.0), FileIdentity::from(&file.metadata()?));
+        let (id, identity) = (HEXLOWER.encode(&entry.id.0), FileIdentity::from_file(file)?);
         let label = format!("blindrelay confirmed invite {identity} {id} {} {name}", entry.expiry.0);
         Ok(["blindrelay invite issuer", &label]
             .map(|label| *derive_secret::<TAG_LENGTH>(secret.as_flattened(), label))

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::store::{
-    CredentialFile, DirectoryLock, Envelope, FileError, InviteEntry, InviteList, ListKey, Record, StagedFile,
-    resolve_link,
+    CredentialFile, DirectoryLock, Envelope, FileError, FormatError, InviteEntry, InviteList, ListKey, Record,
+    StagedFile, resolve_link,
 };
 use blindrelay_proto::codec;
 use blindrelay_proto::identity::derive_secret;
@@ -85,8 +85,18 @@ impl InviteStore {
             Err(error) if error.is_not_found() => return Ok(Vec::new()),
             result => result?,
         };
-        let stored: InviteList =
-            envelope.open_sealed(&self.key).map_err(|cause| FileError::format(&self.path, cause))?;
+        let stored: InviteList = match envelope.open_sealed(&self.key) {
+            Err(FormatError::KeyIncorrect) => {
+                return Err(failure!(
+                    InvalidInput,
+                    "{:?} is encrypted for another credential than {:?}. If the credential was renewed, move that \
+                     list away and give its sources new invites",
+                    self.path,
+                    self.credential_path
+                ));
+            }
+            result => result.map_err(|cause| FileError::format(&self.path, cause))?,
+        };
         let (revocations, mut invites) = (self.get_revocations(), Vec::with_capacity(stored.entries.len()));
         let link_revocations = self.list_link_revocations();
         for (name, entry) in stored.entries {

@@ -133,7 +133,7 @@ impl Service for RosterService {
 
 /// Returns a line that is true only of `key_file` itself, and not of its copies.
 fn format_origin_line(key_file: &File) -> io::Result<String> {
-    let identity = FileIdentity::from(&key_file.metadata()?);
+    let identity = FileIdentity::from_file(key_file)?;
     Ok(format!("# The original of this key is the file {identity}. Only that can start a new roster."))
 }
 

@@ -138,3 +138,19 @@ fn full_disk_leaves_the_list_whole() {
     let output = run_in_namespace(&script).unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
+
+#[test]
+fn encrypted_list_of_a_replaced_credential_gets_a_remedy_that_works() {
+    let cluster = Cluster::create(1, 1);
+    cluster.write_file("passphrase", "correct horse");
+    for name in ["desk", "renewed"] {
+        cluster.run_command(&format!("credential create reporter --name {name} --new-passphrase-file passphrase"));
+    }
+    let command = "invite create source --credential desk.key --passphrase-file passphrase";
+    cluster.run_command(command);
+    run_shell(&cluster, "mv renewed.key desk.key");
+    cluster.assert_failure(command, 2, "move that list away");
+    run_shell(&cluster, "mv desk.invites old.invites");
+    cluster.run_command(command);
+    assert_eq!(list_invite_states(&cluster, "--credential desk.key --passphrase-file passphrase"), ["source active"]);
+}

@@ -6,25 +6,41 @@
 use std::ffi::OsString;
 use std::fs::{File, Metadata};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
+use blindrelay_net::read_file_handle;
+use blindrelay_proto::identity::derive_secret;
 use serde::{Deserialize, Serialize};
 
 /// Tells a file from its copies. A change of its name, owner, mode or contents keeps the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileIdentity {
     inode: u64,
-    /// The birth time since the Unix epoch, or zero if the file system records none.
+    /// The birth time since the Unix epoch, or a hash of the file handle if the file system records none.
     creation_time: Duration,
 }
 
-impl From<&Metadata> for FileIdentity {
-    fn from(metadata: &Metadata) -> Self {
-        let creation_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Self { inode: metadata.ino(), creation_time: creation_time.unwrap_or_default() }
+impl FileIdentity {
+    /// Fails if the file system has neither birth times nor file handles, since a copy can reuse an inode number.
+    pub fn from_file(file: &File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let creation_time = birth_time.filter(|time| !time.is_zero()).map_or_else(|| hash_file_handle(file), Ok)?;
+        Ok(Self { inode: metadata.ino(), creation_time })
     }
+}
+
+fn hash_file_handle(file: &File) -> io::Result<Duration> {
+    let handle = read_file_handle(file.as_fd()).map_err(|cause| {
+        io::Error::other(format!(
+            "the file system has neither birth times nor file handles ({cause}), so a restored backup would go \
+             unnoticed; use a directory on ext4, XFS or Btrfs"
+        ))
+    })?;
+    Ok(Duration::from_nanos(u64::from_be_bytes(*derive_secret(&handle, "blindrelay file handle"))))
 }
 
 impl std::fmt::Display for FileIdentity {
@@ -72,7 +88,7 @@ impl MarkerFiles {
             if let Some(commit_count) = suffix.and_then(|suffix| str::from_utf8(suffix).ok()?.parse().ok())
                 && path == self.get_path(commit_count)
             {
-                markers.push(CommitMarker { identity: FileIdentity::from(&path.metadata()?), commit_count });
+                markers.push(CommitMarker { identity: FileIdentity::from_file(&File::open(&path)?)?, commit_count });
             }
         }
         Ok(markers)
@@ -115,7 +131,7 @@ impl MarkerFiles {
         }
         let file = self.create_marker(0)?;
         let max_count = markers.iter().chain(&recorded).map(|marker| marker.commit_count).max().unwrap_or(0);
-        Ok(CommitMarker { identity: FileIdentity::from(&file.metadata()?), commit_count: max_count.saturating_add(1) })
+        Ok(CommitMarker { identity: FileIdentity::from_file(&file)?, commit_count: max_count.saturating_add(1) })
     }
 
     /// Makes `committed` the only marker, durably.
@@ -130,4 +146,15 @@ impl MarkerFiles {
         std::fs::rename(self.get_path(old_count), self.get_path(committed.commit_count))?;
         File::open(&self.directory)?.sync_all()
     }
+}
+
+#[test]
+fn file_handle_survives_a_rename_and_differs_for_a_file_that_reuses_the_inode() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, new_path] = ["first", "second"].map(|name| directory.path().join(name));
+    let original = hash_file_handle(&File::create(&path).unwrap()).unwrap();
+    std::fs::rename(&path, &new_path).unwrap();
+    assert_eq!(hash_file_handle(&File::open(&new_path).unwrap()).unwrap(), original);
+    std::fs::remove_file(&new_path).unwrap();
+    assert_ne!(hash_file_handle(&File::create(&path).unwrap()).unwrap(), original);
 }
