@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::{File, Metadata};
 use std::io;
+use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
@@ -72,13 +73,30 @@ fn get_stamp(metadata: io::Result<Metadata>) -> Option<FileStamp> {
 struct PendingWrite {
     id: ManifestId,
     previous_file: Option<File>,
-    result: Receiver<Result<bool, FileError>>,
+    result: Receiver<Result<(bool, Option<FileStamp>), FileError>>,
+}
+
+/// Returns whether it replaced the file at `path`, and the state of the file that is durable.
+fn store_durably(trust: &Trust, path: &Path) -> Result<(bool, Option<FileStamp>), FileError> {
+    let is_replaced = save_applied_trust(trust, path)?;
+    let stamp = get_stamp(path.metadata());
+    // A file that an operator has copied needs no change, but may be only in the page cache.
+    let synchronize = || path.canonicalize()?.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all());
+    match synchronize() {
+        // These mean that the file system is immutable, or that the node may not open the directory.
+        Err(cause) if !matches!(cause.kind(), InvalidInput | ReadOnlyFilesystem | PermissionDenied) => {
+            Err(FileError::Write { path: path.to_owned(), cause })
+        }
+        _ => Ok((is_replaced, stamp)),
+    }
 }
 
 pub struct ManifestKeeper {
     path: PathBuf,
     /// The state of the file when it was last read.
     stamp: Option<FileStamp>,
+    /// The state of the file when it was last made durable.
+    durable_stamp: Option<FileStamp>,
     /// The contents of the file, or the default if it is missing or invalid.
     stored_id: ManifestId,
     /// The manifest whose failure to be stored was logged.
@@ -106,6 +124,7 @@ impl ManifestKeeper {
         Ok(Self {
             path,
             stamp: None,
+            durable_stamp: None,
             stored_id: ManifestId::default(),
             unstored_id: None,
             repair_time: Instant::ZERO,
@@ -125,14 +144,14 @@ impl ManifestKeeper {
         self.fetcher.trust()
     }
 
-    /// Returns the contents of the file, or the default if it is missing or invalid.
+    /// Returns the contents of the file, or the default if it is missing, invalid or not yet durable.
     pub fn stored_id(&self) -> ManifestId {
-        self.stored_id
+        if self.stamp == self.durable_stamp { self.stored_id } else { ManifestId::default() }
     }
 
     /// Returns whether the file has everything in [`trust`](Self::trust).
     pub fn is_stored(&self) -> bool {
-        self.stored_id == self.trust().manifest_id()
+        self.stored_id() == self.trust().manifest_id()
     }
 
     /// Asks random relays and roster nodes for their manifests, and returns after `duration` or as soon as one was new.
@@ -174,7 +193,7 @@ impl ManifestKeeper {
 
     /// Gives each of `service` and the file what the other, or another node, has supplied.
     pub fn synchronize(&mut self, service: &impl Service) {
-        let previous_stored_id = self.stored_id;
+        let previous_stored_id = self.stamp.map(|_| self.stored_id());
         self.fetcher.merge_applied_trust(&service.get_trust());
         // During a write, the file can have contents that are not yet durable.
         if self.pending_write.is_none() {
@@ -188,8 +207,8 @@ impl ManifestKeeper {
         } else if !self.is_stored() && !may_be_incomplete {
             self.write_file();
         }
-        if self.stored_id != previous_stored_id {
-            service.set_stored_manifest(self.stored_id);
+        if Some(self.stored_id()) != previous_stored_id {
+            service.set_stored_manifest(self.stored_id());
         }
     }
 
@@ -235,7 +254,7 @@ impl ManifestKeeper {
         let (sender, result) = mpsc::channel();
         self.pending_write =
             Some(PendingWrite { id: trust.manifest_id(), previous_file: File::open(&path).ok(), result });
-        let run_write = move || drop(sender.send(save_applied_trust(&trust, &path)));
+        let run_write = move || drop(sender.send(store_durably(&trust, &path)));
         if let Err(cause) = thread::Builder::new().name("blindrelay-store".into()).spawn(run_write) {
             error!(%cause, "cannot start the thread that stores the manifest");
         }
@@ -246,12 +265,15 @@ impl ManifestKeeper {
         let Some(write) = self.pending_write.take() else { return };
         let id = write.id;
         match write.result.recv_timeout(timeout) {
-            Ok(Ok(is_replaced)) => {
+            Ok(Ok((is_replaced, stamp))) => {
+                self.durable_stamp = stamp;
                 self.replaced_files.extend(write.previous_file.filter(|_| is_replaced).map(|file| (file, None)));
                 if self.replaced_files.len() > MAX_REPLACED_FILE_COUNT {
                     self.replaced_files.pop_front();
                 }
-                info!(manifest_version = id.version, "stored a newer manifest");
+                if is_replaced {
+                    info!(manifest_version = id.version, "stored a newer manifest");
+                }
                 self.is_reload_requested.store(true, Ordering::Relaxed);
                 self.read_changed_file();
             }

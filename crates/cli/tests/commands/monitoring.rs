@@ -202,20 +202,37 @@ fn publisher_that_starts_during_an_outage_is_not_offline() {
     }
 }
 
+/// Restarts the first relay, with `fault` injected into each synchronization of a file.
+fn restart_relay_with_disk_fault(cluster: &mut Cluster, fault: &str) -> Process {
+    cluster.relays[0].kill_process();
+    let arguments = format!("-D -f -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:{fault}");
+    let mut command = cluster.relays[0].workspace.create_command("strace", &arguments);
+    let relay = Process::spawn(command.args([env!("CARGO_BIN_EXE_blindrelay"), "relay"]));
+    relay.wait_for_stderr("the state changed");
+    relay
+}
+
 #[test]
 fn relay_drains_while_its_disk_stalls() {
     if is_tool_missing("strace") {
         return;
     }
     let mut cluster = Cluster::start(1, 1);
-    cluster.relays[0].kill_process();
-    let arguments = "-D -f -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=20s";
-    let mut command = cluster.relays[0].workspace.create_command("strace", arguments);
-    let mut relay = Process::spawn(command.args([env!("CARGO_BIN_EXE_blindrelay"), "relay"]));
-    relay.wait_for_stderr("the state changed");
+    let mut relay = restart_relay_with_disk_fault(&mut cluster, "delay_enter=20s");
     cluster.run_command("manifest sign hosts.txt");
     cluster.run_to_exit("manifest push --timeout 2s");
     relay.send_signal(Signal::Terminate);
     relay.wait_for_stderr("the relay drained");
     assert!(!relay.get_stderr().contains("stored a newer manifest"));
+}
+
+#[test]
+fn copied_manifest_is_confirmed_only_once_it_is_durable() {
+    if is_tool_missing("strace") {
+        return;
+    }
+    let mut cluster = Cluster::start(1, 1);
+    let _relay = restart_relay_with_disk_fault(&mut cluster, "error=EIO");
+    assert_eq!(cluster.relays[0].get_metric("manifest_stored"), 0);
+    assert_eq!(cluster.run_to_exit("manifest push --timeout 2s").0, 3);
 }
