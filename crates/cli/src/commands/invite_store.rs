@@ -132,6 +132,12 @@ impl InviteStore {
         Ok((InviteList { entries: confirmed.map(|(name, entry, _)| (name.clone(), entry.clone())).collect() }, warning))
     }
 
+    /// Returns whether a revocation of `entry` is recorded.
+    pub fn is_revoked(&self, name: &str, entry: &InviteEntry) -> bool {
+        let mut records = self.list_link_revocations().into_iter().chain([self.get_revocations()]);
+        records.any(|records| records.get_status(name, entry).is_ok_and(|status| status == InviteStatus::Revoked))
+    }
+
     /// Makes listeners accept `entry` under `name`, until the records are replaced by a copy.
     pub fn record_confirmation(&self, name: &str, entry: &InviteEntry) -> Result<()> {
         Ok(self.get_revocations().insert_confirmation(name, entry, &self.credential_path)?)

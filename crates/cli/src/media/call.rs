@@ -1,6 +1,7 @@
 //! `call listen` and `call dial`.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -241,7 +242,7 @@ impl Party {
         mut last_warning: Option<String>,
     ) -> Result<()> {
         let Some(invites) = &self.invites else { return Ok(()) };
-        let list_ids = |list: &InviteList| list.entries.values().map(|entry| entry.id).collect::<Vec<_>>();
+        let list_ids = |list: &InviteList| list.entries.values().map(|entry| entry.id).collect::<BTreeSet<_>>();
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
             let (list, warning) = store.load_list()?;
@@ -249,7 +250,13 @@ impl Party {
                 warning.iter().for_each(|warning| context.output.print_warning(warning));
                 last_warning = warning;
             }
-            if list_ids(&invites.replace(list.clone())) != list_ids(&list) {
+            let (previous_list, ids) = (invites.replace(list.clone()), list_ids(&list));
+            if list_ids(&previous_list) != ids {
+                for (name, entry) in &previous_list.entries {
+                    if !ids.contains(&entry.id) && !store.is_revoked(name, entry) {
+                        let _ = self.call.forget_invite(entry.id).await;
+                    }
+                }
                 let invite_count = list.entries.len();
                 // This fails only if the client has ended, which the session reports.
                 let _ = self.call.set_invites(list.entries.into_values()).await;

@@ -39,6 +39,22 @@ fn restored_directory_accepts_only_the_invites_that_are_confirmed_again() {
 }
 
 #[test]
+fn restore_under_a_running_listener_reports_only_revoked_invites_as_revoked() {
+    let cluster = Cluster::start(1, 1);
+    create_desk(&cluster);
+    let listener = cluster.spawn_process("-C desk call listen");
+    listener.wait_for_state("waiting");
+    cluster.run_command("-C desk invite revoke source");
+    run_shell(&cluster, "cp -a --remove-destination backup/reporter.invites.revoked desk");
+    listener.wait_for_stderr("\"invite_count\":0");
+    for (name, expected_reason) in [("source", "was revoked"), ("kept", "does not list this invite")] {
+        let mut caller = cluster.spawn_process(&format!("call dial {name}.invite"));
+        caller.assert_exit(4);
+        assert!(caller.get_stderr().contains(expected_reason), "{}", caller.get_stderr());
+    }
+}
+
+#[test]
 fn restore_that_deletes_the_revocation_leaves_the_invite_unconfirmed() {
     let cluster = Cluster::create(1, 1);
     create_desk(&cluster);

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, SealError};
 use blindrelay_net::Interface;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{self as proto, Bootstrap, Counters, Entropy, Invite, Node, Now, Outbox, Signer, Trust};
+use blindrelay_proto::{
+    self as proto, Bootstrap, Counters, Entropy, Invite, InviteId, Node, Now, Outbox, Signer, Trust,
+};
 
 use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
@@ -143,6 +145,11 @@ impl Call {
     pub async fn set_invites(&self, invites: impl IntoIterator<Item = InviteEntry>) -> Result<(), Error> {
         let invites = Vec::from_iter(invites);
         self.driver.call(move |party, _| apply_invites(&mut party.node, invites)).await
+    }
+
+    /// Stops accepting `invite` without revoking it. Its source is told that the reporter does not list it.
+    pub async fn forget_invite(&self, invite: InviteId) -> Result<(), Error> {
+        self.driver.call(move |party, _| party.node.session_mut().forget_invite(invite)).await
     }
 
     /// Encrypts `frame`, queues it for the other party, and returns its counter. It first waits while the link

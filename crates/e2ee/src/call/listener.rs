@@ -113,6 +113,11 @@ impl Listener {
         self.invites = Some(invites);
     }
 
+    pub fn forget_invite(&mut self, invite: InviteId) {
+        self.invites.iter_mut().for_each(|invites| drop(invites.remove(&invite)));
+        self.candidates.retain(|candidate| candidate.session.invite != invite);
+    }
+
     /// Returns the pre-shared key of `invite`, or why it is not valid at `wall`.
     fn check_invite(&self, invite: &InviteId, wall: UnixTime) -> Result<&[u8; 32], CallEnd> {
         match self.invites.as_ref().and_then(|invites| invites.get(invite)) {

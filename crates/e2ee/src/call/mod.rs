@@ -167,6 +167,13 @@ impl CallSession {
         }
     }
 
+    /// Removes one of a listener's invites without revoking it, so that it is refused as unknown.
+    pub fn forget_invite(&mut self, invite: InviteId) {
+        if let Role::Listener(listener) = &mut self.role {
+            listener.forget_invite(invite);
+        }
+    }
+
     /// Tells a listener that nothing could reach it from `start` until `now`, so that this time does not free its line
     /// for another caller.
     pub fn record_outage(&mut self, start: Instant, now: Instant) {
