@@ -4,6 +4,7 @@
 //! relay at which the reporter is present, and the reporter asks that relay to bridge the two links.
 
 mod caller;
+mod data_pacing;
 mod event;
 mod listener;
 mod loss_monitor;

@@ -10,6 +10,7 @@ use blindrelay_session::RenditionRequest;
 use blindrelay_session::message::Start;
 use blindrelay_transport::LinkId;
 
+use super::data_pacing::DataPacing;
 use super::renditions::RenditionSelector;
 use super::standby_probe::Shortfall;
 use crate::relay_connection::RelayConnection;
@@ -40,6 +41,7 @@ const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
 pub struct MediaSender {
     pub renditions: RenditionSelector,
     outgoing: Outgoing,
+    data_pacing: DataPacing,
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
     path_rate: Option<f64>,
     link: Option<LinkId>,
@@ -60,6 +62,7 @@ impl MediaSender {
         Self {
             outgoing: Outgoing::new(stream, MIN_BUNDLE_INTERVAL),
             renditions: RenditionSelector::default(),
+            data_pacing: DataPacing::default(),
             path_rate: None,
             link: None,
             start_time: None,
@@ -74,6 +77,7 @@ impl MediaSender {
     /// Notes that `session` has sealed a frame of `payload_length` bytes.
     pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
         self.outgoing.record_frame(payload_length);
+        self.data_pacing.record_frame(now, track, payload_length);
         let is_due = track == Track::Audio && self.outgoing.get_bundle_time() <= Some(now + AUDIO_MARGIN);
         if is_due || session.is_bundle_full() {
             self.finish_bundle(now, session);
@@ -129,7 +133,8 @@ impl MediaSender {
                 age if age >= IDLE_DURATION => MAX_REPLAY_DURATION,
                 _ => MIN_BUNDLE_INTERVAL,
             };
-            let start = Start::Recent(age.as_millis() as u16);
+            let data_age = self.data_pacing.get_replay_duration(now);
+            let start = Start::Recent(age.max(data_age).as_millis() as u16);
             // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
             let is_narrow = self.is_too_narrow(link, connection) || self.get_shortfall().is_some();
             self.start_time.get_or_insert(now);
@@ -137,7 +142,7 @@ impl MediaSender {
                 self.outgoing.fanout.subscribe_with_probing(
                     now,
                     link,
-                    Start::Recent(MIN_BUNDLE_INTERVAL.as_millis() as u16),
+                    Start::Recent(MIN_BUNDLE_INTERVAL.max(data_age).as_millis() as u16),
                 );
             } else {
                 self.outgoing.fanout.subscribe(now, link, start);
@@ -202,7 +207,12 @@ impl MediaSender {
     }
 
     pub fn get_backlog(&self, now: Instant, link: Option<LinkId>, connection: &RelayConnection) -> Duration {
-        self.outgoing.get_backlog(now, link, connection)
+        let backlog = self.outgoing.get_backlog(now, link, connection);
+        let scale_backlog = |link| {
+            let queued_part = self.outgoing.fanout.get_backlog(now, link, 0, &connection.endpoint)?;
+            Some(self.data_pacing.scale_backlog(now, backlog, queued_part, &connection.endpoint.get_status(link)?))
+        };
+        link.filter(|_| self.data_pacing.has_data(now)).and_then(scale_backlog).unwrap_or(backlog)
     }
 
     pub fn get_path_rate(&self) -> Option<f64> {
@@ -233,6 +243,11 @@ impl MediaSender {
     pub fn advance(&mut self, now: Instant, session: &mut CallSession, connection: &mut RelayConnection) {
         if self.outgoing.get_bundle_time().is_some_and(|bundle_time| bundle_time <= now) {
             self.finish_bundle(now, session);
+        }
+        if self.data_pacing.has_data(now)
+            && let Some(status) = self.link.and_then(|link| connection.endpoint.get_status(link))
+        {
+            self.data_pacing.record_status(now, &status, self.outgoing.get_backlog(now, self.link, connection));
         }
         self.outgoing.fanout.skip_late_bundles(now, MAX_CALL_BACKLOG, &mut connection.endpoint);
         self.outgoing.fanout.advance(now, &mut connection.endpoint);

@@ -63,11 +63,45 @@ fn links_repair_the_overflow_that_follows_a_long_stall() {
     }
 }
 
-/// After a stall the sender can overestimate its rate, and accept more than the link carries in the freshness window.
+/// After a stall the link can overestimate its rate.
 #[test]
-#[should_panic(expected = "frames arrived too late")]
 fn long_stalls_make_no_frame_stale() {
-    for seed in 0..2000 {
-        assert_eq!(count_delivered_frames(seed, 400).1, 0, "seed {seed}: frames arrived too late");
+    const THREAD_COUNT: usize = 4;
+    let run_seeds = |first_seed| {
+        for seed in (first_seed..2000).step_by(THREAD_COUNT) {
+            assert_eq!(count_delivered_frames(seed, 400).1, 0, "seed {seed}: frames arrived too late");
+        }
+    };
+    std::thread::scope(|scope| {
+        for first_seed in 0..THREAD_COUNT as u64 {
+            scope.spawn(move || run_seeds(first_seed));
+        }
+    });
+}
+
+/// A new link overestimates such a path too.
+#[test]
+fn unpaced_source_loses_no_frame_at_the_start_of_a_narrow_link() {
+    for seed in 0..60 {
+        let link = LinkProfile {
+            bandwidth_kbps: (150 + seed * 15) as f64,
+            rtt_ms: (seed % 4 * 50) as f64,
+            ..Default::default()
+        };
+        let mut network = Network::new(1, seed);
+        let source = network.add_caller(link);
+        while !network.events[source].iter().any(|event| matches!(event, CallEvent::RelayChanged { .. })) {
+            network.run_for(1);
+        }
+        let frame = Frame { track: Track::Data, is_keyframe: false, payload: vec![0; 4000].into() };
+        for _ in 0..60 {
+            while network.parties[source].node.node().get_backlog(network.now.instant) > MAX_BACKLOG {
+                network.run_for(1);
+            }
+            network.parties[source].node.node_mut().send_frame(network.now, &frame).unwrap();
+        }
+        network.run_for(3000);
+        let frames = network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_)));
+        assert_eq!(frames.count(), 60, "seed {seed}");
     }
 }

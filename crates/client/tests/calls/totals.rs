@@ -174,6 +174,20 @@ fn caller_that_missed_the_hang_up_learns_both_counts() {
 }
 
 #[test]
+fn data_frames_of_a_short_outage_arrive_before_the_hang_up() {
+    for (seed, outage_ms) in (0..).zip((300..=820).step_by(20)) {
+        let mut call = Call::connect(seed, LinkProfile::default());
+        call.is_listener_idle = seed % 2 == 0;
+        call.send_for(2000, &[Track::Data]);
+        call.network.parties[CALLER].is_partitioned = true;
+        call.send_for(outage_ms, &[Track::Data]);
+        call.network.parties[CALLER].is_partitioned = false;
+        call.stop_parties(CALLER);
+        assert_eq!(call.get_totals(CALLER).lost_count, 0, "outage of {outage_ms} ms");
+    }
+}
+
+#[test]
 fn picture_is_sent_or_counted_when_its_rendition_ends() {
     // Picture 90 is a keyframe. After picture 100 the other rendition needs one.
     for (end_index, expected_count) in [(90, 0), (100, 1)] {
