@@ -29,6 +29,8 @@ const CALL_CONFIG: LinkConfig = LinkConfig {
     is_protected: false,
     is_interactive: true,
     min_repair_timeout: Duration::from_millis(400),
+    // For as long as the frames can still arrive fresh.
+    min_data_repair_timeout: Duration::from_millis(1800),
     waits_for_queue: false,
     failure_target: 0.008,
     max_lag: Duration::from_millis(150),

@@ -43,6 +43,8 @@ pub struct LinkConfig {
     pub idle_timeout: Duration,
     /// A receiver waits for a missing media block for this long, or for four round trips if that is longer.
     pub min_repair_timeout: Duration,
+    /// The same for media with data frames, which no later frame replaces.
+    pub min_data_repair_timeout: Duration,
     /// Whether those round trips include the queue delay. Waiting out a queue is futile if late media is rejected.
     pub waits_for_queue: bool,
     /// The accepted probability that a media block's first burst does not decode, while rate and CPU allow.
@@ -62,6 +64,7 @@ impl LinkConfig {
         is_interactive: false,
         idle_timeout: Duration::from_secs(10),
         min_repair_timeout: Duration::from_secs(1),
+        min_data_repair_timeout: Duration::from_secs(1),
         waits_for_queue: true,
         failure_target: 0.002,
         max_lag: Duration::from_millis(500),

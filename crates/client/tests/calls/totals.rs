@@ -175,7 +175,7 @@ fn caller_that_missed_the_hang_up_learns_both_counts() {
 
 #[test]
 fn data_frames_of_a_short_outage_arrive_before_the_hang_up() {
-    for (seed, outage_ms) in (0..).zip((300..=820).step_by(20)) {
+    for (seed, outage_ms) in (0..).zip((300..=1200).step_by(20)) {
         let mut call = Call::connect(seed, LinkProfile::default());
         call.is_listener_idle = seed % 2 == 0;
         call.send_for(2000, &[Track::Data]);

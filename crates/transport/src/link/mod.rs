@@ -48,8 +48,6 @@ const MAX_EXEMPT_QUEUE_DELAY: Duration = Duration::from_millis(80);
 const LONG_RTT: Duration = Duration::from_millis(150);
 /// How long the pacer or a stall may delay a media block's first burst without shortening its time for repair.
 const BURST_ALLOWANCE: Duration = Duration::from_secs(2);
-/// No later frame replaces a data frame, so its repair outlasts a full queue and a second round.
-const MIN_DATA_REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A packet outside the flows, which is sent once and at once.
 enum QueuedPacket {
@@ -292,6 +290,10 @@ impl Link {
     /// Returns how long a receiver waits for a missing media block, in a direction that `has_data` or not.
     fn get_repair_timeout(&self, has_data: bool) -> Duration {
         let rtt = if self.config.waits_for_queue { self.controller.rtt() } else { self.controller.base_rtt() };
-        self.config.min_repair_timeout.max(rtt * 4).max(if has_data { MIN_DATA_REPAIR_TIMEOUT } else { Duration::ZERO })
+        self.config.min_repair_timeout.max(rtt * 4).max(if has_data {
+            self.config.min_data_repair_timeout
+        } else {
+            Duration::ZERO
+        })
     }
 }
