@@ -9,6 +9,7 @@ mod bitrate;
 pub mod bundle;
 mod byte_array;
 mod call_probe;
+pub mod clock_proof;
 pub mod codec;
 pub mod counters;
 pub mod credential;

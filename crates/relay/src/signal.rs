@@ -66,7 +66,8 @@ pub fn forward_leaf_signal(
     relay_links.for_each(|link| send_signal(context, Flow::Background, Some(link), &message));
 }
 
-fn send_signal(context: &mut Context<'_>, flow: Flow, next_hop: Option<LinkId>, message: &Message) {
+/// Sends `message` to `next_hop`, and counts a drop if there is none or its queue is full.
+pub fn send_signal(context: &mut Context<'_>, flow: Flow, next_hop: Option<LinkId>, message: &Message) {
     match next_hop {
         Some(link) if context.endpoint.get_queued_length(link) < MAX_QUEUED_LENGTH => {
             context.endpoint.send_message(link, flow, message.encode())

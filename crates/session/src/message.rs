@@ -1,5 +1,6 @@
 //! The messages between clients and relays, and between relays. Bundles travel on the media flow, unwrapped.
 
+use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_proto::{
     Bundle, Credential, Delegated, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature,
@@ -108,6 +109,10 @@ pub enum Message {
     NewestBundleRequest,
     /// An end-to-end signal that follows the stream to every relay. The viewer that follows `leaf` gets it as a `Reply`.
     LeafSignal { leaf: u32, hop_count: u8, payload: Bytes },
+    /// Asks for the publisher's signed time. A relay forwards one hash of the nonces that it has received.
+    ClockRequest(ClockNonce),
+    /// The answer to such a request.
+    ClockProof(Box<ClockProof>),
 }
 
 impl Message {

@@ -16,6 +16,7 @@ use blindrelay_session::message::Message;
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
 
+use super::clock_responder::ClockResponder;
 use super::renditions::RenditionFilter;
 use super::subscription_requests::SubscriptionRequests;
 use crate::relay_connection::RelayConnection;
@@ -48,6 +49,7 @@ pub struct Broadcast {
     /// Recent key updates, for a relay that subscribes.
     updates: UpdateCache,
     requests: SubscriptionRequests,
+    clock_responder: ClockResponder,
     renditions: RenditionFilter,
     /// The step of `renditions` that the link to the ingest relay carries.
     step: u8,
@@ -66,6 +68,7 @@ impl Broadcast {
             header: Box::new(signer.sign(header)),
             updates: UpdateCache::default(),
             requests: SubscriptionRequests::default(),
+            clock_responder: ClockResponder::default(),
             renditions: RenditionFilter::default(),
             step: u8::MAX,
             requested_intervals: BTreeMap::new(),
@@ -166,6 +169,9 @@ impl Broadcast {
                 let interval = Duration::from_millis(interval_ms.into()).min(MAX_REQUESTED_BUNDLE_INTERVAL);
                 self.requested_intervals.retain(|requester, _| endpoint.get_status(*requester).is_some());
                 self.requested_intervals.insert(link, interval);
+            }
+            Message::ClockRequest(nonce) => {
+                self.clock_responder.handle_request(now.instant, endpoint, link, nonce, &self.sender)
             }
             // A hello needs credit, so it arrives as a join.
             Message::Request { mut route, payload } if split_hello(&payload).is_none() => {
@@ -283,6 +289,7 @@ impl Broadcast {
             self.finish_bundle(now);
         }
         self.send_output(now.instant, connection);
+        self.clock_responder.send_proofs(now, &mut connection.endpoint, &mut self.sender);
         self.outgoing.fanout.advance(now.instant, &mut connection.endpoint);
     }
 

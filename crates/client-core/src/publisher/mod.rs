@@ -1,6 +1,7 @@
 //! A publisher: registers with the roster, seals frames while its view is fresh, and feeds its relays.
 
 mod broadcast;
+mod clock_responder;
 mod event;
 mod ingest;
 mod join_credit;

@@ -265,6 +265,7 @@ impl ViewerNode {
         match message {
             Message::Announce(header) => self.handle_announcement(now, link, &header),
             Message::Reply { payload, .. } => self.receiver.handle_signal(now, &payload),
+            Message::ClockProof(proof) => self.receiver.handle_clock_proof(now, &proof),
             // The receiver counts a bad slice and recovers by itself.
             Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
             Message::SourceLost => self.relay_monitor.handle_source_lost(now.instant, link, &mut self.connection),
@@ -362,6 +363,9 @@ impl ViewerNode {
             || self.receiver.lacks_answer();
         if self.relay_monitor.update_signal_link(now.instant, awaits_admission, &self.connection) {
             self.receiver.handle_path_change(now);
+        }
+        if let (Some(nonce), Some(link)) = (self.receiver.poll_clock_request(), self.relay_monitor.signal_link()) {
+            self.connection.endpoint.send(link, &Message::ClockRequest(nonce));
         }
         while let Some(payload) = self.receiver.poll_signal() {
             let message = match split_hello(&payload) {

@@ -19,14 +19,21 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_secs(25);
 pub struct Retry {
     pub deadline: Instant,
     pub send_count: u32,
+    last_sent_at: Option<Instant>,
 }
 
 impl Retry {
+    /// Delays the next send until at least `interval` after the last one.
+    pub fn extend_interval(&mut self, interval: Duration) {
+        self.deadline = self.last_sent_at.map_or(self.deadline, |sent_at| self.deadline.max(sent_at + interval));
+    }
+
     /// Returns whether a send is due, and if so schedules the next.
     pub fn poll_send(&mut self, now: Instant) -> bool {
         let is_due = self.deadline <= now;
         if is_due {
             self.send_count += 1;
+            self.last_sent_at = Some(now);
             let increment_count = self.send_count.saturating_sub(CONSTANT_RETRY_COUNT);
             let interval = FIRST_RETRY_INTERVAL + RETRY_INTERVAL_INCREMENT * increment_count;
             self.deadline = now + interval.min(MAX_RETRY_INTERVAL);
@@ -39,7 +46,6 @@ impl Retry {
 #[derive(Default)]
 pub struct HelloSchedule {
     retry: Retry,
-    last_sent_at: Option<Instant>,
     /// Until when the newest report explains the missing reply.
     queued_until: Option<Instant>,
 }
@@ -47,12 +53,12 @@ pub struct HelloSchedule {
 impl HelloSchedule {
     /// Returns the schedule for a viewer that was refused at `now`, for a reason that may pass.
     pub fn after_refusal(now: Instant) -> Self {
-        Self { retry: Retry { deadline: now + MAX_RETRY_INTERVAL, send_count: 0 }, ..Self::default() }
+        Self { retry: Retry { deadline: now + MAX_RETRY_INTERVAL, ..Retry::default() }, ..Self::default() }
     }
 
     /// Postpones the retry if hellos as old as this viewer's are still queued. A lost hello is older than that.
     pub fn handle_admission_delay(&mut self, now: Instant, delay: Duration) {
-        if let Some(sent_at) = self.last_sent_at.filter(|_| !delay.is_zero()) {
+        if let Some(sent_at) = self.retry.last_sent_at.filter(|_| !delay.is_zero()) {
             let expected_reply = sent_at + delay.min(MAX_QUEUE_WAIT);
             self.queued_until = self.queued_until.max(Some(expected_reply.min(now) + FIRST_RETRY_INTERVAL));
         }
@@ -68,10 +74,6 @@ impl HelloSchedule {
 
     /// Returns whether a send is due, and if so schedules the next.
     pub fn poll_send(&mut self, now: Instant) -> bool {
-        let is_due = !self.is_waiting_in_queue(now) && self.retry.poll_send(now);
-        if is_due {
-            self.last_sent_at = Some(now);
-        }
-        is_due
+        !self.is_waiting_in_queue(now) && self.retry.poll_send(now)
     }
 }

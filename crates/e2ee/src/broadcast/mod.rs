@@ -1,6 +1,7 @@
 //! Broadcasts: one publisher, whose viewers share generation secrets through a key tree.
 
 mod backlog;
+mod clock_requests;
 mod compact_ticket;
 mod handshake;
 mod hello_schedule;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
 use blindrelay_proto::time::{MAX_CLOCK_RATE, find_earliest};
 use blindrelay_proto::{
     Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket, Trust,
@@ -92,6 +93,7 @@ impl BroadcastReceiver {
             exited_device: None,
             earlier_run_expiry: now.instant + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE),
             resumed_at: None,
+            clock_request: None,
             entropy,
             signature_cache: None,
             key_log: None,
@@ -256,6 +258,20 @@ impl BroadcastReceiver {
     /// Returns the next signal for the publisher.
     pub fn poll_signal(&mut self) -> Option<Bytes> {
         self.context.output.signals.pop_front().map(|(_, signal)| signal)
+    }
+
+    /// Returns the nonce of the next clock request for the relay.
+    pub fn poll_clock_request(&mut self) -> Option<ClockNonce> {
+        self.context.clock_request.take()
+    }
+
+    /// Tightens the bound on frame ages, if `proof` is authentic and answers a clock request of this viewer.
+    pub fn handle_clock_proof(&mut self, now: Now, proof: &ClockProof) {
+        let result = (self.adopted.as_mut().ok_or(SignalError::UnknownIncarnation))
+            .and_then(|adopted| adopted.handle_clock_proof(now.instant, proof, &mut self.context));
+        if let Err(error) = result {
+            self.context.output.counters.increment(error);
+        }
     }
 
     /// Sends the pending request, or else a challenge, at once. Call it after switching to another relay.

@@ -48,6 +48,8 @@ pub struct SessionTable {
     by_subscriber: FxHashMap<SubscriberId, SmallVec<[u32; 4]>>,
     by_expiry: BTreeSet<(UnixTime, u32)>,
     unconfirmed_count: usize,
+    /// When the newest clock proof was signed.
+    pub last_proof_at: Instant,
 }
 
 fn get_index(leaf: u32) -> usize {
@@ -55,6 +57,11 @@ fn get_index(leaf: u32) -> usize {
 }
 
 impl SessionTable {
+    /// Returns the latest time whose timestamp `session` may have as its anchor.
+    pub fn get_last_answer_time(&self, session: &Session) -> Instant {
+        session.challenged_at.max(self.last_proof_at)
+    }
+
     pub fn get_confirmed_count(&self) -> usize {
         self.by_expiry.len() - self.unconfirmed_count
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
 use blindrelay_proto::identity::UnverifiedSignature;
 use blindrelay_proto::key_update::KeySlice;
 use blindrelay_proto::noise::{Handshake, Pattern};
@@ -15,6 +16,7 @@ use blindrelay_sframe::BaseKey;
 use bytes::Bytes;
 
 use super::backlog::{Backlog, Progress, release_frames};
+use super::clock_requests::{ClockQuery, ClockRequests};
 use super::compact_ticket::CompactTicket;
 use super::hello_schedule::{CONSTANT_RETRY_COUNT, HelloSchedule, Retry};
 use super::path::{KeyPath, SliceError};
@@ -47,6 +49,8 @@ const HELLO_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_HELLO_COUNT: usize = 3;
 /// After this many unanswered challenges, while bundles arrive, the session is presumed lost.
 const MAX_CHALLENGE_COUNT: u32 = 6;
+/// A proof shows that the path works, so an unanswered challenge is probably queued. Its retry waits this long.
+const QUEUED_CHALLENGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the correct slice may take after a rejected or premature one, before a new handshake.
 const SLICE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a frame may wait for its slice before a new handshake.
@@ -67,6 +71,8 @@ pub struct Context {
     pub exited_device: Option<u64>,
     /// The end of the newest suspension.
     pub resumed_at: Option<Instant>,
+    /// The nonce of a clock request that has not been polled.
+    pub clock_request: Option<ClockNonce>,
     pub entropy: Entropy,
     pub signature_cache: Option<Arc<dyn SignatureCache>>,
     pub key_log: Option<Arc<dyn KeyLog>>,
@@ -106,7 +112,7 @@ struct Membership {
     admitted_at: Instant,
     /// The counters of `channel` follow the time since this instant.
     hello_sent_at: Instant,
-    /// When the newest challenge was sent.
+    /// When the newest challenge or clock request was sent.
     challenged_at: Instant,
     /// Until when frames wait for the answer to a challenge, because the anchor is too loose for one of them.
     anchor_deadline: Option<Instant>,
@@ -114,6 +120,8 @@ struct Membership {
     hello_delay: Duration,
     /// Whether `MAX_CHALLENGE_COUNT` challenges in a row have had no answer.
     lacks_answer: bool,
+    /// Whether the publisher needs a challenge, to confirm the session or as the answer to a probe.
+    owes_challenge: bool,
 }
 
 impl Membership {
@@ -132,6 +140,7 @@ pub struct Subscription {
     /// Exists while a handshake is unfinished.
     hello_schedule: Option<HelloSchedule>,
     challenge_retry: Option<Retry>,
+    clock_requests: ClockRequests,
     /// Whether an authentic bundle has arrived since the last challenge was sent.
     has_new_bundle: bool,
     membership: Option<Membership>,
@@ -154,6 +163,7 @@ impl Subscription {
             hellos: Vec::new(),
             hello_schedule: Some(HelloSchedule::default()),
             challenge_retry: None,
+            clock_requests: ClockRequests::default(),
             has_new_bundle: false,
             membership: None,
             was_confirmed: false,
@@ -215,22 +225,47 @@ impl Subscription {
         match membership.channel.open(sealed)? {
             PublisherMessage::Response { nonce, timestamp_ms } => {
                 let sent_at = membership.admitted_at + Duration::from_millis(nonce);
-                membership.opener.record_answer(now, sent_at, timestamp_ms);
-                membership.anchor_deadline = None;
-                membership.hello_delay = Duration::ZERO;
-                membership.lacks_answer = false;
+                membership.owes_challenge = false;
                 self.was_confirmed = true;
-                // The answer to a challenge from before a suspension does not bound the timestamp of its end.
-                if !membership.opener.awaits_answer() {
-                    self.challenge_retry = None;
-                }
-                self.release_backlog(now, context);
+                self.record_answer(now, sent_at, timestamp_ms, context);
             }
-            PublisherMessage::Probe => self.challenge_retry = Some(Retry::default()),
+            PublisherMessage::Probe => {
+                membership.owes_challenge = true;
+                self.challenge_retry = Some(Retry::default());
+            }
             PublisherMessage::Ping { nonce } => self.send_message(now, &ViewerMessage::Pong { nonce }, context),
             PublisherMessage::Evicted(refusal) => return Ok(Some(refusal)),
         }
         Ok(None)
+    }
+
+    pub fn handle_clock_proof(
+        &mut self,
+        now: Instant,
+        proof: &ClockProof,
+        context: &mut Context,
+    ) -> Result<(), SignalError> {
+        let sent_at = self.clock_requests.accept_proof(proof, &self.header).ok_or(SignalError::Unauthentic)?;
+        self.record_answer(now, sent_at, proof.timestamp_ms, context);
+        Ok(())
+    }
+
+    /// Records that the publisher's clock read `timestamp_ms` no earlier than `sent_at`.
+    fn record_answer(&mut self, now: Instant, sent_at: Instant, timestamp_ms: u64, context: &mut Context) {
+        let Some(membership) = &mut self.membership else { return };
+        membership.opener.record_answer(now, sent_at, timestamp_ms);
+        membership.anchor_deadline = None;
+        membership.hello_delay = Duration::ZERO;
+        membership.lacks_answer = false;
+        // The answer to a request from before a suspension does not bound the timestamp of its end.
+        if !membership.opener.awaits_answer() {
+            self.clock_requests.stop_requests();
+            self.challenge_retry.take_if(|_| !membership.owes_challenge);
+            if let Some(retry) = &mut self.challenge_retry {
+                retry.extend_interval(QUEUED_CHALLENGE_TIMEOUT);
+            }
+        }
+        self.release_backlog(now, context);
     }
 
     fn release_backlog(&mut self, now: Instant, context: &mut Context) {
@@ -294,6 +329,7 @@ impl Subscription {
             anchor_deadline,
             hello_delay,
             lacks_answer: false,
+            owes_challenge: true,
         });
         self.hellos = Vec::new();
         self.slice_deadline = None;
@@ -344,9 +380,13 @@ impl Subscription {
         bytes: &Bytes,
         context: &mut Context,
     ) -> Result<(), BundleError> {
+        self.clock_requests.record_bundle();
         if let (Some(heartbeat), Some(membership)) = (bundle.heartbeat, &mut self.membership)
             && !membership.opener.anchor.check_freshness(now, heartbeat.timestamp_ms)
         {
+            if !self.clock_requests.has_proof() && membership.opener.anchor.try_challenge(now) {
+                self.challenge_retry.get_or_insert_default();
+            }
             return Err(BundleError::Stale);
         }
         self.has_new_bundle = true;
@@ -357,10 +397,16 @@ impl Subscription {
         if let Some(membership) = &mut self.membership
             && (membership.opener.has_accepted_frame() || bundle.has_keyframe())
             && membership.opener.has_doubtful_frame(now, bundle, membership.hello_delay)
-            && (self.challenge_retry.is_some() || membership.opener.anchor.try_challenge(now))
+            && (self.challenge_retry.is_some()
+                || self.clock_requests.get_deadline().is_some()
+                || membership.opener.anchor.try_challenge(now))
         {
             membership.anchor_deadline.get_or_insert(now + ANCHOR_TIMEOUT);
-            self.challenge_retry.get_or_insert_default();
+            if self.clock_requests.has_proof() {
+                self.clock_requests.start_requests();
+            } else {
+                self.challenge_retry.get_or_insert_default();
+            }
         }
         let keys = self.membership.as_mut().and_then(Membership::get_keys);
         match keys {
@@ -394,9 +440,11 @@ impl Subscription {
     }
 
     /// Makes the pending request due, or else a challenge, which gives the publisher the new return route.
+    /// A publisher that sends proofs has no room for the challenges of a failed relay's audience.
     pub fn handle_path_change(&mut self) {
         match &mut self.hello_schedule {
             Some(schedule) => *schedule = HelloSchedule::default(),
+            None if self.clock_requests.has_proof() && self.challenge_retry.is_none() => {}
             None => self.challenge_retry = Some(Retry::default()),
         }
     }
@@ -479,7 +527,17 @@ impl Subscription {
         }
         let Some(membership) = &mut self.membership else { return };
         if membership.opener.anchor.poll_challenge(now) || now >= membership.challenged_at + MAX_CHALLENGE_INTERVAL {
+            self.clock_requests.start_requests();
+        }
+        let query = self.clock_requests.poll_query(now);
+        if matches!(query, Some(ClockQuery::Challenge)) {
             self.challenge_retry.get_or_insert_default();
+        }
+        // A challenge may lack its answer because challenges fill the publisher's link.
+        let repeats_challenge = self.challenge_retry.is_some_and(|retry| retry.send_count > 0 && retry.deadline <= now);
+        if matches!(query, Some(ClockQuery::Request)) || repeats_challenge {
+            membership.challenged_at = now;
+            context.clock_request = Some(self.clock_requests.create_nonce(now, &mut context.entropy));
         }
         if let Some(retry) = &mut self.challenge_retry
             && retry.poll_send(now)

@@ -5,6 +5,7 @@
 
 mod audience;
 mod bundle_interval;
+mod clock_batches;
 mod content;
 mod joins;
 mod rollback;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 
 use self::audience::Audience;
 pub use self::bundle_interval::get_small_stream_interval;
+use self::clock_batches::ClockBatches;
 use self::content::Content;
 use self::joins::JoinQueue;
 use self::sources::Neighbor;
@@ -43,6 +45,7 @@ pub struct Broadcast {
     neighbors: BTreeMap<LinkId, Neighbor>,
     audience: Audience,
     joins: JoinQueue,
+    clock_batches: ClockBatches,
     content: Option<Content>,
     /// The link of the newest bundle, which leads to the publisher.
     source: Option<LinkId>,
@@ -71,6 +74,7 @@ impl Broadcast {
             neighbors: BTreeMap::new(),
             audience: Audience::default(),
             joins: JoinQueue::default(),
+            clock_batches: ClockBatches::default(),
             content: None,
             source: None,
             last_progress: now,
@@ -232,6 +236,10 @@ impl Broadcast {
                     self.audience.contains(link) || self.neighbors.contains_key(&link)
                 });
             }
+            (Viewer | Parent | Child, Message::ClockRequest(nonce)) => {
+                self.handle_clock_request(context, link, role, nonce)
+            }
+            (Publisher | Parent | Child, Message::ClockProof(proof)) => self.handle_clock_proof(context, &proof),
             (Publisher | Parent | Child, Message::LeafSignal { leaf, hop_count, payload }) => {
                 // A relay with two sources forwards only one copy.
                 let Some(content) = self.content.as_ref().filter(|_| self.source == Some(link)) else { return };
@@ -388,6 +396,7 @@ impl Broadcast {
         find_earliest([
             fanout_time,
             self.forward_joins(context),
+            self.forward_clock_requests(context),
             self.parents.poll_timeout(),
             standby_time,
             self.get_linger_end(),

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, SubscriberId};
+use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
+use blindrelay_proto::{Instant, Now, SubscriberId};
 use rustc_hash::FxHashMap;
 
 use super::BroadcastSender;
@@ -23,7 +24,7 @@ const PING_INTERVAL: Duration = Duration::from_millis(25);
 const PING_TIMEOUT_MARGIN: Duration = Duration::from_millis(120);
 /// A handshake beyond this many waiting ones is answered as if no other device had answered.
 const MAX_WAITING_COUNT: usize = 1024;
-/// A viewer accepts no frame this long after its last challenge arrived, because its anchor is too loose by then.
+/// A viewer accepts no frame this long after the publisher last answered it, because its anchor is too loose by then.
 const MAX_SILENCE: Duration = Duration::from_secs(70);
 
 struct WaitingHandshake {
@@ -63,9 +64,9 @@ fn names_exited_device(ticket: &VerifiedTicket, device: u64) -> bool {
     ticket.earlier_run == EarlierRun::Exited { device }
 }
 
-/// Returns the latest possible end of `session` if no further challenge arrives.
-fn get_silent_end(session: &Session) -> Instant {
-    let end = session.challenged_at + MAX_SILENCE;
+/// Returns the latest possible end of `session` if it gets no further answer.
+fn get_silent_end(sessions: &SessionTable, session: &Session) -> Instant {
+    let end = sessions.get_last_answer_time(session) + MAX_SILENCE;
     session.exit_reported_at.map_or(end, |reported_at| reported_at.min(end))
 }
 
@@ -93,7 +94,8 @@ fn iter_silent_sessions<'a>(
     sessions.iter_subscriber(&ticket.subscriber).filter(move |session| {
         session.ticket.device != ticket.device
             && !names_exited_device(ticket, session.ticket.device)
-            && (session.admitted_at..session.challenged_at + MAX_SILENCE + FRESHNESS_WINDOW).contains(&since)
+            && (session.admitted_at..sessions.get_last_answer_time(session) + MAX_SILENCE + FRESHNESS_WINDOW)
+                .contains(&since)
             && sessions.iter_device(&session.ticket).all(|session| session.running_at < Some(since))
     })
 }
@@ -108,13 +110,19 @@ fn iter_awaited_sessions<'a>(
 }
 
 impl BroadcastSender {
+    /// Signs the current timestamp for `nonce`. Any session may use the proof, so none counts as exited for its silence.
+    pub fn sign_clock_proof(&mut self, now: Now, nonce: ClockNonce) -> ClockProof {
+        self.sessions.last_proof_at = now.instant;
+        ClockProof::sign(&self.header, &self.identity, nonce, self.schedule.sealer.get_timestamp_ms(now.instant))
+    }
+
     /// Records the end of `session`, which has been removed from the table.
     pub(super) fn record_ended_session(&mut self, now: Instant, session: &Session) {
         if self.sessions.iter_device(&session.ticket).any(|other| other.challenged_at >= session.challenged_at) {
             return;
         }
         // A viewer that misses the notice of its eviction plays until the frozen generations expire.
-        let end = if session.has_left { now } else { (now + VALIDITY).min(get_silent_end(session)) };
+        let end = if session.has_left { now } else { (now + VALIDITY).min(get_silent_end(&self.sessions, session)) };
         let VerifiedTicket { subscriber, device, .. } = session.ticket;
         let initial = EndedSessions { latest_end: end, device, other_end: None };
         self.earlier_runs.ended_sessions.entry(subscriber).or_insert(initial).record_end(device, end);
@@ -167,7 +175,7 @@ impl BroadcastSender {
     fn release_handshake(&mut self, waiting: WaitingHandshake) {
         let WaitingHandshake { hello_id, mut handshake, ticket, started_at, .. } = waiting;
         let latest_end = iter_silent_sessions(&self.sessions, &ticket, started_at)
-            .map(get_silent_end)
+            .map(|session| get_silent_end(&self.sessions, session))
             .chain(
                 self.earlier_runs
                     .ended_sessions

@@ -1,0 +1,95 @@
+//! Combines the clock requests of a worker's links, so that the publisher's load does not depend on the audience.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::clock_proof::{ClockNonce, ClockProof, NonceTree};
+use blindrelay_session::message::Message;
+use blindrelay_transport::{Flow, LinkId};
+
+use super::Broadcast;
+use crate::Context;
+use crate::admission::PeerRole;
+use crate::signal::send_signal;
+
+/// The least interval between two requests to a relay.
+const RELAY_INTERVAL: Duration = Duration::from_millis(100);
+/// The least interval between two requests to a publisher.
+const PUBLISHER_INTERVAL: Duration = Duration::from_millis(500);
+/// The most nonces of another relay in one batch. A viewer has one. Newer nonces replace the oldest.
+const MAX_RELAY_NONCE_COUNT: usize = 8;
+/// A batch waits this long for its proof. With `RELAY_INTERVAL`, that bounds the number of batches.
+const BATCH_LIFETIME: Duration = Duration::from_secs(5);
+
+struct SentBatch {
+    tree: NonceTree,
+    /// The link of each leaf of `tree`.
+    links: Vec<LinkId>,
+    sent_at: Instant,
+}
+
+#[derive(Default)]
+pub struct ClockBatches {
+    queued_nonces: BTreeMap<LinkId, VecDeque<ClockNonce>>,
+    /// Oldest first.
+    sent_batches: VecDeque<SentBatch>,
+    next_send_time: Instant,
+}
+
+impl Broadcast {
+    /// Adds the `nonce` of the peer at `link` to the next batch.
+    pub(super) fn handle_clock_request(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        role: PeerRole,
+        nonce: ClockNonce,
+    ) {
+        let nonces = self.clock_batches.queued_nonces.entry(link).or_default();
+        if nonces.len() == if role == PeerRole::Viewer { 1 } else { MAX_RELAY_NONCE_COUNT } {
+            nonces.pop_front();
+            context.count_drop("clock_request_replaced");
+        }
+        nonces.push_back(nonce);
+    }
+
+    /// Answers every request of the batch whose root `proof` answers.
+    pub(super) fn handle_clock_proof(&mut self, context: &mut Context<'_>, proof: &ClockProof) {
+        let batches = &mut self.clock_batches.sent_batches;
+        let batch = (batches.iter().position(|batch| batch.tree.root() == proof.nonce))
+            .filter(|_| self.content.as_ref().is_some_and(|content| proof.verify(content.header.get_unverified())))
+            .and_then(|index| batches.remove(index));
+        let Some(SentBatch { tree, links, .. }) = batch else { return context.count_drop("unexpected_clock_proof") };
+        for (leaf_index, link) in links.into_iter().enumerate() {
+            if self.audience.contains(link) || self.neighbors.contains_key(&link) {
+                let message = Message::ClockProof(Box::new(tree.derive_proof(leaf_index, proof)));
+                send_signal(context, Flow::Control, Some(link), &message);
+            }
+        }
+    }
+
+    /// Sends the root of the queued nonces toward the publisher if that is due, and otherwise returns when it will be.
+    pub(super) fn forward_clock_requests(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        let now = context.now.instant;
+        while self.clock_batches.sent_batches.pop_front_if(|batch| now >= batch.sent_at + BATCH_LIFETIME).is_some() {}
+        if self.clock_batches.queued_nonces.is_empty() {
+            return None;
+        }
+        if now < self.clock_batches.next_send_time {
+            return Some(self.clock_batches.next_send_time);
+        }
+        let next_hop = self.find_next_hop(now, context);
+        let (links, nonces) = (std::mem::take(&mut self.clock_batches.queued_nonces).into_iter())
+            .filter(|(link, _)| Some(*link) != next_hop)
+            .flat_map(|(link, nonces)| nonces.into_iter().map(move |nonce| (link, nonce)))
+            .unzip();
+        let tree = NonceTree::new(nonces)?;
+        send_signal(context, Flow::Control, next_hop, &Message::ClockRequest(tree.root()));
+        let role = next_hop.and_then(|link| self.neighbors.get(&link)).map(|neighbor| neighbor.role);
+        let interval = if role == Some(PeerRole::Publisher) { PUBLISHER_INTERVAL } else { RELAY_INTERVAL };
+        self.clock_batches.next_send_time = now + interval;
+        self.clock_batches.sent_batches.push_back(SentBatch { tree, links, sent_at: now });
+        None
+    }
+}
