@@ -12,7 +12,7 @@ use super::handshake::{HelloId, VerifiedTicket};
 use crate::channel::SignalChannel;
 
 /// The most confirmed sessions of one ticket.
-const MAX_TICKET_SESSION_COUNT: usize = 3;
+pub const MAX_TICKET_SESSION_COUNT: usize = 3;
 /// The most unconfirmed sessions of one ticket.
 const MAX_TICKET_UNCONFIRMED_COUNT: usize = 16;
 /// The most unconfirmed sessions of all tickets.
@@ -39,6 +39,12 @@ pub struct Session {
     pub has_left: bool,
     /// The arrival of the first hello in which another run reported that this device has exited.
     pub exit_reported_at: Option<Instant>,
+}
+
+impl Session {
+    pub fn get_confirmation_time(&self) -> Option<Instant> {
+        self.round_trip.map(|round_trip| self.admitted_at + round_trip)
+    }
 }
 
 #[derive(Default)]
@@ -107,7 +113,7 @@ impl SessionTable {
         self.iter_ticket(ticket, true).find(|session| session.ticket.device == ticket.device)
     }
 
-    /// Returns whether the device that presented `ticket` lost its session to other devices that still fill the ticket's cap.
+    /// Returns whether the device that presented `ticket` has lost its session, and other sessions fill the ticket's cap.
     pub fn is_replaced(&self, ticket: &VerifiedTicket) -> bool {
         ticket.is_resuming
             && self.find_device(ticket).is_none()
@@ -148,12 +154,6 @@ impl SessionTable {
             .filter(|session| (session.ticket.key, session.ticket.device) == (key, device))
             .map(|session| session.leaf)
             .collect()
-    }
-
-    /// Returns the leaf of the ticket's oldest confirmed session, if the ticket exceeds its cap.
-    pub fn find_excess(&self, ticket: &VerifiedTicket) -> Option<u32> {
-        self.iter_ticket(ticket, true).nth(MAX_TICKET_SESSION_COUNT)?;
-        self.iter_ticket(ticket, true).next().map(|session| session.leaf)
     }
 
     /// Returns the leaf of a session whose ticket has expired.

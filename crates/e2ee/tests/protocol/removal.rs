@@ -200,3 +200,54 @@ fn viewer_resumes_after_the_wall_clock_of_the_publisher_was_wrong() {
     assert_eq!(viewer.refusal, None);
     assert!(get_send_time_ms(&viewer.frames.last().unwrap().frame.payload) > broadcast.time_ms - 100);
 }
+
+#[test]
+fn device_that_crashes_several_times_in_one_probe_round_displaces_no_live_one() {
+    for lifetime_ms in (140..700).step_by(40) {
+        let mut broadcast = Broadcast::new(1);
+        let ticket = broadcast.issue_ticket(0, |_| {});
+        let live_indices = [broadcast.add_device(&ticket), broadcast.add_device(&ticket)];
+        broadcast.run(1000);
+        for _ in 0..8 {
+            let index = broadcast.add_restarted_device(&ticket, Some(broadcast.viewers[0].frames[0].position));
+            broadcast.run(lifetime_ms);
+            broadcast.viewers[index].has_crashed = true;
+        }
+        broadcast.run(3000);
+        assert_eq!(broadcast.sender.get_stats().replaced_device_count, 0, "lifetime_ms = {lifetime_ms}");
+        assert!(broadcast.sender.get_stats().session_count <= 3);
+        live_indices.into_iter().for_each(|index| broadcast.assert_gapless(index));
+    }
+}
+
+#[test]
+fn continuous_joins_do_not_suspend_the_device_limit() {
+    let mut broadcast = Broadcast::new(1);
+    let ticket = broadcast.issue_ticket(0, |_| {});
+    for _ in 0..60 {
+        broadcast.add_device(&ticket);
+        broadcast.run(50);
+        assert!(broadcast.sender.get_stats().session_count <= 10);
+    }
+    broadcast.run(2000);
+    assert_eq!(broadcast.viewers.iter().filter(|viewer| viewer.refusal.is_none()).count(), 3);
+}
+
+#[test]
+fn dead_sessions_do_not_keep_a_returning_device_out() {
+    let mut broadcast = Broadcast::new(1);
+    let ticket = broadcast.issue_ticket(0, |_| {});
+    let [laptop, tablet, mut phone] = [(); 3].map(|()| broadcast.add_device(&ticket));
+    broadcast.run(1000);
+    (broadcast.viewers[laptop].has_crashed, broadcast.viewers[laptop].receives_signals) = (true, false);
+    for _ in 0..2 {
+        broadcast.viewers[phone].has_crashed = true;
+        phone = broadcast.add_device(&ticket);
+        broadcast.run(2000);
+    }
+    (broadcast.viewers[laptop].has_crashed, broadcast.viewers[laptop].receives_signals) = (false, true);
+    broadcast.run(2000);
+    assert_eq!(broadcast.viewers[laptop].refusal, None);
+    assert_eq!(broadcast.viewers[laptop].frames.last(), broadcast.viewers[tablet].frames.last());
+    [tablet, phone].into_iter().for_each(|index| broadcast.assert_gapless(index));
+}

@@ -51,6 +51,11 @@ impl BroadcastSender {
         self.relay_wait.record_report(now.instant, duration);
     }
 
+    /// States whether the uplink is so narrow that even a crowd confirms only a few sessions a second.
+    pub fn set_uplink_narrow(&mut self, is_narrow: bool) {
+        self.relay_wait.is_uplink_narrow = is_narrow;
+    }
+
     /// Returns how long the oldest unanswered hellos have waited, here and at relays, or zero without a queue.
     pub fn get_admission_delay(&self, now: Now) -> Duration {
         let relay_wait = self.relay_wait.get_duration(now.instant);
@@ -99,6 +104,12 @@ impl BroadcastSender {
             if ticket.is_ok_and(|ticket| !is_covered(ticket.subscriber, ticket.serial)) {
                 return None;
             }
+            if let Ok(ticket) = ticket
+                && self.sessions.is_replaced(&ticket)
+            {
+                self.hold_resuming_handshake(now.instant, ticket);
+                continue;
+            }
             if ticket.is_ok_and(|ticket| !self.check_earlier_runs(now.instant, ticket)) {
                 continue;
             }
@@ -122,8 +133,6 @@ impl BroadcastSender {
             Err(Refusal::Expired)
         } else if self.get_revoked_serial(&ticket.subscriber.get_suspension_key(ticket.serial)).is_suspending() {
             Err(Refusal::Suspended)
-        } else if self.sessions.is_replaced(&ticket) {
-            Err(Refusal::Replaced)
         } else {
             Ok(ticket)
         }

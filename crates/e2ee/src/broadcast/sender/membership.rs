@@ -6,9 +6,9 @@ use blindrelay_proto::{Instant, Now, Route, Serial, SubscriberId, VerifyingKey, 
 use bytes::Bytes;
 
 use super::BroadcastSender;
-use crate::broadcast::handshake::VerifiedTicket;
+use crate::broadcast::handshake::{FinishedHandshake, HelloId, VerifiedTicket};
 use crate::broadcast::hello_table::HelloState;
-use crate::broadcast::sessions::Session;
+use crate::broadcast::sessions::{MAX_TICKET_SESSION_COUNT, Session};
 use crate::broadcast::signal::{PublisherMessage, PublisherSignal, Refusal, ViewerMessage};
 use crate::output::SignalError;
 
@@ -18,10 +18,14 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The capacity of `leaf_signals`.
 const MAX_LEAF_SIGNAL_COUNT: usize = 4096;
 
-/// A ticket above its device limit, whose older sessions were asked whether they still exist.
+/// A ticket with more devices than its limit, whose older sessions were asked whether they still exist.
 pub struct ProbeRound {
     pub deadline: Instant,
     ticket: VerifiedTicket,
+    /// The confirmed sessions at the start, oldest first. Those that answer have all run at the same time.
+    leaves: Vec<u32>,
+    /// The handshakes of resuming devices, which wait for the outcome. The hello table bounds their number.
+    handshakes: Vec<(HelloId, Box<FinishedHandshake>)>,
 }
 
 impl BroadcastSender {
@@ -95,39 +99,80 @@ impl BroadcastSender {
             for older_leaf in self.sessions.confirm(leaf) {
                 self.evict(now, older_leaf, None);
             }
-            self.probe_other_devices(now, leaf, ticket);
-        } else if was_probed && self.sessions.iter_confirmed(&ticket).all(|session| !session.is_probed) {
-            self.enforce_device_limit(now, &ticket);
+            self.probe_other_devices(now, ticket);
+        } else if was_probed
+            && self.sessions.iter_confirmed(&ticket).all(|session| !session.is_probed)
+            && let Some(round) = self.find_probe_round(&ticket).and_then(|index| self.probe_rounds.remove(index))
+        {
+            self.enforce_device_limit(now, round);
         }
         Ok(())
     }
 
-    /// Starts a probe round if the new session `leaf` takes `ticket` above its limit. A crashed device sends no
-    /// leave signal, so without the round its session would displace a live one.
-    fn probe_other_devices(&mut self, now: Instant, leaf: u32, ticket: VerifiedTicket) {
-        let is_probing = self.sessions.iter_confirmed(&ticket).any(|session| session.is_probed);
-        if is_probing || self.sessions.find_excess(&ticket).is_none() {
-            return;
+    /// Starts a probe round if `ticket` is above its limit. A crashed device sends no leave signal, so without the round
+    /// its session would displace a live one.
+    fn probe_other_devices(&mut self, now: Instant, ticket: VerifiedTicket) {
+        if self.sessions.iter_confirmed(&ticket).count() > MAX_TICKET_SESSION_COUNT {
+            let newest = self.sessions.iter_confirmed(&ticket).max_by_key(|session| session.get_confirmation_time());
+            self.start_probe_round(now, ticket, newest.map(|session| session.leaf));
         }
-        for other_leaf in collect_leaves(self.sessions.iter_confirmed(&ticket).filter(|other| other.leaf != leaf)) {
-            self.send_liveness_check(now, other_leaf, &PublisherMessage::Probe);
-            if let Some(session) = self.sessions.get_mut(other_leaf) {
+    }
+
+    /// Moves the oldest finished handshake, whose valid ticket is `ticket`, to a probe round. That decides whether the
+    /// devices that fill the ticket's limit still exist.
+    pub(super) fn hold_resuming_handshake(&mut self, now: Instant, ticket: VerifiedTicket) {
+        let round_index = self.start_probe_round(now, ticket, None);
+        self.probe_rounds[round_index].handshakes.extend(self.finished_handshakes.pop_front());
+    }
+
+    fn find_probe_round(&self, ticket: &VerifiedTicket) -> Option<usize> {
+        self.probe_rounds
+            .iter()
+            .position(|round| (round.ticket.subscriber, round.ticket.key) == (ticket.subscriber, ticket.key))
+    }
+
+    /// Probes the confirmed sessions of `ticket` except `newest_leaf`, unless a round is running. Returns the round's index.
+    fn start_probe_round(&mut self, now: Instant, ticket: VerifiedTicket, newest_leaf: Option<u32>) -> usize {
+        if let Some(round_index) = self.find_probe_round(&ticket) {
+            return round_index;
+        }
+        let leaves = collect_leaves(self.sessions.iter_confirmed(&ticket));
+        for &leaf in leaves.iter().filter(|leaf| Some(**leaf) != newest_leaf) {
+            self.send_liveness_check(now, leaf, &PublisherMessage::Probe);
+            if let Some(session) = self.sessions.get_mut(leaf) {
                 session.is_probed = true;
             }
         }
-        self.probe_rounds.retain(|round| round.ticket.key != ticket.key);
-        self.probe_rounds.push_back(ProbeRound { deadline: now + PROBE_TIMEOUT, ticket });
+        self.probe_rounds.push_back(ProbeRound {
+            deadline: now + PROBE_TIMEOUT,
+            ticket,
+            leaves,
+            handshakes: Vec::new(),
+        });
+        self.probe_rounds.len() - 1
     }
 
-    /// Ends the sessions of `ticket` that have not answered their probe, and then the oldest ones above the limit.
-    fn enforce_device_limit(&mut self, now: Instant, ticket: &VerifiedTicket) {
-        for leaf in collect_leaves(self.sessions.iter_confirmed(ticket).filter(|session| session.is_probed)) {
+    /// Ends the sessions of `round` that have not answered their probe, and then its oldest ones above the limit. A
+    /// session that was confirmed during the round may be the successor of one that answered, so it needs another round.
+    fn enforce_device_limit(&mut self, now: Instant, round: ProbeRound) {
+        let ProbeRound { ticket, mut leaves, handshakes, .. } = round;
+        for leaf in collect_leaves(self.sessions.iter_confirmed(&ticket).filter(|session| session.is_probed)) {
             self.output.counters.increment("silent_session_evicted");
             self.evict(now, leaf, None);
         }
-        while let Some(oldest_leaf) = self.sessions.find_excess(ticket) {
-            self.evict(now, oldest_leaf, Some(Refusal::Replaced));
+        leaves.retain(|leaf| self.sessions.get(*leaf).is_some());
+        for &leaf in &leaves[..leaves.len().saturating_sub(MAX_TICKET_SESSION_COUNT)] {
+            self.evict(now, leaf, Some(Refusal::Replaced));
         }
+        for (hello_id, mut handshake) in handshakes.into_iter().rev() {
+            if leaves.len() >= MAX_TICKET_SESSION_COUNT {
+                handshake.ticket = Err(Refusal::Replaced);
+            } else if let Ok(ticket) = &mut handshake.ticket {
+                ticket.is_resuming = false;
+            }
+            self.finished_handshakes.push_front((hello_id, handshake));
+        }
+        self.probe_other_devices(now, ticket);
     }
 
     /// Ends the sessions whose ticket has expired or whose probe has timed out.
@@ -136,7 +181,7 @@ impl BroadcastSender {
             self.evict(now.instant, leaf, Some(Refusal::Expired));
         }
         while let Some(round) = self.probe_rounds.pop_front_if(|round| round.deadline <= now.instant) {
-            self.enforce_device_limit(now.instant, &round.ticket);
+            self.enforce_device_limit(now.instant, round);
         }
     }
 

@@ -14,9 +14,12 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(300);
 /// link's credit, which is at least four times as many, is used up.
 const CROWD_SUBSCRIBER_COUNT: usize = 16;
 const CROWD_PERIOD: Duration = Duration::from_secs(1);
+/// `REPORT_LIFETIME` and `CROWD_PERIOD` are this many times longer on a narrow uplink.
+const NARROW_UPLINK_FACTOR: u32 = 8;
 
 #[derive(Default)]
 pub struct RelayWait {
+    pub is_uplink_narrow: bool,
     /// The longest wait among the recent reports.
     duration: Duration,
     expiry: Instant,
@@ -25,10 +28,14 @@ pub struct RelayWait {
 }
 
 impl RelayWait {
+    fn scale_period(&self, period: Duration) -> Duration {
+        if self.is_uplink_narrow { period * NARROW_UPLINK_FACTOR } else { period }
+    }
+
     pub fn record_report(&mut self, now: Instant, duration: Duration) {
         if duration >= self.duration || now >= self.expiry {
             self.duration = duration;
-            self.expiry = now + REPORT_LIFETIME;
+            self.expiry = now + self.scale_period(REPORT_LIFETIME);
         }
     }
 
@@ -44,7 +51,7 @@ impl RelayWait {
     /// Returns the longest recently reported wait, or zero without a crowd.
     pub fn get_duration(&self, now: Instant) -> Duration {
         let has_crowd = self.confirmations.len() == CROWD_SUBSCRIBER_COUNT
-            && self.confirmations.front().is_some_and(|(_, time)| now < *time + CROWD_PERIOD);
+            && self.confirmations.front().is_some_and(|(_, time)| now < *time + self.scale_period(CROWD_PERIOD));
         if has_crowd && now < self.expiry { self.duration } else { Duration::ZERO }
     }
 }
