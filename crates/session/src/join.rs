@@ -15,7 +15,10 @@ use bytes::Bytes;
 pub use crate::message::JoinMessage;
 use crate::message::{Message, MessageEndpoint, Prefix};
 
-/// The credit that a link starts with. It takes a publisher's downlink of 2 Mbit/s for about 70 ms.
+/// The credit that a link to a publisher starts with, and its least window on the narrowest uplink.
+pub const MIN_JOIN_CREDIT: u64 = 4;
+/// The credit that a link between relays starts with, and the least window of a link that is not narrow.
+/// It takes a publisher's downlink of 2 Mbit/s for about 70 ms.
 pub const INITIAL_JOIN_CREDIT: u64 = 64;
 /// The most hellos of one link that are in flight or held by its receiver.
 /// It sustains 40,000 admissions a second over a round trip of 100 ms.
@@ -32,6 +35,10 @@ const BLOCKED_INTERVAL: Duration = Duration::from_millis(500);
 /// Admission traffic is added to a link only while less than this much of it waits there.
 pub const MAX_ADMISSION_BACKLOG: Duration = Duration::from_millis(50);
 const MIN_BACKLOG_LENGTH: f64 = 8192.0;
+/// Below this many bytes a second, `INITIAL_JOIN_CREDIT` hellos take a link for over 150 ms.
+const NARROW_LINK_RATE: f64 = 100_000.0;
+/// The least result of [`get_queue_scale`].
+pub const MIN_QUEUE_SCALE: f64 = MIN_JOIN_CREDIT as f64 / INITIAL_JOIN_CREDIT as f64;
 
 /// A viewer's end-to-end hello, which relays do not parse.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,10 +70,17 @@ pub fn send_admission_message(endpoint: &mut Endpoint, link: LinkId, message: &M
     endpoint.send_message(link, Flow::Background, message.encode());
 }
 
+/// Returns the factor for the least sizes of admission queues and windows on a link of `rate` bytes a second. It is
+/// below 1 on a narrow link, where a reply from a full-sized queue would arrive after its viewer has changed relays.
+pub fn get_queue_scale(rate: f64) -> f64 {
+    (rate / NARROW_LINK_RATE).clamp(MIN_QUEUE_SCALE, 1.0)
+}
+
 /// Returns whether `link` will soon have sent the admission traffic that it has accepted.
 pub fn has_room_for_admissions(endpoint: &Endpoint, link: LinkId) -> bool {
     endpoint.get_status(link).is_some_and(|status| {
-        let max_length = (status.rate * MAX_ADMISSION_BACKLOG.as_secs_f64()).max(MIN_BACKLOG_LENGTH);
+        let max_length =
+            (status.rate * MAX_ADMISSION_BACKLOG.as_secs_f64()).max(MIN_BACKLOG_LENGTH * get_queue_scale(status.rate));
         (endpoint.get_flow_queued_length(link, Flow::Background) as f64) < max_length
     })
 }
@@ -99,6 +113,11 @@ impl Default for JoinSender {
 }
 
 impl JoinSender {
+    /// Returns a sender that may send `limit` hellos before it gets any credit.
+    pub fn with_limit(limit: u64) -> Self {
+        Self { limit, ..Self::default() }
+    }
+
     /// Applies a [`Message::JoinCredit`].
     pub fn handle_credit(&mut self, limit: u64) {
         self.limit = self.limit.max(limit);
@@ -201,11 +220,20 @@ impl JoinReceiver {
     }
 
     /// Renews the credit of `link`, while `queued_count` of its hellos wait to be passed on.
-    pub fn grant_credit(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, queued_count: usize) {
+    /// The least window is `INITIAL_JOIN_CREDIT` times `queue_scale`.
+    pub fn grant_credit(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        link: LinkId,
+        queued_count: usize,
+        queue_scale: f64,
+    ) {
         let Some(status) = endpoint.get_status(link) else { return };
         let period = status.base_rtt + status.base_rtt.max(MIN_QUEUE_ALLOWANCE);
         while self.departure_times.pop_front_if(|time| *time + period < now).is_some() {}
-        let window = INITIAL_JOIN_CREDIT.max(self.departure_times.len() as u64);
+        let min_window = (INITIAL_JOIN_CREDIT as f64 * queue_scale) as u64;
+        let window = min_window.max(self.departure_times.len() as u64);
         let limit = self.received_count + window.saturating_sub(queued_count as u64);
         if limit > self.limit + window / 8 {
             self.limit = limit;

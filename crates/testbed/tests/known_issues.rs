@@ -27,12 +27,6 @@ fn assert_p5_holds(reports: impl Iterator<Item = Report>) {
 
 #[test]
 #[should_panic(expected = "P5 is violated")]
-fn clock_challenges_fit_a_narrow_uplink() {
-    assert_p5_holds(simulate_seeds(include_str!("known-issues/challenge-uplink.toml")));
-}
-
-#[test]
-#[should_panic(expected = "P5 is violated")]
 fn call_leaves_two_altering_relays() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/altering-call-relays.toml")));
 }

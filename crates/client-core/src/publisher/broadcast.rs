@@ -16,9 +16,10 @@ use blindrelay_session::message::Message;
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
 
+use super::admission_pacer::AdmissionPacer;
 use super::clock_responder::ClockResponder;
 use super::renditions::RenditionFilter;
-use super::subscription_requests::SubscriptionRequests;
+use super::subscription_requests::{SubscriptionRequests, is_late};
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
@@ -55,6 +56,7 @@ pub struct Broadcast {
     step: u8,
     /// The bundle interval that each link has requested. It applies while that link leads to the ingest relay.
     requested_intervals: BTreeMap<LinkId, Duration>,
+    pub admission_pacer: AdmissionPacer,
     last_counter: Option<u64>,
 }
 
@@ -72,6 +74,7 @@ impl Broadcast {
             renditions: RenditionFilter::default(),
             step: u8::MAX,
             requested_intervals: BTreeMap::new(),
+            admission_pacer: AdmissionPacer::default(),
             last_counter: None,
         }
     }
@@ -85,11 +88,24 @@ impl Broadcast {
     }
 
     /// Adapts the bundle interval and the renditions to the link to the ingest relay.
-    pub fn follow_uplink(&mut self, endpoint: &Endpoint, link: LinkId) {
+    pub fn follow_uplink(&mut self, now: Instant, endpoint: &Endpoint, link: LinkId) {
         let Some(status) = endpoint.get_status(link) else { return };
         let interval = Duration::from_secs_f64(BUNDLE_INTERVAL_LENGTH / status.rate);
         let requested_interval = self.requested_intervals.get(&link).copied().unwrap_or_default();
         self.outgoing.bundle_interval = interval.clamp(MIN_BUNDLE_INTERVAL, BUNDLE_INTERVAL).max(requested_interval);
+        let stats = self.sender.get_stats();
+        let is_media_late = is_late(now, link, &self.outgoing.fanout, endpoint);
+        self.admission_pacer.follow_uplink(
+            now,
+            status.rate,
+            is_media_late,
+            stats.pending_handshake_count + stats.unconfirmed_count,
+        );
+        self.sender.set_uplink_narrow(self.admission_pacer.get_queue_scale() < 1.0);
+        // Fewer signatures and headers make room for the admissions.
+        if self.admission_pacer.is_crowded(now) {
+            self.outgoing.bundle_interval = MAX_REQUESTED_BUNDLE_INTERVAL;
+        }
         self.step = if status.is_congested { status.max_layer as u8 } else { u8::MAX };
     }
 
@@ -272,8 +288,10 @@ impl Broadcast {
         mut is_covered: impl FnMut(SubscriberId, Serial) -> bool,
     ) {
         while has_room_for_admissions(endpoint, ingest_link)
+            && self.admission_pacer.may_admit(now.instant)
             && let Some((route, payload)) = self.sender.poll_reply(now, &mut is_covered)
         {
+            self.admission_pacer.record_admission(now.instant);
             send_signal(endpoint, route, payload);
         }
     }

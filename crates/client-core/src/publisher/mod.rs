@@ -1,5 +1,6 @@
 //! A publisher: registers with the roster, seals frames while its view is fresh, and feeds its relays.
 
+mod admission_pacer;
 mod broadcast;
 mod clock_responder;
 mod event;
@@ -268,6 +269,7 @@ impl PublisherNode {
         while let Some(event) = self.connection.poll_event(now) {
             match event {
                 ConnectionEvent::Activated(link) => {
+                    self.joins.add_link(link);
                     self.connection.endpoint.send(link, &Message::SetPrimary(false));
                     if let Some(broadcast) = &self.broadcast {
                         broadcast.send_announcement(&mut self.connection.endpoint, link);
@@ -334,7 +336,10 @@ impl PublisherNode {
             }
         }
         let queued_count = self.get_stats().pending_handshake_count;
-        self.joins.grant_credit(now.instant, &mut self.connection.endpoint, queued_count);
+        if let Some(broadcast) = &self.broadcast {
+            let queue_scale = broadcast.admission_pacer.get_queue_scale();
+            self.joins.grant_credit(now.instant, &mut self.connection.endpoint, queue_scale, queued_count);
+        }
     }
 
     fn advance_broadcast(&mut self, now: Now) {
@@ -346,7 +351,7 @@ impl PublisherNode {
             self.events.push_back(PublisherEvent::Bitrate { bits_per_second });
         }
         if let Some(link) = self.ingest.link() {
-            broadcast.follow_uplink(&self.connection.endpoint, link);
+            broadcast.follow_uplink(now.instant, &self.connection.endpoint, link);
         }
         broadcast.advance(now, &mut self.connection);
     }

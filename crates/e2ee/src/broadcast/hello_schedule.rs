@@ -68,6 +68,10 @@ impl HelloSchedule {
         self.queued_until.is_some_and(|queued_until| now < queued_until)
     }
 
+    pub fn was_queue_reported(&self) -> bool {
+        self.queued_until.is_some()
+    }
+
     pub fn get_deadline(&self) -> Instant {
         self.retry.deadline.max(self.queued_until.unwrap_or_default())
     }

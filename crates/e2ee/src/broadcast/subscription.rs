@@ -47,6 +47,8 @@ const ANCHOR_TIMEOUT: Duration = Duration::from_millis(800);
 const HELLO_LIFETIME: Duration = Duration::from_secs(5);
 /// The most hellos whose replies are awaited.
 const MAX_HELLO_COUNT: usize = 3;
+/// The same once the publisher has reported a queue. Behind a narrow uplink, a reply can take most of a minute.
+const MAX_QUEUED_HELLO_COUNT: usize = 8;
 /// After this many unanswered challenges, while bundles arrive, the session is presumed lost.
 const MAX_CHALLENGE_COUNT: u32 = 6;
 /// A proof shows that the path works, so an unanswered challenge is probably queued. Its retry waits this long.
@@ -384,6 +386,7 @@ impl Subscription {
         if let (Some(heartbeat), Some(membership)) = (bundle.heartbeat, &mut self.membership)
             && !membership.opener.anchor.check_freshness(now, heartbeat.timestamp_ms)
         {
+            // A challenge is answered sooner than requests that the publisher ignores.
             if !self.clock_requests.has_proof() && membership.opener.anchor.try_challenge(now) {
                 self.challenge_retry.get_or_insert_default();
             }
@@ -483,7 +486,8 @@ impl Subscription {
             };
             let signal =
                 ViewerSignal::Hello { incarnation: self.header.incarnation.number, issuer, handshake: &message };
-            if self.hellos.len() == MAX_HELLO_COUNT {
+            let was_queued = self.hello_schedule.as_ref().is_some_and(HelloSchedule::was_queue_reported);
+            if self.hellos.len() >= if was_queued { MAX_QUEUED_HELLO_COUNT } else { MAX_HELLO_COUNT } {
                 self.hellos.remove(0);
             }
             self.hellos.push(PendingHello { handshake, signal: codec::encode(&signal).into(), first_sent_at: now });

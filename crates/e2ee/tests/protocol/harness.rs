@@ -7,6 +7,7 @@ use blindrelay_e2ee::audit::{self, BaseKey, Epoch, Scope, SecretName};
 use blindrelay_e2ee::{
     BroadcastReceiver, BroadcastSender, Frame, Gap, Position, ReceivedFrame, ReceiverEvent, Refusal,
 };
+use blindrelay_proto::clock_proof::{ClockNonce, NonceTree};
 use blindrelay_proto::{
     Bundle, Delegated, Entropy, Identity, KeyUpdate, Manifest, Now, Route, Serial, Signed, StreamHeader, Ticket, Track,
     VerifyingKey,
@@ -83,6 +84,10 @@ pub struct Broadcast {
     pub paused_frame_count: usize,
     /// The last element of new routes. Signals on routes with another one are lost, as after a failover.
     pub ingest_link: u64,
+    /// Whether the publisher answers clock requests.
+    pub sends_proofs: bool,
+    /// The viewer and the nonce of each unanswered clock request.
+    pub clock_requests: Vec<(usize, ClockNonce)>,
     /// Every signal that a viewer sent.
     pub viewer_signals: Vec<Bytes>,
     /// The arrival time, the viewer, whether the signal travels to the publisher, and its bytes.
@@ -116,6 +121,8 @@ impl Broadcast {
             signal_loss_percent: 0,
             paused_frame_count: 0,
             ingest_link: 0,
+            sends_proofs: false,
+            clock_requests: Vec::new(),
             viewer_signals: Vec::new(),
             in_flight: VecDeque::new(),
             revoked_subscribers: Vec::new(),
@@ -270,6 +277,15 @@ impl Broadcast {
                 self.send_signal(index, false, signal);
             }
         }
+        if self.sends_proofs
+            && time_ms.is_multiple_of(500)
+            && let Some(tree) = NonceTree::new(self.clock_requests.iter().map(|(_, nonce)| *nonce).collect())
+        {
+            let proof = self.sender.sign_clock_proof(now, tree.root());
+            for (leaf_index, (index, _)) in self.clock_requests.drain(..).enumerate() {
+                self.viewers[index].receiver.handle_clock_proof(now, &tree.derive_proof(leaf_index, &proof));
+            }
+        }
         if time_ms.is_multiple_of(40) {
             for frame in [
                 create_frame(Track::Video, time_ms.is_multiple_of(self.keyframe_interval_ms), time_ms),
@@ -309,6 +325,7 @@ impl Broadcast {
             viewer.receiver.advance(now);
         }
         viewer.drain_events();
+        self.clock_requests.extend(viewer.receiver.poll_clock_request().map(|nonce| (index, nonce)));
         while let Some(signal) = self.viewers[index].receiver.poll_signal() {
             self.viewer_signals.push(signal.clone());
             self.send_signal(index, true, signal);

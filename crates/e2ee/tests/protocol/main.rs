@@ -1,6 +1,7 @@
 //! Broadcasts and calls on virtual time, through the crate's public interface.
 
 mod calls;
+mod clock_proofs;
 mod epochs;
 mod harness;
 mod join;

@@ -2,16 +2,21 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_session::join::{
-    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, has_room_for_admissions, send_admission_message,
+    Join, JoinMessage, JoinReceiver, JoinSender, MAX_ADMISSION_BACKLOG, MIN_JOIN_CREDIT, MIN_QUEUE_SCALE,
+    has_room_for_admissions, send_admission_message,
 };
 use blindrelay_transport::{Endpoint, LinkId};
 use rustc_hash::FxHashMap;
 
 /// A viewer has rejected its replies if this many of its hellos were answered and it has stated no key cursor since.
 const REJECTED_REPLY_COUNT: u8 = 3;
+/// After a hello that has waited longer, its link gets the least window. Hellos then stay at their viewer's relay, where
+/// a repeat replaces them, instead of outliving the viewer's handshake in a queue further up.
+const MAX_SHORT_WAIT: Duration = Duration::from_secs(1);
 
 struct QueuedJoin {
     join: Join,
@@ -24,13 +29,23 @@ struct Neighbor {
     sender: JoinSender,
     receiver: JoinReceiver,
     queue: VecDeque<QueuedJoin>,
+    /// How long the last hello that left `queue` had waited, here and at earlier relays.
+    last_wait: Duration,
+}
+
+impl Neighbor {
+    fn grant_credit(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId) {
+        let queue_scale = if self.last_wait > MAX_SHORT_WAIT { MIN_QUEUE_SCALE } else { 1.0 };
+        self.receiver.grant_credit(now, endpoint, link, self.queue.len(), queue_scale);
+    }
 }
 
 /// Serves the neighbors and the relay's own audience in turn, so that none of them can starve the others.
 #[derive(Default)]
 pub struct JoinQueue {
     /// At most one hello for each viewer's link. A ticket has few links, which bounds its share.
-    viewer_joins: FxHashMap<LinkId, QueuedJoin>,
+    /// `None` stands for a discarded hello.
+    viewer_joins: FxHashMap<LinkId, Option<QueuedJoin>>,
     /// The keys of `viewer_joins`, oldest first, and links that have closed since.
     viewer_order: VecDeque<LinkId>,
     neighbors: BTreeMap<LinkId, Neighbor>,
@@ -46,16 +61,21 @@ pub struct JoinQueue {
 }
 
 impl JoinQueue {
+    /// Starts the publisher's `link` with the least credit, because only the publisher knows how narrow it is.
+    pub fn add_publisher(&mut self, link: LinkId) {
+        self.neighbors.entry(link).or_default().sender = JoinSender::with_limit(MIN_JOIN_CREDIT);
+    }
+
     /// Queues a viewer's hello. It replaces an earlier one of `link`, and keeps that one's position.
     pub fn push_from_viewer(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, message: JoinMessage) {
         let Some(join) = message.into_viewer_join(link) else {
             return endpoint.counters_mut().increment("invalid_join");
         };
         if let Some(queued) = self.viewer_joins.get_mut(&link) {
-            queued.join = join;
+            *queued = Some(QueuedJoin { join, arrived_at: queued.as_ref().map_or(now, |queued| queued.arrived_at) });
             return endpoint.counters_mut().increment("join_replaced");
         }
-        self.viewer_joins.insert(link, QueuedJoin { join, arrived_at: now });
+        self.viewer_joins.insert(link, Some(QueuedJoin { join, arrived_at: now }));
         self.viewer_order.push_back(link);
         self.add_turn(None);
     }
@@ -64,7 +84,7 @@ impl JoinQueue {
     pub fn push_from_relay(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, message: JoinMessage) {
         let neighbor = self.neighbors.entry(link).or_default();
         let Some(join) = neighbor.receiver.decode(link, message) else {
-            neighbor.receiver.grant_credit(now, endpoint, link, neighbor.queue.len());
+            neighbor.grant_credit(now, endpoint, link);
             return endpoint.counters_mut().increment("invalid_join");
         };
         neighbor.queue.push_back(QueuedJoin { join, arrived_at: now });
@@ -84,7 +104,7 @@ impl JoinQueue {
     pub fn handle_blocked_report(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, sent_count: u64) {
         let neighbor = self.neighbors.entry(link).or_default();
         neighbor.receiver.handle_blocked_report(endpoint, link, sent_count);
-        neighbor.receiver.grant_credit(now, endpoint, link, neighbor.queue.len());
+        neighbor.grant_credit(now, endpoint, link);
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -94,6 +114,15 @@ impl JoinQueue {
         if self.viewer_joins.remove(&link).is_some() && self.viewer_order.len() > 2 * self.viewer_joins.len() {
             self.viewer_order.retain(|link| self.viewer_joins.contains_key(link));
         }
+    }
+
+    /// Records that the viewer at `link` has stated a key cursor. If that follows a reply, its repeated hello is obsolete,
+    /// and would cost the publisher another reply, an eviction and a rotation.
+    pub fn handle_key_cursor(&mut self, endpoint: &mut Endpoint, link: LinkId) {
+        if self.reply_counts.contains_key(&link) && self.viewer_joins.get_mut(&link).and_then(Option::take).is_some() {
+            endpoint.counters_mut().increment("join_obsolete");
+        }
+        self.forget_replies(link);
     }
 
     /// Records that a reply has been passed to the viewer at `link`.
@@ -107,7 +136,7 @@ impl JoinQueue {
     }
 
     /// Records that the viewer at `link` has accepted a reply, or has left.
-    pub fn forget_replies(&mut self, link: LinkId) {
+    fn forget_replies(&mut self, link: LinkId) {
         let count = self.reply_counts.remove(&link);
         self.rejecting_count -= usize::from(count >= Some(REJECTED_REPLY_COUNT));
     }
@@ -127,7 +156,7 @@ impl JoinQueue {
     fn repeat_unanswered(&mut self, now: Instant) {
         for (link, join) in std::mem::take(&mut self.unanswered) {
             if let Entry::Vacant(entry) = self.viewer_joins.entry(link) {
-                entry.insert(QueuedJoin { join, arrived_at: now });
+                entry.insert(Some(QueuedJoin { join, arrived_at: now }));
                 self.viewer_order.push_front(link);
                 self.add_turn(None);
             }
@@ -201,14 +230,15 @@ impl JoinQueue {
     }
 
     fn pop_viewer_join(&mut self) -> Option<QueuedJoin> {
-        std::iter::from_fn(|| self.viewer_order.pop_front()).find_map(|link| self.viewer_joins.remove(&link))
+        std::iter::from_fn(|| self.viewer_order.pop_front()).find_map(|link| self.viewer_joins.remove(&link).flatten())
     }
 
     fn pop_relay_join(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId) -> Option<QueuedJoin> {
         let neighbor = self.neighbors.get_mut(&link)?;
         let join = neighbor.queue.pop_front()?;
+        neighbor.last_wait = join.join.wait + (now - join.arrived_at);
         neighbor.receiver.record_departure(now);
-        neighbor.receiver.grant_credit(now, endpoint, link, neighbor.queue.len());
+        neighbor.grant_credit(now, endpoint, link);
         Some(join)
     }
 }

@@ -136,7 +136,9 @@ impl Broadcast {
     pub fn add_peer(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole) {
         if role != PeerRole::Viewer {
             context.endpoint.set_authorized(link);
-            if role != PeerRole::Publisher {
+            if role == PeerRole::Publisher {
+                self.joins.add_publisher(link);
+            } else {
                 // Relays have fast links, and one that changes its source has a backlog to fetch at once.
                 context.endpoint.apply_rate_hint(link, u32::MAX);
             }
@@ -176,7 +178,7 @@ impl Broadcast {
         match (role, message) {
             (Viewer, Message::ReceiveRate(rate)) => context.endpoint.apply_rate_hint(link, rate),
             (Viewer, Message::FollowKeys(cursor)) => {
-                self.joins.forget_replies(link);
+                self.joins.handle_key_cursor(context.endpoint, link);
                 self.audience.set_cursor(context.endpoint, self.content.as_mut(), link, cursor)
             }
             (Viewer, Message::Subscribe { incarnation, mut start, renditions, .. }) => {

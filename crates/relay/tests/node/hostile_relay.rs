@@ -79,6 +79,7 @@ fn flood_of_hellos_stays_within_the_credit_and_delays_a_viewer_by_one_turn() {
     let (publisher, identity, _) = network.connect_publisher();
     network.send_heartbeat(publisher, &identity, 1);
     let (hostile, viewer) = (network.connect_hostile_relay(CHANNEL), network.connect_viewer());
+    network.send_message(publisher, &Message::JoinCredit { limit: INITIAL_JOIN_CREDIT });
     let create_join = |suffix| Message::Join(JoinMessage::from_viewer(Bytes::new(), vec![suffix].into()));
     for _ in 0..4 {
         (0..50).for_each(|_| network.peers.send(hostile, &create_join(0)));

@@ -58,8 +58,8 @@ impl BroadcastSender {
 
     /// Returns how long the oldest unanswered hellos have waited, here and at relays, or zero without a queue.
     pub fn get_admission_delay(&self, now: Now) -> Duration {
-        let relay_wait = self.relay_wait.get_duration(now.instant);
         let own_wait = self.hellos.get_oldest_arrival().map_or(Duration::ZERO, |arrival| now.instant - arrival);
+        let relay_wait = self.relay_wait.get_duration(now.instant, own_wait >= MIN_QUEUE_DELAY);
         Some(relay_wait + own_wait).filter(|delay| *delay >= MIN_QUEUE_DELAY).unwrap_or_default()
     }
 

@@ -48,10 +48,15 @@ impl RelayWait {
         self.confirmations.push_back((subscriber, now));
     }
 
-    /// Returns the longest recently reported wait, or zero without a crowd.
-    pub fn get_duration(&self, now: Instant) -> Duration {
+    /// Returns the longest recently reported wait, or zero without a crowd. On a narrow uplink the first
+    /// confirmations take seconds, so a publisher that `has_own_queue` assumes a crowd.
+    pub fn get_duration(&self, now: Instant, has_own_queue: bool) -> Duration {
         let has_crowd = self.confirmations.len() == CROWD_SUBSCRIBER_COUNT
             && self.confirmations.front().is_some_and(|(_, time)| now < *time + self.scale_period(CROWD_PERIOD));
-        if has_crowd && now < self.expiry { self.duration } else { Duration::ZERO }
+        if (has_crowd || (self.is_uplink_narrow && has_own_queue)) && now < self.expiry {
+            self.duration
+        } else {
+            Duration::ZERO
+        }
     }
 }
