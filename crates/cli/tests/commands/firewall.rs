@@ -11,12 +11,12 @@ use crate::support::{BINARY, Cluster, Port, Process, wait_until};
 const GATEWAY_NAME: &str = "gateway.invalid";
 
 /// Owns a node's advertised UDP address, and forwards to its real one while it is open.
-struct Firewall {
+pub struct Firewall {
     is_open: Arc<AtomicBool>,
 }
 
 impl Firewall {
-    fn start(advertised: SocketAddr, node: SocketAddr) -> Self {
+    pub fn start(advertised: SocketAddr, node: SocketAddr) -> Self {
         let is_open = Arc::new(AtomicBool::new(false));
         let outside = Arc::new(UdpSocket::bind(advertised).unwrap());
         let flag = Arc::downgrade(&is_open);
@@ -32,6 +32,10 @@ impl Firewall {
             let _ = inside.send_to(datagram, node);
         });
         Self { is_open }
+    }
+
+    pub fn set_open(&self, is_open: bool) {
+        self.is_open.store(is_open, Ordering::Relaxed);
     }
 }
 
@@ -95,7 +99,7 @@ impl BlockedCluster {
     }
 
     fn set_udp_open(&self, is_open: bool) {
-        self.firewalls.iter().for_each(|firewall| firewall.is_open.store(is_open, Ordering::Relaxed));
+        self.firewalls.iter().for_each(|firewall| firewall.set_open(is_open));
     }
 
     fn spawn_with_variables(&self, arguments: &str, variables: &[(&str, &str)]) -> Process {

@@ -13,6 +13,7 @@ mod media;
 mod monitoring;
 mod moves;
 mod operations;
+mod random_faults;
 mod recovery;
 mod rollbacks;
 mod roster;

@@ -6,23 +6,43 @@ use std::time::Duration;
 use blindrelay_net::process::Signal;
 
 use crate::recovery::{is_ticket_admitted, issue_ticket, remove_subscriber};
-use crate::support::{Cluster, wait_until};
+use crate::support::{Cluster, Node, Workspace, wait_until};
 
-fn find_commit_marker(cluster: &Cluster) -> PathBuf {
-    let mut paths = cluster.roster[0].workspace.get_path(".").read_dir().unwrap().map(|entry| entry.unwrap().path());
+fn find_commit_marker(node: &Node) -> PathBuf {
+    let mut paths = node.workspace.get_path(".").read_dir().unwrap().map(|entry| entry.unwrap().path());
     paths.find(|path| path.to_str().unwrap().contains("roster.redb.commit-")).unwrap()
 }
 
-/// Returns a function that rolls the node back as a snapshot does, which keeps the identities of the files.
+/// The database of a stopped node. Its restore keeps the identities of the files.
+pub struct DiskSnapshot {
+    pub database: Vec<u8>,
+    marker_path: PathBuf,
+    /// Has a hard link to the marker, which the node may replace.
+    links: Workspace,
+}
+
+impl DiskSnapshot {
+    pub fn new(node: &Node) -> Self {
+        let (marker_path, links) = (find_commit_marker(node), Workspace::new());
+        std::fs::hard_link(&marker_path, links.get_path("marker")).unwrap();
+        Self { database: std::fs::read(node.workspace.get_path("roster.redb")).unwrap(), marker_path, links }
+    }
+
+    pub fn restore_disk(&self, node: &Node) {
+        node.workspace.write_file("roster.redb", &self.database);
+        std::fs::remove_file(find_commit_marker(node)).unwrap();
+        std::fs::hard_link(self.links.get_path("marker"), &self.marker_path).unwrap();
+    }
+}
+
+/// Returns a function that rolls the only node back.
 fn take_snapshot(cluster: &mut Cluster) -> impl Fn(&mut Cluster) + use<> {
     cluster.roster[0].kill_process();
-    let path = cluster.roster[0].workspace.get_path("roster.redb");
-    let (contents, marker_path) = (std::fs::read(&path).unwrap(), find_commit_marker(cluster));
+    let snapshot = DiskSnapshot::new(&cluster.roster[0]);
     cluster.roster[0].start_process("");
     move |cluster| {
         cluster.roster[0].kill_process();
-        std::fs::write(&path, &contents).unwrap();
-        std::fs::rename(find_commit_marker(cluster), &marker_path).unwrap();
+        snapshot.restore_disk(&cluster.roster[0]);
         cluster.roster[0].start_process("");
     }
 }
