@@ -30,12 +30,35 @@ pub fn take_version_1_records(transaction: &WriteTransaction) -> Result<Records,
 }
 
 /// Returns the write that suspends the next serial of every removal in `stored` that format version 1 left undecided.
+///
+/// It lifts the suspension of every readmission, which the migration of an older database would otherwise start.
 pub fn create_suspensions(stored: &Records) -> Records {
-    let undecided = stored.entries.values().filter(|entry| entry.register.state == SubscriberState::Unknown);
-    let entries = undecided.map(|entry| LogEntry {
-        channel: entry.channel,
-        subscriber: entry.subscriber.get_suspension_key(entry.register.get_next_serial()),
-        register: SuspensionState::Undecided.to_register(),
+    let entries = stored.entries.values().filter_map(|&LogEntry { channel, subscriber, register }| {
+        let state = match register.state {
+            SubscriberState::Unknown => SuspensionState::Undecided,
+            SubscriberState::Active if register.revoked_serial > Serial(0) => SuspensionState::Lifted,
+            _ => return None,
+        };
+        let subscriber = subscriber.get_suspension_key(register.get_next_serial());
+        Some(LogEntry { channel, subscriber, register: state.to_register() })
     });
     Records { entries: (stored.get_next_index()..).zip(entries).collect(), ..Records::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindrelay_proto::SubscriberId;
+
+    use super::*;
+
+    #[test]
+    fn readmission_in_one_database_overrides_the_suspension_from_an_older_one() {
+        let key = (StreamId([1; 16]), SubscriberId([2; 16]));
+        let migrate_register = |state| {
+            let stored = Records::from_registers([(key, Register { revoked_serial: Serial(1), state })].into());
+            create_suspensions(&stored).entries.into_values().map(|entry| (entry.subscriber, entry.register)).max()
+        };
+        let merged = migrate_register(SubscriberState::Unknown).max(migrate_register(SubscriberState::Active));
+        assert_eq!(merged, Some((key.1.get_suspension_key(Serial(2)), SuspensionState::Lifted.to_register())));
+    }
 }
