@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Incarnation, Instant, StreamId};
 
 use crate::message::{Heartbeat, IncarnationRank, ProbeRequest, PublisherStatus};
@@ -11,6 +12,11 @@ use crate::message::{Heartbeat, IncarnationRank, ProbeRequest, PublisherStatus};
 const VACANCY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A longer time without a probe of any ready publisher may be the node's own outage, so it does not count as silence.
 const MAX_PROBE_GAP: Duration = Duration::from_millis(500);
+
+/// Returns the channel under which nodes store the highest incarnation of `channel` that completed its registration.
+pub(crate) fn get_completion_channel(channel: StreamId) -> StreamId {
+    StreamId(truncate(&hash_parts("blindrelay completed incarnation", &[&channel.0])))
+}
 
 #[derive(Default)]
 struct ChannelPresence {
@@ -60,6 +66,12 @@ impl Presence {
     /// Records the write of the highest incarnation of `channel`, which a standby must not outbid at once.
     pub fn reserve_channel(&mut self, now: Instant, channel: StreamId) {
         self.channels.entry(channel).or_default().reservation_expiry = now + VACANCY_TIMEOUT;
+    }
+
+    /// Records that the registration of `incarnation` is complete.
+    pub fn record_completion(&mut self, channel: StreamId, incarnation: Incarnation) {
+        let presence = self.channels.entry(channel).or_default();
+        presence.registered = presence.registered.max(Some(incarnation.into()));
     }
 
     /// Records `request`. `highest` is the highest incarnation of `channel` that was written, completely or not.

@@ -137,3 +137,18 @@ fn announcement_supersedes_a_publisher_that_cannot_reach_the_roster() {
     cluster.run_for(1_100);
     assert_eq!(cluster.publishers[0].node().last_event, Some(WatcherEvent::Superseded));
 }
+
+#[test]
+fn completed_takeover_supersedes_after_a_restart_of_all_nodes() {
+    let mut cluster = start_broadcast();
+    let standby = add_standby(&mut cluster);
+    set_outbound(&mut cluster, 0, Impairment::Blocked);
+    cluster.wait_until(|cluster| cluster.publishers[standby].node().view_time.is_some());
+    cluster.run_for(200);
+    set_outbound(&mut cluster, standby, Impairment::Blocked);
+    (0..3).for_each(|slot| cluster.cut_power(slot));
+    cluster.start_all_nodes();
+    set_outbound(&mut cluster, 0, Impairment::Clean);
+    cluster.run_for(3_000);
+    assert_eq!(cluster.publishers[0].node().last_event, Some(WatcherEvent::Superseded));
+}
