@@ -9,7 +9,7 @@ use blindrelay_client::store::{CredentialFile, Record, SubscriberList, TicketFil
 use blindrelay_proto::{Serial, SubscriberId, Ticket};
 use serde_json::json;
 
-use crate::recovery::{is_ticket_admitted, prepare_sync, remove_subscriber};
+use crate::recovery::{is_ticket_admitted, issue_ticket, prepare_sync, remove_subscriber};
 use crate::support::{Process, Workspace, wait_until};
 
 /// The signed files fix the nodes' addresses, so concurrent runs take turns with a listener as their lock.
@@ -265,4 +265,21 @@ fn node_of_the_release_that_starts_without_its_database_does_not_serve() {
     let (_lock, workspace) = copy_sample();
     let node = workspace.spawn_process("roster --key roster.key --database other.redb --metrics 127.0.0.1:0");
     node.wait_for_stderr("--accept-data-loss");
+}
+
+#[test]
+fn own_key_in_a_list_of_the_release_ends_with_a_removal_from_another_directory() {
+    let deployment = start_deployment();
+    let workspace = &deployment.workspace;
+    workspace.run_command(&prepare_sync(workspace, "ada ben", "--record-local-list --yes"));
+    let [other, unsynchronized] = [(); 2].map(|()| workspace.copy_files());
+    let has_own_key = |workspace: &Workspace| {
+        issue_ticket(workspace, "add --reissue", "ben-renewed");
+        TicketFile::load(workspace.get_path("ben-renewed")).unwrap().identity.is_none()
+    };
+    assert!(has_own_key(&workspace.copy_files()));
+    remove_subscriber(&other, "ben");
+    issue_ticket(&other, "readmit", "ben-2");
+    workspace.run_command(&prepare_sync(workspace, "ada ben", ""));
+    assert_eq!([workspace, &unsynchronized].map(has_own_key), [false, false]);
 }

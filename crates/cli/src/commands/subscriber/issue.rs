@@ -150,8 +150,9 @@ impl Issuer {
     /// been the reason.
     fn find_stored_key(&self, name: &str, record: &SubscriberRecord) -> Option<PublicIdentity> {
         let entry = self.list.find_entry(name).filter(|entry| !entry.is_removed)?;
-        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max();
-        entry.public_key.filter(|_| max_serial.is_none_or(|serial| serial > record.register.revoked_serial))
+        // An entry of an earlier format has no serial, so any removal may have followed its ticket.
+        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max().unwrap_or(Serial(1));
+        entry.public_key.filter(|_| max_serial > record.register.revoked_serial)
     }
 
     /// Gives the roster what it has lost about `subscribers`, and returns their records.
@@ -190,7 +191,13 @@ impl Issuer {
             self.repair_records(context, subscribers, is_readmission).await.context(NO_TICKET)?;
         let apply_stored_key = |(subscriber, record): (&&Subscriber, _)| {
             let stored_key = self.find_stored_key(&subscriber.name, record).filter(|_| !is_readmission);
-            Subscriber { name: subscriber.name.clone(), public_key: subscriber.public_key.or(stored_key) }
+            let (name, public_key) = (subscriber.name.clone(), subscriber.public_key.or(stored_key));
+            if public_key.is_none() && self.list.find_entry(&name).is_some_and(|entry| entry.public_key.is_some()) {
+                context.output.print_warning(format_args!(
+                    "{name} was removed once, so the ticket is not for the listed public key; pass the key to keep it"
+                ));
+            }
+            Subscriber { name, public_key }
         };
         let requests: Vec<_> = subscribers.iter().zip(&records).map(apply_stored_key).collect();
         let admin = &self.session.admin;
