@@ -11,11 +11,12 @@ frames are reported as unconfirmed.
 
 **Cost.** Two signals after each such stall. A party keeps up to 4,096 timestamps of the last 15 s. No other message changes.
 
-**Open.** A copy whose clock resumes, or that starts within 150 ms of the snapshot, asks nothing. It still loses a burst silently if that
-reaches the original's count before the peer's next signal. A digest of the accepted frames in every signal would cover it, and was not built.
+**A clock that resumes.** Such a copy, or one that starts within 150 ms, asks nothing, and still lost a burst silently. Every signal now has a
+4-byte checksum of the accepted frames' tags, which the sender compares with up to 4,096 of its own. A receipt does not say which frames were skipped, so
+the comparison starts again after a gap. A restore that coincides with a gap is then reported, but with only the gap's count.
 
 **Tests.** `restored_call_party_takes_no_lost_frame_as_confirmed` and `frames_that_follow_a_pause_are_confirmed`.
-`restored_call_party_with_a_resumed_clock_takes_no_lost_frame_as_confirmed` is expected to fail.
+`restored_call_party_with_a_resumed_clock_takes_no_lost_frame_as_confirmed` covers the checksum.
 
 ## A bug of the fix
 
