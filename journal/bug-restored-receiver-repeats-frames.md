@@ -27,3 +27,13 @@ equal those of a process that was only delayed, so the two must act alike.
 **Tests** in `testbed/tests/snapshots`: `restored_viewer_repeats_no_frame_of_its_original`,
 `restored_receiver_rejects_a_replay_of_its_originals_datagrams` and `paused_receiver_loses_only_the_frames_of_a_long_pause_and_does_not_handshake`.
 `viewer_that_is_restored_within_a_second_repeats_no_frame` is expected to fail.
+
+## A second attempt at restores within a second
+
+With a threshold of 300 ms the expected failure passes, and a viewer that is only paused for 900 ms loses 46 of 200 frames. That trades a rare
+repeat for a common loss, and leaves restores under 300 ms, so it was not kept.
+
+No rule in the viewer avoids both. Let the original output a frame and stop before any datagram that it sent afterwards arrives. Compare a viewer that was paused
+from the snapshot to the copy's start, and whose datagrams of that time were lost. Memory, clock and all other nodes' states are equal, even with an honest relay. Yet one must
+skip the frame, and the other must output it. Only a record outside the snapshot, written before each output, separates them. The disk may be part of the snapshot,
+a relay is not trusted for P4, and the publisher would need a round trip for each viewer and bundle.
