@@ -99,3 +99,16 @@ fn successor_repeats_no_frame_of_a_device_that_used_only_proofs() {
     broadcast.run(1000);
     assert!(broadcast.viewers[1].frames[0].position > broadcast.viewers[0].frames.last().unwrap().position);
 }
+
+/// Any session may use a proof, so its silence does not show when it has exited.
+#[test]
+#[should_panic(expected = "skipped the cached keyframe")]
+fn old_crash_costs_no_keyframe_in_an_audience_with_proofs() {
+    let mut broadcast = Broadcast::with_viewers(2);
+    broadcast.sends_proofs = true;
+    broadcast.viewers[0].has_crashed = true;
+    broadcast.run(120_000);
+    let index = broadcast.add_viewer(0);
+    broadcast.run(1000);
+    assert!(broadcast.viewers[index].frames[0].frame.is_keyframe, "the viewer skipped the cached keyframe");
+}
