@@ -16,8 +16,8 @@ mod viewer;
 pub use blindrelay_session::FailoverReason;
 pub use call::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, RelayBudget};
 pub use publisher::{
-    InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState, PublisherStatus,
-    UplinkStatus,
+    InputMode, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState,
+    PublisherStatus, UplinkStatus,
 };
 pub use relay_connection::RelayFault;
 pub use viewer::{Rendition, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};

@@ -1,5 +1,6 @@
 //! The frames that applications send and receive, and the errors of both directions.
 
+use blindrelay_proto::bundle::{MAX_FRAME_LENGTH, MAX_LAYER_COUNT};
 use blindrelay_proto::{Incarnation, Track};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ pub struct Frame {
     pub track: Track,
     /// Whether a video decoder can start at this frame.
     pub is_keyframe: bool,
-    /// Opaque bytes, at most [`MAX_FRAME_LENGTH`](blindrelay_proto::bundle::MAX_FRAME_LENGTH).
+    /// Opaque bytes, at most [`MAX_FRAME_LENGTH`].
     pub payload: Bytes,
 }
 
@@ -37,7 +38,7 @@ pub struct OutgoingFrame {
     pub frame: Frame,
     /// Empty by default.
     pub description: FrameDescription,
-    /// The rendition of a video frame, from 1 (the default) for the lowest bitrate to 7. Other tracks leave it at 1.
+    /// The rendition of a video frame, from 1 (the default) for the lowest bitrate to 7. Other tracks ignore it.
     pub rendition: u8,
     /// A shorter plaintext is padded to this length, which includes the description and up to 16 bytes of framing.
     pub padded_length: usize,
@@ -47,6 +48,19 @@ impl OutgoingFrame {
     /// Returns the rendition of a video frame, and 0 for any other frame.
     pub fn get_layer(&self) -> u8 {
         if self.frame.track == Track::Video { self.rendition } else { 0 }
+    }
+
+    /// Fails with [`SealError::TooLarge`] or [`SealError::InvalidRendition`] if no sender accepts the frame.
+    pub fn check_limits(&self) -> Result<(), SealError> {
+        if self.frame.payload.len().max(self.padded_length) > MAX_FRAME_LENGTH
+            || self.description.codec_parameters.len() > FrameDescription::MAX_CODEC_PARAMETERS_LENGTH
+        {
+            return Err(SealError::TooLarge);
+        }
+        if self.frame.track == Track::Video && !(1..MAX_LAYER_COUNT).contains(&self.rendition.into()) {
+            return Err(SealError::InvalidRendition);
+        }
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::{
-    FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH, MAX_LAYER_COUNT, PendingRenditions, SealedFrame,
+    FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH, PendingRenditions, SealedFrame,
 };
 use blindrelay_proto::{Bundle, Identity, Instant};
 use blindrelay_sframe::SealingKey;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::audit::{Auditor, Fingerprint, SealRecord, compute_fingerprint};
 use crate::epoch::Epoch;
-use crate::frame::{Frame, FrameDescription, OutgoingFrame, SealError};
+use crate::frame::{Frame, OutgoingFrame, SealError};
 use crate::layer_table::LayerTable;
 use crate::plaintext::encode_plaintext;
 
@@ -122,15 +122,8 @@ impl FrameSealer {
         frame: &OutgoingFrame,
         continues_picture: bool,
     ) -> Result<u64, SealError> {
-        let Frame { track, is_keyframe, payload } = &frame.frame;
-        if payload.len().max(frame.padded_length) > MAX_FRAME_LENGTH
-            || frame.description.codec_parameters.len() > FrameDescription::MAX_CODEC_PARAMETERS_LENGTH
-        {
-            return Err(SealError::TooLarge);
-        }
-        if !(1..MAX_LAYER_COUNT).contains(&frame.rendition.into()) {
-            return Err(SealError::InvalidRendition);
-        }
+        let Frame { track, is_keyframe, .. } = &frame.frame;
+        frame.check_limits()?;
         if self.is_bundle_full() {
             return Err(SealError::BundleFull);
         }

@@ -62,6 +62,10 @@ pub const VIEWER_WITHHOLDING_TIMEOUT: Duration =
 /// add their queues and repairs.
 pub const MAX_CALL_BACKLOG: Duration = Duration::from_millis(450);
 
+/// A publisher retains and repairs a held bundle for this long. It leaves 1 s of the 10 s within which a viewer accepts a
+/// frame (I7).
+pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(9);
+
 /// A suspect link and its replacement both deliver for this long before one of them is closed.
 pub const TRIAL_DURATION: Duration = Duration::from_secs(1);
 /// The longest round trip for which P5 holds.

@@ -13,6 +13,7 @@ use strum::EnumCount;
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 
 use crate::RenditionRequest;
+use crate::receipt::{FrameCounts, Receipt};
 
 /// The signature context of [`Hello::proof`].
 pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
@@ -113,6 +114,10 @@ pub enum Message {
     ClockRequest(ClockNonce),
     /// The answer to such a request.
     ClockProof(Box<ClockProof>),
+    /// A publisher asks its ingest relay which frames have arrived, from these frame counts on.
+    ReceiptRequest(Box<FrameCounts>),
+    /// The answer to such a request.
+    Receipt(Box<Receipt>),
 }
 
 impl Message {

@@ -230,6 +230,8 @@ impl Feedback {
     pub const MEDIA_RESENT_FLAG: u8 = 1;
     /// See [`MediaDemand::has_data`](crate::MediaDemand::has_data).
     pub const MEDIA_DATA_FLAG: u8 = 2;
+    /// See [`MediaDemand::is_held`](crate::MediaDemand::is_held).
+    pub const MEDIA_HELD_FLAG: u8 = 4;
     /// The longest encoding with `MAX_REQUEST_COUNT` requests.
     pub const MAX_LENGTH: usize = 80 + 5 * MAX_REQUEST_COUNT;
 

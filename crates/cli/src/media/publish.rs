@@ -15,7 +15,7 @@ use super::sink::Sink;
 use super::source::{Source, SourceOptions};
 use super::totals::Totals;
 use crate::context::{Context, MANIFEST_PATH};
-use crate::failure::{FailureKind, classify_refusal};
+use crate::failure::{FailureKind, classify_refusal, failure};
 
 #[derive(Args)]
 pub struct PublishOptions {
@@ -78,6 +78,27 @@ impl Client for PublishClient {
 
     async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
         self.publisher.send_renditions(frames, capture_time).await
+    }
+
+    async fn wait_for_delivery(&self) {
+        self.publisher.wait_for_delivery().await;
+    }
+
+    fn update_totals(&self, totals: &mut Totals) {
+        let stats = self.publisher.get_input_stats();
+        totals.sent_frame_count = stats.delivered_frame_count;
+        totals.undelivered_frame_count = stats.undelivered_frame_count;
+        totals.dropped_rendition_frame_count = stats.dropped_rendition_frame_count;
+    }
+
+    fn check_end(&self) -> Result<()> {
+        if self.publisher.get_input_stats().has_unconfirmed_end {
+            return Err(failure!(
+                Unavailable,
+                "no relay has confirmed the end of the broadcast, so viewers may lack its last frames; check the uplink"
+            ));
+        }
+        Ok(())
     }
 
     async fn handle_progress(&self, totals: &Totals) {

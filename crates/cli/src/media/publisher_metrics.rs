@@ -32,6 +32,7 @@ impl PublisherMetrics {
             self.last_input.set((totals.input_byte_count, Instant::now()));
         }
         events.add("input_frame_unsent", totals.unsent_frame_count);
+        events.add("input_frame_undelivered", totals.undelivered_frame_count);
         events.add("input_frame_late", totals.late_frame_count);
         events.add("input_datagram_overflow", totals.overflow_datagram_count);
         events.add("input_damaged", totals.damaged_input_count);
@@ -87,7 +88,7 @@ impl PublisherMetrics {
             measurements,
             totals: vec![
                 ("input_bytes", "Media that the encoder supplied", totals.input_byte_count),
-                ("sent_frames", "Frames that were encrypted and sent", totals.sent_frame_count),
+                ("sent_frames", "Frames whose arrival a relay has confirmed", totals.sent_frame_count),
                 ("uplink_sent_bytes", "UDP payload sent to relays", status.sent_byte_count),
                 ("admissions", "Joiners that were admitted", audience.admission_count),
                 ("evicted_devices", "Sessions that a ticket's device limit ended", audience.replaced_device_count),

@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::carrier::print_carrier_event;
 use super::sink::Sink;
-use super::source::Source;
+use super::source::{Input, Source};
 use super::totals::Totals;
 use crate::context::StopSignals;
 use crate::expiry::parse_duration;
@@ -125,6 +125,17 @@ pub trait Client {
         false
     }
 
+    /// Waits at the end of the input until the accepted frames have arrived or count as undelivered.
+    async fn wait_for_delivery(&self) {}
+
+    /// Corrects `totals` for what has become of the frames that [`send_frames`](Self::send_frames) accepted.
+    fn update_totals(&self, _totals: &mut Totals) {}
+
+    /// Fails if [`close`](Self::close) did not deliver the end of the session, and no state reports that.
+    fn check_end(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Is called twice a second if the session has a source.
     async fn handle_progress(&self, _totals: &Totals) {}
 
@@ -153,6 +164,9 @@ struct Session<'a, C> {
     rendition: Cell<u8>,
     is_keyframe_requested: Cell<bool>,
     is_established: Cell<bool>,
+    /// Whether the client has been offered an input, and has not answered yet.
+    is_sending: Cell<bool>,
+    is_closed: Cell<bool>,
 }
 
 /// Returns the output of `future` if it is ready.
@@ -166,7 +180,7 @@ pub async fn run_session(
     output: Output,
     options: &SessionOptions,
     client: &impl Client,
-    source: Option<Source>,
+    mut source: Option<Source>,
     sink: Sink,
 ) -> Result<()> {
     let mut signals = StopSignals::register()?;
@@ -179,9 +193,13 @@ pub async fn run_session(
         rendition: Cell::new(0),
         is_keyframe_requested: Cell::new(false),
         is_established: Cell::new(false),
+        is_sending: Cell::new(false),
+        is_closed: Cell::new(false),
     };
     let has_source = source.is_some();
+    let is_lossless = source.as_ref().is_some_and(Source::supports_backpressure);
     let (discard_sender, discard_requests) = mpsc::unbounded_channel();
+    let mut input = Box::pin(session.send_input(source.as_mut().map(|source| (source, discard_requests))));
     let output_abort = sink.get_abort_handle();
     let mut updates = pin!(session.handle_updates(sink, discard_sender));
     let (mut has_updates_ended, mut has_signal) = (false, false);
@@ -190,7 +208,7 @@ pub async fn run_session(
                 has_updates_ended = true;
                 result
             }
-            result = session.send_input(source.map(|source| (source, discard_requests))) => result,
+            result = &mut input => result,
             () = signals.wait_for_signal() => {
     has_signal = true;
     Ok(())
@@ -198,7 +216,21 @@ pub async fn run_session(
             () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
             () = session.report_progress(has_source) => Ok(()),
         };
+    // Input that a signal or `--duration` cuts off is no failure.
+    let mut unsent_count = session.totals.borrow().unsent_frame_count;
     client.close().await;
+    session.is_closed.set(true);
+    if session.is_sending.get() {
+        result = result.and(input.as_mut().await);
+    }
+    drop(input);
+    if has_updates_ended {
+        unsent_count = session.totals.borrow().unsent_frame_count;
+    }
+    if let Some(source) = &mut source {
+        result = result.and(source.count_remaining_input(&session.totals).await);
+    }
+    client.update_totals(&mut session.totals.borrow_mut());
     if !has_updates_ended {
         let abort_output = async {
             if !has_signal {
@@ -213,6 +245,10 @@ pub async fn run_session(
             result = abort_output => result,
         });
     }
+    if is_lossless {
+        result = result.and(session.check_input_delivery(unsent_count));
+    }
+    result = result.and(client.check_end());
     standard_error::set_status(String::new());
     let totals = session.totals.borrow();
     if output.is_json || session.is_established.get() {
@@ -225,6 +261,22 @@ impl<C: Client> Session<'_, C> {
     fn check_established(&self) -> Result<()> {
         let message = self.client.get_unreached_message().filter(|_| !self.is_established.get());
         message.map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}: {}", self.state.borrow().message)))
+    }
+
+    /// Fails if frames of standard input were lost. A listener and a standby drop `unsent_count` frames by design.
+    fn check_input_delivery(&self, unsent_count: u64) -> Result<()> {
+        let unsent_count = if self.client.has_fixed_recipients() { unsent_count } else { 0 };
+        let losses = [
+            (unsent_count, "were not sent because the session was paused or had ended"),
+            (self.totals.borrow().undelivered_frame_count, "were not confirmed by any relay; check the uplink"),
+        ];
+        let causes =
+            losses.iter().filter(|(count, _)| *count > 0).map(|(count, cause)| format!("{count} frames {cause}"));
+        let causes = Vec::from_iter(causes);
+        if causes.is_empty() {
+            return Ok(());
+        }
+        Err(failure!(Unavailable, "standard input was not delivered whole: {}", causes.join(", and ")))
     }
 
     /// Prints an event that only programs need.
@@ -243,6 +295,7 @@ impl<C: Client> Session<'_, C> {
         let mut next_warning_time = Instant::now();
         loop {
             tokio::time::sleep(interval).await;
+            self.client.update_totals(&mut self.totals.borrow_mut());
             let totals = self.totals.borrow().clone();
             self.print_json_event("progress", &totals);
             self.client.handle_progress(&totals).await;
@@ -271,8 +324,8 @@ impl<C: Client> Session<'_, C> {
     }
 
     /// Returns at the end of the input. If the client ends first, its last update gives the reason.
-    async fn send_input(&self, source: Option<(Source, mpsc::UnboundedReceiver<DiscardRequest>)>) -> Result<()> {
-        let Some((mut source, mut discard_requests)) = source else { return pending().await };
+    async fn send_input(&self, source: Option<(&mut Source, mpsc::UnboundedReceiver<DiscardRequest>)>) -> Result<()> {
+        let Some((source, mut discard_requests)) = source else { return pending().await };
         // Input waits only for the start of a session. A backlog from a later pause would be sealed as fresh, and a
         // listener's backlog would reach the next caller.
         let mut may_wait = source.supports_backpressure() && self.client.has_fixed_recipients();
@@ -286,40 +339,58 @@ impl<C: Client> Session<'_, C> {
                 }
                 input = source.read_input(&self.totals) => input?,
             };
-            let Some(input) = input else { return Ok(()) };
+            let Some(input) = input else {
+                self.client.wait_for_delivery().await;
+                return Ok(());
+            };
             let byte_count: usize = input.frames.iter().map(|frame| frame.frame.payload.len()).sum();
             self.totals.borrow_mut().input_byte_count += byte_count as u64;
             let frame_count = if self.client.sends_all_renditions() { input.frames.len() as u64 } else { 1 };
-            loop {
-                match self.client.send_frames(input.frames.clone(), input.capture_time).await {
-                    Ok(()) => {
-                        self.totals.borrow_mut().sent_frame_count += frame_count;
-                        may_wait = false;
-                    }
-                    Err(Error::Seal(SealError::Paused)) if may_wait => {
-                        tokio::time::sleep(RETRY_INTERVAL).await;
-                        continue;
-                    }
-                    Err(Error::Seal(SealError::Paused)) => {
-                        self.totals.borrow_mut().unsent_frame_count += frame_count;
-                        source.handle_unsent_input(&input);
-                        source.request_keyframe();
-                    }
-                    // A keyframe request here would add load to the slow link.
-                    Err(Error::Late) => {
-                        self.totals.borrow_mut().late_frame_count += frame_count;
-                        source.handle_unsent_input(&input);
-                    }
-                    Err(Error::Closed) => {
+            match self.offer_input(&input, may_wait).await {
+                Ok(()) => {
+                    self.totals.borrow_mut().sent_frame_count += frame_count;
+                    may_wait = false;
+                }
+                Err(Error::Seal(SealError::Paused)) => {
+                    self.totals.borrow_mut().unsent_frame_count += frame_count;
+                    source.handle_unsent_input(&input);
+                    source.request_keyframe();
+                }
+                // A keyframe request here would add load to the slow link.
+                Err(Error::Late) => {
+                    self.totals.borrow_mut().late_frame_count += frame_count;
+                    source.handle_unsent_input(&input);
+                }
+                Err(Error::Closed) => {
+                    self.totals.borrow_mut().unsent_frame_count += frame_count;
+                    if !self.is_closed.get() {
                         drop(discard_requests);
                         return pending().await;
                     }
-                    Err(error) => return Err(error.into()),
                 }
-                break;
+                Err(error) => return Err(error.into()),
+            }
+            if self.is_closed.get() {
+                return Ok(());
             }
             if self.is_keyframe_requested.take() {
                 source.request_keyframe();
+            }
+        }
+    }
+
+    /// Passes `input` to the client. With `may_wait`, it is offered again until the client is no longer paused.
+    async fn offer_input(&self, input: &Input, may_wait: bool) -> Result<(), Error> {
+        self.is_sending.set(true);
+        loop {
+            match self.client.send_frames(input.frames.clone(), input.capture_time).await {
+                Err(Error::Seal(SealError::Paused)) if may_wait && !self.is_closed.get() => {
+                    tokio::time::sleep(RETRY_INTERVAL).await
+                }
+                result => {
+                    self.is_sending.set(false);
+                    return result;
+                }
             }
         }
     }

@@ -6,11 +6,16 @@ use serde::Serialize;
 
 #[derive(Clone, Default, Serialize)]
 pub struct Totals {
+    /// In a broadcast, only the frames whose arrival a relay has confirmed.
     pub sent_frame_count: u64,
     /// Payload bytes of all input frames, whether they were sent or not.
     pub input_byte_count: u64,
-    /// Frames of the input that were dropped during a pause.
+    /// Frames of the input that were dropped during a pause, or that were still waiting at the end.
     pub unsent_frame_count: u64,
+    /// Frames of a broadcast whose rendition the uplink had no room for.
+    pub dropped_rendition_frame_count: u64,
+    /// Encrypted frames of a broadcast that no relay has confirmed.
+    pub undelivered_frame_count: u64,
     /// Frames of a live input that were dropped because the link was too slow or the process was suspended.
     pub late_frame_count: u64,
     /// Datagrams of the input that the kernel dropped from a full buffer.
@@ -40,14 +45,16 @@ impl Totals {
     }
 
     /// Returns the count and the description of each kind of local loss.
-    pub fn list_losses(&self) -> [(u64, &'static str); 5] {
+    pub fn list_losses(&self) -> [(u64, &'static str); 7] {
         [
+            (self.dropped_rendition_frame_count, "frames of renditions that the uplink had no room for"),
+            (self.undelivered_frame_count, "frames that no relay has confirmed"),
             (self.late_frame_count, "input frames that were late"),
             (self.overflow_datagram_count, "input datagrams that overflowed the receive buffer"),
             (self.damaged_input_count, "damaged parts of the MPEG-TS input"),
             (
                 self.ignored_stream_count,
-                "MPEG-TS streams that are neither video nor the first audio, or have an unknown codec",
+                "MPEG-TS streams that are neither video nor the first audio of the first program, or have an unknown codec",
             ),
             (self.unwritten_frame_count, "frames that the output did not take"),
         ]

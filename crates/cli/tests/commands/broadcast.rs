@@ -1,3 +1,5 @@
+mod delivery;
+
 use blindrelay_net::process::Signal;
 
 use crate::support::{Cluster, Process, Workspace, wait_until};

@@ -10,14 +10,15 @@ use blindrelay_proto::{
     Bundle, Counters, Delegated, Incarnation, Instant, Now, Route, Serial, Signer, StreamHeader, SubscriberId,
     UpdateCache,
 };
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::join::{has_room_for_admissions, send_admission_message};
-use blindrelay_session::message::Message;
+use blindrelay_session::message::{Message, Start};
+use blindrelay_session::{MessageEndpoint, is_silent};
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use bytes::Bytes;
 
 use super::admission_pacer::AdmissionPacer;
 use super::clock_responder::ClockResponder;
+use super::delivery::{DeliveryTracker, InputMode};
 use super::renditions::RenditionFilter;
 use super::subscription_requests::{SubscriptionRequests, is_late};
 use crate::relay_connection::RelayConnection;
@@ -32,6 +33,8 @@ const BUNDLE_INTERVAL_LENGTH: f64 = 10_000.0;
 const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(5);
 /// The bytes of key updates that a relay gets before its subscription is granted.
 const MAX_EARLY_UPDATE_LENGTH: usize = 8192;
+/// The media bytes per second that an uplink is assumed to carry before there is a link.
+const INITIAL_MEDIA_RATE: f64 = 100_000.0;
 
 /// What a publisher waits for from its ingest relay.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +47,7 @@ pub enum Obligation {
 pub struct Broadcast {
     pub sender: BroadcastSender,
     pub outgoing: Outgoing,
+    pub delivery: DeliveryTracker,
     /// When this process learned that it is a restored memory snapshot, whose original continued the incarnation.
     pub rollback_time: Option<Instant>,
     header: Box<Delegated<StreamHeader>>,
@@ -57,7 +61,11 @@ pub struct Broadcast {
     /// The bundle interval that each link has requested. It applies while that link leads to the ingest relay.
     requested_intervals: BTreeMap<LinkId, Duration>,
     pub admission_pacer: AdmissionPacer,
+    /// For each link whose subscription has ended during a hold, the newest bundle that it goes on delivering.
+    queued_sequences: BTreeMap<LinkId, u64>,
     last_counter: Option<u64>,
+    /// The media bytes per second of the latest link to an ingest relay.
+    media_rate: f64,
 }
 
 impl Broadcast {
@@ -66,6 +74,7 @@ impl Broadcast {
         Self {
             sender,
             outgoing: Outgoing::new(header.channel, BUNDLE_INTERVAL),
+            delivery: DeliveryTracker::default(),
             rollback_time: None,
             header: Box::new(signer.sign(header)),
             updates: UpdateCache::default(),
@@ -75,7 +84,9 @@ impl Broadcast {
             step: u8::MAX,
             requested_intervals: BTreeMap::new(),
             admission_pacer: AdmissionPacer::default(),
+            queued_sequences: BTreeMap::new(),
             last_counter: None,
+            media_rate: INITIAL_MEDIA_RATE,
         }
     }
 
@@ -107,6 +118,17 @@ impl Broadcast {
             self.outgoing.bundle_interval = MAX_REQUESTED_BUNDLE_INTERVAL;
         }
         self.step = if status.is_congested { status.max_layer as u8 } else { u8::MAX };
+        self.media_rate = status.get_media_rate();
+    }
+
+    /// Returns how long the ingest relay at `link` will take to receive the sealed frames.
+    pub fn get_backlog(&self, now: Instant, link: Option<LinkId>, connection: &RelayConnection) -> Duration {
+        let rtt = link
+            .filter(|link| self.outgoing.fanout.is_subscribed(*link))
+            .and_then(|link| connection.endpoint.get_status(link))
+            .and_then(|status| (!is_silent(now, status.last_received, status.rtt)).then_some(status.base_rtt));
+        let backlog = self.delivery.get_backlog(now, rtt.unwrap_or_default(), rtt.is_none().then_some(self.media_rate));
+        backlog.max(self.outgoing.get_backlog(now, link, connection))
     }
 
     /// Returns whether the uplink carries some renditions and not all. Another ingest relay would rarely carry more.
@@ -115,23 +137,28 @@ impl Broadcast {
     }
 
     /// Seals the renditions of one picture that the uplink has room for.
-    /// Returns the counter of the newest sealed frame.
+    /// Returns the counter of the newest sealed frame, and leaves only the sealed ones in `frames`. An error seals none.
     pub fn seal_frames(
         &mut self,
         now: Now,
-        mut frames: Vec<OutgoingFrame>,
+        frames: &mut Vec<OutgoingFrame>,
+        mode: InputMode,
         counters: &mut Counters,
     ) -> Result<u64, SealError> {
         if frames.is_empty() {
             return Err(SealError::InvalidRendition);
         }
+        frames.iter().try_for_each(OutgoingFrame::check_limits).inspect_err(|error| counters.increment(*error))?;
         // `seal_rendition` needs the renditions of a picture in this order.
         frames.sort_by_key(OutgoingFrame::get_layer);
         frames.iter().for_each(|frame| self.renditions.record_frame(now.instant, frame));
         self.outgoing.fanout.set_offered_rates(self.renditions.get_step_rates(now.instant));
+        let is_paused = self.sender.is_paused(now);
         for frame in frames.extract_if(.., |frame| !self.renditions.accept_frame(now.instant, frame, self.step)) {
             self.sender.stop_rendition(frame.rendition);
-            counters.increment("rendition_frame_dropped");
+            if !is_paused {
+                counters.increment("rendition_frame_dropped");
+            }
         }
         // A keyframe starts a bundle, so that a viewer can start there without earlier frames.
         if frames.iter().any(|frame| frame.get_layer() > 0 && frame.frame.is_keyframe) {
@@ -140,18 +167,21 @@ impl Broadcast {
         for (index, frame) in frames.iter().enumerate() {
             self.last_counter = Some(self.sender.seal_rendition(now, frame, index > 0)?);
             self.outgoing.record_frame(frame.frame.payload.len());
+            self.delivery.record_frame(now.instant, frame, mode);
             if self.sender.is_bundle_full() {
-                self.outgoing.append_bundle(now.instant, self.sender.finish_partial_bundle(now, &frames[index + 1..]));
+                let bytes = self.sender.finish_partial_bundle(now, &frames[index + 1..]);
+                self.append_bundle(now.instant, bytes, false);
             }
         }
-        self.last_counter.ok_or(SealError::Paused)
+        self.last_counter.filter(|_| !(is_paused && frames.is_empty())).ok_or(SealError::Paused)
     }
 
     /// Sends the remaining frames, and then the signed notice that no more follow.
     pub fn end(&mut self, now: Now) {
         self.flush_frames(now);
         self.sender.end_broadcast();
-        self.finish_bundle(now);
+        let bytes = self.sender.finish_bundle(now);
+        self.append_bundle(now.instant, bytes, true);
     }
 
     fn flush_frames(&mut self, now: Now) {
@@ -161,7 +191,24 @@ impl Broadcast {
     }
 
     fn finish_bundle(&mut self, now: Now) {
-        self.outgoing.append_bundle(now.instant, self.sender.finish_bundle(now));
+        let bytes = self.sender.finish_bundle(now);
+        self.append_bundle(now.instant, bytes, false);
+    }
+
+    fn append_bundle(&mut self, now: Instant, bytes: Bytes, ends_broadcast: bool) {
+        self.outgoing.append_bundle(now, bytes);
+        let sequence = self.outgoing.fanout.get_last_sequence().expect("the cache keeps its newest bundle");
+        self.delivery.record_bundle(now, sequence, ends_broadcast);
+        self.outgoing.fanout.set_hold(self.delivery.get_hold(now));
+    }
+
+    /// Expires the unconfirmed bundles, and asks the ingest relay at `link` for a receipt if that is due.
+    pub fn advance_delivery(&mut self, now: Instant, endpoint: &mut Endpoint, link: Option<LinkId>) {
+        self.delivery.expire_bundles(now);
+        self.outgoing.fanout.set_hold(self.delivery.get_hold(now));
+        if let Some((start, link)) = self.delivery.poll_request(now).zip(link) {
+            endpoint.send(link, &Message::ReceiptRequest(Box::new(start)));
+        }
     }
 
     pub fn handle_message(&mut self, now: Now, endpoint: &mut Endpoint, link: LinkId, message: Message) {
@@ -231,16 +278,23 @@ impl Broadcast {
     /// Ends the subscription of `link`, or its request for one.
     pub fn unsubscribe(&mut self, link: LinkId) {
         self.requests.remove(link);
+        self.queued_sequences.extend(self.outgoing.fanout.get_queued_sequence(link).map(|sequence| (link, sequence)));
         self.outgoing.fanout.unsubscribe(link);
     }
 
     /// Starts the subscriptions that are due while `ingest_link` leads to the ingest relay.
     pub fn grant_requests(&mut self, now: Now, endpoint: &mut Endpoint, ingest_link: LinkId, is_uplink_thin: bool) {
+        self.queued_sequences.retain(|link, _| endpoint.get_status(*link).is_some());
         let fanout = &mut self.outgoing.fanout;
         while let Some((link, request)) =
             self.requests.poll_grant(now.instant, ingest_link, is_uplink_thin, fanout, endpoint)
         {
-            fanout.subscribe(now.instant, link, request.start);
+            let start = match (request.start, self.queued_sequences.remove(&link)) {
+                (start, None) => start,
+                (Start::After(sequence), Some(queued_sequence)) => Start::After(sequence.max(queued_sequence)),
+                (_, Some(queued_sequence)) => Start::After(queued_sequence),
+            };
+            fanout.subscribe(now.instant, link, start);
             for update in self.updates.iterate_updates(request.next_generation) {
                 endpoint.send(link, &Message::KeyUpdate(update.bytes().clone()));
             }
@@ -312,7 +366,12 @@ impl Broadcast {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.sender.poll_timeout(), Some(self.get_bundle_time()), self.outgoing.fanout.poll_timeout()])
+        find_earliest([
+            self.sender.poll_timeout(),
+            Some(self.get_bundle_time()),
+            self.outgoing.fanout.poll_timeout(),
+            self.delivery.get_request_time(),
+        ])
     }
 }
 

@@ -60,7 +60,8 @@ pub enum PublisherEvent {
     },
 }
 
-/// The frames that the application has passed to a publisher.
+/// The frames that the application has passed to a publisher. Each is in exactly one of `frame_count`,
+/// `refused_frame_count` and `dropped_rendition_frame_count`, and each sealed one is delivered, undelivered or pending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct InputStats {
@@ -70,6 +71,16 @@ pub struct InputStats {
     pub byte_count: u64,
     /// Frames that were refused, for example during a pause.
     pub refused_frame_count: u64,
+    /// Frames that were not sealed because the uplink has no room for their rendition.
+    pub dropped_rendition_frame_count: u64,
+    /// Sealed frames whose arrival a relay has confirmed.
+    pub delivered_frame_count: u64,
+    /// Sealed frames that the relay has reported as missing, or that none has confirmed within 9 s or before the end.
+    pub undelivered_frame_count: u64,
+    /// Sealed frames that are neither yet.
+    pub pending_frame_count: u64,
+    /// Whether the broadcast was stopped, and no relay has confirmed the signed notice of its end.
+    pub has_unconfirmed_end: bool,
 }
 
 /// A publisher's link to its ingest relay.

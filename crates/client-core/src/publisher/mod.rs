@@ -3,6 +3,7 @@
 mod admission_pacer;
 mod broadcast;
 mod clock_responder;
+mod delivery;
 mod event;
 mod ingest;
 mod join_credit;
@@ -22,10 +23,12 @@ use blindrelay_proto::{
 };
 use blindrelay_roster::{RosterWatcher, Takeover};
 use blindrelay_session::message::{Admission, Message};
+use blindrelay_session::receipt::Receipt;
 use blindrelay_session::{LinkRole, MessageEndpoint};
 use blindrelay_transport::{LinkId, Tap};
 
 use self::broadcast::Broadcast;
+pub use self::delivery::InputMode;
 pub use self::event::{InputStats, PublisherEnd, PublisherEvent, PublisherState, PublisherStatus, UplinkStatus};
 use self::ingest::Ingest;
 use self::join_credit::JoinCredit;
@@ -34,6 +37,8 @@ use crate::sending::FLUSH_DURATION;
 
 /// The state names a missing relay, or a roster that has never answered, after this long.
 const STATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A stopped publisher closes its links after this long, even if no relay has confirmed its last bundle.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(2800);
 
 /// The settings of a [`PublisherNode`].
 pub struct PublisherConfig {
@@ -125,7 +130,7 @@ impl PublisherNode {
         publisher
     }
 
-    /// Seals `frame` and returns its counter. `now` must be read after the payload was obtained (I3).
+    /// Seals `frame` of a [live](InputMode::Live) input and returns its counter. `now` must be read after the payload was obtained (I3).
     pub fn send_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
         self.send_renditions(now, vec![frame.into()])
     }
@@ -133,29 +138,42 @@ impl PublisherNode {
     /// Seals the renditions of one picture into one bundle, except those that the uplink has no room for.
     /// Returns the counter of the newest sealed frame.
     pub fn send_renditions(&mut self, now: Now, frames: Vec<OutgoingFrame>) -> Result<u64, SealError> {
+        self.send_input(now, frames, InputMode::Live)
+    }
+
+    /// Like [`send_renditions`](Self::send_renditions), for an input with this `mode`.
+    pub fn send_input(&mut self, now: Now, mut frames: Vec<OutgoingFrame>, mode: InputMode) -> Result<u64, SealError> {
         let frame_count = frames.len() as u64;
-        let byte_count: usize = frames.iter().map(|frame| frame.frame.payload.len()).sum();
         self.watcher.report_input(now.instant);
         let has_ended = self.has_ended();
         let result = match &mut self.broadcast {
             Some(broadcast) if !has_ended => {
-                broadcast.seal_frames(now, frames, self.connection.endpoint.counters_mut())
+                broadcast.seal_frames(now, &mut frames, mode, self.connection.endpoint.counters_mut())
             }
             _ => Err(SealError::Paused),
         };
         if result.is_ok() {
-            self.input.frame_count += frame_count;
-            self.input.byte_count += byte_count as u64;
+            self.input.frame_count += frames.len() as u64;
+            self.input.byte_count += frames.iter().map(|frame| frame.frame.payload.len() as u64).sum::<u64>();
+            self.input.dropped_rendition_frame_count += frame_count - frames.len() as u64;
         } else {
             self.input.refused_frame_count += frame_count;
         }
         result
     }
 
-    /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.
+    /// Returns how long the link to the relay needs for the frames that it has not sent. Without a relay it is zero,
+    /// except while the frames of a [blocking](InputMode::Blocking) input wait for one.
     pub fn get_backlog(&self, now: Instant) -> Duration {
         let Some(broadcast) = &self.broadcast else { return Duration::ZERO };
-        broadcast.outgoing.get_backlog(now, self.ingest.link(), &self.connection)
+        broadcast.get_backlog(now, self.ingest.link(), &self.connection)
+    }
+
+    /// Returns what has become of the frames of all incarnations.
+    pub fn get_input_stats(&self) -> InputStats {
+        let pending_frame_count = self.broadcast.as_ref().map_or(0, |broadcast| broadcast.delivery.get_pending_count());
+        let undelivered_frame_count = self.input.frame_count - self.input.delivered_frame_count - pending_frame_count;
+        InputStats { pending_frame_count, undelivered_frame_count, ..self.input }
     }
 
     /// Returns a viewer's handshake, for the driver to run on another thread.
@@ -175,12 +193,13 @@ impl PublisherNode {
         self.process_sender_output(now);
     }
 
-    /// Sends the remaining frames, tells the viewers that the broadcast has ended, and closes the links.
+    /// Sends the remaining frames, tells the viewers that the broadcast has ended, and closes the links within 3 s.
     pub fn stop(&mut self, now: Now) {
         if !self.has_ended()
             && let Some(broadcast) = &mut self.broadcast
         {
             broadcast.end(now);
+            self.input.has_unconfirmed_end = true;
         }
         self.end(now.instant, PublisherEnd::Stopped);
     }
@@ -208,7 +227,7 @@ impl PublisherNode {
         });
         PublisherStatus {
             state: self.state,
-            input: self.input,
+            input: self.get_input_stats(),
             sent_byte_count: endpoint.get_sent_length(LinkRole::Backbone.get_config().traffic_class),
             uplink,
             audience: self.get_stats(),
@@ -254,7 +273,8 @@ impl PublisherNode {
         if !self.has_ended() {
             self.watcher.suspend_registration();
             self.set_state(PublisherState::Ended(reason));
-            self.close_time = Some(if reason == PublisherEnd::Stopped { now + FLUSH_DURATION } else { now });
+            let timeout = if self.input.has_unconfirmed_end { CLOSE_TIMEOUT } else { FLUSH_DURATION };
+            self.close_time = Some(if reason == PublisherEnd::Stopped { now + timeout } else { now });
         }
     }
 
@@ -319,8 +339,22 @@ impl PublisherNode {
             (Message::JoinBlocked { sent_count }, _) => self.joins.handle_blocked_report(endpoint, link, sent_count),
             (Message::SourceLost, _) => self.ingest.handle_source_lost(now.instant),
             (Message::Announce(header), _) => self.handle_announcement(now, &header),
+            (Message::Receipt(receipt), _) => self.handle_receipt(now.instant, link, &receipt),
             (message, Some(broadcast)) => broadcast.handle_message(now, endpoint, link, message),
             (_, None) => endpoint.counters_mut().increment("unexpected_message"),
+        }
+    }
+
+    fn handle_receipt(&mut self, now: Instant, link: LinkId, receipt: &Receipt) {
+        let Some(broadcast) = &mut self.broadcast else { return };
+        if Some(link) != self.ingest.link() || receipt.incarnation != broadcast.incarnation().number {
+            return;
+        }
+        self.input.delivered_frame_count += broadcast.delivery.handle_receipt(now, receipt);
+        if self.input.has_unconfirmed_end && !broadcast.delivery.has_unconfirmed_end() {
+            self.input.has_unconfirmed_end = false;
+            // Further heartbeats reveal a lost last batch to the later hops.
+            self.close_time = self.close_time.min(Some(now + FLUSH_DURATION));
         }
     }
 
@@ -346,13 +380,15 @@ impl PublisherNode {
         let Some(broadcast) = &mut self.broadcast else { return };
         let link_status = self.ingest.link().and_then(|link| self.connection.endpoint.get_status(link));
         if let Some(status) = link_status
-            && let Some(bits_per_second) = broadcast.outgoing.update_bitrate(now.instant, status.get_media_rate())
+            && let rate = status.get_media_rate().min(broadcast.delivery.get_max_rate(now.instant))
+            && let Some(bits_per_second) = broadcast.outgoing.update_bitrate(now.instant, rate)
         {
             self.events.push_back(PublisherEvent::Bitrate { bits_per_second });
         }
         if let Some(link) = self.ingest.link() {
             broadcast.follow_uplink(now.instant, &self.connection.endpoint, link);
         }
+        broadcast.advance_delivery(now.instant, &mut self.connection.endpoint, self.ingest.link());
         broadcast.advance(now, &mut self.connection);
     }
 

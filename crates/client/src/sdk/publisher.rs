@@ -1,52 +1,63 @@
 //! Publishing a broadcast.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use blindrelay_e2ee::{OutgoingFrame, SenderStats};
-use blindrelay_proto::{Counters, Now, Trust};
+use blindrelay_proto::{Counters, Entropy, Node, Now, Outbox, Trust};
+use tokio::sync::watch;
 
 use super::driver::{Driven, Driver, Job, QueuedEvent};
 use super::{Error, NetworkOptions};
 use crate::node::tunnel::CarrierEvent;
-use crate::node::{PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus, TrustHolder};
+use crate::node::{
+    InputMode, InputStats, PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus, TrustHolder,
+};
 
 /// Publishes one channel. Dropping it ends the broadcast in the background; [`close`](Self::close) also waits.
 ///
 /// ```no_run
 #[doc = include_str!("../../examples/publish.rs")]
 /// ```
-pub struct Publisher(Driver<PublisherNode>);
+pub struct Publisher(Driver<ObservedNode>, watch::Receiver<InputStats>);
 
 impl Publisher {
     /// Starts to connect, and returns at once. Frames are accepted from [`PublisherState::Live`] on.
     ///
     /// [`PublisherState::Live`]: crate::PublisherState::Live
     pub fn start(config: PublisherConfig, options: &NetworkOptions) -> Result<Self, Error> {
-        Driver::spawn(options, |now, entropy| PublisherNode::new(config, now, entropy)).map(Self)
+        Self::spawn_driver(options, |now, entropy| PublisherNode::new(config, now, entropy))
     }
 
     /// Starts a publisher that goes live only once a roster majority has heard no other publisher of the channel for
     /// 1 s. Until then, and again after it was superseded, its state is [`Standby`](crate::PublisherState::Standby)
     /// and it refuses frames.
     pub fn start_standby(config: PublisherConfig, options: &NetworkOptions) -> Result<Self, Error> {
-        Driver::spawn(options, |now, entropy| PublisherNode::new_standby(config, now, entropy)).map(Self)
+        Self::spawn_driver(options, |now, entropy| PublisherNode::new_standby(config, now, entropy))
+    }
+
+    fn spawn_driver(
+        options: &NetworkOptions,
+        create_node: impl FnOnce(Now, Entropy) -> PublisherNode,
+    ) -> Result<Self, Error> {
+        let (stats, receiver) = watch::channel(InputStats::default());
+        let driver = Driver::spawn(options, |now, entropy| ObservedNode { node: create_node(now, entropy), stats })?;
+        Ok(Self(driver, receiver))
     }
 
     /// Encrypts `frame`, queues it for the relays, and returns its counter. It first waits while the link
-    /// to the relay is more than 0.5 s behind.
+    /// to the relay is more than 0.5 s behind. The frame is resent until a relay confirms it, for up to 9 s.
     ///
     /// While the publisher is not live, this fails with [`SealError::Paused`](crate::SealError::Paused) and the frame
     /// is not sent. The application should go on with its next frame.
     pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
-        let frame = frame.into();
-        Ok(self.0.call_with_backpressure(move |node, now| node.send_frame(now, frame)).await??)
+        self.send_input(vec![frame.into()], None).await
     }
 
     /// Like [`send_frame`](Self::send_frame), for a source that cannot be slowed. A frame that is not encrypted within
     /// 0.3 s of `capture_time` is dropped with [`Error::Late`], so the delay stays bounded on a slow link.
     pub async fn send_live_frame(&self, frame: impl Into<OutgoingFrame>, capture_time: Instant) -> Result<u64, Error> {
-        let frame = frame.into();
-        Ok(self.0.call_for_live_frame(capture_time, move |node, now| node.send_frame(now, frame)).await??)
+        self.send_input(vec![frame.into()], Some(capture_time)).await
     }
 
     /// Like [`send_frame`](Self::send_frame), for all renditions of one picture. Each frame states its `rendition`.
@@ -56,12 +67,37 @@ impl Publisher {
         frames: Vec<OutgoingFrame>,
         capture_time: Option<Instant>,
     ) -> Result<(), Error> {
-        let send = move |node: &mut PublisherNode, now| node.send_renditions(now, frames);
-        match capture_time {
+        self.send_input(frames, capture_time).await.map(drop)
+    }
+
+    async fn send_input(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<u64, Error> {
+        let mode = if capture_time.is_some() { InputMode::Live } else { InputMode::Blocking };
+        let send = move |observed: &mut ObservedNode, now| {
+            let result = observed.node.send_input(now, frames, mode);
+            observed.publish_stats();
+            result
+        };
+        Ok(match capture_time {
             Some(capture_time) => self.0.call_for_live_frame(capture_time, send).await??,
             None => self.0.call_with_backpressure(send).await??,
-        };
-        Ok(())
+        })
+    }
+
+    /// Waits until every accepted frame is delivered or counts as undelivered, which takes at most 9 s after the last.
+    pub async fn wait_for_delivery(&self) -> InputStats {
+        // An error means that the publisher has ended, which settles every frame.
+        drop(self.1.clone().wait_for(|stats| stats.pending_frame_count == 0).await);
+        self.get_input_stats()
+    }
+
+    /// Returns what has become of the frames so far, also after the publisher has ended.
+    pub fn get_input_stats(&self) -> InputStats {
+        let has_ended = self.1.has_changed().is_err();
+        let mut stats = *self.1.borrow();
+        if has_ended {
+            stats.undelivered_frame_count += std::mem::take(&mut stats.pending_frame_count);
+        }
+        stats
     }
 
     /// Returns the next event, or `None` after the last. It is cancel safe.
@@ -71,12 +107,12 @@ impl Publisher {
 
     /// Returns gauges and totals of the audience and its keys.
     pub async fn get_stats(&self) -> Result<SenderStats, Error> {
-        self.0.call(|node, _| node.get_stats()).await
+        self.0.call(|observed, _| observed.node.get_stats()).await
     }
 
     /// Returns the state, and gauges and totals of the input, the uplink, the audience and the roster.
     pub async fn get_status(&self) -> Result<PublisherStatus, Error> {
-        self.0.call(|node, now| node.get_status(now)).await
+        self.0.call(|observed, now| observed.node.get_status(now)).await
     }
 
     /// Returns the newest manifest that the client has learned, also after it has ended. An application that starts
@@ -87,50 +123,81 @@ impl Publisher {
 
     /// Returns the counts of dropped input by reason.
     pub async fn get_counters(&self) -> Result<Counters, Error> {
-        self.0.get_counters(PublisherNode::counters).await
+        self.0.get_counters(|observed| observed.node.counters()).await
     }
 
     /// Sends the remaining frames and ends the broadcast. Takes at most 3 s.
+    /// [`get_input_stats`](Self::get_input_stats) then shows whether they have arrived.
     pub async fn close(&self) {
         self.0.close().await;
+        // The statistics are final once the node is dropped.
+        drop(self.1.clone().wait_for(|_| false).await);
+    }
+}
+
+/// A node whose [`InputStats`] the handle can await, and can read after the node's thread has exited.
+struct ObservedNode {
+    node: PublisherNode,
+    stats: watch::Sender<InputStats>,
+}
+
+impl ObservedNode {
+    fn publish_stats(&self) {
+        let stats = self.node.get_input_stats();
+        self.stats.send_if_modified(|published| std::mem::replace(published, stats) != stats);
+    }
+}
+
+impl Node for ObservedNode {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        self.node.handle_datagram(now, source, datagram);
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.node.advance(now, outbox);
+    }
+
+    fn poll_timeout(&self) -> Option<blindrelay_proto::Instant> {
+        self.node.poll_timeout()
     }
 }
 
 impl QueuedEvent for PublisherEvent {}
 
-impl Driven for PublisherNode {
+impl Driven for ObservedNode {
     type Event = PublisherEvent;
     const CARRIER_EVENT: Option<fn(CarrierEvent) -> PublisherEvent> = Some(PublisherEvent::Carrier);
 
     fn take_event(&mut self) -> Option<PublisherEvent> {
-        self.poll_event()
+        self.publish_stats();
+        self.node.poll_event()
     }
 
     fn take_job(&mut self) -> Option<Job<Self>> {
-        let job = self.poll_job()?;
+        let job = self.node.poll_job()?;
         Some(Box::new(move || {
             let result = job.run();
-            Box::new(move |node: &mut Self, now| node.handle_job_result(now, result))
+            Box::new(move |observed: &mut Self, now| observed.node.handle_job_result(now, result))
         }))
     }
 
     fn get_send_backlog(&self, now: Now) -> Duration {
-        self.get_backlog(now.instant)
+        self.node.get_backlog(now.instant)
     }
 
     fn get_trust(&self) -> Option<&Trust> {
-        Some(self.trust())
+        Some(self.node.trust())
     }
 
     fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
-        self.merge_trust(trust);
+        self.node.merge_trust(trust);
     }
 
     fn start_shutdown(&mut self, now: Now) {
-        self.stop(now);
+        self.node.stop(now);
     }
 
     fn has_ended(&self) -> bool {
-        self.is_finished()
+        self.node.is_finished()
     }
 }

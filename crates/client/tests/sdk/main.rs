@@ -5,12 +5,12 @@ mod backpressure;
 mod broadcast;
 mod call;
 mod cluster;
+mod delivery;
 mod drain;
 mod driver;
 mod flood;
 mod full_relays;
 mod hostile_relay;
-mod known_issues;
 
 use std::time::Duration;
 

@@ -7,6 +7,7 @@ use blindrelay_proto::identity::{BatchKey, UnverifiedSignature};
 use blindrelay_proto::key_update::KeyUpdate;
 use blindrelay_proto::{Bundle, Delegated, Incarnation, Instant, StreamHeader, UpdateCache};
 use blindrelay_session::message::{Message, Start};
+use blindrelay_session::receipt::{FrameCounts, GapLog, Receipt};
 use blindrelay_session::{Fanout, StreamMonitor, VideoNeed};
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
@@ -39,6 +40,7 @@ pub struct Content {
     updates: UpdateCache,
     /// The frame counts of the newest cached bundle.
     frame_counts: [u64; MAX_LAYER_COUNT],
+    gaps: GapLog,
     pub last_bundle: Option<Instant>,
     pub last_frame: Option<Instant>,
 }
@@ -57,6 +59,7 @@ impl Content {
             rollback_detector: RollbackDetector::default(),
             updates: UpdateCache::default(),
             frame_counts: [0; MAX_LAYER_COUNT],
+            gaps: GapLog::default(),
             last_bundle: None,
             last_frame: None,
         }
@@ -78,6 +81,16 @@ impl Content {
             next_generation: Some(self.updates.get_next_generation()),
             renditions: Default::default(),
         }
+    }
+
+    /// Returns which frames have arrived, from the frame counts `start` on.
+    pub fn create_receipt(&self, start: &FrameCounts) -> Message {
+        Message::Receipt(Box::new(Receipt {
+            incarnation: self.incarnation().number,
+            sequence: self.fanout.get_last_sequence().unwrap_or(0),
+            frame_counts: self.frame_counts,
+            gaps: self.gaps.list_gaps(start),
+        }))
     }
 
     /// Decodes and verifies the bundle `bytes`.
@@ -112,7 +125,11 @@ impl Content {
         bundle.remove_earlier_frames(&self.header.get_unverified().channel, &self.frame_counts);
         let bytes = if bundle.frames.len() == frame_count { bytes.clone() } else { bundle.encode().into() };
         self.fanout.append(now, bytes, bundle, Some(origin));
-        self.has_gap |= bundle.get_preceding_counts() != self.frame_counts;
+        let preceding_counts = bundle.get_preceding_counts();
+        if preceding_counts != self.frame_counts {
+            self.has_gap = true;
+            self.gaps.record_gap(&self.frame_counts, &preceding_counts);
+        }
         if bundle.has_keyframe() {
             self.keyframe_period = now..now + (now - self.keyframe_period.start);
             self.has_gap = false;

@@ -272,6 +272,12 @@ impl Broadcast {
                     neighbor.is_source = false;
                 });
             }
+            (Publisher, Message::ReceiptRequest(start)) => {
+                let offer = self.neighbors.get(&link).and_then(|neighbor| neighbor.offer);
+                if let Some(content) = self.content.as_ref().filter(|content| Some(content.incarnation()) == offer) {
+                    context.endpoint.send(link, &content.create_receipt(&start));
+                }
+            }
             (Parent | Child, Message::Unsubscribe) => {
                 if let Some(content) = &mut self.content {
                     content.fanout.unsubscribe(link);

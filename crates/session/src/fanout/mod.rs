@@ -17,7 +17,7 @@ use self::feed::Feed;
 pub use self::feed::RenditionRequest;
 pub use self::feed::is_silent;
 use crate::message::Start;
-use crate::stream_cache::{Cache, LayerRates, MAX_CACHED_LENGTH};
+use crate::stream_cache::{Cache, Hold, LayerRates, MAX_CACHED_LENGTH};
 
 /// A new bundle triggers the feeds that are due within this time, so that they need not wait for the next.
 const EARLY_MARGIN: Duration = Duration::from_millis(5);
@@ -81,9 +81,20 @@ impl Fanout {
         self.cache.offered_rates = rates;
     }
 
+    /// Sets the bundles that every feed must deliver. The owner limits their age, and keeps them within the cache's capacity.
+    pub fn set_hold(&mut self, hold: Option<Hold>) {
+        self.cache.hold = hold;
+    }
+
     /// Returns the sequence number of the newest bundle.
     pub fn get_last_sequence(&self) -> Option<u64> {
         self.cache.get_last_sequence()
+    }
+
+    /// Returns the sequence number of the newest cached bundle that the feed of `link` has passed, if there is a hold.
+    pub fn get_queued_sequence(&self, link: LinkId) -> Option<u64> {
+        let index = self.feeds.get(&link)?.next_index.checked_sub(1)?;
+        (self.cache.hold.is_some() && index >= self.cache.first_index()).then(|| self.cache.get(index).sequence)
     }
 
     /// Returns the newest bundle.

@@ -29,6 +29,20 @@ const BACKFILL_DURATION: Duration = Duration::from_millis(1200);
 /// Bundles that arrived further apart are not merged, because the next relay cannot split them again.
 const MAX_MERGED_DURATION: Duration = Duration::from_millis(400);
 
+/// Returns the share of a cache's capacity that `bundle_count` bundles with a total of `length` bytes take.
+pub fn get_cache_share(bundle_count: usize, length: usize) -> f64 {
+    (bundle_count as f64 / MAX_CACHED_COUNT as f64).max(length as f64 / MAX_CACHED_LENGTH as f64)
+}
+
+/// The bundles of a source that waits for its link. They do not expire, and no feed skips them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hold {
+    /// The sequence number of the first held bundle.
+    pub sequence: u64,
+    /// Whether feeds also keep the video on a link that is too slow for it.
+    pub includes_video: bool,
+}
+
 pub struct CachedBundle {
     pub sequence: u64,
     pub keyframe_layers: LayerSet,
@@ -59,6 +73,7 @@ pub struct BatchKey {
 pub struct Cache {
     /// What a publisher could send if its link allowed it, in place of the rates of the cached layers.
     pub offered_rates: Option<LayerRates>,
+    pub hold: Option<Hold>,
     stream: StreamId,
     bundles: VecDeque<CachedBundle>,
     first_index: u64,
@@ -77,6 +92,7 @@ impl Cache {
     pub fn new(stream: StreamId) -> Self {
         Self {
             offered_rates: None,
+            hold: None,
             stream,
             bundles: VecDeque::new(),
             first_index: 0,
@@ -116,8 +132,9 @@ impl Cache {
             *offset = offset.wrapping_add(length);
         }
         let keyframe_index = self.find_keyframe(now).map_or(u64::MAX, |(index, _)| index);
+        let retained_index = keyframe_index.min(self.find_held_index());
         while let Some(oldest) = self.bundles.front()
-            && ((oldest.arrival + RETENTION < now && self.first_index < keyframe_index)
+            && ((oldest.arrival + RETENTION < now && self.first_index < retained_index)
                 || self.cached_length > MAX_CACHED_LENGTH
                 || self.bundles.len() > MAX_CACHED_COUNT)
         {
@@ -193,6 +210,18 @@ impl Cache {
         self.first_index + self.bundles.partition_point(|bundle| bundle.arrival + age < now) as u64
     }
 
+    /// Returns the index from which bundles are held, or `u64::MAX` without a hold.
+    pub fn find_held_index(&self) -> u64 {
+        self.hold.map_or(u64::MAX, |hold| {
+            self.first_index + self.bundles.partition_point(|bundle| bundle.sequence < hold.sequence) as u64
+        })
+    }
+
+    /// Returns whether feeds must send every cached layer.
+    pub fn holds_video(&self) -> bool {
+        self.hold.is_some_and(|hold| hold.includes_video)
+    }
+
     /// Returns the index and the rendition of the keyframe at which a viewer joins: the lowest rendition's newest.
     pub fn find_keyframe(&self, now: Instant) -> Option<(u64, u8)> {
         let layer = self.get_lowest_rendition();
@@ -204,15 +233,18 @@ impl Cache {
         let oldest_index = self.find_since(now, RETENTION);
         let newest_index = self.get_end_index().saturating_sub(1).max(oldest_index);
         let keyframe_index = self.find_keyframe(now).map_or(newest_index, |(index, _)| index);
-        match start {
+        let held_index = self.find_held_index();
+        let index = match start {
             Start::Keyframe => keyframe_index,
             Start::Backfill => keyframe_index.min(self.find_since(now, BACKFILL_DURATION)),
             Start::Recent(age_ms) => self.find_since(now, Duration::from_millis(age_ms.into())).max(oldest_index),
             Start::After(sequence) => {
                 let offset = self.bundles.partition_point(|bundle| bundle.sequence <= sequence);
-                oldest_index.max(self.first_index + offset as u64)
+                return oldest_index.min(held_index).max(self.first_index + offset as u64);
             }
-        }
+        };
+        // A feed with a hold skips no backlog, so an old keyframe would delay the held bundles.
+        if self.hold.is_some() { index.max(oldest_index).min(held_index) } else { index }
     }
 
     /// Encodes `layers` of the bundles at `indexes`, merged into as few bundles as possible.

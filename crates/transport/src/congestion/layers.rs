@@ -38,6 +38,8 @@ pub struct MediaDemand {
     pub backlog_length: u32,
     /// Whether the media has data frames, which are worth a longer repair than audio and video.
     pub has_data: bool,
+    /// Whether the source waits for the link, so that both ends repair a block for `DELIVERY_TIMEOUT`.
+    pub is_held: bool,
 }
 
 pub struct LayerInput<'a> {

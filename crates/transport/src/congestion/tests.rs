@@ -42,7 +42,7 @@ impl Path {
     fn start(bottleneck: Bottleneck, layer: usize) -> Self {
         let now = Instant::from_micros(1_000_000);
         let mut controller = Controller::new(now, ONE_WAY_DELAY * 2, 0);
-        controller.start_media(now, &MediaDemand { layer_rates: LADDER, backlog_length: 0, has_data: false }, layer);
+        controller.start_media(now, &MediaDemand { layer_rates: LADDER, ..MediaDemand::default() }, layer);
         Self {
             now,
             controller,
@@ -66,8 +66,7 @@ impl Path {
             let time_ms = self.now.as_micros() / 1000;
             let layer = self.controller.policy().max_layer;
             if time_ms.is_multiple_of(100) {
-                self.controller
-                    .set_demand(self.now, &MediaDemand { layer_rates: LADDER, backlog_length: 0, has_data: false });
+                self.controller.set_demand(self.now, &MediaDemand { layer_rates: LADDER, ..MediaDemand::default() });
                 self.queued_length += f64::from(LADDER[layer]).max(self.controller.policy().padding_rate) / 10.0;
             }
             self.send_burst();

@@ -90,6 +90,9 @@ pub struct MediaState {
     /// Whether the media of each direction has data frames.
     pub sends_data: bool,
     pub receives_data: bool,
+    /// [`MediaDemand::is_held`] of each direction.
+    pub sends_held_media: bool,
+    pub receives_held_media: bool,
 }
 
 impl MediaState {
@@ -123,6 +126,9 @@ impl Link {
     pub fn update_media(&mut self, now: Instant, demand: &MediaDemand, interval_s: f64) -> MediaStatus {
         self.controller.set_demand(now, demand);
         if !std::mem::replace(&mut self.media.sends_data, demand.has_data) && demand.has_data {
+            self.schedule_feedback(now);
+        }
+        if !std::mem::replace(&mut self.media.sends_held_media, demand.is_held) && demand.is_held {
             self.schedule_feedback(now);
         }
         // Longer blocks need less repair for each byte.

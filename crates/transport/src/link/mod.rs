@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{MAX_PING_ALLOWANCE, SLOW_PING_DELAY};
+use blindrelay_proto::timeouts::{DELIVERY_TIMEOUT, MAX_PING_ALLOWANCE, SLOW_PING_DELAY};
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
 
@@ -287,8 +287,11 @@ impl Link {
         if self.is_overloaded() { failure_target * OVERLOAD_FAILURE_FACTOR } else { failure_target }
     }
 
-    /// Returns how long a receiver waits for a missing media block, in a direction that `has_data` or not.
-    fn get_repair_timeout(&self, has_data: bool) -> Duration {
+    /// Returns how long a receiver waits for a missing media block, in a direction with this `has_data` and `is_held`.
+    fn get_repair_timeout(&self, has_data: bool, is_held: bool) -> Duration {
+        if is_held {
+            return DELIVERY_TIMEOUT;
+        }
         let rtt = if self.config.waits_for_queue { self.controller.rtt() } else { self.controller.base_rtt() };
         self.config.min_repair_timeout.max(rtt * 4).max(if has_data {
             self.config.min_data_repair_timeout

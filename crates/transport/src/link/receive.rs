@@ -235,6 +235,9 @@ impl Link {
         }
         if is_newest {
             self.media.receives_data = feedback.media_flags & Feedback::MEDIA_DATA_FLAG != 0;
+            // A relay must not prolong the wait of its viewers and children.
+            self.media.receives_held_media =
+                feedback.media_flags & Feedback::MEDIA_HELD_FLAG != 0 && !self.is_initiator;
             let queued_length = self.get_queued_length(Flow::Media);
             let vote = self.controller.handle_report(now, &feedback.arrivals, timestamp, queued_length, self.config);
             vote.into_iter().for_each(|vote| deliver(Delivery::Vote(vote)));

@@ -112,7 +112,8 @@ impl Link {
             self.skip_media_blocks(1, counters, deliver);
         }
         if self.sending_flows.contains(Flow::Media) {
-            let repair_duration = self.get_repair_timeout(self.media.sends_data) + self.controller.rtt();
+            let repair_duration =
+                self.get_repair_timeout(self.media.sends_data, self.media.sends_held_media) + self.controller.rtt();
             self.senders[Flow::Media as usize].expire_blocks(now - repair_duration, BURST_ALLOWANCE);
         }
         let burst = self.plan_burst(now);
@@ -245,7 +246,10 @@ impl Link {
         }
         let receiver = &self.receivers[Flow::Media as usize];
         receiver
-            .get_skip_time(self.get_repair_timeout(self.media.receives_data), BURST_ALLOWANCE)
+            .get_skip_time(
+                self.get_repair_timeout(self.media.receives_data, self.media.receives_held_media),
+                BURST_ALLOWANCE,
+            )
             .unwrap_or(Instant::MAX)
     }
 
@@ -283,7 +287,8 @@ impl Link {
             oldest_media_block: self.senders[Flow::Media as usize].oldest_sequence(),
             media_flags: (u8::from(self.senders[Flow::Media as usize].is_after_abandonment())
                 * Feedback::MEDIA_RESENT_FLAG)
-                | (u8::from(self.media.sends_data) * Feedback::MEDIA_DATA_FLAG),
+                | (u8::from(self.media.sends_data) * Feedback::MEDIA_DATA_FLAG)
+                | (u8::from(self.media.sends_held_media) * Feedback::MEDIA_HELD_FLAG),
             requests: Default::default(),
         };
         let may_repeat = !self.is_overloaded() && self.request_credit > 0.0;

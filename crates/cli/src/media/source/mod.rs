@@ -151,6 +151,18 @@ impl Source {
         Ok(())
     }
 
+    /// Counts the input that was read and not yet returned as unsent in `totals`, at the end of the session.
+    pub async fn count_remaining_input(&mut self, totals: &RefCell<Totals>) -> Result<()> {
+        match &mut self.producer {
+            Producer::Udp { input, .. } => totals.borrow_mut().overflow_datagram_count = input.get_drop_count(),
+            Producer::Stdin { has_ended, .. } => *has_ended = true,
+            Producer::Synthetic(_) => {}
+        }
+        let result = self.discard_backlog(totals).await;
+        self.decoder.update_totals(&mut totals.borrow_mut());
+        result
+    }
+
     /// Waits for the next input, or returns `None` at its end. Adds the input's losses to `totals`. It is cancel safe.
     pub async fn read_input(&mut self, totals: &RefCell<Totals>) -> Result<Option<Input>> {
         loop {

@@ -203,6 +203,10 @@ impl Feed {
         cache: &mut Cache,
         endpoint: &mut Endpoint,
     ) -> Turn {
+        // A join may skip its backlog.
+        if cache.hold.is_some() {
+            (self.join, self.picture_deadline) = (None, Instant::ZERO);
+        }
         let demand = self.get_demand(now, cache);
         if !std::mem::replace(&mut self.is_started, true) {
             // The viewers of a failed relay arrive together, and their video backlogs would fill a shared queue
@@ -222,7 +226,7 @@ impl Feed {
         if let Some(turn) = self.send_keyframe(now, link, &status, cache, endpoint) {
             return turn;
         }
-        let max_layer = status.policy.max_layer as u8;
+        let max_layer = if cache.holds_video() { TOP_LAYER } else { status.policy.max_layer as u8 };
         let is_lowered = max_layer < std::mem::replace(&mut self.allowed_layer, max_layer) && max_layer < self.layer;
         if is_lowered || status.needs_resend {
             self.resend_bundles(link, cache, endpoint);
@@ -314,8 +318,19 @@ impl Feed {
     fn get_demand(&self, now: Instant, cache: &Cache) -> MediaDemand {
         let indexes = self.next_index.max(self.live_index)..cache.get_end_index();
         let backlog_length = if self.is_behind { cache.get_length(indexes, self.get_layers()) } else { 0 };
-        let layer_rates = cache.offered_rates.unwrap_or_else(|| self.get_layer_rates(cache));
-        MediaDemand { layer_rates, backlog_length: backlog_length as u32, has_data: has_recent_data(now, cache) }
+        let mut layer_rates = cache.offered_rates.unwrap_or_else(|| self.get_layer_rates(cache));
+        // The controller cannot choose less than the lowest rendition, so that counts as a part of layer 0.
+        if cache.holds_video()
+            && let Some(lowest_rate) = layer_rates[1..].iter_mut().find(|rate| **rate > 0.0)
+        {
+            layer_rates[0] = std::mem::take(lowest_rate);
+        }
+        MediaDemand {
+            layer_rates,
+            backlog_length: backlog_length as u32,
+            has_data: has_recent_data(now, cache),
+            is_held: cache.hold.is_some(),
+        }
     }
 
     /// Returns the layer to which the feed switches at that layer's next keyframe.
@@ -361,13 +376,18 @@ impl Feed {
         if self.join.is_some() {
             self.follow_join(now, status, cache, endpoint);
         }
-        let is_expired =
-            |index| index < cache.first_index() || (self.join.is_none() && cache.get(index).arrival + RETENTION < now);
+        let held_index = cache.find_held_index();
+        let is_expired = |index| {
+            index < cache.first_index()
+                || (self.join.is_none() && index < held_index && cache.get(index).arrival + RETENTION < now)
+        };
         if self.next_index < end_index && is_expired(self.next_index) {
-            let index = cache.find_since(now, RETENTION);
+            let index = cache.find_since(now, RETENTION).min(held_index);
             endpoint.counters_mut().add("bundle_expired_unsent", index - self.next_index);
             self.next_index = index;
-            self.layer = 0;
+            if !cache.holds_video() {
+                self.layer = 0;
+            }
         }
         while self.next_index < end_index
             && let bundle = cache.get(self.next_index)

@@ -1,0 +1,149 @@
+//! A publisher behind an impaired uplink, relays and a roster node, on virtual time.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use blindrelay_client::node::{PublisherConfig, PublisherNode};
+use blindrelay_net::{Direction, Impaired, LinkProfile};
+use blindrelay_proto::{Bundle, Entropy, Instant, Node, Now, Outbox, UnixTime};
+use blindrelay_relay::{RelayConfig, RelayNode};
+use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
+use blindrelay_testbed::plan::{Deployment, Member, Topology};
+use blindrelay_transport::{Flow, Tap};
+
+/// The layer and the index within it of every frame that a link has delivered to any relay.
+#[derive(Clone, Default)]
+struct ArrivalLog(Arc<Mutex<BTreeSet<(usize, u64)>>>);
+
+impl Tap for ArrivalLog {
+    fn observe(&mut self, _now: Instant, flow: Flow, payload: &[u8]) {
+        if flow == Flow::Media {
+            let bundle = Bundle::decode(payload).unwrap();
+            for (layer, (start, end)) in
+                bundle.get_preceding_counts().into_iter().zip(bundle.get_frame_counts()).enumerate()
+            {
+                self.0.lock().unwrap().extend((start..end).map(|index| (layer, index)));
+            }
+        }
+    }
+}
+
+/// What is wrong during one step.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// The process does not run, and its socket keeps the datagrams that arrive.
+    PublisherStall,
+    RelayStall,
+    /// The datagrams between the publisher and all relays are lost.
+    UplinkOutage,
+    /// Those between the publisher and the relay that was its ingest relay before the fault.
+    IngestOutage,
+}
+
+struct Datagram {
+    source: SocketAddr,
+    destination: SocketAddr,
+    payload: Vec<u8>,
+}
+
+pub struct Network {
+    pub now: Now,
+    pub publisher: Impaired<PublisherNode>,
+    relays: Vec<RelayNode>,
+    roster: (RosterNode, MemoryStorage),
+    ingest_address: Option<SocketAddr>,
+    in_flight: Vec<Datagram>,
+    arrivals: ArrivalLog,
+}
+
+const PUBLISHER_PORT: u16 = 100;
+const ROSTER_PORT: u16 = 101;
+
+fn get_address(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+impl Network {
+    pub fn new(relay_count: u16, uplink: LinkProfile, seed: u64) -> Self {
+        let mut entropy = Entropy::from_seed(seed);
+        let now = Now { instant: Instant::ZERO + Duration::from_secs(100), wall: UnixTime(100) };
+        let relays = (1..=relay_count).map(get_address).collect();
+        let deployment =
+            Deployment::new(Topology { relays, rosters: vec![get_address(ROSTER_PORT)], zone_count: 1 }, seed);
+        let (trust, arrivals) = (&deployment.trust, ArrivalLog::default());
+        let create_relay = |index: u16| {
+            let config = RelayConfig {
+                identity: deployment.derive_identity(Member::Relay(index.into())),
+                trust: trust.clone(),
+                worker_index: 0,
+                worker_count: 1,
+                local_address: get_address(index + 1),
+                max_viewer_count: 100,
+                max_egress_rate: None,
+            };
+            let mut relay = RelayNode::new(config, now, entropy.fork());
+            relay.set_tap(Box::new(arrivals.clone()));
+            relay
+        };
+        let relays = (0..relay_count).map(create_relay).collect();
+        let mut storage = MemoryStorage::default();
+        let config = RosterConfig::new(deployment.derive_identity(Member::Roster(0)), trust.clone());
+        let roster = (RosterNode::new(config, storage.load(), now, entropy.fork()).unwrap(), storage);
+        let config = PublisherConfig { signer: deployment.issue_publisher(0), trust: trust.clone(), audit: None };
+        let mut publisher = Impaired::new(PublisherNode::new(config, now, entropy), seed);
+        Direction::BOTH.into_iter().for_each(|direction| publisher.set_default(direction, uplink));
+        Self { now, publisher, relays, roster, ingest_address: None, in_flight: Vec::new(), arrivals }
+    }
+
+    /// Returns how many distinct frames have reached a relay.
+    pub fn count_arrived_frames(&self) -> u64 {
+        self.arrivals.0.lock().unwrap().len() as u64
+    }
+
+    /// Advances the time by 1 ms.
+    pub fn run_step(&mut self, fault: Option<Fault>) {
+        self.now.instant += Duration::from_millis(1);
+        if fault.is_none() {
+            self.ingest_address = self.publisher.node().get_relay();
+        }
+        let is_blocked = |address: SocketAddr| match fault {
+            Some(Fault::UplinkOutage) => address.port() < PUBLISHER_PORT,
+            Some(Fault::IngestOutage) => Some(address) == self.ingest_address,
+            _ => false,
+        };
+        let mut arrivals = std::mem::take(&mut self.in_flight);
+        arrivals.retain(|datagram| {
+            let addresses = [datagram.source, datagram.destination];
+            !(addresses.contains(&get_address(PUBLISHER_PORT)) && addresses.into_iter().any(is_blocked))
+        });
+        let (roster, storage) = &mut self.roster;
+        if storage.start_write(self.now, roster) {
+            storage.finish_write(self.now, roster);
+        }
+        let mut run_turn = |port, node: &mut dyn Node| {
+            let (source, mut outbox) = (get_address(port), Outbox::default());
+            for mut datagram in arrivals.extract_if(.., |datagram| datagram.destination == source) {
+                node.handle_datagram(self.now, datagram.source, &mut datagram.payload);
+            }
+            node.advance(self.now, &mut outbox);
+            for transmit in outbox.iter() {
+                let destination = transmit.destination;
+                self.in_flight.extend(transmit.datagrams().map(|bytes| Datagram {
+                    source,
+                    destination,
+                    payload: bytes.to_vec(),
+                }));
+            }
+        };
+        run_turn(ROSTER_PORT, roster);
+        if fault != Some(Fault::PublisherStall) {
+            run_turn(PUBLISHER_PORT, &mut self.publisher);
+        }
+        if fault != Some(Fault::RelayStall) {
+            (1..).zip(&mut self.relays).for_each(|(port, relay)| run_turn(port, relay));
+        }
+        self.in_flight.splice(..0, arrivals);
+    }
+}
