@@ -283,3 +283,28 @@ fn own_key_in_a_list_of_the_release_ends_with_a_removal_from_another_directory()
     workspace.run_command(&prepare_sync(workspace, "ada ben", ""));
     assert_eq!([workspace, &unsynchronized].map(has_own_key), [false, false]);
 }
+
+#[test]
+fn recovery_restores_a_suspension() {
+    let mut deployment = start_deployment();
+    let workspace = &copy_with_active_entry(&deployment.workspace, "removed@example.org");
+    write_unrecorded_ticket(workspace, "imported", "removed@example.org", Serial(2));
+    let run_sync = |flags| {
+        let arguments = prepare_sync(workspace, "ada ben removed", flags);
+        workspace.write_file("members.csv", workspace.read_file("members.csv") + "회@bücher.example\n");
+        workspace.run_command(&arguments);
+    };
+    run_sync("--record-local-list");
+
+    deployment.nodes.pop();
+    std::fs::remove_file(deployment.node_workspace.get_path("roster.redb")).unwrap();
+    deployment.node_workspace.run_command("roster --key roster.key --accept-data-loss");
+    let _node = deployment.node_workspace.spawn_process("roster --key roster.key --metrics 127.0.0.1:0");
+    run_sync("--record-local-list");
+    let _publisher = workspace.spawn_process("publish");
+    let (exit_code, _) = workspace.run_to_exit("watch imported --duration 10s");
+    assert_ne!(exit_code, 0, "the suspended ticket plays");
+    assert_suspension(workspace, "imported");
+    run_sync("--yes");
+    assert!(is_ticket_admitted(workspace, "imported"));
+}

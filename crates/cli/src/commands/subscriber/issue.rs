@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::admin::{IssuedTickets, Register, Subscriber, SubscriberState};
+use blindrelay_client::admin::{IssuedTickets, Register, Subscriber, SubscriberState, SuspensionState};
 use blindrelay_client::store::{Record, SubscriberList, TicketFile};
 use blindrelay_net::job_pool::map_in_parallel;
 use blindrelay_proto::{PublicIdentity, Serial, SubscriberId, UnixTime, VerifyingKey};
@@ -131,6 +131,10 @@ impl Issuer {
             let issuer_index = list.insert_issuer(self.get_signing_key());
             for delivery in deliveries {
                 delivery.record_serial(list);
+                let suspension_key = delivery.id.get_suspension_key(delivery.register.get_next_serial());
+                if !delivery.is_renewal && list.registers.contains_key(&suspension_key) {
+                    list.merge_register(suspension_key, SuspensionState::Lifted.to_register());
+                }
                 let is_void = delivery.serial <= list.get_register(&delivery.id).revoked_serial;
                 let entry = list.insert_entry(delivery.name);
                 entry.is_undelivered = false;

@@ -176,7 +176,8 @@ impl Comparison {
         let aliases = self.records.iter().flat_map(|record| &record.aliases);
         let merged_ids = aliases.filter(|(id, register)| *register >= list.get_register(id)).map(|(id, _)| *id);
         let named_ids: HashSet<_> = self.records.iter().map(|record| record.id).chain(merged_ids).collect();
-        let ids: Vec<_> = list.registers.keys().copied().filter(|id| !named_ids.contains(id)).collect();
+        let ids: Vec<_> =
+            list.registers.keys().copied().filter(|id| !named_ids.contains(id) && !id.is_suspension_key()).collect();
         let registers = admin.read_registers(list.get_channel(), ids.clone()).await?;
         let is_lost = |(id, stored): &(_, Register)| list.get_register(id).revoked_serial > stored.revoked_serial;
         let mut lost_ids: BTreeSet<_> = ids.into_iter().zip(registers).filter(is_lost).map(|(id, _)| id).collect();

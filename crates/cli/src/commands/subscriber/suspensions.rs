@@ -28,6 +28,10 @@ impl Suspension {
         self.is_removed == Some(false) && matches!(self.state, Undecided | Disputed)
     }
 
+    fn get_key(&self) -> SubscriberId {
+        self.id.get_suspension_key(self.stored_register.get_next_serial())
+    }
+
     fn get_register(&self) -> Register {
         let is_refused = matches!(self.state, Undecided | Disputed);
         let state = if is_refused { SubscriberState::Unknown } else { SubscriberState::Active };
@@ -55,7 +59,12 @@ impl Suspension {
 
 /// The suspensions among some [`SubscriberRecord`]s.
 #[derive(Default)]
-pub struct Suspensions(Vec<Suspension>);
+pub struct Suspensions {
+    /// Those that are not settled.
+    items: Vec<Suspension>,
+    /// The keys and registers of all suspensions that the roster or the list has.
+    known_registers: Vec<(SubscriberId, Register)>,
+}
 
 impl Suspensions {
     /// Adds those of `ids` that may be suspended by their `registers`, for [`read_states`](Self::read_states).
@@ -71,7 +80,14 @@ impl Suspensions {
             if stored_register.revoked_serial > Serial(0)
                 && matches!(stored_register.state, SubscriberState::Unknown | SubscriberState::Active)
             {
-                self.0.push(Suspension { record_index, id, stored_register, is_removed, stored_state: state, state });
+                self.items.push(Suspension {
+                    record_index,
+                    id,
+                    stored_register,
+                    is_removed,
+                    stored_state: state,
+                    state,
+                });
             }
         }
     }
@@ -83,10 +99,15 @@ impl Suspensions {
         list: &SubscriberList,
         records: &mut [SubscriberRecord],
     ) -> Result<()> {
-        let tickets: Vec<_> = self.0.iter().map(|item| (item.id, item.stored_register.get_next_serial())).collect();
+        for id in records.iter().flat_map(SubscriberRecord::iterate_ids) {
+            let key = id.get_suspension_key(list.get_register(&id).get_next_serial());
+            self.known_registers.extend(list.registers.get(&key).map(|register| (key, *register)));
+        }
+        let tickets: Vec<_> = self.items.iter().map(|item| (item.id, item.stored_register.get_next_serial())).collect();
         let states = admin.read_suspensions(list.get_channel(), &tickets).await?;
-        for (candidate, stored_state) in std::mem::take(&mut self.0).into_iter().zip(states) {
+        for (candidate, stored_state) in std::mem::take(&mut self.items).into_iter().zip(states) {
             let Some(stored_state) = stored_state else { continue };
+            self.known_registers.push((candidate.get_key(), stored_state.to_register()));
             let (stored, listed) = (candidate.stored_register, list.get_register(&candidate.id));
             let record = &mut records[candidate.record_index];
             if matches!(record.standing, Standing::Removed | Standing::RemovalLost)
@@ -108,7 +129,7 @@ impl Suspensions {
             let is_settled = state == stored_state && stored.state == SubscriberState::Active && state != Disputed;
             if !is_settled {
                 suspension.update_record(record);
-                self.0.push(suspension);
+                self.items.push(suspension);
             }
         }
         Ok(())
@@ -116,13 +137,13 @@ impl Suspensions {
 
     /// Returns those of `names`, which belong to the leading records, whose tickets are in `state` and can be confirmed.
     pub fn list_confirmable_names<'a>(&self, names: &[&'a String], state: SuspensionState) -> Vec<&'a str> {
-        let confirmable = self.0.iter().filter(|item| item.is_confirmable() && item.state == state);
+        let confirmable = self.items.iter().filter(|item| item.is_confirmable() && item.state == state);
         confirmable.filter_map(|item| Some(names.get(item.record_index)?.as_str())).collect()
     }
 
     /// Confirms the tickets of those of the leading `records` whom the list shows as subscribers.
     pub fn confirm_tickets(&mut self, records: &mut [SubscriberRecord]) {
-        for suspension in self.0.iter_mut().filter(|item| item.is_confirmable()) {
+        for suspension in self.items.iter_mut().filter(|item| item.is_confirmable()) {
             if let Some(record) = records.get_mut(suspension.record_index) {
                 suspension.state = if suspension.state == Disputed { Lifted } else { Confirmed };
                 suspension.update_record(record);
@@ -130,13 +151,22 @@ impl Suspensions {
         }
     }
 
-    /// Writes the states that have changed, and then the registers of the subscribers.
+    /// Records the states that the roster has after [`write_decisions`](Self::write_decisions).
+    pub fn record_in_list(&self, list: &mut SubscriberList) {
+        let decided = self.items.iter().map(|item| (item.get_key(), item.state.to_register()));
+        decided
+            .chain(self.known_registers.iter().copied())
+            .for_each(|(key, register)| list.merge_register(key, register));
+    }
+
+    /// Writes the states that have changed or that the roster has lost, and then the registers of the subscribers.
     pub async fn write_decisions(&self, admin: &Admin, channel: StreamId) -> Result<()> {
-        let changed = self.0.iter().filter(|item| item.state != item.stored_state);
+        admin.restore_registers(channel, Serial(0), self.known_registers.clone()).await?;
+        let changed = self.items.iter().filter(|item| item.state != item.stored_state);
         let tickets: Vec<_> =
             changed.map(|item| (item.id, item.stored_register.get_next_serial(), item.state)).collect();
         admin.write_suspensions(channel, &tickets).await?;
-        let registers = self.0.iter().map(|item| (item.id, item.get_register())).collect();
+        let registers = self.items.iter().map(|item| (item.id, item.get_register())).collect();
         Ok(admin.restore_registers(channel, Serial(0), registers).await?)
     }
 }

@@ -169,6 +169,7 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
         }
         let aliases = comparison.records.iter().flat_map(|record| &record.aliases);
         aliases.chain(&unnamed_removals).for_each(|(id, register)| list.merge_register(*id, *register));
+        comparison.suspensions.record_in_list(list);
         list.gap_serial = list.gap_serial.max(comparison.gap_serial);
     };
     issuer.store.update_list(LOCK_TIMEOUT, change).context(NO_TICKETS)?;
