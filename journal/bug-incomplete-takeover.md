@@ -23,7 +23,6 @@ registration still exceeds all earlier ones.
 round trip and a probe interval later.
 
 **Limits.** A successor that fails just after its registration has still ended its predecessor, since nobody can foresee that.
-Nodes keep completions in memory. A predecessor that slept through its successor's whole run and a restart of all nodes
-therefore continues, until a relay announces the higher incarnation.
+Nodes kept completions only in memory until [a later fix](bug-superseded-publisher-returns.md).
 
 **Tests.** `crates/roster/tests/roster/takeovers.rs` and `crates/testbed/tests/snapshots/takeovers.rs`.

@@ -32,9 +32,9 @@ instance before its own reply. So replies name the peers' boot IDs, and a mismat
 A second round for every announcement, which also waited for the fsync, was built first. It raised the median confirmation to 402 ms and
 doubled the fsyncs in series, which broke the limits of two tests.
 
-One case is open. A publisher gets a removal before any node has it, or its announcement, on disk. If all nodes then lose power and the
+One case stayed open. A publisher gets a removal before any node has it, or its announcement, on disk. If all nodes then lose power and the
 removal is interrupted, a later ticket gets the serial that the publisher refuses and restores. The rejected design covers this;
-`removal_that_only_a_publisher_has_does_not_void_a_later_ticket` is expected to fail.
+so does [a later fix](bug-unstored-revocation.md).
 
 ## Cost
 

@@ -15,7 +15,7 @@ for the same mistake found two more cases, which this covers too:
 - A command that ended between writing a ticket and recording it left no record of the serial. A serial above the list's bound is now
   stored before the ticket is written.
 
-**What remains.** A directory that did not issue the ticket has no record of its serial. The issuing directory must take part in the recovery.
+A directory that did not issue the ticket has no record of its serial; [a later fix](bug-removal-misses-lost-serial.md) covers that.
 
 **Cost** (computed). One more write of the list for each batch of 8,192 tickets that has a serial above the list's bound. No roster
 request, message or format changes.

@@ -47,7 +47,7 @@ A model tester of that fix found these with the real commands. The first was a r
 | The recovery revived a replaced ticket of 0.1.0 for another spelling | Only the canonical ID's register was copied | Aliases are copied and merged too |
 | After a restore of all nodes, a revoked administrator's ticket played | No step pushed the manifest | `sync --record-local-list` pushes a missing revocation, or fails if that would change the nodes |
 
-One case of the first row is open, with a `#[should_panic]` test. The substitute databases renew a ticket, and the originals return. Before
+One case of the first row stayed open until [a later fix](bug-removal-misses-lost-serial.md). The substitute databases renew a ticket, and the originals return. Before
 any list has restored the gap serial, the holder is removed through the SDK, or from a directory that skipped the recovery. Taking every
 removal's serial from the Unix time would cover it. That was not built: by computation it adds 4 bytes to each 17-byte revocation in a
 publisher's feed and a second write to every removal, and it makes every readmitted ticket depend on an administrator's clock.

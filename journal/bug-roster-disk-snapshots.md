@@ -38,10 +38,7 @@ publisher, and no command may run. So a removal is missing until a witness reach
 gone. The same holds for a node of an earlier membership until it gets the new manifest. What it confirms meanwhile reaches the new roster
 if it is a member.
 
-## Left open
-
-After `--accept-data-loss`, nodes ignore earlier receipts, and the documented `sync` restores the removals. A merge alone would not void
-a ticket that was issued since the loss. `publisher_restores_a_removal_after_an_accepted_loss` is expected to fail.
+Receipts from before an accepted loss were ignored until [a later fix](bug-receipts-after-accepted-loss.md).
 
 ## Cost
 

@@ -26,6 +26,7 @@ state of a node that was never restored. No rule can tell it apart.
 
 A node cannot tell a pause from a restore. After a pause of 1 s it needs the same peers as after a restart: with one node of three down, a
 pause of a second one stops the roster until the first returns. With all nodes present, the view resumes within 500 ms on virtual time.
+[A later fix](bug-pause-stops-degraded-roster.md) limits this to pauses of the whole machine.
 
 ## Tests
 
