@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{HEARTBEAT_INTERVAL, SOURCE_TIMEOUT, TRIAL_DURATION};
+use blindrelay_proto::timeouts::{HEARTBEAT_INTERVAL, MAX_RESUME_DURATION, SOURCE_TIMEOUT, TRIAL_DURATION};
 use blindrelay_session::Fanout;
 use blindrelay_session::message::Start;
 use blindrelay_transport::{Endpoint, LinkId};
@@ -31,6 +31,8 @@ pub struct Request {
     requested_at: Instant,
     /// When a standby gets the stream, unless the first copy is impaired before.
     grant_time: Instant,
+    /// When the first copy was last unimpaired, or `requested_at`.
+    last_unimpaired: Instant,
 }
 
 #[derive(Default)]
@@ -38,7 +40,16 @@ pub struct SubscriptionRequests(BTreeMap<LinkId, Request>);
 
 impl SubscriptionRequests {
     pub fn insert(&mut self, now: Instant, link: LinkId, start: Start, next_generation: u64) {
-        self.0.insert(link, Request { start, next_generation, requested_at: now, grant_time: now + STANDBY_DELAY });
+        self.0.insert(
+            link,
+            Request {
+                start,
+                next_generation,
+                requested_at: now,
+                grant_time: now + STANDBY_DELAY,
+                last_unimpaired: now,
+            },
+        );
     }
 
     pub fn remove(&mut self, link: LinkId) {
@@ -58,18 +69,29 @@ impl SubscriptionRequests {
             return None;
         }
         let is_congested = endpoint.get_status(ingest_link).is_some_and(|status| status.is_congested);
-        if fanout.is_subscribed(ingest_link)
-            && (is_congested || is_late(now, ingest_link, fanout, endpoint) || !fanout.is_complete(ingest_link))
-        {
-            self.0.values_mut().for_each(|request| request.grant_time = now + STANDBY_DELAY);
+        let is_impaired = fanout.is_subscribed(ingest_link)
+            && (is_congested || is_late(now, ingest_link, fanout, endpoint) || !fanout.is_complete(ingest_link));
+        for request in self.0.values_mut() {
+            if is_impaired {
+                // A relay forwards a long bundle only once it is whole, which may take as long again as its upload.
+                let forwarding_delay = if fanout.has_hold() {
+                    (now - request.last_unimpaired).min(MAX_RESUME_DURATION)
+                } else {
+                    Duration::ZERO
+                };
+                request.grant_time = request.grant_time.max(now + STANDBY_DELAY + forwarding_delay);
+            } else {
+                request.last_unimpaired = now;
+            }
         }
         let extra_delay = if is_uplink_thin { THIN_UPLINK_DELAY } else { Duration::ZERO };
         let (link, mut request) = self
             .0
             .extract_if(.., |link, request| *link == ingest_link || now >= request.grant_time + extra_delay)
             .next()?;
-        // The relay has probably received much of the stream since it stated its position.
-        let is_outdated = now >= request.requested_at + TRIAL_DURATION;
+        // The relay has probably received much of the stream since it stated its position. If not, a later
+        // start makes it drop the bundles that are still on their way, so held ones do not take that risk.
+        let is_outdated = now >= request.requested_at + TRIAL_DURATION && !fanout.has_hold();
         // The feed would skip all bundles up to a future position, although the relay counts as subscribed.
         let is_impossible =
             matches!(request.start, Start::After(sequence) if Some(sequence) > fanout.get_last_sequence());
@@ -86,6 +108,20 @@ mod tests {
     use blindrelay_transport::EndpointConfig;
 
     use super::*;
+
+    #[test]
+    fn delayed_grant_skips_no_bundle_of_a_blocking_input() {
+        let endpoint = Endpoint::new(EndpointConfig::default(), Entropy::from_seed(1));
+        let mut fanout = Fanout::new(StreamId([0; 16]));
+        let bundle = blindrelay_proto::Bundle { sequence: 9, ..Default::default() };
+        fanout.append(Instant::ZERO, bundle.encode().into(), &bundle, None);
+        fanout.set_hold(Some(blindrelay_session::Hold { sequence: u64::MAX, includes_video: false }));
+        let mut requests = SubscriptionRequests::default();
+        requests.insert(Instant::ZERO, LinkId(2), Start::After(4), 0);
+        let (_, request) =
+            requests.poll_grant(Instant::ZERO + TRIAL_DURATION * 2, LinkId(1), false, &fanout, &endpoint).unwrap();
+        assert_eq!(request.start, Start::After(4));
+    }
 
     #[test]
     fn position_after_the_newest_bundle_is_not_granted() {

@@ -86,6 +86,11 @@ impl Fanout {
         self.cache.hold = hold;
     }
 
+    /// Returns whether the latest [`set_hold`](Self::set_hold) has set one.
+    pub fn has_hold(&self) -> bool {
+        self.cache.hold.is_some()
+    }
+
     /// Returns the sequence number of the newest bundle.
     pub fn get_last_sequence(&self) -> Option<u64> {
         self.cache.get_last_sequence()
