@@ -46,27 +46,3 @@ hash_pictures() {
 
 # count_packets FILE SELECTOR: prints the number of packets of the first video (v) or audio (a) stream.
 count_packets() { ffprobe -v quiet -f mpegts -select_streams "$2:0" -show_entries packet=size -of csv "$1" | grep -c '^packet'; }
-
-# add_studio TBF_ARGUMENT...: adds the host "studio", whose traffic to the cluster passes a token bucket on the router.
-add_studio() {
-    add_host studio 2
-    run_on router tc qdisc add dev port1 root tbf "$@" || abort_setup "the kernel has no tbf"
-}
-
-# publish_from_studio ARGUMENT...: runs `publish --json` to its end while a recorder runs beside the relays.
-# Prints both summaries, and fails unless every frame that the publisher counts as sent has arrived.
-publish_from_studio() {
-    local start_time=$SECONDS lost_count
-    start_recorder server recorder < /dev/null
-    run_on studio "$BINARY" --json publish "$@" 2> publisher.log
-    echo "publish exited with $? after $((SECONDS - start_time)) s; warnings: $(grep -c warning publisher.log)"
-    sleep 4
-    stop_client "$recorder_pid" recorder
-    print_counters publisher
-    print_counters recorder
-    echo "highest bitrate event after the first: $(grep '"bitrate"' publisher.log | grep -oE '[0-9]+' | tail -n +2 | sort -n | tail -1)"
-    echo "recorder's last states: $(grep -oE '"state":"[a-z-]+"' recorder.log | cut -d'"' -f4 | tail -3 | xargs)"
-    lost_count=$(($(get_counter publisher sent_frame_count) - $(get_counter recorder received_frame_count)))
-    echo "frames that the publisher counts as sent and that never arrived: $lost_count of $(get_counter publisher sent_frame_count)"
-    ((lost_count == 0))
-}
