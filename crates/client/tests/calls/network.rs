@@ -8,7 +8,8 @@ use blindrelay_client::node::{CallEvent, CallNode};
 use blindrelay_client::store::{OrganizationKey, create_invite};
 use blindrelay_net::{Direction, Impaired, LinkProfile};
 use blindrelay_proto::{
-    Contact, Entropy, Identity, Invite, Manifest, Node, Now, Outbox, RelayEntry, Role, Signer, StreamId, UnixTime,
+    Contact, Entropy, Identity, Invite, Manifest, Node, Now, Outbox, RelayEntry, Role, Signer, StreamId, Trust,
+    UnixTime,
 };
 use blindrelay_relay::{RelayConfig, RelayNode};
 
@@ -84,6 +85,7 @@ pub struct Network {
     /// The events of each party.
     pub events: Vec<Vec<CallEvent>>,
     invite: Invite,
+    reporter: (Signer, Trust),
     entropy: Entropy,
     in_flight: Vec<Datagram>,
 }
@@ -122,10 +124,20 @@ impl Network {
         let (invite, entry) = create_invite(&signer, &trust, EXPIRY, &mut entropy);
         let line = StreamId::for_line(&signer.identity.public().signing);
         let ranking = trust.manifest().unwrap().rank_relays(&line).iter().map(|relay| relay.contact.address).collect();
+        let reporter = (signer.clone(), trust.clone());
         let mut listener = CallNode::new_listener(signer, trust, now, entropy.fork());
         listener.set_invites(vec![(entry.id, entry.psk, entry.expiry)]);
-        let mut network =
-            Self { now, relays, ranking, parties: vec![], events: vec![], invite, entropy, in_flight: vec![] };
+        let mut network = Self {
+            now,
+            relays,
+            ranking,
+            parties: vec![],
+            events: vec![],
+            reporter,
+            invite,
+            entropy,
+            in_flight: vec![],
+        };
         network.add_party(listener, LinkProfile::default());
         network.run_for(1000);
         network
@@ -142,6 +154,13 @@ impl Network {
     pub fn add_caller(&mut self, link: LinkProfile) -> usize {
         let node = CallNode::new_caller(self.invite.clone(), self.now, self.entropy.fork());
         self.add_party(node, link)
+    }
+
+    /// Starts another device of the reporter, without invites, and returns its index.
+    pub fn add_listener(&mut self) -> usize {
+        let (signer, trust) = self.reporter.clone();
+        let node = CallNode::new_listener(signer, trust, self.now, self.entropy.fork());
+        self.add_party(node, LinkProfile::default())
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {

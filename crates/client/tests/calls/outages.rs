@@ -40,3 +40,16 @@ fn outage_of_the_caller_frees_the_line_after_2_seconds() {
         assert_eq!(find_end(&network.events[LISTENER]), Some(CallEnd::Session(SessionEnd::Replaced)), "seed {seed}");
     }
 }
+
+#[test]
+fn crash_loop_of_another_device_does_not_displace_a_live_listener() {
+    let mut network = Network::new(2, 0);
+    for _ in 0..9 {
+        let index = network.add_listener();
+        network.run_for(800);
+        network.parties[index].is_suspended = true;
+    }
+    let caller = network.add_caller(LinkProfile::default());
+    network.run_for(3000);
+    assert!(network.events[caller].iter().any(|event| matches!(event, CallEvent::State(CallState::Connected { .. }))));
+}

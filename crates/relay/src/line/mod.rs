@@ -93,7 +93,13 @@ impl Line {
         context.endpoint.set_authorized(link);
         context.endpoint.set_link_config(link, LinkRole::Call.get_config());
         if grant.role == PeerRole::Reporter {
-            self.reporters.drain(..(self.reporters.len() + 1).saturating_sub(MAX_REPORTER_LINK_COUNT));
+            if self.reporters.len() == MAX_REPORTER_LINK_COUNT {
+                // The links of crashed processes may be newer than a live one.
+                let get_last_received =
+                    |link: &LinkId| context.endpoint.get_status(*link).map(|status| status.last_received);
+                let silent_link = self.reporters.iter().copied().min_by_key(get_last_received);
+                self.reporters.retain(|reporter| Some(*reporter) != silent_link);
+            }
             self.reporters.push(link);
             self.forward_held_requests(context, link);
         } else {
