@@ -21,6 +21,7 @@ use super::answer::{AnswerChoice, discard_typed_input, read_answers};
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{Source, SourceOptions};
+use super::totals::Totals;
 use crate::commands::invite::{Reporter, ReporterOptions};
 use crate::commands::invite_store::InviteStore;
 use crate::context::{Context, MANIFEST_PATH, load_access_envelope, read_trust, renew_expired_trust};
@@ -114,7 +115,9 @@ struct Party {
     connected_call: Cell<Option<CallId>>,
     /// The call about which the reporter has been asked.
     ringing_call: Cell<Option<CallId>>,
+    /// Of the current call, or of the one with which the party has ended.
     unconfirmed_frame_count: Cell<u64>,
+    has_call_ended: Cell<bool>,
 }
 
 impl CallCommand {
@@ -125,6 +128,7 @@ impl CallCommand {
             Self::Listen { manifest, answer, zone, reporter: reporter_options, media } => {
                 let mut options = media.get_client_options();
                 options.zone = zone;
+                let start = Instant::now();
                 let reporter = open_listening_reporter(context, &reporter_options, &manifest, &mut options)?;
                 reporter.warn_of_unknown_zone(context, options.zone.as_deref());
                 let Reporter { credential, trust, invites: store } = reporter;
@@ -142,7 +146,8 @@ impl CallCommand {
                         AnswerChoice::Ask => (AnswerMode::Manual, Some(read_answers()?)),
                         AnswerChoice::Automatic => (AnswerMode::Automatic, None),
                     };
-                let (source, sink) = media.open_media().await?;
+                let (mut source, sink) = media.open_media().await?;
+                source.record_start_delay(start.elapsed());
                 let entries = invites.entries.values().cloned();
                 options.answer_mode = answer_mode;
                 options.waits_for_recovery = source.supports_backpressure();
@@ -153,25 +158,20 @@ impl CallCommand {
                     result = context.run_storing_manifests(&manifest, || party.call.get_trust(), session) => result,
                     result = party.follow_invites(context, &store, warning) => result,
                     result = party.follow_answers(answers) => result,
-                }
+                }?;
+                party.check_delivery(&options)
             }
             Self::Dial { invite: path, media } => {
                 media.source.check_exclusive_input(Some(&path), "the invite")?;
                 let invite: Invite = context.open_envelope(&load_access_envelope(&path)?, &path)?;
                 context.check_access("the invite", invite.organization, &invite.pass, &invite.bootstrap)?;
                 let (source, sink) = media.open_media().await?;
-                let is_input_finite = source.supports_backpressure();
                 let mut options = media.get_client_options();
-                options.waits_for_recovery = is_input_finite;
+                options.waits_for_recovery = source.supports_backpressure();
                 let call = Call::dial_with_options(invite, &options)?;
                 let party = Party::new(call, context.output, None);
                 run_session(context.output, &media.session, &party, Some(source), sink).await?;
-                match party.unconfirmed_frame_count.get() {
-                    frame_count @ 1.. if is_input_finite => {
-                        Err(failure!(Unavailable, "{}", describe_unconfirmed_frames(frame_count)))
-                    }
-                    _ => Ok(()),
-                }
+                party.check_delivery(&options)
             }
         }
     }
@@ -218,6 +218,17 @@ impl Party {
             connected_call: Cell::new(None),
             ringing_call: Cell::new(None),
             unconfirmed_frame_count: Cell::new(0),
+            has_call_ended: Cell::new(false),
+        }
+    }
+
+    /// Fails if input that is not live, according to `options`, was not confirmed.
+    fn check_delivery(&self, options: &blindrelay_client::CallOptions) -> Result<()> {
+        match self.unconfirmed_frame_count.get() {
+            frame_count @ 1.. if options.waits_for_recovery => {
+                Err(failure!(Unavailable, "{}", describe_unconfirmed_frames(frame_count)))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -278,6 +289,10 @@ impl Party {
 
     fn describe_state(&self, state: CallState) -> State {
         let is_listener = self.invites.is_some();
+        let is_ended = matches!(state, CallState::Ended(_));
+        if self.has_call_ended.replace(is_ended) && !is_ended {
+            self.unconfirmed_frame_count.set(0);
+        }
         match state {
             CallState::Connecting => State::new("connecting", "looking for a relay"),
             CallState::NoRelay(fault) => State::new("no-relay", fault),
@@ -378,6 +393,12 @@ impl Client for Party {
 
     async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
         self.call.send_renditions(frames, capture_time).await
+    }
+
+    fn update_totals(&self, totals: &mut Totals) {
+        let added_count = self.call.get_dropped_picture_count() - totals.dropped_rendition_frame_count;
+        totals.dropped_rendition_frame_count += added_count;
+        totals.sent_frame_count -= added_count;
     }
 
     fn has_fixed_recipients(&self) -> bool {

@@ -1,9 +1,9 @@
 //! Each frame is delivered or counted, and a command that could not deliver its input or output does not exit with 0.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use blindrelay_net::process::Signal;
 use blindrelay_proto::Entropy;
@@ -99,4 +99,67 @@ fn input_waits_and_both_parties_count_the_frames_that_a_suspension_loses() {
             scope.spawn(move || assert_totals_after_suspension(seed));
         }
     });
+}
+
+#[test]
+fn party_whose_last_input_is_not_confirmed_fails() {
+    for sender_index in 0..2 {
+        let cluster = Cluster::start(1, 1);
+        let mut parties = <[Process; 2]>::from(cluster.start_call("--input -", "--input -"));
+        parties[1 - sender_index].send_signal(Signal::Kill);
+        parties[1 - sender_index].wait_for_exit();
+        write_frames(&mut parties[sender_index], 0..1);
+        parties[sender_index].assert_exit(3);
+    }
+}
+
+/// Blocks a live producer for 3 s, by a late passphrase or by a suspension of the listener, while a source is dialing.
+fn assert_no_input_from_before_the_call(is_suspended: bool) {
+    const INTERVAL: Duration = Duration::from_millis(20);
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("passphrase", "a long passphrase for a test");
+    cluster.run_command("credential create reporter --name desk --new-passphrase-file passphrase");
+    cluster.run_command("--passphrase-file passphrase invite create b --credential desk.key --output b.invite");
+    for name in ["input", "prompt"] {
+        nix::unistd::mkfifo(&cluster.get_path(name), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    }
+    let script = "exec \"$0\" --json --passphrase-file prompt call listen --credential desk.key --input - < input";
+    let mut listener = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
+    let (mut input, start) = (File::create(cluster.get_path("input")).unwrap(), Instant::now());
+    // It catches up at eight times real time, and ends with the listener.
+    std::thread::spawn(move || {
+        (0u32..).try_for_each(|index| {
+            sleep((INTERVAL * index).saturating_sub(start.elapsed()).max(INTERVAL / 8));
+            let mut frame = encode_frame(0);
+            frame[4..8].copy_from_slice(&index.to_be_bytes());
+            input.write_all(&frame)
+        })
+    });
+    let enter_passphrase = || cluster.write_file("prompt", cluster.read_file("passphrase"));
+    if is_suspended {
+        enter_passphrase();
+        listener.wait_for_state("waiting");
+        listener.send_signal(Signal::Stop);
+    }
+    let caller = cluster.spawn_process("call dial b.invite --video-kbps 0 --output -");
+    sleep(Duration::from_secs(3));
+    let resume_time = start.elapsed();
+    if is_suspended {
+        listener.send_signal(Signal::Continue)
+    } else {
+        enter_passphrase()
+    }
+    wait_until(|| caller.get_stdout().len() >= FRAME_LENGTH, || caller.get_stderr());
+    let capture_time = INTERVAL * u32::from_be_bytes(caller.get_stdout()[4..8].try_into().unwrap());
+    assert!(capture_time >= resume_time, "a call after {resume_time:?} got a frame of {capture_time:?}");
+}
+
+#[test]
+fn input_from_the_wait_for_a_passphrase_does_not_reach_a_caller() {
+    assert_no_input_from_before_the_call(false);
+}
+
+#[test]
+fn input_from_a_suspension_of_the_listener_does_not_reach_a_caller() {
+    assert_no_input_from_before_the_call(true);
 }

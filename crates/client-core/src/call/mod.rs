@@ -81,6 +81,7 @@ pub struct CallNode {
     relay: Option<SocketAddr>,
     /// Whether frames were lost since the last video frame.
     has_gap: bool,
+    dropped_picture_count: u64,
     /// When the peer's last frame arrived.
     last_frame: Instant,
     /// When the newest authentic packet of any relay arrived.
@@ -153,6 +154,7 @@ impl CallNode {
             paths: PathSet::default(),
             relay: None,
             has_gap: false,
+            dropped_picture_count: 0,
             last_frame: Instant::ZERO,
             last_packet: now.instant,
             last_run: None,
@@ -226,9 +228,14 @@ impl CallNode {
             self.events.push_back(CallEvent::KeyframeRequested);
         }
         if has_picture && frame.is_none() {
-            self.connection.endpoint.counters_mut().increment("rendition_frame_dropped");
+            self.dropped_picture_count += 1;
         }
         frame.map_or(Ok(()), |frame| self.send_frame(now, frame).map(drop))
+    }
+
+    /// Returns the counter `rendition_frame_dropped`.
+    pub fn get_dropped_picture_count(&self) -> u64 {
+        self.dropped_picture_count
     }
 
     fn check_sending(&self) -> Result<(), SealError> {
@@ -321,6 +328,9 @@ impl CallNode {
     pub fn counters(&self) -> Counters {
         let mut counters = self.connection.endpoint.counters().clone();
         counters.merge(self.session.counters());
+        if self.dropped_picture_count > 0 {
+            counters.add("rendition_frame_dropped", self.dropped_picture_count);
+        }
         counters
     }
 

@@ -1,6 +1,7 @@
 //! One-to-one calls.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
@@ -62,6 +63,7 @@ impl From<&NetworkOptions> for CallOptions {
 pub struct Call {
     driver: Arc<Driver<Party>>,
     polled_calls: Mutex<PolledCalls>,
+    dropped_picture_count: Arc<AtomicU64>,
 }
 
 impl Call {
@@ -120,7 +122,7 @@ impl Call {
             }
         };
         let driver = Driver::spawn_client(&options.network, interface.as_ref(), bootstrap, create_party)?;
-        Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default() })
+        Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default(), dropped_picture_count: Arc::default() })
     }
 
     /// Returns the handle of the `call` of a [`CallEvent::Incoming`].
@@ -129,7 +131,11 @@ impl Call {
     }
 
     fn create_handle(&self, call: Option<CallId>) -> CallHandle {
-        CallHandle { driver: Arc::downgrade(&self.driver), call }
+        CallHandle {
+            driver: Arc::downgrade(&self.driver),
+            call,
+            dropped_picture_count: self.dropped_picture_count.clone(),
+        }
     }
 
     fn lock_polled_calls(&self) -> MutexGuard<'_, PolledCalls> {
@@ -207,6 +213,12 @@ impl Call {
         self.driver.get_counters(|party| party.node.counters()).await
     }
 
+    /// Returns how many pictures [`send_renditions`](Self::send_renditions) has left out because they lacked the rendition
+    /// that was being sent, also after the end.
+    pub fn get_dropped_picture_count(&self) -> u64 {
+        self.dropped_picture_count.load(Ordering::Relaxed)
+    }
+
     /// Hangs up and stops listening. Takes at most 3 s.
     pub async fn close(&self) {
         self.driver.close().await;
@@ -220,6 +232,7 @@ pub struct CallHandle {
     driver: Weak<Driver<Party>>,
     /// `None` for the only call of a source.
     call: Option<CallId>,
+    dropped_picture_count: Arc<AtomicU64>,
 }
 
 impl CallHandle {
@@ -256,7 +269,12 @@ impl CallHandle {
         frames: Vec<OutgoingFrame>,
         capture_time: Option<Instant>,
     ) -> Result<(), Error> {
-        self.run_send_command(capture_time, move |node, now| node.send_renditions(now, frames)).await
+        let send_picture = move |node: &mut CallNode, now| {
+            node.send_renditions(now, frames).map(|()| node.get_dropped_picture_count())
+        };
+        self.dropped_picture_count
+            .fetch_max(self.run_send_command(capture_time, send_picture).await?, Ordering::Relaxed);
+        Ok(())
     }
 
     fn get_driver(&self) -> Result<Arc<Driver<Party>>, Error> {

@@ -214,3 +214,17 @@ fn picture_is_sent_or_counted_when_its_rendition_ends() {
         assert_eq!([call.get_totals(CALLER).lost_count, dropped_count], [expected_count; 2]);
     }
 }
+
+/// The listener cannot tell the pause from a restore, after which it would output its original's frames again.
+#[test]
+#[should_panic(expected = "fresh data frames were skipped")]
+fn paused_listener_accepts_the_data_frames_that_are_still_fresh() {
+    let mut call = Call::connect(0, LinkProfile::default());
+    for (is_suspended, duration_ms) in [(false, 1000), (true, 1100), (false, 1000)] {
+        call.network.parties[LISTENER].is_suspended = is_suspended;
+        call.send_for(duration_ms, &[Track::Data]);
+    }
+    call.stop_parties(CALLER);
+    call.assert_exact_totals(0, false);
+    assert_eq!(call.get_totals(CALLER).lost_count, 0, "fresh data frames were skipped");
+}

@@ -119,3 +119,51 @@ async fn frame_that_directly_precedes_the_close_arrives() {
     source.close().await;
     assert_eq!(wait_for_event!(reporter, CallEvent::Frame(received) => verify_frame(&received.frame)), 7);
 }
+
+/// Returns how many frames `party` has received, missed and left unconfirmed at the end of its call.
+async fn count_frames_until_end(party: &Call) -> [u64; 3] {
+    let mut counts = [0; 3];
+    loop {
+        match party.next_event().await.unwrap() {
+            CallEvent::Frame(_) => counts[0] += 1,
+            CallEvent::Gap { frame_count } => counts[1] += frame_count,
+            CallEvent::Unconfirmed { frame_count } => counts[2] += frame_count,
+            CallEvent::State(CallState::Ended(_)) => return counts,
+            _ => {}
+        }
+    }
+}
+
+/// The source's link is too narrow for the reporter's video, so the relay leaves pictures out.
+#[tokio::test]
+async fn both_parties_count_the_lost_frames_however_the_call_ends() {
+    use blindrelay_client::{Frame, Track};
+
+    let cluster = Cluster::start();
+    for seed in 0..4 {
+        let mut entropy = Entropy::from_seed(seed);
+        let (reporter, invite, entry) = start_reporter(&cluster);
+        reporter.set_invites([entry]).await.unwrap();
+        let mut options = get_loopback_options();
+        options.link.bandwidth_kbps = (400 + entropy.generate_u64() % 600) as f64;
+        let source = Call::dial(invite, &options).unwrap();
+        tokio::join!(wait_for_safety_code(&source), wait_for_safety_code(&reporter));
+        let sent_count = 400 + entropy.generate_u64() % 50;
+        for index in 0..sent_count {
+            let (track, length) = if index < 150 && index % 2 == 0 { (Track::Video, 8000) } else { (Track::Audio, 80) };
+            let frame = Frame { track, is_keyframe: index == 0, payload: vec![0; length].into() };
+            reporter.send_frame(frame).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let party = [&source, &reporter][seed as usize % 2];
+        if seed < 2 {
+            party.hang_up().await.unwrap()
+        } else {
+            party.close().await
+        }
+        let [received_count, missing_count, _] = count_frames_until_end(&source).await;
+        let [.., unconfirmed_count] = count_frames_until_end(&reporter).await;
+        assert!(missing_count > 0, "seed {seed}");
+        assert_eq!([missing_count, unconfirmed_count], [sent_count - received_count; 2], "seed {seed}");
+    }
+}

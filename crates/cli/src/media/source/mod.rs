@@ -112,6 +112,15 @@ impl Source {
         matches!(self.producer, Producer::Stdin { .. })
     }
 
+    /// Records that the command ran for `delay` before it opened the source, which may have blocked the producer.
+    pub fn record_start_delay(&mut self, delay: Duration) {
+        if let Producer::Stdin { input, .. } = &mut self.producer
+            && input.has_unread_bytes()
+        {
+            input.record_blocked_producer(delay);
+        }
+    }
+
     /// Makes the next synthetic picture a keyframe.
     pub fn request_keyframe(&mut self) {
         if let Producer::Synthetic(source) = &mut self.producer {
@@ -136,7 +145,7 @@ impl Source {
                     if chunk_count >= MIN_DISCARD_CHUNK_COUNT && start.elapsed() >= MAX_DISCARD_DURATION {
                         break;
                     }
-                    chunk_count += 1;
+                    chunk_count = if input.has_unread_bytes() { chunk_count + 1 } else { 0 };
                     *has_ended = read_next_chunk(input, &mut self.decoder).await?;
                 }
                 Producer::Udp { input, arrival_time, .. } if *arrival_time <= start => {

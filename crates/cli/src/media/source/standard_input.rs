@@ -14,8 +14,11 @@ use tokio::sync::mpsc;
 const CHUNK_LENGTH: usize = 64 << 10;
 /// An input that has not been empty for this long may have blocked the producer, which then has a backlog of its own.
 const BACKLOG_DELAY: Duration = Duration::from_millis(250);
-/// The time for which such a producer is assumed to write its backlog, once nothing blocks it.
+/// How often an idle input is seen to be empty.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Such a producer is assumed to write its backlog in half the time for which it was blocked, within these limits.
 const CATCH_UP_DURATION: Duration = Duration::from_secs(1);
+const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 
 /// Reads standard input on a thread, at most two chunks ahead.
 pub struct StandardInput {
@@ -38,9 +41,10 @@ impl StandardInput {
             let (mut reader, mut buffer) = (Blocking(&*file), vec![0; CHUNK_LENGTH]);
             let mut empty_time = Instant::now();
             loop {
-                while !reader.poll_readable(Some(Duration::ZERO)) {
-                    reader.poll_readable(None);
-                    empty_time = Instant::now();
+                // The clock is read before each poll, since the process may be suspended during it.
+                let (mut poll_time, mut timeout) = (Instant::now(), Duration::ZERO);
+                while !reader.poll_readable(Some(timeout)) {
+                    (empty_time, poll_time, timeout) = (poll_time, Instant::now(), POLL_INTERVAL);
                 }
                 pending_count.fetch_add(1, Ordering::SeqCst);
                 let result = reader.read(&mut buffer).map(|length| buffer[..length].to_vec());
@@ -57,17 +61,25 @@ impl StandardInput {
         let Some((empty_time, result)) = self.chunks.recv().await else { return Ok(None) };
         self.pending_count.fetch_sub(1, Ordering::SeqCst);
         if empty_time.elapsed() >= BACKLOG_DELAY {
-            self.catch_up_end = Instant::now() + CATCH_UP_DURATION;
+            self.record_blocked_producer(empty_time.elapsed());
         }
         result.map(Some)
     }
 
+    /// Records that the producer may have been blocked for `duration` until now.
+    pub fn record_blocked_producer(&mut self, duration: Duration) {
+        let catch_up_duration = (duration / 2).clamp(CATCH_UP_DURATION, MAX_CATCH_UP_DURATION);
+        self.catch_up_end = self.catch_up_end.max(Instant::now() + catch_up_duration);
+    }
+
+    pub fn has_unread_bytes(&self) -> bool {
+        // Bytes are counted before they leave the descriptor, so this order misses none.
+        Blocking(&*self.file).poll_readable(Some(Duration::ZERO)) || self.pending_count.load(Ordering::SeqCst) > 0
+    }
+
     /// Returns whether later chunks may contain bytes that were produced before this call.
     pub fn has_backlog(&self) -> bool {
-        // Bytes are counted before they leave the descriptor, so this order misses none.
-        Blocking(&*self.file).poll_readable(Some(Duration::ZERO))
-            || self.pending_count.load(Ordering::SeqCst) > 0
-            || Instant::now() < self.catch_up_end
+        self.has_unread_bytes() || Instant::now() < self.catch_up_end
     }
 }
 
