@@ -536,7 +536,7 @@ impl RosterNode {
                     send_message(&mut self.endpoint, link, &Reply::Acknowledgement { tag, result: Ok(boot) });
                 }
                 _ => {
-                    self.presence.start_serving();
+                    self.presence.start_serving(self.clock_check_time);
                     self.announce_serving();
                 }
             }

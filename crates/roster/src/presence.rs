@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::id::{hash_parts, truncate};
+use blindrelay_proto::timeouts::VIEW_LEASE;
 use blindrelay_proto::{Incarnation, Instant, StreamId};
 
 use crate::message::{Heartbeat, IncarnationRank, ProbeRequest, PublisherStatus};
@@ -12,6 +13,8 @@ use crate::message::{Heartbeat, IncarnationRank, ProbeRequest, PublisherStatus};
 const VACANCY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A longer time without a probe of any ready publisher may be the node's own outage, so it does not count as silence.
 const MAX_PROBE_GAP: Duration = Duration::from_millis(500);
+/// How long a node that begins to serve waits for the publisher to reconnect. One that takes longer has paused anyway.
+const RECONNECT_TIMEOUT: Duration = VIEW_LEASE;
 
 /// Returns the channel under which nodes store the highest incarnation of `channel` that completed its registration.
 pub(crate) fn get_completion_channel(channel: StreamId) -> StreamId {
@@ -32,6 +35,8 @@ struct ChannelPresence {
     ready_time: Option<Instant>,
     /// Standbys wait until this time for the author of the highest incarnation to complete its registration.
     reservation_expiry: Instant,
+    /// Whether the registered publisher has been ready since the node began to serve, or there is none.
+    has_reconnected: bool,
 }
 
 impl ChannelPresence {
@@ -53,13 +58,16 @@ pub(crate) struct Occupancy {
 #[derive(Default)]
 pub(crate) struct Presence {
     channels: BTreeMap<StreamId, ChannelPresence>,
+    reconnect_deadline: Instant,
 }
 
 impl Presence {
     /// Discards all silence, because the node could receive from no publisher before it began to serve.
-    pub fn start_serving(&mut self) {
+    pub fn start_serving(&mut self, now: Instant) {
+        self.reconnect_deadline = now + RECONNECT_TIMEOUT;
         for presence in self.channels.values_mut() {
             (presence.silence, presence.ready_time) = (Duration::ZERO, None);
+            presence.has_reconnected = false;
         }
     }
 
@@ -96,6 +104,7 @@ impl Presence {
             presence.heartbeat = Some((now, heartbeat));
             if request.is_ready {
                 (presence.silence, presence.ready_time) = (Duration::ZERO, Some(now));
+                presence.has_reconnected = true;
             }
             return Occupancy { is_vacant: false, is_superseded: false };
         }
@@ -103,6 +112,7 @@ impl Presence {
         let is_unused = highest.is_none() && presence.heartbeat.is_none();
         if is_unused {
             (presence.silence, presence.ready_time) = (VACANCY_TIMEOUT, Some(now));
+            presence.has_reconnected = true;
         } else if request.is_ready {
             presence.count_silence(now);
         }
@@ -110,7 +120,8 @@ impl Presence {
         if has_reservation {
             presence.reservation_expiry = now + VACANCY_TIMEOUT;
         }
-        let is_silent = request.is_ready && presence.silence >= VACANCY_TIMEOUT;
+        let may_reconnect = !presence.has_reconnected && now < self.reconnect_deadline;
+        let is_silent = request.is_ready && !may_reconnect && presence.silence >= VACANCY_TIMEOUT;
         let is_vacant = is_unused || (is_silent && (has_reservation || now >= presence.reservation_expiry));
         Occupancy { is_vacant, is_superseded: false }
     }

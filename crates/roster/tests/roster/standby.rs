@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_net::{Direction, Impairment};
+use blindrelay_net::{Direction, Impairment, LinkProfile};
 use blindrelay_roster::{AdminEvent, Takeover, WatcherEvent};
 
 use crate::cluster::{Cluster, get_address, get_lossy_link};
@@ -108,4 +108,28 @@ fn status_tells_a_publisher_without_input_from_one_without_a_view() {
     assert_eq!(get_status(&mut cluster), Some([false, true, true]));
     set_outbound(&mut cluster, 0, Impairment::Blocked);
     assert_eq!(get_status(&mut cluster), Some([true, true, true]));
+}
+
+#[test]
+fn restarted_nodes_wait_for_a_distant_publisher_but_not_for_a_dead_one() {
+    let mut cluster = Cluster::start(3);
+    let publisher = cluster.add_publisher();
+    for direction in Direction::BOTH {
+        let link = LinkProfile { rtt_ms: 400.0, ..LinkProfile::default() };
+        cluster.publishers[publisher].set_default(direction, link);
+    }
+    cluster.wait_until(|cluster| has_view(cluster, publisher));
+    let standby = add_standby(&mut cluster);
+    cluster.run_for(4_000);
+    for slot in 0..3 {
+        cluster.start_node(slot);
+        cluster.wait_until_serving();
+    }
+    cluster.run_for(6_000);
+    assert_eq!(cluster.publishers[publisher].node().last_event, None);
+
+    set_outbound(&mut cluster, publisher, Impairment::Blocked);
+    cluster.start_all_nodes();
+    let delay = cluster.wait_until(|cluster| has_view(cluster, standby));
+    assert!(delay < Duration::from_millis(2_700), "took {delay:?}");
 }
