@@ -25,3 +25,13 @@ still delivers old media.
 
 **Tests.** `input_that_was_never_empty_has_a_backlog_although_no_chunk_waited_long`,
 `new_recipient_gets_only_the_input_that_follows_its_state`, `no_unit_has_a_part_of_discarded_input_or_depends_on_it`.
+
+## A late start, and a suspension
+
+A model tester who checked clients' records got input from before the call to a source, when the listener had waited 4 s for its passphrase or was
+suspended. The reader took its own start, and the return of a blocking poll, as times at which the pipe was empty.
+
+It now polls every 100 ms and reads the clock before each poll, and the time before it started counts as blocked if the pipe has bytes. The discard lasts
+for half of the blocked time, from 1 to 5 s. A longer one would overflow the queue of received frames, which wait for `connected`. That delay is the cost.
+
+**Tests.** `input_from_the_wait_for_a_passphrase_does_not_reach_a_caller`, `input_from_a_suspension_of_the_listener_does_not_reach_a_caller`.
