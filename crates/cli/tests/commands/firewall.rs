@@ -13,29 +13,35 @@ const GATEWAY_NAME: &str = "gateway.invalid";
 /// Owns a node's advertised UDP address, and forwards to its real one while it is open.
 pub struct Firewall {
     is_open: Arc<AtomicBool>,
+    passes_replies: Arc<AtomicBool>,
 }
 
 impl Firewall {
     pub fn start(advertised: SocketAddr, node: SocketAddr) -> Self {
         let is_open = Arc::new(AtomicBool::new(false));
+        let passes_replies = Arc::new(AtomicBool::new(false));
+        let reply_flag = Arc::downgrade(&passes_replies);
         let outside = Arc::new(UdpSocket::bind(advertised).unwrap());
         let flag = Arc::downgrade(&is_open);
         let mut insides = std::collections::HashMap::new();
         let replies = outside.clone();
-        spawn_receiver(outside, flag.clone(), move |client, datagram| {
+        spawn_receiver(outside, flag, move |client, datagram| {
             let inside = insides.entry(client).or_insert_with(|| {
                 let inside = Arc::new(UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
                 let replies = replies.clone();
-                spawn_receiver(inside.clone(), flag.clone(), move |_, reply| drop(replies.send_to(reply, client)));
+                spawn_receiver(inside.clone(), reply_flag.clone(), move |_, reply| {
+                    drop(replies.send_to(reply, client))
+                });
                 inside
             });
             let _ = inside.send_to(datagram, node);
         });
-        Self { is_open }
+        Self { is_open, passes_replies }
     }
 
     pub fn set_open(&self, is_open: bool) {
         self.is_open.store(is_open, Ordering::Relaxed);
+        self.passes_replies.store(is_open, Ordering::Relaxed);
     }
 }
 
@@ -232,4 +238,36 @@ fn fork_is_refused_and_manifests_are_fetched_without_udp() {
     blocked.spawn_with_variables("manifest pull --manifest fork", &[]).assert_exit(0);
     assert_eq!(cluster.run_json("manifest show --manifest fork")["version"], 4);
     blocked.spawn_with_variables("publish --manifest expired", &[]).wait_for_state("live");
+}
+
+#[test]
+fn publisher_falls_back_if_only_the_udp_of_its_roster_or_its_relays_is_blocked() {
+    for open_index in 0..2 {
+        let blocked = BlockedCluster::start("127.0.0.1", true);
+        blocked.firewalls[open_index].set_open(true);
+        wait_for_carrier(&blocked.cluster.start_publisher(""), "websocket");
+    }
+}
+
+#[test]
+fn caller_falls_back_before_its_link_ends_if_only_outbound_udp_is_blocked() {
+    let blocked = BlockedCluster::start("127.0.0.1", true);
+    blocked.set_udp_open(true);
+    let (_listener, caller) = blocked.cluster.start_call("", "");
+    let start = std::time::Instant::now();
+    blocked.firewalls[0].is_open.store(false, Ordering::Relaxed);
+    wait_for_carrier(&caller, "websocket");
+    // The relay keeps sending until the link times out, after 10 s.
+    assert!(start.elapsed() < Duration::from_secs(6), "{:?}", start.elapsed());
+}
+
+#[test]
+fn silent_proxy_is_reported_and_only_https_proxy_applies() {
+    let blocked = BlockedCluster::start("localhost", true);
+    let silent_proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = silent_proxy.local_addr().unwrap().to_string();
+    let publisher = blocked.spawn_with_variables("publish", &[("HTTPS_PROXY", ""), ("https_proxy", &address)]);
+    let listener = blocked.spawn_with_variables("call listen", &[("ALL_PROXY", &format!("socks5://{address}"))]);
+    wait_for_carrier(&listener, "websocket");
+    publisher.wait_for_stderr("HTTPS_PROXY");
 }

@@ -147,3 +147,22 @@ fn call_continues_after_its_relays_get_new_addresses() {
         party.wait_for_frames();
     }
 }
+
+#[test]
+fn status_with_an_old_manifest_follows_a_moved_roster_and_reports_a_revocation() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create monitor");
+    let monitor = cluster.copy_files();
+    let port = Port::reserve();
+    cluster.roster[0].address.set_port(port.number);
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    monitor.run_command("status --credential monitor.key");
+
+    monitor.run_command("manifest pull");
+    cluster.run_command("credential revoke monitor");
+    cluster.run_command("manifest push");
+    monitor.assert_failure("status --credential monitor.key", 4, "revoked");
+}

@@ -184,3 +184,25 @@ fn tunnel_to_a_restarted_gateway_is_replaced() {
     network.tunnels.values_mut().for_each(|(_, is_known)| *is_known = false);
     assert_eq!(network.run(10_000, &[1]), 5250);
 }
+
+#[test]
+fn client_of_only_the_roster_returns_to_udp() {
+    let mut network = Network::new(Carrier::Udp, &["wss"], &[Carrier::WebSocket]);
+    network.router.directory.values_mut().for_each(|entry| entry.is_relay = false);
+    network.run(3000, &[1, 2]);
+    assert_eq!(network.router.carrier(), Carrier::WebSocket);
+    network.working_carriers.push(Carrier::Udp);
+    assert_eq!((network.run(17_000, &[1, 2]), network.router.carrier()), (0, Carrier::Udp));
+}
+
+#[test]
+fn unused_route_gives_way_to_a_new_one() {
+    let mut network = Network::new(Carrier::WebSocket, &["wss"], &[Carrier::WebSocket]);
+    for host in 3..=200 {
+        let gateways = network.router.directory[&get_address(1)].gateways.clone();
+        network.router.directory.entry(get_address(host)).or_default().gateways = gateways;
+    }
+    assert_eq!(network.run_step(&Vec::from_iter(1..200)).len(), MAX_ROUTE_COUNT);
+    assert!(network.run(3000, &[200]) <= 1000);
+    assert_eq!(network.tunnels.len(), MAX_ROUTE_COUNT);
+}

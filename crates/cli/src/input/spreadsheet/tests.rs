@@ -160,3 +160,16 @@ fn value_with_a_comma_needs_quotes() {
     assert_eq!(parse_filtered(text, &["plan!=\"Gold, annual\""]).unwrap(), ["b@x.org"]);
     assert_eq!(parse_filtered("email,end\na@x.org,\nb@x.org,2026\n", &["end="]).unwrap(), ["a@x.org"]);
 }
+
+#[test]
+fn quotes_around_a_value_make_no_difference_to_a_filter() {
+    for text in
+        ["email,plan\na@x.org,gold\nb@x.org,free", "\"email\", \"plan\"\n\"a@x.org\", \"gold\"\n\"b@x.org\", \"free\""]
+    {
+        for filter in ["plan!=gold", "plan != \"gold\"", "plan!='gold'", "plan != “gold”"] {
+            assert_eq!(parse_filtered(text, &[filter]).unwrap(), ["b@x.org"], "{filter} on {text:?}");
+        }
+    }
+    let error = parse_filtered("email,plan\na@x.org,\"A, x\"\nb@x.org,\"B, y\"", &["plan=\"A, x\", \"B, y\""]);
+    assert!(error.unwrap_err().contains("--where is ambiguous"));
+}
