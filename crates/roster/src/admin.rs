@@ -19,7 +19,9 @@ use crate::register::{Register, SubscriberState};
 
 /// How long a request may make no progress, unless [`AdminNode::set_timeout`] changes it.
 pub const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// The longest that a status request waits for a node.
+/// The longest that a status request waits for its first answer. It covers the TCP fallback and a search for moved nodes.
+const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest that a status request waits for each further node.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest that a push waits for a node to store the manifests.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -222,9 +224,9 @@ impl AdminNode {
     }
 
     /// Asks every node for its state, and about the publisher of `channel`. Ends with [`AdminEvent::Status`] when all
-    /// have answered, or after 2 s.
+    /// have answered, after 5 s without any answer, or 2 s after the latest.
     pub fn start_status(&mut self, now: Now, channel: Option<StreamId>) -> RequestId {
-        let deadline = now.instant + STATUS_TIMEOUT.min(self.coordinator.timeout);
+        let deadline = now.instant + FIRST_STATUS_TIMEOUT.min(self.coordinator.timeout);
         self.start_survey(Survey { channel, deadline, next_poll: None, statuses: BTreeMap::new() })
     }
 
@@ -243,7 +245,10 @@ impl AdminNode {
             return;
         }
         self.coordinator.set_membership(self.links.membership().hash, self.links.get_node_count());
-        self.surveys.values_mut().for_each(|survey| survey.statuses.clear());
+        for survey in self.surveys.values_mut() {
+            survey.statuses.clear();
+            survey.deadline = now.instant + FIRST_STATUS_TIMEOUT.min(self.coordinator.timeout);
+        }
         let node_count = self.links.get_node_count();
         self.listings.values_mut().for_each(|listing| listing.reset_nodes(node_count));
         self.send_listing_requests();
@@ -333,7 +338,10 @@ impl AdminNode {
             Reply::Acknowledgement { tag, result } => self.coordinator.handle_acknowledgement(now, slot, tag, result),
             Reply::Status { operation, status } => {
                 if let Some(survey) = self.surveys.get_mut(&RequestId(operation)) {
-                    survey.statuses.insert(slot, status);
+                    let is_new = survey.statuses.insert(slot, status).is_none();
+                    if is_new && survey.next_poll.is_none() {
+                        survey.deadline = now + STATUS_TIMEOUT.min(self.coordinator.timeout);
+                    }
                 }
             }
             Reply::Holders { tag, page } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::admin::{
-    ClusterStatus, PublisherStatus, RelayReport, RelayStatus, RosterReport, RosterState, SubscriberState,
+    AdminError, ClusterStatus, PublisherStatus, RelayReport, RelayStatus, RosterReport, RosterState, SubscriberState,
 };
 use blindrelay_proto::ManifestId;
 use clap::Args;
@@ -112,6 +112,9 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         ));
     }
 
+    if let Some(refusal) = status.roster.iter().find_map(|node| node.refusal).filter(|_| !has_roster_majority(&status)) {
+        return Err(AdminError::Untrusted(refusal).into());
+    }
     if let Ok(Some(description)) = &rollback {
         return Err(failure!(Unavailable, "{description}"));
     }

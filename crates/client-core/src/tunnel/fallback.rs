@@ -1,4 +1,4 @@
-//! Decides between the preferred carrier and WebSocket, for all nodes of a client at once.
+//! Decides between the preferred carrier and WebSocket, for all relays or all roster nodes of a client at once.
 //!
 //! One silent node is no reason for TCP: a failed relay would otherwise show its gateway's name to the resolver and the
 //! network of each of its clients.

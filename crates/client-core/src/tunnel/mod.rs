@@ -17,16 +17,21 @@ use std::time::Duration;
 use blindrelay_proto::gateway_message::{append_datagram, split_message};
 use blindrelay_proto::manifest_fetch::{create_probe, is_response};
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{
     Bootstrap, Counters, Entropy, Gateway, Instant, ManifestId, Outbox, Reachable, Transmit, Trust, VerifyingKey,
 };
+use blindrelay_transport::LinkStatus;
 
 pub use self::carrier::{Carrier, CarrierEvent, TunnelFault};
 use self::fallback::Fallback;
+pub use self::slot::CONNECT_TIMEOUT;
 use self::slot::{IDLE_TIMEOUT, Slot};
 
 /// The most nodes with tunnels or recent datagrams. Further ones get only UDP.
 const MAX_ROUTE_COUNT: usize = 128;
+/// At that limit, a route that has been unused for this long gives way to a new one.
+const MIN_ROUTE_IDLE_DURATION: Duration = Duration::from_secs(1);
 /// The longest wait before another attempt to open a tunnel.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Replaces `MAX_RETRY_INTERVAL` for WebTransport while a WebSocket to the same node is open.
@@ -67,6 +72,8 @@ pub enum TunnelAction {
 struct DirectoryEntry {
     gateways: Vec<Gateway>,
     is_relay: bool,
+    /// Whether the node has stopped reporting what it is sent. Its own datagrams then do not show that UDP works.
+    is_unresponsive: bool,
 }
 
 /// The tunnels to one node.
@@ -90,13 +97,14 @@ impl Route {
 /// [`route_outbox`](Self::route_outbox), and perform the [actions](Self::poll_action).
 pub struct TunnelRouter {
     preferred_carrier: Carrier,
-    /// The carrier that delivered last.
-    carrier: Carrier,
+    /// The carrier that delivered last, by [`get_group_index`](Self::get_group_index).
+    carriers: [Carrier; 2],
     directory: BTreeMap<SocketAddr, DirectoryEntry>,
     manifest_id: ManifestId,
     organization: Option<VerifyingKey>,
     routes: BTreeMap<SocketAddr, Route>,
-    fallback: Fallback,
+    /// By [`get_group_index`](Self::get_group_index).
+    fallbacks: [Fallback; 2],
     next_id: u32,
     actions: VecDeque<TunnelAction>,
     entropy: Entropy,
@@ -108,12 +116,12 @@ impl TunnelRouter {
     pub fn new(preferred_carrier: Carrier, bootstrap: &Bootstrap, entropy: Entropy) -> Self {
         let mut router = Self {
             preferred_carrier,
-            carrier: preferred_carrier,
+            carriers: [preferred_carrier; 2],
             directory: BTreeMap::new(),
             manifest_id: ManifestId::default(),
             organization: None,
             routes: BTreeMap::new(),
-            fallback: Fallback::default(),
+            fallbacks: Default::default(),
             next_id: 0,
             actions: VecDeque::new(),
             entropy,
@@ -133,9 +141,16 @@ impl TunnelRouter {
         self.add_nodes(&manifest.roster, false);
     }
 
-    /// Returns the carrier in use.
+    /// Takes the state of one of the client's links, which shows a network that drops only outbound UDP.
+    pub fn record_link_status(&mut self, now: Instant, status: &LinkStatus) {
+        if let Some(entry) = self.directory.get_mut(&status.address) {
+            entry.is_unresponsive = status.unanswered_since.is_some_and(|time| now >= time + MAX_ROUND_TRIP + status.rtt);
+        }
+    }
+
+    /// Returns the carrier in use, which is WebSocket if either the relays or the roster need it.
     pub fn carrier(&self) -> Carrier {
-        self.carrier
+        self.carriers.into_iter().find(|carrier| *carrier != self.preferred_carrier).unwrap_or(self.preferred_carrier)
     }
 
     /// Returns the counts of failed tunnels and dropped datagrams.
@@ -154,31 +169,38 @@ impl TunnelRouter {
             now < route.last_used + IDLE_TIMEOUT || route.web_transport.id().or(route.web_socket.id()).is_some()
         });
         outbox.retain(|transmit| self.route_transmit(now, transmit));
-        if self.preferred_carrier == Carrier::Udp && self.fallback.take_probe(now) {
-            self.send_probes(outbox);
-        }
+        for group_index in 0..self.fallbacks.len() {
+        if self.preferred_carrier == Carrier::Udp && self.fallbacks[group_index].take_probe(now) {
+            self.send_probes(group_index, outbox);
+        }}
     }
 
     /// Records a datagram that arrived over UDP, and returns whether it is for the state machine.
     pub fn handle_udp_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]) -> bool {
-        // During a fallback, a stranger's datagram must not move the client off the carrier that works.
-        if !self.fallback.is_active() || self.directory.contains_key(&source) {
-            self.fallback.record_answer(now);
-            self.carrier = Carrier::Udp;
+        let (group_index, carrier) = (self.get_group_index(source), self.get_carrier(source));
+        let is_answer = match self.directory.get(&source) {
+            // While a tunnel carries the node's links, only a probe's response answers anything.
+            Some(entry) => is_response(datagram) || (!entry.is_unresponsive && carrier == Carrier::Udp),
+            // During a fallback, a stranger's datagram must not move the client off the carrier that works.
+            None => !self.fallbacks[group_index].is_active(),
+        };
+        if is_answer {
+            self.fallbacks[group_index].record_answer(now);
+            self.carriers[group_index] = Carrier::Udp;
         }
         !is_response(datagram)
     }
 
     /// Records that `tunnel` has connected.
     pub fn handle_opened(&mut self, now: Instant, tunnel: TunnelId) {
-        let Some((_, route, carrier)) = self.find_tunnel(tunnel) else { return };
+        let Some((address, route, carrier)) = self.find_tunnel(tunnel) else { return };
         route.get_slot(carrier).handle_opened(now);
         let datagram = std::mem::take(&mut route.pending_datagram);
         if carrier == Carrier::WebTransport {
-            self.fallback.record_answer(now);
+            self.fallbacks[self.get_group_index(address)].record_answer(now);
         }
         // A WebSocket that opens after the fallback has ended would draw the node's link away from a better carrier.
-        if !datagram.is_empty() && self.find_tunnel_address(tunnel).is_some_and(|to| self.get_carrier(to) == carrier) {
+        if !datagram.is_empty() && self.get_carrier(address) == carrier {
             self.send_datagrams(tunnel, carrier, [&datagram[..]]);
         }
     }
@@ -203,13 +225,13 @@ impl TunnelRouter {
         route.get_slot(carrier).record_message();
         let mut deliver = |datagram: &[u8]| handle_datagram(address, &mut datagram.to_vec());
         if carrier == Carrier::WebTransport {
-            self.fallback.record_answer(now);
+            self.fallbacks[self.get_group_index(address)].record_answer(now);
             deliver(message);
         } else if split_message(message, deliver).is_err() {
             self.counters.increment("malformed_tunnel_message");
         }
         if self.get_carrier(address) == carrier {
-            self.carrier = carrier;
+            self.carriers[self.get_group_index(address)] = carrier;
         }
     }
 
@@ -235,6 +257,23 @@ impl TunnelRouter {
                     }
                 }
             }
+        }
+    }
+
+    /// Returns 1 for a roster node and otherwise 0. A firewall may pass the UDP of only one of the two groups.
+    fn get_group_index(&self, address: SocketAddr) -> usize {
+        self.directory.get(&address).is_some_and(|entry| !entry.is_relay).into()
+    }
+
+    fn remove_unused_route(&mut self, now: Instant) {
+        let is_unused = |_: &SocketAddr, route: &mut Route| {
+            now >= route.last_used + MIN_ROUTE_IDLE_DURATION
+                && !route.web_transport.is_connecting()
+                && !route.web_socket.is_connecting()
+        };
+        if let Some((_, route)) = self.routes.extract_if(.., is_unused).next() {
+            let tunnels = [route.web_transport.id(), route.web_socket.id()];
+            self.actions.extend(tunnels.into_iter().flatten().map(|tunnel| TunnelAction::Close { tunnel }));
         }
     }
 
@@ -268,7 +307,7 @@ impl TunnelRouter {
     fn get_carrier(&self, address: SocketAddr) -> Carrier {
         let Some(route) = self.routes.get(&address) else { return self.preferred_carrier };
         let is_preferred_usable =
-            !self.fallback.is_active() && (self.preferred_carrier == Carrier::Udp || route.web_transport.is_open());
+            !self.fallbacks[self.get_group_index(address)].is_active() && (self.preferred_carrier == Carrier::Udp || route.web_transport.is_open());
         if !self.has_preferred_carrier(address) || (route.web_socket.is_open() && !is_preferred_usable) {
             Carrier::WebSocket
         } else {
@@ -280,6 +319,9 @@ impl TunnelRouter {
     fn route_transmit(&mut self, now: Instant, transmit: Transmit<'_>) -> bool {
         let address = transmit.destination;
         let has_gateway = self.directory.get(&address).is_some_and(|entry| !entry.gateways.is_empty());
+        if has_gateway && self.routes.len() == MAX_ROUTE_COUNT && !self.routes.contains_key(&address) {
+            self.remove_unused_route(now);
+        }
         if has_gateway && self.routes.len() < MAX_ROUTE_COUNT {
             self.routes.entry(address).or_insert_with(|| Route {
                 web_transport: Slot::new(),
@@ -290,7 +332,7 @@ impl TunnelRouter {
         }
         let carrier = self.get_carrier(address);
         if carrier != Carrier::WebSocket {
-            self.fallback.record_send(now);
+            self.fallbacks[self.get_group_index(address)].record_send(now);
         }
         self.open_tunnels(now, address);
         let tunnel = self.routes.get_mut(&address).and_then(|route| {
@@ -316,7 +358,7 @@ impl TunnelRouter {
             let max_retry_interval = if has_web_socket { MAX_PROBE_RETRY_INTERVAL } else { MAX_RETRY_INTERVAL };
             self.open_tunnel(now, address, Carrier::WebTransport, max_retry_interval);
         }
-        if self.fallback.is_active() || !self.has_preferred_carrier(address) {
+        if self.fallbacks[self.get_group_index(address)].is_active() || !self.has_preferred_carrier(address) {
             self.open_tunnel(now, address, Carrier::WebSocket, MAX_RETRY_INTERVAL);
         }
     }
@@ -354,11 +396,11 @@ impl TunnelRouter {
         self.actions.extend(messages.into_iter().map(|message| TunnelAction::Send { tunnel, message }));
     }
 
-    /// Probes only relays that the client already uses. A datagram of a link would move that link to UDP.
-    fn send_probes(&mut self, outbox: &mut Outbox) {
+    /// Probes only nodes that the client already uses. A datagram of a link would move that link to UDP.
+    fn send_probes(&mut self, group_index: usize, outbox: &mut Outbox) {
         let Some(organization) = &self.organization else { return };
         for (address, route) in &self.routes {
-            if route.web_socket.is_open() && self.directory.get(address).is_some_and(|entry| entry.is_relay) {
+            if route.web_socket.is_open() && self.get_group_index(*address) == group_index {
                 outbox.push(*address, &create_probe(organization, &mut self.entropy));
             }
         }

@@ -7,7 +7,7 @@ use blindrelay_proto::Instant;
 use super::TunnelId;
 
 /// A tunnel must open within this time, which allows for a proxy and for lost handshake packets.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An open tunnel has failed when nothing has answered for this long. A restarted gateway gives no other sign.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An unused tunnel is closed after this time.
@@ -44,6 +44,10 @@ impl Slot {
 
     pub fn gateway_index(&self) -> usize {
         self.gateway_index
+    }
+
+    pub fn is_connecting(&self) -> bool {
+        matches!(self.state, State::Connecting { .. })
     }
 
     pub fn is_open(&self) -> bool {

@@ -303,6 +303,16 @@ impl Driven for RelayProbe {
         self.event.take()
     }
 
+    fn get_trust(&self) -> Option<&Trust> {
+        Some(self.trust())
+    }
+
+    fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
+        if !self.config.is_pushing && self.config.trust.merge(trust) {
+            self.update_targets();
+        }
+    }
+
     fn start_shutdown(&mut self, _now: Now) {
         self.is_stopping = true;
         self.waiting_targets.clear();

@@ -38,8 +38,8 @@ const MAX_REPORTED_VALUE_COUNT: usize = 8;
 /// The number of rows from which the usual cell count is taken.
 const WIDTH_SAMPLE_ROW_COUNT: usize = 1000;
 
-/// `HEADING=VALUE,...` or `HEADING!=VALUE,...`. Letter case, character width, surrounding spaces and a final period
-/// make no difference.
+/// `HEADING=VALUE,...` or `HEADING!=VALUE,...`. Letter case, character width, surrounding spaces and quotes, and
+/// a final period make no difference.
 #[derive(Clone, Debug)]
 pub struct RowFilter {
     heading: String,
@@ -76,7 +76,8 @@ fn split_values(text: &str) -> Vec<String> {
 }
 
 fn normalize_value(value: &str) -> String {
-    fold_text(value.trim().trim_end_matches('.'))
+    // CSV keeps the quotes of a value that follows a space, and a negated filter would then match every row.
+    fold_text(value.trim().trim_matches(['"', '\'', '“', '”', '„', '‘', '’']).trim().trim_end_matches('.'))
 }
 
 struct ColumnFilter<'a> {

@@ -2,17 +2,20 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use blindrelay_net::Interface;
 use blindrelay_net::tcp::configure_tunnel_socket;
 use blindrelay_proto::Gateway;
 use blindrelay_proto::gateway_message::MAX_MESSAGE_LENGTH;
+use futures_util::future::{Either, select_ok};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel as ProxyTunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::http::Uri;
@@ -20,7 +23,12 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tower_service::Service;
 
 use super::tls::{create_pinned_connector, create_system_connector};
-use crate::node::tunnel::TunnelFault;
+use crate::node::tunnel::{CONNECT_TIMEOUT, TunnelFault};
+
+/// A gateway's name that has given no connection after this long competes with its node's address.
+const NAME_TIMEOUT: Duration = Duration::from_millis(500);
+/// An attempt ends with its fault before the router abandons it.
+const ATTEMPT_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_sub(Duration::from_millis(500));
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -49,7 +57,8 @@ pub struct Connector {
 
 impl Connector {
     pub fn new(confinement: Confinement) -> Arc<Self> {
-        Arc::new(Self { confinement, proxies: Matcher::from_env(), system_tls: OnceLock::new() })
+        let proxies = Matcher::builder().https(read_variable("HTTPS_PROXY")).no(read_variable("NO_PROXY")).build();
+        Arc::new(Self { confinement, proxies, system_tls: OnceLock::new() })
     }
 
     /// Connects to `gateway`, which is beside the node at `node_address`.
@@ -64,15 +73,36 @@ impl Connector {
         let port = url.port_u16().unwrap_or(if has_tls { 443 } else { 80 });
         let target = create_target(&format!("{host}:{port}"))?;
         let is_loopback = strip_brackets(host).parse().is_ok_and(|address: IpAddr| address.is_loopback());
-        let node_side_address = (node_address.ip(), port).into();
+        let deadline = Instant::now() + ATTEMPT_TIMEOUT;
+        let connect = |target| limit_duration(deadline, TunnelFault::Connect, self.connect_directly(target));
+        let upgrade =
+            |stream| limit_duration(deadline, TunnelFault::Handshake, self.open_web_socket(gateway, &url, stream));
+        let node_side_target = create_target(&SocketAddr::from((node_address.ip(), port)).to_string())?;
+        // The system's resolver is not confined.
+        let uses_name = !has_ip_address(&target) && !self.confinement.is_confined();
+        let by_address = connect(if has_ip_address(&target) { target.clone() } else { node_side_target });
         let stream = match self.proxies.intercept(&target).filter(|_| has_tls && !is_loopback) {
             // The proxy's name may not be looked up. The client's UDP goes to the node directly too.
             Some(proxy) if self.confinement.is_confined() && !has_ip_address(proxy.uri()) => {
-                self.connect_directly(target, node_side_address).await.map_err(|_| TunnelFault::Proxy)?
+                by_address.await.map_err(|_| TunnelFault::Proxy)?
             }
-            Some(proxy) => self.connect_through_proxy(&proxy, target).await.ok_or(TunnelFault::Proxy)?,
-            None => self.connect_directly(target, node_side_address).await?,
+            Some(proxy) => {
+                let result = timeout_at(deadline, self.connect_through_proxy(&proxy, target)).await;
+                result.ok().flatten().ok_or(TunnelFault::Proxy)?
+            }
+            None if uses_name => return race_connections(connect(target), by_address, upgrade).await,
+            None => by_address.await?,
         };
+        upgrade(stream).await
+    }
+
+    async fn open_web_socket(
+        &self,
+        gateway: &Gateway,
+        url: &Uri,
+        stream: TcpStream,
+    ) -> Result<WebSocketStream<Box<dyn Stream>>, TunnelFault> {
+        let (host, has_tls) = (url.host().unwrap_or_default(), url.scheme_str() != Some("ws"));
         configure_tunnel_socket(&stream);
         let stream: Box<dyn Stream> = if has_tls {
             let name = ServerName::try_from(strip_brackets(host).to_owned()).map_err(|_| TunnelFault::Certificate)?;
@@ -94,20 +124,8 @@ impl Connector {
         result.map(|(web_socket, _)| web_socket).map_err(|_| TunnelFault::Handshake)
     }
 
-    /// Uses `node_side_address` if the name in `target` may not be looked up, or does not lead to a connection.
-    async fn connect_directly(&self, target: Uri, node_side_address: SocketAddr) -> Result<TcpStream, TunnelFault> {
-        let connect = async |target| {
-            Ok(self.create_tcp_connector()?.call(target).await.map_err(|_| TunnelFault::Connect)?.into_inner())
-        };
-        if has_ip_address(&target) {
-            return connect(target).await;
-        }
-        if !self.confinement.is_confined()
-            && let Ok(stream) = connect(target).await
-        {
-            return Ok(stream);
-        }
-        connect(create_target(&node_side_address.to_string())?).await
+    async fn connect_directly(&self, target: Uri) -> Result<TcpStream, TunnelFault> {
+        Ok(self.create_tcp_connector()?.call(target).await.map_err(|_| TunnelFault::Connect)?.into_inner())
     }
 
     async fn connect_through_proxy(&self, proxy: &Intercept, target: Uri) -> Option<TcpStream> {
@@ -136,6 +154,38 @@ impl Connector {
     }
 }
 
+/// Upgrades the connection `by_name`. If that fails or is slow, as with a silent resolver or a stale record, it also
+/// tries `by_address`. Another server may answer there, so the first successful upgrade decides.
+async fn race_connections<S, T, U: Future<Output = Result<T, TunnelFault>>>(
+    by_name: impl Future<Output = Result<S, TunnelFault>>,
+    by_address: impl Future<Output = Result<S, TunnelFault>>,
+    upgrade: impl Fn(S) -> U,
+) -> Result<T, TunnelFault> {
+    let mut by_name = std::pin::pin!(by_name);
+    match timeout(NAME_TIMEOUT, &mut by_name).await {
+        Ok(Ok(stream)) => upgrade(stream).await,
+        Ok(Err(_)) => upgrade(by_address.await?).await,
+        Err(_) => {
+            let attempts = [Either::Left(by_name), Either::Right(by_address)];
+            Ok(select_ok(attempts.map(|attempt| Box::pin(async { upgrade(attempt.await?).await }))).await?.0)
+        }
+    }
+}
+
+async fn limit_duration<T>(
+    deadline: Instant,
+    fault: TunnelFault,
+    future: impl Future<Output = Result<T, TunnelFault>>,
+) -> Result<T, TunnelFault> {
+    timeout_at(deadline, future).await.unwrap_or(Err(fault))
+}
+
+/// Returns the environment variable `name`, or its lowercase form if that is unset or empty.
+fn read_variable(name: &str) -> String {
+    let mut values = [name, &name.to_lowercase()].map(std::env::var).into_iter().flatten();
+    values.find(|value| !value.is_empty()).unwrap_or_default()
+}
+
 fn create_target(authority: &str) -> Result<Uri, TunnelFault> {
     format!("https://{authority}").parse().map_err(|_| TunnelFault::Connect)
 }
@@ -153,4 +203,15 @@ fn classify_tls_error(error: std::io::Error) -> TunnelFault {
         Some(rustls::Error::InvalidCertificate(_)) => TunnelFault::Certificate,
         _ => TunnelFault::Handshake,
     }
+}
+
+#[tokio::test]
+async fn address_replaces_a_silent_name_but_not_a_slow_one_that_alone_works() {
+    let upgrade = |result| std::future::ready::<Result<&str, TunnelFault>>(result);
+    assert_eq!(race_connections(std::future::pending(), async { Ok(Ok("address")) }, upgrade).await, Ok("address"));
+    let slow_name = async {
+        tokio::time::sleep(2 * NAME_TIMEOUT).await;
+        Ok(Ok("name"))
+    };
+    assert_eq!(race_connections(slow_name, async { Ok(Err(TunnelFault::Certificate)) }, upgrade).await, Ok("name"));
 }
