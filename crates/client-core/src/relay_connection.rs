@@ -110,6 +110,10 @@ impl RelayConnection {
         self.has_merged_trust |= self.trust.merge(trust);
     }
 
+    pub fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
+        self.selector.active_links().filter_map(|link| self.endpoint.get_status(link)).collect()
+    }
+
     pub fn stream(&self) -> StreamId {
         self.membership.stream
     }

@@ -112,7 +112,8 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         ));
     }
 
-    if let Some(refusal) = status.roster.iter().find_map(|node| node.refusal).filter(|_| !has_roster_majority(&status)) {
+    if let Some(refusal) = status.roster.iter().find_map(|node| node.refusal).filter(|_| !has_roster_majority(&status))
+    {
         return Err(AdminError::Untrusted(refusal).into());
     }
     if let Ok(Some(description)) = &rollback {

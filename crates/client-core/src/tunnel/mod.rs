@@ -144,7 +144,8 @@ impl TunnelRouter {
     /// Takes the state of one of the client's links, which shows a network that drops only outbound UDP.
     pub fn record_link_status(&mut self, now: Instant, status: &LinkStatus) {
         if let Some(entry) = self.directory.get_mut(&status.address) {
-            entry.is_unresponsive = status.unanswered_since.is_some_and(|time| now >= time + MAX_ROUND_TRIP + status.rtt);
+            entry.is_unresponsive =
+                status.unanswered_since.is_some_and(|time| now >= time + MAX_ROUND_TRIP + status.rtt);
         }
     }
 
@@ -170,9 +171,10 @@ impl TunnelRouter {
         });
         outbox.retain(|transmit| self.route_transmit(now, transmit));
         for group_index in 0..self.fallbacks.len() {
-        if self.preferred_carrier == Carrier::Udp && self.fallbacks[group_index].take_probe(now) {
-            self.send_probes(group_index, outbox);
-        }}
+            if self.preferred_carrier == Carrier::Udp && self.fallbacks[group_index].take_probe(now) {
+                self.send_probes(group_index, outbox);
+            }
+        }
     }
 
     /// Records a datagram that arrived over UDP, and returns whether it is for the state machine.
@@ -306,8 +308,8 @@ impl TunnelRouter {
     /// Returns the carrier that takes the next datagram to `address`. Its tunnel may not be open yet.
     fn get_carrier(&self, address: SocketAddr) -> Carrier {
         let Some(route) = self.routes.get(&address) else { return self.preferred_carrier };
-        let is_preferred_usable =
-            !self.fallbacks[self.get_group_index(address)].is_active() && (self.preferred_carrier == Carrier::Udp || route.web_transport.is_open());
+        let is_preferred_usable = !self.fallbacks[self.get_group_index(address)].is_active()
+            && (self.preferred_carrier == Carrier::Udp || route.web_transport.is_open());
         if !self.has_preferred_carrier(address) || (route.web_socket.is_open() && !is_preferred_usable) {
             Carrier::WebSocket
         } else {

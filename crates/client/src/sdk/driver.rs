@@ -61,6 +61,11 @@ pub trait Driven: Node + Send + 'static {
         Duration::ZERO
     }
 
+    /// Returns the links whose peers send unprompted, so that the TCP fallback can tell whether they also answer.
+    fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
+        Vec::new()
+    }
+
     /// Returns the node's manifests, if the driver is to publish them and to search for newer ones.
     fn get_trust(&self) -> Option<&Trust> {
         None
@@ -388,6 +393,7 @@ impl<N: Driven> Runner<N> {
             let mut state = self.node.lock_state();
             let node = state.node.node_mut();
             self.jobs.submit_jobs(|| node.take_job());
+            node.list_link_statuses().iter().for_each(|status| self.tunnels.record_link_status(now.instant, status));
             while let Some(event) = self.tunnels.poll_event() {
                 if let Some(convert_event) = N::CARRIER_EVENT {
                     self.shared.events.push(convert_event(event));

@@ -85,6 +85,10 @@ impl Driven for ViewerNode {
         self.poll_event()
     }
 
+    fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
+        self.list_link_statuses()
+    }
+
     fn get_trust(&self) -> Option<&Trust> {
         Some(self.trust())
     }

@@ -50,14 +50,16 @@ impl Confinement {
 
 pub struct Connector {
     confinement: Confinement,
-    proxies: Matcher,
+    /// `None` if `HTTPS_PROXY` is malformed.
+    proxies: Option<Matcher>,
     /// Reading the system's certificates is slow, and a pinned certificate needs none.
     system_tls: OnceLock<TlsConnector>,
 }
 
 impl Connector {
     pub fn new(confinement: Confinement) -> Arc<Self> {
-        let proxies = Matcher::builder().https(read_variable("HTTPS_PROXY")).no(read_variable("NO_PROXY")).build();
+        let proxies =
+            Matcher::builder().https(read_variable("HTTPS_PROXY")).no(read_variable("NO_PROXY")).build_strict().ok();
         Arc::new(Self { confinement, proxies, system_tls: OnceLock::new() })
     }
 
@@ -81,7 +83,13 @@ impl Connector {
         // The system's resolver is not confined.
         let uses_name = !has_ip_address(&target) && !self.confinement.is_confined();
         let by_address = connect(if has_ip_address(&target) { target.clone() } else { node_side_target });
-        let stream = match self.proxies.intercept(&target).filter(|_| has_tls && !is_loopback) {
+        let stream = match self
+            .proxies
+            .as_ref()
+            .ok_or(TunnelFault::Proxy)?
+            .intercept(&target)
+            .filter(|_| has_tls && !is_loopback)
+        {
             // The proxy's name may not be looked up. The client's UDP goes to the node directly too.
             Some(proxy) if self.confinement.is_confined() && !has_ip_address(proxy.uri()) => {
                 by_address.await.map_err(|_| TunnelFault::Proxy)?

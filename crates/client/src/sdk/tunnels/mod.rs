@@ -102,6 +102,10 @@ impl Tunnels {
         self.router.update_directory(trust);
     }
 
+    pub fn record_link_status(&mut self, now: Instant, status: &blindrelay_transport::LinkStatus) {
+        self.router.record_link_status(now, status);
+    }
+
     pub fn get_counters(&self) -> Counters {
         let mut counters = self.counters.clone();
         counters.merge(self.router.counters());
