@@ -18,6 +18,8 @@ const NAMES: [&str; 5] = ["ada@example.org", "ben@example.org", "cy@example.org"
 const CREDENTIALS: [&str; 4] = ["administrator", "desk-1", "desk-2", "desk-3"];
 const SLOTS: [usize; 3] = [0, 1, 2];
 const STEP_COUNT: usize = 36;
+/// A history mostly waits.
+const CONCURRENT_HISTORY_COUNT: usize = 3;
 /// P3.
 const LOCKOUT_DELAY: Duration = Duration::from_secs(3);
 /// The header of an audio frame of 8 bytes, which hold its send time.
@@ -83,6 +85,7 @@ struct History {
     revocations: [Vec<&'static str>; 2],
     tickets: Vec<Ticket>,
     subscribers: BTreeMap<&'static str, SubscriberHistory>,
+    seed: u64,
     entropy: Entropy,
     start_time: Instant,
 }
@@ -110,6 +113,7 @@ impl History {
             revocations: Default::default(),
             tickets: Vec::new(),
             subscribers: BTreeMap::new(),
+            seed,
             entropy: Entropy::from_seed(seed),
             start_time: Instant::now(),
         };
@@ -119,7 +123,7 @@ impl History {
     }
 
     fn log_event(&self, text: std::fmt::Arguments<'_>) {
-        println!("{:7.3} {text}", self.start_time.elapsed().as_secs_f64());
+        println!("seed {} {:7.3} {text}", self.seed, self.start_time.elapsed().as_secs_f64());
     }
 
     fn draw_index(&mut self, count: usize) -> usize {
@@ -514,6 +518,14 @@ fn create_export_command(directory_index: usize, verb: &str, members: Vec<&'stat
     Command { directory_index, arguments, credential: Some(CREDENTIALS[0]), members, ..Command::default() }
 }
 
+fn run_history(seed: u64) {
+    let mut history = History::start(seed);
+    (0..STEP_COUNT / 2).for_each(|_| history.run_step());
+    history.restore_all_nodes();
+    (0..STEP_COUNT / 2).for_each(|_| history.run_step());
+    history.check_tickets();
+}
+
 #[test]
 fn confirmed_removals_revocations_and_tickets_survive_random_faults() {
     if is_tool_missing("prlimit") {
@@ -521,12 +533,13 @@ fn confirmed_removals_revocations_and_tickets_survive_random_faults() {
     }
     let read_variable = |name, default: u64| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first_seed = read_variable("BLINDRELAY_FIRST_SEED", 0);
-    for seed in first_seed..first_seed + read_variable("BLINDRELAY_SEED_COUNT", 2) {
-        println!("seed {seed}");
-        let mut history = History::start(seed);
-        (0..STEP_COUNT / 2).for_each(|_| history.run_step());
-        history.restore_all_nodes();
-        (0..STEP_COUNT / 2).for_each(|_| history.run_step());
-        history.check_tickets();
+    let seeds = Vec::from_iter(first_seed..first_seed + read_variable("BLINDRELAY_SEED_COUNT", 3));
+    for seeds in seeds.chunks(CONCURRENT_HISTORY_COUNT) {
+        std::thread::scope(|scope| {
+            for &seed in seeds {
+                let builder = std::thread::Builder::new().name(format!("seed {seed}"));
+                builder.spawn_scoped(scope, move || run_history(seed)).unwrap();
+            }
+        });
     }
 }
