@@ -250,7 +250,6 @@ fn publisher_falls_back_if_only_the_udp_of_its_roster_or_its_relays_is_blocked()
 }
 
 #[test]
-#[should_panic(expected = "the fallback took")]
 fn caller_falls_back_before_its_link_ends_if_only_outbound_udp_is_blocked() {
     let blocked = BlockedCluster::start("127.0.0.1", true);
     blocked.set_udp_open(true);

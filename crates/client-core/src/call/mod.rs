@@ -324,6 +324,11 @@ impl CallNode {
         self.connection.endpoint.set_tap(tap);
     }
 
+    /// Returns the estimates of the links to relays that are in use.
+    pub fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
+        self.connection.list_link_statuses()
+    }
+
     /// Returns the counts of dropped input by reason.
     pub fn counters(&self) -> Counters {
         let mut counters = self.connection.endpoint.counters().clone();

@@ -362,6 +362,10 @@ impl Driven for Party {
         self.node.get_backlog(now.instant)
     }
 
+    fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
+        self.node.list_link_statuses()
+    }
+
     fn get_trust(&self) -> Option<&Trust> {
         Some(self.node.trust())
     }
