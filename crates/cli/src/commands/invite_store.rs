@@ -49,7 +49,10 @@ impl InviteStore {
         };
         // The release 0.1.0 never encrypted the list. One on a read-only mount stays as it is.
         // Anyone can write a plain list, but not the confirmations of its invites.
-        if store.is_sealed && Envelope::load(&store.path).is_ok_and(|envelope| !envelope.is_sealed()) {
+        if store.is_sealed && Envelope::load(&store.path).is_ok_and(|envelope| !envelope.is_sealed())
+            // Another credential could no longer open its own list.
+            && store.load_invites().is_ok_and(|invites| invites.iter().all(|(.., status)| *status != InviteStatus::Foreign))
+        {
             let _ = store.update_list(|_| Ok(()));
         }
         Ok(store)

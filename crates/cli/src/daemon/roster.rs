@@ -164,8 +164,15 @@ fn prepare_database(key_path: &Path, database_path: &Path, trust: &Trust) -> Res
         result.inspect_err(|cause| warn!(%cause, "cannot mark the key as used, so a new database counts as lost")).ok()
     };
     let has_version_1_manifest = trust.signed_manifest().is_some_and(|signed| signed.get_format_version() == 1);
-    let origin_line = unmarked_key.as_ref().and_then(|file| format_origin_line(file).ok());
-    let is_original = origin_line.is_some_and(|line| contents.contains(&line));
+    let read_origin_line = || format_origin_line(&File::open(key_path)?);
+    let is_original = !is_marked && key_path.is_file() && read_origin_line().is_ok_and(|line| contents.contains(&line));
+    if is_original && unmarked_key.is_none() {
+        return Err(crate::failure::failure!(
+            InvalidInput,
+            "cannot mark {key_path:?} as used, so it could later start a roster without the removals; make it \
+             writable for one start, or replace it with a copy"
+        ));
+    }
     if unmarked_key.is_some() && !is_original && !database_path.exists() {
         warn!("the key file may be a copy of one that has run a node, so the new database counts as lost");
     }

@@ -170,3 +170,14 @@ fn encrypted_list_of_a_replaced_credential_gets_a_remedy_that_works() {
     cluster.run_command(command);
     assert_eq!(list_invite_states(&cluster, "--credential desk.key --passphrase-file passphrase"), ["source active"]);
 }
+
+#[test]
+fn reading_with_a_renewed_credential_leaves_the_list_usable_with_the_old_one() {
+    let cluster = Cluster::create(1, 1);
+    cluster.write_file("passphrase", "correct horse");
+    cluster.run_command("credential create reporter --name renewed --new-passphrase-file passphrase");
+    cluster.run_command("invite create source");
+    let flags = "--credential renewed.key --invites reporter.invites --passphrase-file passphrase";
+    assert_eq!(list_invite_states(&cluster, flags), ["source other-credential"]);
+    assert_eq!(list_invite_states(&cluster, ""), ["source active"]);
+}

@@ -236,3 +236,22 @@ fn copied_manifest_is_confirmed_only_once_it_is_durable() {
     assert_eq!(cluster.relays[0].get_metric("manifest_stored"), 0);
     assert_eq!(cluster.run_to_exit("manifest push --timeout 2s").0, 3);
 }
+
+#[test]
+fn units_restart_a_command_that_reached_no_node_to_renew_its_manifest() {
+    let cluster = Cluster::create(1, 1);
+    cluster.run_command("manifest sign hosts.txt --valid-for 1s");
+    cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+    std::thread::sleep(Duration::from_secs(2));
+    for (role, command, workspace) in [
+        ("relay", "relay", &cluster.relays[0].workspace),
+        ("roster", "roster", &cluster.roster[0].workspace),
+        ("publisher", "publish", &*cluster),
+    ] {
+        let unit = std::fs::read_to_string(format!("{DEPLOY_DIRECTORY}/blindrelay-{role}.service")).unwrap();
+        let final_codes = unit.lines().find_map(|line| line.strip_prefix("RestartPreventExitStatus=")).unwrap();
+        let (exit_code, process) = workspace.run_to_exit(command);
+        process.wait_for_stderr("no node answered");
+        assert!(final_codes.split(' ').all(|code| code != exit_code.to_string()), "{role}");
+    }
+}

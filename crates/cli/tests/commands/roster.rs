@@ -171,3 +171,18 @@ fn new_publisher_refuses_a_ticket_that_was_removed_long_before_its_start() {
     assert!(!removed_viewer.get_stderr().contains("playing"), "{}", removed_viewer.get_stderr());
     cluster.start_viewer("ben", "").wait_for_frames();
 }
+
+#[test]
+fn original_key_that_cannot_be_marked_as_used_runs_no_node() {
+    if crate::support::is_tool_missing("strace") {
+        return;
+    }
+    let cluster = Cluster::create(1, 1);
+    // Root may write to any file, so the third opening of the key, which is that for the mark, is made to fail.
+    let arguments = "-D -o /dev/null -P node.key -e trace=openat -e inject=openat:error=EROFS:when=3";
+    let mut command = cluster.roster[0].workspace.create_command("strace", arguments);
+    let mut node =
+        crate::support::Process::spawn(command.args([crate::support::BINARY, "roster", "--accept-data-loss"]));
+    node.assert_exit(2);
+    node.wait_for_stderr("replace it with a copy");
+}
