@@ -449,6 +449,7 @@ impl Node for RelayNode {
         self.manifest_responder.flush_responses(outbox);
         let utilization = self.capacity.load_meter.recent_utilization();
         self.endpoint.record_utilization(now.instant, utilization);
+        self.call_load.record_send_interval(now.instant, self.endpoint.get_send_interval());
         self.call_load.record_utilization(now.instant, utilization, self.viewer_count);
         self.endpoint.advance(now, outbox);
         self.process_events(now);

@@ -7,7 +7,7 @@ use blindrelay_proto::Instant;
 /// Long enough to average over the peak that a keyframe causes, or the arrival of a failed relay's viewers.
 const TIME_CONSTANT_S: f64 = 1.0;
 /// A worker is overloaded if it works for more than this share of the time, not counting joins. Keyframes need the rest.
-const MAX_UTILIZATION: f64 = 0.88;
+const MAX_UTILIZATION: f64 = 0.94;
 /// What a viewer costs in the second after its admission, beyond its stream: its hello, and the video since the last
 /// keyframe.
 const JOIN_DURATION_S: f64 = 0.0006;
@@ -19,6 +19,8 @@ const SHORT_TIME_CONSTANT_S: f64 = 0.25;
 const MAX_HANDSHAKE_DURATION: Duration = Duration::from_micros(500);
 /// A longer turn is a pause of the process, not work.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(20);
+/// Even an idle worker runs a turn in half of this time, so a longer gap is a pause of the process.
+const MIN_PAUSE_DURATION: Duration = super::UPDATE_INTERVAL.saturating_mul(2);
 
 /// How far a worker is beyond its capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,9 +37,10 @@ pub enum Pressure {
 pub struct LoadMeter {
     last_turn: Instant,
     has_handshakes: bool,
-    /// The latest turn after which nothing but handshakes was due.
-    last_free_turn: Instant,
-    /// The longest time since such a turn, since it was last taken.
+    last_pause_end: Instant,
+    /// The time since a turn after which nothing but handshakes was due, without pauses of the process.
+    busy_duration: Duration,
+    /// Its highest value since that was last taken.
     max_busy_duration: Duration,
     /// The handshakes that filled spare time.
     handshake_share: f64,
@@ -51,11 +54,12 @@ impl LoadMeter {
     /// Records the start of the last step of a turn, whether the worker `is_free` of other due work, and whether that
     /// step runs handshakes. The next turn then follows at once, to send their responses.
     pub fn record_turn(&mut self, now: Instant, is_free: bool, has_handshakes: bool) {
-        if is_free {
-            self.last_free_turn = now;
-        }
-        self.max_busy_duration = self.max_busy_duration.max(now - self.last_free_turn);
         let elapsed = now - std::mem::replace(&mut self.last_turn, now);
+        if elapsed >= MIN_PAUSE_DURATION {
+            self.last_pause_end = now;
+        }
+        self.busy_duration = if is_free { Duration::ZERO } else { self.busy_duration + elapsed.min(MAX_TURN_DURATION) };
+        self.max_busy_duration = self.max_busy_duration.max(self.busy_duration);
         let had_handshakes = std::mem::replace(&mut self.has_handshakes, has_handshakes && is_free);
         update_average(&mut self.join_share, 0.0, elapsed, TIME_CONSTANT_S);
         let (elapsed, sample) =
@@ -66,6 +70,11 @@ impl LoadMeter {
     /// Returns the longest time since the previous call for which every turn had left work undone.
     pub fn take_max_busy_duration(&mut self) -> Duration {
         std::mem::take(&mut self.max_busy_duration)
+    }
+
+    /// Returns when the process last resumed after a pause.
+    pub fn last_pause_end(&self) -> Instant {
+        self.last_pause_end
     }
 
     /// Records the admission of a viewer.
@@ -104,7 +113,7 @@ impl LoadMeter {
     pub fn get_pressure(&self) -> Pressure {
         if self.get_steady_utilization() <= MAX_UTILIZATION {
             Pressure::None
-        } else if self.last_turn - self.last_free_turn < SATURATION_DURATION {
+        } else if self.busy_duration < SATURATION_DURATION {
             Pressure::Overloaded
         } else {
             Pressure::Saturated

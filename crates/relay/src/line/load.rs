@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
 use blindrelay_transport::LinkId;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// A viewer costs a worker about as much as this many bundles of calls per second.
 const BUNDLES_PER_VIEWER: f64 = 4.0;
 /// The interval grows by one audio frame at each of these values of the calls' own share of the utilization. Viewers
-/// tolerate more delay than calls, so their load lengthens only their own send interval.
+/// tolerate more delay than calls, so their load lengthens their own send interval first.
 const UTILIZATION_STEPS: [f64; 6] = [0.35, 0.45, 0.55, 0.78, 0.93, 0.97];
 const STEP_MS: u8 = 20;
+/// Once the viewers' send interval is at its maximum, the worker would next refuse viewers. Calls then take at least this
+/// many steps, for a time that covers several keyframe intervals.
+const FULL_THREAD_STEP_COUNT: usize = 4;
+const FULL_THREAD_DURATION: Duration = Duration::from_secs(10);
 /// The share of senders whose video is refused grows by the first amount in each update at the last step, and falls by the
 /// second in each update below `RELIEF_UTILIZATION`. It starts below zero, so that a short stall refuses none.
 const REFUSAL_INCREASE: f64 = 0.1;
@@ -30,6 +35,8 @@ pub struct CallLoad {
     bundle_count: u32,
     has_calls: bool,
     added_interval_ms: u8,
+    /// Until when `FULL_THREAD_STEP_COUNT` applies.
+    full_thread_expiry: Instant,
     /// How far the refused share lies above `INITIAL_REFUSED_SHARE`.
     refusal_level: f64,
     next_scan_batch: Instant,
@@ -71,6 +78,13 @@ impl CallLoad {
         (class as f64) < (INITIAL_REFUSED_SHARE + self.refusal_level) * SENDER_CLASS_COUNT as f64
     }
 
+    /// Follows the `send_interval` of the worker's viewers.
+    pub fn record_send_interval(&mut self, now: Instant, send_interval: Duration) {
+        if send_interval >= MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH {
+            self.full_thread_expiry = now + FULL_THREAD_DURATION;
+        }
+    }
+
     /// Follows the `utilization` of a worker that also has `viewer_count` viewers.
     pub fn record_utilization(&mut self, now: Instant, utilization: f64, viewer_count: usize) {
         let elapsed = now - self.last_update;
@@ -88,7 +102,8 @@ impl CallLoad {
         } else if call_utilization < RELIEF_UTILIZATION {
             self.refusal_level = (self.refusal_level - REFUSAL_DECREASE).max(0.0);
         }
-        self.added_interval_ms = step_count as u8 * STEP_MS;
+        let min_step_count = if now < self.full_thread_expiry && viewer_count > 0 { FULL_THREAD_STEP_COUNT } else { 0 };
+        self.added_interval_ms = step_count.max(min_step_count) as u8 * STEP_MS;
     }
 }
 
@@ -117,5 +132,17 @@ fn calls_yield_to_their_own_load_and_not_to_that_of_viewers() {
         (0..bundle_count).for_each(|_| load.record_bundle());
         load.record_utilization(Instant::from_micros(1_000_000), utilization, viewer_count);
         assert_eq!(load.added_interval_ms(), expected_ms, "{viewer_count} viewers at a utilization of {utilization}");
+    }
+}
+
+#[test]
+fn calls_lengthen_their_bundles_before_a_full_thread_refuses_viewers() {
+    let mut load = CallLoad::default();
+    for (time_s, send_interval_ms, expected_ms) in [(1, 299, 0), (2, 300, 80), (11, 100, 80), (12, 100, 0)] {
+        let now = Instant::ZERO + Duration::from_secs(time_s);
+        load.record_bundle();
+        load.record_send_interval(now, Duration::from_millis(send_interval_ms));
+        load.record_utilization(now, 0.85, 2000);
+        assert_eq!((load.added_interval_ms(), load.is_full()), (expected_ms, false), "time_s = {time_s}");
     }
 }

@@ -158,10 +158,12 @@ impl RelayNode {
         if self.viewer_count < self.capacity.get_viewer_limit(&self.config) {
             return;
         }
+        // A paused process has not received what its viewers sent.
+        let pause_end = self.capacity.load_meter.last_pause_end();
         let is_gone = |link: &LinkId| {
             self.endpoint
                 .get_status(*link)
-                .is_some_and(|status| is_silent(now.instant, status.last_received, status.rtt))
+                .is_some_and(|status| is_silent(now.instant, status.last_received.max(pause_end), status.rtt))
         };
         let viewers = self.peers.iter().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
         for link in viewers.map(|(link, _)| *link).filter(is_gone).collect::<Vec<_>>() {

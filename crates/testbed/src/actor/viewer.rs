@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
+use blindrelay_client::node::{RelayFault, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Now, Outbox};
 
@@ -137,6 +137,10 @@ impl Client for Viewer {
         match (self.phase, self.state) {
             (Phase::Removed, ViewerState::Ended(ViewerEnd::Removed)) => counters.increment("ended_by_removal"),
             (Phase::Watching(_), ViewerState::Ended(_)) => counters.increment("ended_unexpectedly"),
+            (Phase::Watching(_), ViewerState::NoRelay(RelayFault::Full)) => counters.increment("waiting_for_capacity"),
+            (Phase::Watching(_), ViewerState::Connecting | ViewerState::Reconnecting | ViewerState::NoRelay(_)) => {
+                counters.increment("waiting_for_relay")
+            }
             _ => {}
         }
         shared.add_counters("viewer", &counters);
