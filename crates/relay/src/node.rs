@@ -53,9 +53,9 @@ pub struct RelayConfig {
     pub worker_count: u8,
     /// Where a worker reaches its siblings.
     pub local_address: SocketAddr,
-    /// The worker refuses viewers beyond this count.
+    /// The most viewers of all workers that share a [`WorkerAvailability`].
     pub max_viewer_count: usize,
-    /// The most that the worker sends, in UDP payload bytes per second.
+    /// The most that those workers send together, in UDP payload bytes per second.
     pub max_egress_rate: Option<f64>,
 }
 
@@ -107,7 +107,7 @@ pub struct RelayNode {
     endpoint: Endpoint,
     /// The admitted links that others opened.
     peers: BTreeMap<LinkId, Peer>,
-    link_counts: BTreeMap<VerifyingKey, usize>,
+    link_counts: BTreeMap<(VerifyingKey, StreamKey), usize>,
     viewer_count: usize,
     streams: BTreeMap<StreamKey, Stream>,
     timers: BTreeSet<(Instant, StreamKey)>,

@@ -26,9 +26,9 @@ pub struct ServerConfig {
     pub bind_address: SocketAddr,
     /// The number of worker threads. More than one needs Linux.
     pub worker_count: u8,
-    /// The most viewers of the process. Each worker gets an equal share.
+    /// The most viewers of the process.
     pub max_viewer_count: usize,
-    /// The most that the process sends, in UDP payload bytes per second. Each worker gets an equal share.
+    /// The most that the process sends, in UDP payload bytes per second.
     pub max_egress_rate: Option<f64>,
 }
 
@@ -101,8 +101,8 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
                 worker_index,
                 worker_count: config.worker_count,
                 local_address: get_reachable_address(local_address),
-                max_viewer_count: config.max_viewer_count.div_ceil(config.worker_count.into()),
-                max_egress_rate: config.max_egress_rate.map(|rate| rate / f64::from(config.worker_count)),
+                max_viewer_count: config.max_viewer_count,
+                max_egress_rate: config.max_egress_rate,
             };
             let mut relay = RelayNode::new(relay_config, get_now(), Entropy::from_system());
             relay.set_worker_availability(availability.clone());

@@ -16,7 +16,7 @@ mod rate_limit;
 mod tap;
 
 pub use config::{EndpointConfig, LinkConfig, TRAFFIC_CLASS_COUNT};
-pub use congestion::{MediaDemand, SendPolicy};
+pub use congestion::{EgressDemands, MediaDemand, SendPolicy};
 pub use endpoint::{Endpoint, Event, LinkId};
 pub use flow::{Batch, BatchShape, Flow};
 pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy};

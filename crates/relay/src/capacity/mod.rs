@@ -64,6 +64,8 @@ pub struct Actions {
 
 pub struct Capacity {
     pub load_meter: LoadMeter,
+    /// The viewers of the relay's other workers, which count towards the same configured limit.
+    pub sibling_viewer_count: usize,
     survey: Survey,
     balancer: Balancer,
     last_update: Instant,
@@ -71,6 +73,8 @@ pub struct Capacity {
     last_sent_length: u64,
     /// In bytes per second, smoothed over about three updates.
     egress_rate: f64,
+    /// The worker's part of the configured egress at the last update.
+    max_egress_rate: Option<f64>,
     egress_pressure: Pressure,
     /// The viewers whose audio fits the configured egress.
     egress_viewer_limit: f64,
@@ -88,12 +92,14 @@ impl Capacity {
     pub fn new(now: Instant, entropy: Entropy) -> Self {
         Self {
             load_meter: LoadMeter::default(),
+            sibling_viewer_count: 0,
             survey: Survey::new(entropy),
             balancer: Balancer::default(),
             last_update: now,
             update_count: 0,
             last_sent_length: 0,
             egress_rate: 0.0,
+            max_egress_rate: None,
             egress_pressure: Pressure::None,
             egress_viewer_limit: f64::INFINITY,
             was_overloaded: false,
@@ -116,7 +122,8 @@ impl Capacity {
         // A waiting crowd would otherwise overload the thread again before its utilization shows that.
         let thread_limit = if self.is_cpu_bound { self.learned_limit } else { f64::INFINITY };
         let thread_limit = self.headroom.viewer_limit().unwrap_or(thread_limit);
-        config.max_viewer_count.min(self.egress_viewer_limit.min(thread_limit).ceil() as usize)
+        let configured_limit = config.max_viewer_count.saturating_sub(self.sibling_viewer_count);
+        configured_limit.min(self.egress_viewer_limit.min(thread_limit).ceil() as usize)
     }
 
     /// Returns whether the thread's CPU time limits its viewers.
@@ -126,8 +133,9 @@ impl Capacity {
 
     /// Returns the share of the nearest configured limit that is in use, in millionths.
     fn get_configured_load(&self, config: &RelayConfig, viewer_count: usize) -> u32 {
-        let egress_share = config.max_egress_rate.map_or(0.0, |rate| self.egress_rate / (rate * USABLE_EGRESS_SHARE));
-        convert_to_load(egress_share.max(viewer_count as f64 / config.max_viewer_count as f64))
+        let egress_share = self.max_egress_rate.map_or(0.0, |rate| self.egress_rate / (rate * USABLE_EGRESS_SHARE));
+        let relay_viewer_count = viewer_count + self.sibling_viewer_count;
+        convert_to_load(egress_share.max(relay_viewer_count as f64 / config.max_viewer_count as f64))
     }
 
     /// Returns the load that handshakes state. It is `FULL_LOAD` only while the worker refuses new viewers.
@@ -173,7 +181,7 @@ impl Capacity {
         if now < self.poll_timeout() {
             return Actions::default();
         }
-        self.update_egress(now, config, viewer_count, endpoint);
+        self.update_egress(now, viewer_count, endpoint);
         self.last_update = now;
         self.update_count += 1;
         self.is_cpu_bound = is_cpu_bound(endpoint);
@@ -214,10 +222,10 @@ impl Capacity {
         };
         let mut moves =
             self.balancer.plan_moves(viewer_count, load, configured_load, is_overloaded, self.survey.samples());
-        // A worker may have so few slots that one viewer makes the target as full as the source was. They would
+        // A relay may have so few slots that one viewer makes the target as full as the source was. They would
         // exchange viewers forever, and each move occupies a free slot.
         if let Some(plan) = moves.as_mut().filter(|_| config.worker_count > 1 && !is_overloaded) {
-            plan.max_load = plan.max_load.min(load - load / viewer_count.max(1) as u32);
+            plan.max_load = plan.max_load.min(load - load / (viewer_count + self.sibling_viewer_count).max(1) as u32);
         }
         Actions { moves, shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count) }
     }
@@ -240,9 +248,10 @@ impl Capacity {
         }
     }
 
-    fn update_egress(&mut self, now: Instant, config: &RelayConfig, viewer_count: usize, endpoint: &Endpoint) {
-        let Some(max_rate) = config.max_egress_rate else { return };
-        let sent_length = endpoint.get_total_sent_length();
+    fn update_egress(&mut self, now: Instant, viewer_count: usize, endpoint: &Endpoint) {
+        self.max_egress_rate = endpoint.get_egress_limit();
+        let Some(max_rate) = self.max_egress_rate else { return };
+        let sent_length = endpoint.get_limited_length();
         let rate = sent_length.saturating_sub(self.last_sent_length) as f64 / (now - self.last_update).as_secs_f64();
         self.last_sent_length = sent_length;
         self.egress_rate += (rate - self.egress_rate) / 3.0;

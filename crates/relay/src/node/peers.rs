@@ -37,7 +37,7 @@ impl RelayNode {
             self.endpoint.set_joining(now.instant, link);
         }
         self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
-        *self.link_counts.entry(grant.key).or_default() += 1;
+        *self.link_counts.entry((grant.key, stream)).or_default() += 1;
         if role == PeerRole::Viewer {
             self.viewer_count += 1;
             self.capacity.load_meter.record_join();
@@ -60,11 +60,18 @@ impl RelayNode {
             return Err(Refusal::Draining);
         }
         let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);
+        self.update_sibling_viewer_count();
 
         if (grant.role == PeerRole::Viewer && self.viewer_count >= self.capacity.get_viewer_limit(&self.config))
-            || (is_client && self.link_counts.get(&grant.key).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
+            || (is_client
+                && self.link_counts.get(&(grant.key, id)).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
             || (!self.streams.contains_key(&id)
                 && (self.streams.len() >= MAX_STREAM_COUNT || !self.has_capacity_for_stream(id)))
+        {
+            return Err(Refusal::Full);
+        }
+        // A sibling may have taken the last slot meanwhile. No viewer is refused after this.
+        if grant.role == PeerRole::Viewer && !self.worker_availability.acquire_viewer_slot(self.config.max_viewer_count)
         {
             return Err(Refusal::Full);
         }
@@ -101,9 +108,12 @@ impl RelayNode {
 
     pub(super) fn remove_peer(&mut self, now: Now, link: LinkId) {
         let Some(peer) = self.peers.remove(&link) else { return };
-        self.viewer_count -= usize::from(peer.grant.role == PeerRole::Viewer);
-        if let Some(count) = self.link_counts.remove(&peer.grant.key).filter(|count| *count > 1) {
-            self.link_counts.insert(peer.grant.key, count - 1);
+        if peer.grant.role == PeerRole::Viewer {
+            self.viewer_count -= 1;
+            self.worker_availability.release_viewer_slot();
+        }
+        if let Some(count) = self.link_counts.remove(&(peer.grant.key, peer.stream)).filter(|count| *count > 1) {
+            self.link_counts.insert((peer.grant.key, peer.stream), count - 1);
         }
         self.update_stream(now, peer.stream, |service, context| match service {
             Service::Broadcast(broadcast) => broadcast.remove_peer(link),

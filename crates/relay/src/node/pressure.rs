@@ -121,6 +121,7 @@ impl RelayNode {
 
     /// Sheds and moves peers if that is due, and updates the load that handshakes state.
     pub(super) fn advance_capacity(&mut self, now: Now) {
+        self.update_sibling_viewer_count();
         let is_update_due = self.capacity.poll_timeout() <= now.instant;
         if is_update_due {
             self.update_small_streams(now);

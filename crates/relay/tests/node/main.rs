@@ -1,6 +1,7 @@
 //! One relay worker and its peers, on virtual time.
 
 mod hostile_relay;
+mod limits;
 mod line;
 mod sources;
 
@@ -41,6 +42,10 @@ struct Network {
 
 impl Network {
     fn new() -> Self {
+        Self::with_viewer_limit(10)
+    }
+
+    fn with_viewer_limit(max_viewer_count: usize) -> Self {
         let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
         let [organization, identity, hostile_identity] = [(); 3].map(|()| Identity::generate(&mut entropy));
         let create_frame = |identity: &Identity, port| RelayEntry {
@@ -60,7 +65,7 @@ impl Network {
             worker_index: 0,
             worker_count: 1,
             local_address: contact.address,
-            max_viewer_count: 10,
+            max_viewer_count,
             max_egress_rate: None,
         };
         let relay = RelayNode::new(config, now, entropy.fork());

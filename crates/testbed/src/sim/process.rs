@@ -69,8 +69,8 @@ impl Relay {
                 worker_index,
                 worker_count,
                 local_address: deployment.topology.relays[index as usize],
-                max_viewer_count: scenario.cluster.get_max_viewer_count().div_ceil(worker_count.into()),
-                max_egress_rate: scenario.cluster.get_max_egress_rate().map(|rate| rate / f64::from(worker_count)),
+                max_viewer_count: scenario.cluster.get_max_viewer_count(),
+                max_egress_rate: scenario.cluster.get_max_egress_rate(),
             };
             let mut node = RelayNode::new(config, context.get_local_now(member, now), entropy.fork());
             let tap = TapHandle::new(entropy.generate_u64());

@@ -146,3 +146,60 @@ fn workers_with_two_slots_do_not_occupy_the_free_ones_by_exchanging_viewers() {
         assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 5000), "{report}");
     }
 }
+
+#[test]
+fn crowd_fills_every_slot_of_several_relays_with_threads_within_3_s() {
+    let mut scenario =
+        create_scenario(8, "relay_count = 3, relay_thread_count = 8, max_viewers_per_relay = 16", 48, "");
+    for seed in 0..8 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 3000), "{report}");
+    }
+}
+
+#[test]
+fn viewer_limit_covers_all_threads_together() {
+    for limit in [3, 9] {
+        let cluster = format!("relay_count = 1, relay_thread_count = 8, max_viewers_per_relay = {limit}");
+        let report = simulate(&create_scenario(8, &cluster, 16, ""), &FaultConfig::default()).report;
+        assert_eq!(get_playing_count(&report, 6), limit, "{report}");
+    }
+}
+
+#[test]
+fn egress_limit_covers_all_threads_together() {
+    let simulate_audience = |thread_count: u8, viewer_count| {
+        let text = format!(
+            "name = 'egress'\nseed = 1\nduration_s = 14
+            cluster = {{ relay_count = 1, roster_count = 1, relay_thread_count = {thread_count}, max_egress_mbps_per_relay = 30 }}
+            media.m = {{ audio_kbps = 32, video_kbps = 1200 }}\nlink.l = {{ rtt_ms = 40 }}
+            network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}
+            broadcast = [{{ name = 'b', media = 'm', ramp_s = 2, viewer_count = {viewer_count} }}]"
+        );
+        simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report
+    };
+    for thread_count in [8, 32] {
+        let report = simulate_audience(thread_count, 12);
+        assert_eq!(report.viewers.total.deliveries.steady.delivered_percent, Some(100.0), "{report}");
+        // The limit carries at most 24 of 48 streams.
+        let report = simulate_audience(thread_count, 48);
+        assert!(report.relay.wire_ratio.is_some_and(|ratio| (0.25..0.5).contains(&ratio)), "{report}");
+        assert!(report.viewers.total.audio.steady.delivered_percent >= Some(99.0), "{report}");
+    }
+}
+
+/// The thread holds about 300 viewers.
+#[test]
+#[should_panic(expected = "viewers still wait")]
+fn busy_relay_serves_everyone_within_3_s_of_a_pause() {
+    let text = "name = 'pause'\nseed = 1\nduration_s = 24\ncluster = { relay_count = 1, roster_count = 1 }
+        simulator = { relay_slowdown = 20 }\nmedia.m = { audio_kbps = 32, video_kbps = 1200 }
+        link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }
+        network = { backbone = 's', publisher = 's', clients = { s = 0.5, l = 0.5 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 6, viewer_count = 260 }]
+        event = [{ at_s = 10, action = 'pause', target = 'relay:all', duration_s = 1 }]";
+    let report = simulate(&Scenario::parse(text).unwrap(), &FaultConfig::default()).report;
+    let playing_counts: Vec<_> = (14..21).map(|time_s| get_playing_count(&report, time_s)).collect();
+    assert_eq!(playing_counts, [260; 7], "viewers still wait");
+}

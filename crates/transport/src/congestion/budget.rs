@@ -10,6 +10,7 @@ use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::REPORT_INTERVAL;
 
 use super::sample::Sample;
+use super::shared_limit::{EgressDemands, SharedLimit};
 use super::{Controller, MIN_SHARED_QUEUE_DELAY_S, Pacer, TARGET_DELAY_S};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -120,8 +121,11 @@ struct Tally {
 }
 
 pub struct EgressBudget {
-    /// The configured limit, which `pacer` enforces.
+    /// The configured limit, or the current part of `shared_limit`, which `pacer` enforces.
     max_rate: Option<f64>,
+    shared_limit: Option<SharedLimit>,
+    /// The bytes that have counted towards `max_rate`.
+    limited_length: u64,
     pacer: Pacer,
     /// What the votes have shown; infinite without a shared bottleneck.
     learned_rate: f64,
@@ -140,6 +144,8 @@ impl EgressBudget {
     pub fn new(max_rate: Option<f64>) -> Self {
         Self {
             max_rate,
+            shared_limit: None,
+            limited_length: 0,
             pacer: Pacer::default(),
             learned_rate: f64::INFINITY,
             tally: Tally::default(),
@@ -151,6 +157,24 @@ impl EgressBudget {
             is_congested: false,
             base_share: 0.0,
         }
+    }
+
+    /// Makes the configured limit that of all endpoints of `demands`, among which this one has `index`.
+    pub fn share_limit(&mut self, demands: EgressDemands, index: usize) {
+        self.shared_limit = self.max_rate.map(|total_rate| SharedLimit { total_rate, demands, index });
+        self.update_max_rate();
+    }
+
+    fn update_max_rate(&mut self) {
+        self.max_rate = self.shared_limit.as_ref().map(SharedLimit::get_rate).or(self.max_rate);
+    }
+
+    pub fn max_rate(&self) -> Option<f64> {
+        self.max_rate
+    }
+
+    pub fn limited_length(&self) -> u64 {
+        self.limited_length
     }
 
     /// Returns whether the budget keeps a link from a layer that it seeks.
@@ -198,6 +222,7 @@ impl EgressBudget {
         if let Some(max_rate) = self.max_rate {
             self.pacer.refill_tokens(now, max_rate, f64::INFINITY);
             self.pacer.consume_tokens(length);
+            self.limited_length += length as u64;
         }
     }
 
@@ -208,6 +233,8 @@ impl EgressBudget {
 
     /// Returns whether `update_links` is due and has something to decide.
     pub fn needs_update(&mut self, now: Instant) -> bool {
+        // Another endpoint may already use a larger part.
+        self.update_max_rate();
         if now < self.next_update {
             return false;
         }
@@ -220,12 +247,27 @@ impl EgressBudget {
     }
 
     /// Adjusts the budget and divides it. The controllers that come first in `links` keep their layers, and
-    /// only a configured limit takes those of the first `protected_count`.
-    pub fn update_links(&mut self, now: Instant, links: &mut [&mut Controller], protected_count: usize) {
+    /// only a configured limit takes those of the first `protected_count`. The first `unbatched_count` also precede the video
+    /// of the other endpoints that share the limit.
+    pub fn update_links(
+        &mut self,
+        now: Instant,
+        links: &mut [&mut Controller],
+        protected_count: usize,
+        unbatched_count: usize,
+    ) {
         let next_update = self.next_update;
         let get_demand = |link: &&mut Controller| link.layers.get_sought_rate(next_update) / link.media_share;
         let get_base_demand = |link: &&mut Controller| link.layers.get_base_rate() / link.media_share;
         let demand: f64 = links.iter().map(get_demand).sum();
+        if let Some(limit) = &self.shared_limit {
+            let get_video_demand = |link| get_demand(link) - get_base_demand(link);
+            let video_demand: f64 = links[unbatched_count..].iter().map(get_video_demand).sum();
+            // Audio counts twice, because an endpoint whose audio nearly fills its limit counts as overloaded.
+            let first_demand = demand - video_demand + links.iter().map(get_base_demand).sum::<f64>();
+            limit.set_demand([first_demand, video_demand].map(|rate| rate / BOTTLENECK_SHARE));
+            self.update_max_rate();
+        }
         let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
         if links.len() >= MIN_LINK_COUNT && self.has_overload_votes {
             let delay_s = links.iter().map(|link| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;

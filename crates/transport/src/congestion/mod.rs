@@ -13,6 +13,7 @@ mod loss;
 mod pacer;
 mod sample;
 mod send_interval;
+mod shared_limit;
 #[cfg(test)]
 mod tests;
 mod windowed;
@@ -27,6 +28,7 @@ pub(crate) use budget::{EgressBudget, Vote};
 pub use layers::MediaDemand;
 pub(crate) use pacer::{Pacer, TIMER_TICK_S};
 pub(crate) use send_interval::SendInterval;
+pub use shared_limit::EgressDemands;
 
 use self::bucket::BucketFit;
 use self::budget::Voter;

@@ -218,10 +218,10 @@ fn budget_takes_layers_from_the_last_links_and_returns_them() {
     let mut links: Vec<_> = paths.iter_mut().map(|path| &mut path.controller).collect();
     let mut budget = EgressBudget::new(Some(1_000_000.0));
     assert!(budget.needs_update(now));
-    budget.update_links(now, &mut links, 0);
+    budget.update_links(now, &mut links, 0, 0);
     let layers: Vec<_> = links.iter().map(|link| link.policy().max_layer).collect();
     assert_eq!(layers, [3, 3, 3, 3, 2, 1, 1, 1, 0, 0]);
     assert!(budget.is_congested());
-    budget.update_links(now, &mut links[..4], 0);
+    budget.update_links(now, &mut links[..4], 0, 0);
     assert!(!budget.is_congested());
 }

@@ -1,11 +1,13 @@
 //! The interface through which feeds send media, and the endpoint's load and budget.
 
+use std::net::SocketAddr;
+
 use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
 use bytes::Bytes;
 
-use super::{Endpoint, LinkId, State, find_link_mut};
-use crate::{Batch, Flow, MediaDemand, MediaStatus};
+use super::{Endpoint, LinkId, State, find_link_mut, is_sibling_link};
+use crate::{Batch, EgressDemands, Flow, MediaDemand, MediaStatus};
 
 impl Endpoint {
     /// Starts a feed on `link`, with `layer` as its highest until the controller changes that. While the endpoint's
@@ -79,6 +81,23 @@ impl Endpoint {
         self.budget.is_recovering(now) || self.get_send_interval() > MAX_SEND_INTERVAL
     }
 
+    /// Makes `max_egress_rate` the limit of all endpoints of `demands` together. They reach each other at `sibling_address`,
+    /// and that traffic does not count.
+    pub fn share_egress_limit(&mut self, demands: EgressDemands, sibling_address: SocketAddr) {
+        self.budget.share_limit(demands, self.config.steering.into());
+        self.sibling_address = self.config.max_egress_rate.map(|_| sibling_address);
+    }
+
+    /// Returns this endpoint's current part of `max_egress_rate`.
+    pub fn get_egress_limit(&self) -> Option<f64> {
+        self.budget.max_rate()
+    }
+
+    /// Returns the bytes that have counted towards that limit so far.
+    pub fn get_limited_length(&self) -> u64 {
+        self.budget.limited_length()
+    }
+
     /// Returns the share of a limited egress's media that is not video, and so cannot be left out.
     pub fn get_base_egress_share(&self) -> f64 {
         self.budget.base_share()
@@ -94,7 +113,7 @@ impl Endpoint {
             return;
         }
         let links = self.slots.iter_mut().filter_map(|(_, slot)| match &mut slot.state {
-            State::Established(link) if link.has_media(now) => {
+            State::Established(link) if link.has_media(now) && !is_sibling_link(link, self.sibling_address) => {
                 Some(((!link.config.is_protected, link.config.is_batched, slot.id), &mut link.controller))
             }
             _ => None,
@@ -102,7 +121,8 @@ impl Endpoint {
         let mut links: Vec<_> = links.collect();
         links.sort_unstable_by_key(|(priority, _)| *priority);
         let protected_count = links.partition_point(|((is_unprotected, ..), _)| !is_unprotected);
+        let unbatched_count = links.iter().filter(|((_, is_batched, _), _)| !is_batched).count();
         let mut controllers: Vec<_> = links.into_iter().map(|(_, controller)| controller).collect();
-        self.budget.update_links(now, &mut controllers, protected_count);
+        self.budget.update_links(now, &mut controllers, protected_count, unbatched_count);
     }
 }

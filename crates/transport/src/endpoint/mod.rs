@@ -74,6 +74,8 @@ pub struct Endpoint {
     output: Output,
     counters: Counters,
     budget: EgressBudget,
+    /// The address of the endpoints that share the egress limit. Links to them are outside the budget.
+    sibling_address: Option<SocketAddr>,
     send_interval: SendInterval,
     /// The established links whose configuration [`is_batched`](LinkConfig::is_batched).
     batched_count: usize,
@@ -90,6 +92,7 @@ impl Endpoint {
             responder: config.identity.clone().map(|identity| Responder::new(identity, &mut entropy)),
             next_serial: entropy.generate_u64() >> 40,
             budget: EgressBudget::new(config.max_egress_rate),
+            sibling_address: None,
             config,
             entropy,
             peer_versions: None,
@@ -282,11 +285,6 @@ impl Endpoint {
         self.sent_lengths[traffic_class]
     }
 
-    /// Returns the UDP payload bytes sent so far on all links.
-    pub fn get_total_sent_length(&self) -> u64 {
-        self.sent_lengths.iter().sum()
-    }
-
     /// Starts to load the state of `link` into the CPU cache. With thousands of links, it is never there already.
     pub fn prefetch_link(&self, link: LinkId) {
         if let Some(link) = self.get_link(link) {
@@ -410,7 +408,9 @@ impl Endpoint {
                 let is_open = link.advance(now, outbox, &mut self.counters, &mut deliver);
                 let sent_length = link.sent_length() - previous_length;
                 self.sent_lengths[link.config.traffic_class] += sent_length;
-                self.budget.record_send(now, sent_length as usize);
+                if !is_sibling_link(link, self.sibling_address) {
+                    self.budget.record_send(now, sent_length as usize);
+                }
                 is_open.then(|| link.poll_timeout())
             }
         };
@@ -435,6 +435,10 @@ impl Endpoint {
             }
         }
     }
+}
+
+fn is_sibling_link(link: &Link, sibling_address: Option<SocketAddr>) -> bool {
+    sibling_address.is_some_and(|address| link.get_status().address == address)
 }
 
 fn find_link_mut(slots: &mut Slab<Slot>, id: LinkId) -> Option<&mut Link> {
