@@ -5,7 +5,7 @@ use blindrelay_session::{Candidate, ZoneId};
 
 use crate::relay_connection::RelayConnection;
 
-/// The most relays of the own zone, and the most of all other zones.
+/// The most relays of the own zone, and the most of all other zones. The remainder replace those that are full.
 const MAX_CANDIDATE_COUNT: usize = 24;
 
 /// Takes the candidates of `connection` from its manifest, or from `bootstrap` without one. Relays in use stay.
@@ -29,17 +29,21 @@ pub fn select_candidates(
     let used_contacts: Vec<_> = selector.active_links().filter_map(|link| selector.get_contact(link)).collect();
     relays.sort_by_key(|(_, contacts)| !contacts.iter().any(|contact| used_contacts.contains(contact)));
     let [steering] = entropy.generate_array();
-    let list_candidates = |is_local: bool| -> Vec<Candidate> {
+    let mut groups = [true, false].map(|is_local| -> Vec<Vec<Candidate>> {
         (relays.iter().filter(|(relay_zone, _)| zone.is_none_or(|zone| zone == *relay_zone) == is_local))
-            .take(MAX_CANDIDATE_COUNT)
-            .flat_map(|(relay_zone, contacts)| {
+            .map(|(relay_zone, contacts)| {
                 let zone = Some(ZoneId::new(relay_zone));
-                contacts.iter().map(move |contact| Candidate { contact: *contact, steering, zone })
+                contacts.iter().map(|contact| Candidate { contact: *contact, steering, zone }).collect()
             })
             .collect()
-    };
-    let local_candidates = list_candidates(true);
-    let local_count = local_candidates.len();
-    connection.selector.set_candidates(local_candidates.into_iter().chain(list_candidates(false)));
+    });
+    let mut reserves = groups.each_mut().map(|group| group.split_off(group.len().min(MAX_CANDIDATE_COUNT)));
+    let local_count = groups[0].iter().map(Vec::len).sum();
+    // Without a relay in the own zone, all count as local.
+    if local_count == 0 {
+        reserves.reverse();
+    }
+    connection.selector.set_candidates(groups.into_iter().flatten().flatten());
     connection.selector.set_local_count(local_count);
+    connection.selector.set_reserves(reserves);
 }

@@ -1,5 +1,6 @@
 //! The relays that may be selected, with their ranks and their retry times.
 
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -74,6 +75,19 @@ struct Entry {
 }
 
 impl Entry {
+    fn new(candidate: Candidate) -> Self {
+        Self {
+            candidate,
+            relay_index: 0,
+            last_attempt: None,
+            last_failure: None,
+            penalty_sum: 0,
+            has_served_badly: false,
+            distrust_end: Instant::ZERO,
+            hint_state: HintState::Absent,
+        }
+    }
+
     fn get_retry_time(&self) -> Instant {
         let delay = RETRY_DELAY * (1 << self.penalty_sum.saturating_sub(1).min(MAX_RETRY_EXPONENT));
         self.last_failure.map_or(Instant::ZERO, |last_failure| last_failure + delay)
@@ -82,6 +96,8 @@ impl Entry {
 
 pub(super) struct CandidateList {
     entries: Vec<Entry>,
+    /// The entries of the local relays, and of the others, that replace full ones in turn.
+    reserves: [VecDeque<Vec<Entry>>; 2],
     /// Whether each candidate ranks above the next. Otherwise the local ones have rank 0, and the others rank 1.
     is_ranked: bool,
     /// How many of the first candidates are local.
@@ -90,7 +106,7 @@ pub(super) struct CandidateList {
 
 impl CandidateList {
     pub fn new(is_ranked: bool) -> Self {
-        Self { entries: Vec::new(), is_ranked, local_count: usize::MAX }
+        Self { entries: Vec::new(), reserves: Default::default(), is_ranked, local_count: usize::MAX }
     }
 
     pub fn get_relay_count(&self) -> usize {
@@ -101,16 +117,7 @@ impl CandidateList {
     pub fn replace(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
         let create_entry = |candidate: Candidate| match self.find_index(&candidate.contact) {
             Some(index) => Entry { candidate, ..self.entries[index] },
-            None => Entry {
-                candidate,
-                relay_index: 0,
-                last_attempt: None,
-                last_failure: None,
-                penalty_sum: 0,
-                has_served_badly: false,
-                distrust_end: Instant::ZERO,
-                hint_state: HintState::Absent,
-            },
+            None => Entry::new(candidate),
         };
         self.entries = candidates.into_iter().map(create_entry).collect();
         let relays =
@@ -118,6 +125,25 @@ impl CandidateList {
         for (relay_index, entries) in relays.enumerate() {
             entries.iter_mut().for_each(|entry| entry.relay_index = relay_index);
         }
+    }
+
+    pub fn set_reserves(&mut self, reserves: [Vec<Vec<Candidate>>; 2]) {
+        let create_entries = |relay: Vec<Candidate>| relay.into_iter().map(Entry::new).collect();
+        self.reserves = reserves.map(|relays| relays.into_iter().map(create_entries).collect());
+    }
+
+    /// Exchanges the unranked relay of `contact` with the next reserve of its rank, if there is one.
+    pub fn rotate_relay(&mut self, contact: &Contact) {
+        let Some(index) = self.find_index(contact).filter(|_| !self.is_ranked) else { return };
+        let (rank, relay_index) = (self.get_rank(index), self.entries[index].relay_index);
+        let Some(mut added_entries) = self.reserves[rank].pop_front() else { return };
+        added_entries.iter_mut().for_each(|entry| entry.relay_index = relay_index);
+        let start = self.entries.partition_point(|entry| entry.relay_index < relay_index);
+        let end = self.entries.partition_point(|entry| entry.relay_index <= relay_index);
+        if rank == 0 && self.local_count != usize::MAX {
+            self.local_count = self.local_count + added_entries.len() - (end - start);
+        }
+        self.reserves[rank].push_back(self.entries.splice(start..end, added_entries).collect());
     }
 
     fn find_index(&self, contact: &Contact) -> Option<usize> {
@@ -262,4 +288,28 @@ impl CandidateList {
             })?;
         Some((entry.candidate, self.get_rank(index)))
     }
+}
+
+#[test]
+fn refusals_lead_to_every_reserve_before_a_relay_is_tried_again() {
+    let create_relay = |index: u8| -> Vec<_> {
+        let contact =
+            Contact { address: ([10, 0, 0, index], 1).into(), key: blindrelay_proto::ExchangeKey([index; 32]) };
+        vec![Candidate { contact, steering: 0, zone: None }]
+    };
+    let mut list = CandidateList::new(false);
+    list.replace((0..8).flat_map(create_relay));
+    list.local_count = 4;
+    list.set_reserves([8..10, 10..20].map(|indexes| indexes.map(create_relay).collect()));
+    let refuse_attempt = |step: u64| {
+        let now = Instant::from_micros(step * 200_000);
+        let (Candidate { contact, .. }, rank) = list.find_next(now, Instant::ZERO, true, None, |_, _| true).unwrap();
+        list.record_attempt(now, &contact);
+        list.record_failure(now, &contact, Penalty::Light);
+        list.rotate_relay(&contact);
+        (contact.key.0[0], rank)
+    };
+    let mut attempts: Vec<_> = (0..20).map(refuse_attempt).collect();
+    attempts.sort_unstable();
+    assert_eq!(attempts, Vec::from_iter((0..20).map(|index| (index, usize::from(!matches!(index, 0..4 | 8..10))))));
 }

@@ -194,6 +194,12 @@ impl RelaySelector {
         self.update_ranks();
     }
 
+    /// Sets further relays, each with its addresses, that replace full ones: first for the local candidates, and then for
+    /// the others.
+    pub fn set_reserves(&mut self, reserves: [Vec<Vec<Candidate>>; 2]) {
+        self.candidates.set_reserves(reserves);
+    }
+
     fn update_ranks(&mut self) {
         for link in &mut self.links {
             link.rank = self.candidates.find_relay_rank(&link.contact).unwrap_or(usize::MAX);

@@ -200,6 +200,8 @@ impl RelaySelector {
                 && let Some(steering) = endpoint.get_handshake_refusal(attempt.link).and_then(|hint| hint.steering)
             {
                 self.candidates.record_steering_hint(&attempt.contact, steering);
+            } else if self.links.iter().all(|link| link.contact.key != attempt.contact.key) {
+                self.candidates.rotate_relay(&attempt.contact);
             }
             self.record_full_relay(now);
             self.search.refused_attempts.push((attempt, now + REFUSED_ATTEMPT_LIFETIME));
