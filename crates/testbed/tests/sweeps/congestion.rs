@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_testbed::report::ExpectationReport;
+use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, Sweep, simulate};
 
@@ -220,4 +220,34 @@ fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
         (19..24).map(format_bound).collect::<String>()
     );
     assert_sweep_passes(&text, &FaultConfig::default());
+}
+
+/// Simulates `workload` with a demand of `overload_ratio` times the network's datagram limit from 6 s to 16 s.
+fn simulate_full_network(workload: &str, overload_ratio: f64) -> Report {
+    let text = create_scenario_text(workload, "");
+    let period = Duration::from_secs(6)..Duration::from_secs(16);
+    let demand = Bottleneck { period, ..measure_demand(&text, BottleneckScope::Clients) };
+    simulate(&Scenario::parse(&text).unwrap(), &limit_datagrams(demand, overload_ratio)).report
+}
+
+const JOINING_VIEWERS: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 200 }]
+    event = [{ at_s = 6, action = 'join', broadcast = 'b', count = 20, duration_s = 10 }]";
+const SHORT_CALLS: &str = "calls = { count = 60, media = 'audio', ramp_s = 2, mean_duration_s = 4 }";
+
+#[test]
+fn everyone_plays_within_3_s_of_the_end_of_a_twofold_network_overload() {
+    let report = simulate_full_network(JOINING_VIEWERS, 2.0);
+    assert_eq!(report.viewers.timeline[18].playing_count, 220, "{report}");
+}
+
+#[test]
+fn viewers_join_during_a_twofold_network_overload() {
+    let join_ms = simulate_full_network(JOINING_VIEWERS, 2.0).viewers.total.join_ms.max.unwrap();
+    assert!(join_ms <= 3000, "the slowest join takes {join_ms} ms");
+}
+
+#[test]
+fn fifteen_calls_a_second_start_in_a_full_network() {
+    let setup_ms = simulate_full_network(SHORT_CALLS, 1.2).calls.setup_ms.max.unwrap();
+    assert!(setup_ms <= 3000, "the slowest setup takes {setup_ms} ms");
 }
