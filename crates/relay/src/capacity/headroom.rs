@@ -9,7 +9,7 @@ use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
 
 /// The limit is the viewer count at which the thread would work for this share of the time at its longest send interval.
 /// Viewers get in between two keyframes, so the mean utilization is higher.
-const TARGET_UTILIZATION: f64 = 0.9;
+const TARGET_UTILIZATION: f64 = 0.8;
 /// The utilization falls with this power of the send interval. It is small because lossy links are near their longest anyway.
 const INTERVAL_EXPONENT: f64 = 0.15;
 /// A send interval below this share of the longest one costs no more, because bundles are further apart.

@@ -7,7 +7,7 @@ use blindrelay_proto::Instant;
 /// Long enough to average over the peak that a keyframe causes, or the arrival of a failed relay's viewers.
 const TIME_CONSTANT_S: f64 = 1.0;
 /// A worker is overloaded if it works for more than this share of the time, not counting joins. Keyframes need the rest.
-const MAX_UTILIZATION: f64 = 0.94;
+const MAX_UTILIZATION: f64 = 0.88;
 /// What a viewer costs in the second after its admission, beyond its stream: its hello, and the video since the last
 /// keyframe.
 const JOIN_DURATION_S: f64 = 0.0006;

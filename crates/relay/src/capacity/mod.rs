@@ -40,12 +40,9 @@ const SHED_SHARE: f64 = 0.05;
 const MAX_CATCH_UP_UPDATE_COUNT: u64 = 4;
 /// A thread that stays above this utilization for this many updates sheds the smaller share in each further one. Without
 /// idle time it cannot catch up from a disturbance, and late viewers cost more, so it would saturate sooner or later.
-const CRITICAL_UTILIZATION: f64 = 0.97;
+const CRITICAL_UTILIZATION: f64 = 0.92;
 const CRITICAL_UPDATE_COUNT: u64 = 4;
 const CRITICAL_SHED_SHARE: f64 = 0.02;
-/// A full thread also sheds after this long without idle time. It needs most of a keyframe interval to catch up from one
-/// keyframe, which delays its batches only a little.
-const MAX_FULL_BUSY_DURATION: Duration = Duration::from_secs(2);
 /// A limit that overload has shown grows by this factor, and by one viewer, in each update without overload.
 const LIMIT_GROWTH: f64 = 1.01;
 /// A worker with fewer viewers probes other relays only in every `IDLE_PROBE_PERIOD`th update.
@@ -241,8 +238,8 @@ impl Capacity {
         match self.get_pressure() {
             Pressure::Saturated if self.saturated_update_count > MAX_CATCH_UP_UPDATE_COUNT => 2.0 * SHED_SHARE,
             Pressure::Saturated => SHED_SHARE,
-            _ if is_full && busy_duration >= MAX_FULL_BUSY_DURATION + UPDATE_INTERVAL => SHED_SHARE,
-            _ if is_full && busy_duration >= MAX_FULL_BUSY_DURATION => CRITICAL_SHED_SHARE,
+            _ if is_full && busy_duration >= VIEWER_STALL_TIMEOUT + UPDATE_INTERVAL => SHED_SHARE,
+            _ if is_full && busy_duration >= VIEWER_STALL_TIMEOUT => CRITICAL_SHED_SHARE,
             _ if self.critical_update_count > CRITICAL_UPDATE_COUNT => CRITICAL_SHED_SHARE,
             _ => 0.0,
         }
