@@ -11,7 +11,7 @@ because they lengthened their bundles only for their own load.
 
 ## Attempts
 
-Single runs. The host's speed changed between them: at nearly the same utilization, a thread held 1,700 viewers in the last row and 2,300 in the one before.
+Single runs. The host's speed probably changed between them: at nearly the same utilization, a thread held 1,700 viewers in the last row and 2,300 in the one before.
 
 | Target utilization | Sheds after this long without idle time | Calls add | Audience | Playing from second 60, minimum / mean |
 | --- | --- | --- | --- | --- |
