@@ -48,29 +48,36 @@ pub struct ContinuityMonitor {
     was_rolled_back: bool,
     /// Both ends of an idle loopback connection. The first sends keepalive probes.
     streams: [TcpStream; 2],
+    next_connection_check: Instant,
     /// The older sample comes first. The newer one may be from after the pause that the owner has yet to notice.
     samples: [KeepaliveSample; 2],
+}
+
+fn connect_streams(timeout: Duration) -> io::Result<[TcpStream; 2]> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let sender = TcpStream::connect_timeout(&listener.local_addr()?, timeout)?;
+    let (receiver, peer_address) = listener.accept()?;
+    if peer_address != sender.local_addr()? {
+        return Err(io::Error::other(format!("unexpected loopback connection from {peer_address}")));
+    }
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(&sender).set_tcp_keepalive(&keepalive)?;
+    Ok([sender, receiver])
 }
 
 impl ContinuityMonitor {
     /// Fails outside Linux, and without a loopback interface that carries TCP.
     pub fn new() -> io::Result<Self> {
         let counter_file = kernel::create_memory_file()?;
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        let sender = TcpStream::connect_timeout(&listener.local_addr()?, KEEPALIVE_INTERVAL)?;
-        let (receiver, peer_address) = listener.accept()?;
-        if peer_address != sender.local_addr()? {
-            return Err(io::Error::other(format!("unexpected loopback connection from {peer_address}")));
-        }
-        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
-        SockRef::from(&sender).set_tcp_keepalive(&keepalive)?;
+        let streams = connect_streams(KEEPALIVE_INTERVAL)?;
         Ok(Self {
             counter_inode: counter_file.metadata()?.ino(),
             counter_file,
             step_count: 0,
             was_rolled_back: false,
-            samples: [kernel::read_sample(&sender)?; 2],
-            streams: [sender, receiver],
+            samples: [kernel::read_sample(&streams[0])?; 2],
+            streams,
+            next_connection_check: Instant::ZERO,
         })
     }
 
@@ -78,6 +85,18 @@ impl ContinuityMonitor {
     /// `verified_time`.
     pub fn record_step(&mut self, verified_time: Instant) {
         self.increment_counter();
+        if verified_time >= self.next_connection_check {
+            self.next_connection_check = verified_time + KEEPALIVE_INTERVAL;
+            // A firewall that drops the keepalive probes ends the connection.
+            if self.streams[0].peer_addr().is_err()
+                && let Ok(streams) = connect_streams(Duration::from_millis(1))
+                && let Ok(sample) = kernel::read_sample(&streams[0])
+                // A restore since `verified_time` must remain detectable.
+                && sample.time < verified_time + SAMPLE_INTERVAL
+            {
+                (self.streams, self.samples) = (streams, [sample; 2]);
+            }
+        }
         if verified_time >= self.samples[1].time + SAMPLE_INTERVAL
             && let Ok(sample) = kernel::read_sample(&self.streams[0])
         {
@@ -174,6 +193,16 @@ mod tests {
         monitor.step_count = saved_count;
         monitor.record_step(get_instant());
         assert!(!monitor.verify_continuity());
+        assert!(monitor.verify_continuity());
+    }
+
+    #[test]
+    fn lost_connection_is_replaced() {
+        let mut monitor = ContinuityMonitor::new().unwrap();
+        monitor.streams.iter().for_each(|stream| stream.shutdown(std::net::Shutdown::Both).unwrap());
+        std::thread::sleep(2 * KEEPALIVE_INTERVAL);
+        monitor.record_step(get_instant());
+        std::thread::sleep(2 * KEEPALIVE_INTERVAL);
         assert!(monitor.verify_continuity());
     }
 

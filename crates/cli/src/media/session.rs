@@ -167,6 +167,8 @@ struct Session<'a, C> {
     /// Whether the client has been offered an input, and has not answered yet.
     is_sending: Cell<bool>,
     is_closed: Cell<bool>,
+    /// The unsent frames that precede a sent one.
+    skipped_count: Cell<u64>,
 }
 
 /// Returns the output of `future` if it is ready.
@@ -195,6 +197,7 @@ pub async fn run_session(
         is_established: Cell::new(false),
         is_sending: Cell::new(false),
         is_closed: Cell::new(false),
+        skipped_count: Cell::new(0),
     };
     let has_source = source.is_some();
     let is_lossless = source.as_ref().is_some_and(Source::supports_backpressure);
@@ -204,18 +207,18 @@ pub async fn run_session(
     let mut updates = pin!(session.handle_updates(sink, discard_sender));
     let (mut has_updates_ended, mut has_signal) = (false, false);
     let mut result = tokio::select! {
-            result = &mut updates => {
-                has_updates_ended = true;
-                result
-            }
-            result = &mut input => result,
-            () = signals.wait_for_signal() => {
-    has_signal = true;
-    Ok(())
-    }
-            () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
-            () = session.report_progress(has_source) => Ok(()),
-        };
+        result = &mut updates => {
+            has_updates_ended = true;
+            result
+        }
+        result = &mut input => result,
+        () = signals.wait_for_signal() => {
+            has_signal = true;
+            Ok(())
+        }
+        () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => session.check_established(),
+        () = session.report_progress(has_source) => Ok(()),
+    };
     // Input that a signal or `--duration` cuts off is no failure.
     let mut unsent_count = session.totals.borrow().unsent_frame_count;
     client.close().await;
@@ -225,7 +228,9 @@ pub async fn run_session(
     }
     drop(input);
     if has_updates_ended {
-        unsent_count = session.totals.borrow().unsent_frame_count;
+        // A live input always has frames that follow the other party's hang-up.
+        let is_live = source.as_ref().is_some_and(Source::is_live);
+        unsent_count = if is_live { session.skipped_count.get() } else { session.totals.borrow().unsent_frame_count };
     }
     if let Some(source) = &mut source {
         result = result.and(source.count_remaining_input(&session.totals).await);
@@ -349,6 +354,7 @@ impl<C: Client> Session<'_, C> {
             match self.offer_input(&input, may_wait).await {
                 Ok(()) => {
                     self.totals.borrow_mut().sent_frame_count += frame_count;
+                    self.skipped_count.set(self.totals.borrow().unsent_frame_count);
                     may_wait = false;
                 }
                 Err(Error::Seal(SealError::Paused)) => {

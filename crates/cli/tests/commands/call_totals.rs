@@ -163,3 +163,24 @@ fn input_from_the_wait_for_a_passphrase_does_not_reach_a_caller() {
 fn input_from_a_suspension_of_the_listener_does_not_reach_a_caller() {
     assert_no_input_from_before_the_call(true);
 }
+
+#[test]
+fn hang_up_of_the_reporter_fails_only_a_caller_whose_input_was_waiting() {
+    for (producer, expected_code) in [("while cat frame; do sleep 0.002; done", 0), ("cat frames", 3)] {
+        let cluster = Cluster::start(1, 1);
+        cluster.run_command("invite create source --output source.invite");
+        // Each write ends inside a frame, as those of an encoder do.
+        cluster.write_file("frame", b"\0\0\x01a\0");
+        cluster.write_file("frames", &encode_frame(0).repeat(50_000)[1..]);
+        let mut listener = cluster.spawn_process("call listen");
+        listener.wait_for_state("waiting");
+        let script = format!("{{ printf '\\0'; {producer}; }} | \"$0\" --json call dial source.invite --input -");
+        let mut caller = Process::spawn(cluster.create_command("sh", "-c").args([&script, BINARY]));
+        caller.wait_for_state("connected");
+        if expected_code == 0 {
+            sleep(Duration::from_secs(3));
+        }
+        listener.terminate();
+        caller.assert_exit(expected_code);
+    }
+}

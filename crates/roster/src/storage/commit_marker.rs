@@ -26,9 +26,17 @@ pub struct FileIdentity {
 impl FileIdentity {
     /// Fails if the file system has neither birth times nor file handles, since a copy can reuse an inode number.
     pub fn from_file(file: &File) -> io::Result<Self> {
-        let metadata = file.metadata()?;
+        Self::from_metadata(&file.metadata()?, || hash_file_handle(file))
+    }
+
+    /// Opens the file only if it must, since root may have created it for a node that runs as another user.
+    fn from_path(path: &Path) -> io::Result<Self> {
+        Self::from_metadata(&path.metadata()?, || hash_file_handle(&File::open(path)?))
+    }
+
+    fn from_metadata(metadata: &Metadata, hash_handle: impl FnOnce() -> io::Result<Duration>) -> io::Result<Self> {
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let creation_time = birth_time.filter(|time| !time.is_zero()).map_or_else(|| hash_file_handle(file), Ok)?;
+        let creation_time = birth_time.filter(|time| !time.is_zero()).map_or_else(hash_handle, Ok)?;
         Ok(Self { inode: metadata.ino(), creation_time })
     }
 }
@@ -88,7 +96,7 @@ impl MarkerFiles {
             if let Some(commit_count) = suffix.and_then(|suffix| str::from_utf8(suffix).ok()?.parse().ok())
                 && path == self.get_path(commit_count)
             {
-                markers.push(CommitMarker { identity: FileIdentity::from_file(&File::open(&path)?)?, commit_count });
+                markers.push(CommitMarker { identity: FileIdentity::from_path(&path)?, commit_count });
             }
         }
         Ok(markers)
@@ -104,7 +112,7 @@ impl MarkerFiles {
     }
 
     fn create_marker(&self, commit_count: u64) -> io::Result<File> {
-        let file = File::options().append(true).create(true).mode(0o600).open(self.get_path(commit_count))?;
+        let file = File::options().append(true).create(true).mode(0o644).open(self.get_path(commit_count))?;
         file.sync_all()?;
         File::open(&self.directory)?.sync_all()?;
         Ok(file)
@@ -157,4 +165,15 @@ fn file_handle_survives_a_rename_and_differs_for_a_file_that_reuses_the_inode() 
     assert_eq!(hash_file_handle(&File::open(&new_path).unwrap()).unwrap(), original);
     std::fs::remove_file(&new_path).unwrap();
     assert_ne!(hash_file_handle(&File::create(&path).unwrap()).unwrap(), original);
+}
+
+#[test]
+fn marker_need_not_be_readable() {
+    let directory = tempfile::tempdir().unwrap();
+    let database_path = directory.path().join("database");
+    let has_birth_times = File::create(&database_path).unwrap().metadata().unwrap().created().is_ok();
+    let markers = MarkerFiles::new(&database_path).unwrap();
+    // Not even root can open a socket.
+    std::os::unix::net::UnixListener::bind(markers.get_path(1)).unwrap();
+    assert_eq!(markers.list_markers().is_ok(), has_birth_times);
 }

@@ -121,6 +121,11 @@ impl Source {
         }
     }
 
+    /// Returns whether the input is an open stream that is read as fast as it is produced.
+    pub fn is_live(&self) -> bool {
+        !matches!(&self.producer, Producer::Stdin { input, has_ended } if *has_ended || input.is_waiting())
+    }
+
     /// Makes the next synthetic picture a keyframe.
     pub fn request_keyframe(&mut self) {
         if let Producer::Synthetic(source) = &mut self.producer {

@@ -28,6 +28,7 @@ pub struct StandardInput {
     /// The reads that have begun and whose result is not yet taken. The read that finds the end stays counted.
     pending_count: Arc<AtomicUsize>,
     catch_up_end: Instant,
+    was_chunk_delayed: bool,
 }
 
 impl StandardInput {
@@ -35,8 +36,13 @@ impl StandardInput {
         let (sender, chunks) = mpsc::channel(1);
         let file = Arc::new(File::from(descriptor.as_fd().try_clone_to_owned()?));
         let pending_count = Arc::new(AtomicUsize::new(0));
-        let input =
-            Self { file: file.clone(), chunks, pending_count: pending_count.clone(), catch_up_end: Instant::now() };
+        let input = Self {
+            file: file.clone(),
+            chunks,
+            pending_count: pending_count.clone(),
+            catch_up_end: Instant::now(),
+            was_chunk_delayed: true,
+        };
         std::thread::Builder::new().name("blindrelay-input".into()).spawn(move || {
             let (mut reader, mut buffer) = (Blocking(&*file), vec![0; CHUNK_LENGTH]);
             let mut empty_time = Instant::now();
@@ -60,7 +66,9 @@ impl StandardInput {
     pub async fn read_chunk(&mut self) -> io::Result<Option<Vec<u8>>> {
         let Some((empty_time, result)) = self.chunks.recv().await else { return Ok(None) };
         self.pending_count.fetch_sub(1, Ordering::SeqCst);
+        self.was_chunk_delayed = result.as_ref().is_ok_and(|chunk| chunk.len() == CHUNK_LENGTH);
         if empty_time.elapsed() >= BACKLOG_DELAY {
+            self.was_chunk_delayed = true;
             self.record_blocked_producer(empty_time.elapsed());
         }
         result.map(Some)
@@ -70,6 +78,11 @@ impl StandardInput {
     pub fn record_blocked_producer(&mut self, duration: Duration) {
         let catch_up_duration = (duration / 2).clamp(CATCH_UP_DURATION, MAX_CATCH_UP_DURATION);
         self.catch_up_end = self.catch_up_end.max(Instant::now() + catch_up_duration);
+    }
+
+    /// Returns whether the producer is ahead of the reader, as a file is and a live encoder is not.
+    pub fn is_waiting(&self) -> bool {
+        self.was_chunk_delayed
     }
 
     pub fn has_unread_bytes(&self) -> bool {
