@@ -11,10 +11,29 @@ use blindrelay_roster::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL};
 
 use super::auxiliary::{create_value, get_table_id};
 use super::roster::RosterClient;
-use super::{AdminError, Register, RequestError, RosterRefusal, SubscriberState};
+use super::{Admin, AdminError, Register, RequestError, RosterRefusal, SubscriberState};
 
 /// For each subscriber, the highest serial that a removal has taken from the Unix time.
 const REMOVAL_BOUNDS: &str = "blindrelay removal bounds";
+
+impl Admin {
+    /// Like [`read_registers`](Self::read_registers), but a removal that has stored only its bound shows as
+    /// [`SubscriberState::Removing`], as it does to an issue.
+    pub async fn read_subscriber_registers(
+        &self,
+        channel: StreamId,
+        ids: Vec<SubscriberId>,
+    ) -> Result<Vec<Register>, AdminError> {
+        let bounds = self.read_registers(get_table_id(REMOVAL_BOUNDS, &[&channel.0]), ids.clone()).await?;
+        let mut registers = self.read_registers(channel, ids).await?;
+        for (register, bound) in registers.iter_mut().zip(bounds) {
+            if bound.revoked_serial > register.revoked_serial {
+                register.state = SubscriberState::Removing;
+            }
+        }
+        Ok(registers)
+    }
+}
 
 impl RosterClient {
     /// Records that a removal is about to revoke the serials of `ids` up to `serial`.

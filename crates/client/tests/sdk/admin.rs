@@ -113,6 +113,8 @@ async fn no_ticket_is_issued_within_the_bound_of_an_interrupted_removal() {
     let bound = Register { revoked_serial: Serial(1_000), state: SubscriberState::Active };
     let entries = vec![(tickets[0].ticket.get_unverified().subscriber, bound)];
     admin.restore_registers(table, Serial(0), entries).await.unwrap();
+    let ids = vec![tickets[0].ticket.get_unverified().subscriber];
+    assert_eq!(admin.read_subscriber_registers(channel, ids).await.unwrap()[0].state, SubscriberState::Removing);
 
     assert!(admin.issue_or_skip(channel, &subscribers, get_expiry()).await.unwrap()[0].is_none());
     for _ in 0..2 {

@@ -119,7 +119,7 @@ impl Comparison {
         let channel = list.get_channel();
         let gap_serial = admin.read_gap_serial().await?.max(list.gap_serial);
         let id_groups = names.iter().map(|name| admin.list_pseudonyms(name.as_ref())).collect::<Result<Vec<_>, _>>()?;
-        let registers = admin.read_registers(channel, id_groups.concat()).await?;
+        let registers = admin.read_subscriber_registers(channel, id_groups.concat()).await?;
         let mut records = Vec::with_capacity(names.len());
         let mut offset = 0;
         let mut suspensions = Suspensions::default();
