@@ -4,10 +4,8 @@
 
 /** Audio is scheduled this far ahead, beyond the output's latency. */
 const LOOKAHEAD_MS = 150;
-/** Consecutive packets stay contiguous until the output has drifted this far from the timeline. */
+/** Packets stay contiguous, despite jitter of their timestamps, until the output has drifted this far from the timeline. */
 const MAX_DRIFT_MS = 80;
-/** Presentation times that differ by less than this belong to consecutive packets. */
-const TIMESTAMP_TOLERANCE_MS = 5;
 /** The most packets that wait: 10 s of Opus's shortest. */
 const MAX_QUEUED_COUNT = 4000;
 
@@ -125,10 +123,7 @@ export class AudioTrack {
   #schedulePacket({ context, gain }, { time, buffer }, dueTime, renderedTime) {
     const previous = this.#scheduled.at(-1);
     const isContiguous =
-      previous !== undefined &&
-      previous.end > renderedTime &&
-      Math.abs(previous.time + previous.end - previous.start - time) < TIMESTAMP_TOLERANCE_MS &&
-      Math.abs(previous.end - dueTime) < MAX_DRIFT_MS;
+      previous !== undefined && previous.end > renderedTime && Math.abs(previous.end - dueTime) < MAX_DRIFT_MS;
     // A start between two samples would be interpolated, which clicks.
     const samplesPerMs = context.sampleRate / 1000;
     const start = isContiguous ? previous.end : Math.round(dueTime * samplesPerMs) / samplesPerMs;

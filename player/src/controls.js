@@ -3,6 +3,8 @@
 /** @import { AudioTrack } from "./audio-track.js" */
 
 const VOLUME_STEP = 10;
+/** The volume after unmuting at a volume of 0. */
+const UNMUTE_VOLUME = 50;
 
 /**
  * @template {HTMLElement} T
@@ -76,11 +78,19 @@ export class Controls {
   /** @param {boolean} isPlaying */
   updateSoundButtons(isPlaying) {
     getElement("unblock", HTMLButtonElement).hidden = !isPlaying || !this.#audio.isBlocked;
-    setText("mute", this.#isMuted || this.#audio.isBlocked ? "Unmute" : "Mute");
+    setText("mute", this.#isSilent ? "Unmute" : "Mute");
   }
 
   #toggleMute() {
-    this.#setMuted(!this.#isMuted && !this.#audio.isBlocked);
+    const isSilent = this.#isSilent;
+    if (this.#volume.valueAsNumber === 0) {
+      this.#volume.valueAsNumber = UNMUTE_VOLUME;
+    }
+    this.#setMuted(!isSilent);
+  }
+
+  get #isSilent() {
+    return this.#isMuted || this.#audio.isBlocked || this.#volume.valueAsNumber === 0;
   }
 
   /** @param {boolean} isMuted */
@@ -97,14 +107,14 @@ export class Controls {
       return;
     }
     const key = event.key.toLowerCase();
-    const isMenuFocused = event.target === this.#quality;
-    if (key === "m" && !isMenuFocused) {
+    // The shortcuts also apply on the closed quality menu. An open menu takes the keys itself.
+    if (key === "m") {
       this.#toggleMute();
     } else if (key === "f") {
       toggleFullScreen();
-    } else if ((key === "arrowup" || key === "arrowdown") && !isMenuFocused) {
+    } else if (key === "arrowup" || key === "arrowdown") {
       this.#volume.valueAsNumber += key === "arrowup" ? VOLUME_STEP : -VOLUME_STEP;
-      this.#setMuted(false);
+      this.#setMuted(this.#isMuted && key === "arrowdown");
     } else if (key === "escape" && document.body.classList.contains("full-window")) {
       toggleFullScreen();
     } else {
@@ -126,7 +136,16 @@ function toggleFullScreen() {
   }
 }
 
+export function exitFullScreen() {
+  if (isFullScreen()) {
+    toggleFullScreen();
+  }
+}
+
+function isFullScreen() {
+  return Boolean(document.fullscreenElement) || document.body.classList.contains("full-window");
+}
+
 function updateFullScreenButton() {
-  const isFull = Boolean(document.fullscreenElement) || document.body.classList.contains("full-window");
-  setText("full-screen", isFull ? "Exit full screen" : "Full screen");
+  setText("full-screen", isFullScreen() ? "Exit full screen" : "Full screen");
 }

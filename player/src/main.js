@@ -2,13 +2,17 @@
 
 /** @import { Command, PageEvent, Statistics } from "./messages.js" */
 
-import { Controls, getElement, setText } from "./controls.js";
+import { Controls, exitFullScreen, getElement, setText } from "./controls.js";
 import { Playback } from "./playback.js";
 import { STATE_TEXTS, TICKET_STATES } from "./states.js";
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
 /** Sound without a picture is explained after this long. A joiner may wait for a keyframe. */
 const FIRST_PICTURE_TIMEOUT_MS = 3000;
+/** After the user turns the video on, the relay waits for a keyframe. Only a longer wait is the connection's fault. */
+const VIDEO_START_TIMEOUT_MS = 10_000;
+/** The site is reported if the worker has not started after this long. */
+const LOAD_TIMEOUT_MS = 8000;
 /** @type {Record<string, string>} */
 const CARRIER_TEXTS = { webtransport: "WebTransport (UDP)", websocket: "WebSocket (TCP)" };
 
@@ -28,12 +32,18 @@ export const statistics = {
 
 const canvas = getElement("picture", HTMLCanvasElement);
 const playback = new Playback(canvas, statistics);
-const controls = new Controls(playback.audio, (rendition) => sendCommand({ type: "setMaxRendition", rendition }));
+const controls = new Controls(playback.audio, (rendition) => {
+  playback.video.setEnabled(rendition !== 0);
+  sendCommand({ type: "setMaxRendition", rendition });
+});
 /** @type {Worker | undefined} */
 let worker;
-let state = { name: "connecting", isFinal: false, since: 0 };
+let state = { name: "loading", isFinal: false, since: 0 };
 /** The formats that no browser decodes, by track. An entry goes when a playable frame arrives. */
 const unsupportedFormats = { audio: "", video: "", stream: "" };
+let tracks = { hasAudio: true, hasVideo: true };
+/** When the video was last off by the user's choice. It is reset once a later picture is shown. */
+let videoOffTime = -Infinity;
 let lastPageUpdate = 0;
 
 /** @param {Command} command */
@@ -53,12 +63,22 @@ function setState(name, isFinal) {
   if (isFinal) {
     playback.discardMedia();
     playback.video.clearPicture();
+    exitFullScreen();
   }
   updatePage();
 }
 
 /** Returns the viewer's state, refined by what the page can decode. */
 function getShownState() {
+  const now = performance.now();
+  if (state.name === "loading" && now >= LOAD_TIMEOUT_MS) {
+    return "site-unavailable";
+  }
+  const isVideoStarting = now < videoOffTime + VIDEO_START_TIMEOUT_MS;
+  // Without audio, no frame arrives while the video is off.
+  if (state.name === "paused" && !tracks.hasAudio && isVideoStarting) {
+    return controls.maxRendition === 0 ? "video-off" : "video-starting";
+  }
   if (state.name !== "playing" && state.name !== "audio-only") {
     return state.name;
   }
@@ -71,17 +91,25 @@ function getShownState() {
   if (unsupportedFormats.video || playback.video.unsupportedCodec) {
     return "unsupported-video";
   }
-  if (playback.video.hasPicture) {
-    return state.name;
+  if (!tracks.hasVideo) {
+    return "no-video";
   }
-  if (performance.now() < state.since + FIRST_PICTURE_TIMEOUT_MS) {
-    return "connecting";
+  if (playback.video.hasPicture) {
+    return state.name === "playing" && playback.hasVideoStopped ? "still-picture" : state.name;
+  }
+  if (isVideoStarting || !tracks.hasAudio || now < state.since + FIRST_PICTURE_TIMEOUT_MS) {
+    return "video-starting";
   }
   return state.name === "playing" ? "no-video" : state.name;
 }
 
 function updatePage() {
   lastPageUpdate = performance.now();
+  if (controls.maxRendition === 0) {
+    videoOffTime = lastPageUpdate;
+  } else if (playback.video.hasPicture) {
+    videoOffTime = -Infinity;
+  }
   const name = getShownState();
   const [heading, explanation] = STATE_TEXTS[name] ?? [name, ""];
   const isPlaying = state.name === "playing" || state.name === "audio-only";
@@ -92,7 +120,9 @@ function updatePage() {
   setText("explanation", name === "unsupported-video" ? `Its format is ${videoFormat}. ${explanation}` : explanation);
   setText(
     "notice",
-    isPlaying && audioFormat ? `This browser cannot play the sound. Its format is ${audioFormat}.` : "",
+    isPlaying && tracks.hasAudio && audioFormat
+      ? `This browser cannot play the sound. Its format is ${audioFormat}.`
+      : "",
   );
   getElement("ticket-form", HTMLFormElement).hidden = !TICKET_STATES.includes(name);
   getElement("controls", HTMLElement).hidden = state.isFinal;
@@ -114,11 +144,18 @@ function handleEvent(event) {
       unsupportedFormats.stream = "";
       return playback.addFrame(event);
     case "state":
-      return setState(event.name, event.isFinal);
+      return setState(event.name === "no-ticket" && location.hash ? "damaged-ticket" : event.name, event.isFinal);
     case "renditions":
       return controls.setRenditions(event.numbers);
     case "unsupported":
       unsupportedFormats[event.track] = event.format;
+      break;
+    case "tracks":
+      tracks = event;
+      if (!event.hasVideo) {
+        unsupportedFormats.video = "";
+        playback.video.removeTrack();
+      }
       break;
     case "carrier":
       statistics.carrier = event.name;
@@ -145,9 +182,12 @@ function handleAnimationFrame() {
   }
 }
 
-/** Returns the fragment without the percent escapes that mail software adds for line breaks and spaces. */
-function readTicket() {
-  return new URLSearchParams(`ticket=${location.hash.slice(1)}`).get("ticket") ?? "";
+/**
+ * Decodes the percent escapes that mail software adds to a link. Unlike `decodeURIComponent`, it accepts any `text`.
+ * @param {string} text
+ */
+function decodeEscapes(text) {
+  return new URLSearchParams(`text=${text.replaceAll("&", "%26")}`).get("text") ?? "";
 }
 
 function startPlayer() {
@@ -163,14 +203,14 @@ function startPlayer() {
     events.forEach(handleEvent);
     advancePlayback();
   };
-  sendCommand({ type: "start", ticket: readTicket() });
+  sendCommand({ type: "start", ticket: decodeEscapes(location.hash.slice(1)) });
   handleAnimationFrame();
 }
 
 getElement("ticket-form", HTMLFormElement).onsubmit = (event) => {
   event.preventDefault();
-  const text = getElement("ticket", HTMLTextAreaElement).value;
-  location.hash = encodeURIComponent(text.trim().replace(/^\S*#/, ""));
+  const text = decodeEscapes(getElement("ticket", HTMLTextAreaElement).value);
+  location.hash = encodeURIComponent(text.trim().replace(/^\S*#/, "") || text);
 };
 addEventListener("hashchange", () => location.reload());
 addEventListener("pagehide", () => sendCommand({ type: "leave" }));

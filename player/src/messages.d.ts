@@ -19,6 +19,7 @@ export type PageEvent =
   | { type: "carrier"; name: string }
   | { type: "relay"; address: string }
   | { type: "renditions"; numbers: number[] }
+  | { type: "tracks"; hasAudio: boolean; hasVideo: boolean }
   | { type: "gap"; frameCount: number }
   | { type: "unsupported"; track: "audio" | "video" | "stream"; format: string };
 

@@ -9,11 +9,18 @@ import { VideoTrack } from "./video-track.js";
 /** Steps of a track's presentation time beyond these mean a restarted encoder or a long pause. B-frames step back. */
 const MAX_BACKWARD_STEP_MS = 1000;
 const MAX_FORWARD_STEP_MS = 5000;
+/** The video has stopped after this much audio without a picture. */
+const MAX_PICTURE_INTERVAL_MS = 5000;
 
 export class Playback {
   #timeline = new Timeline();
   /** @type {{ audio?: number, video?: number }} */
   #lastTimes = {};
+  /**
+   * The presentation time of the first audio packet since the last picture.
+   * @type {number | undefined}
+   */
+  #audioOnlySince;
 
   /**
    * @param {HTMLCanvasElement} canvas
@@ -30,19 +37,27 @@ export class Playback {
     const { audio = -Infinity, video = -Infinity } = this.#lastTimes;
     // Video that resumes after a period of audio only is no step.
     const newestTime = Math.max(audio, video);
-    if (
-      time < (this.#lastTimes[frame.type] ?? time) - MAX_BACKWARD_STEP_MS ||
-      time > newestTime + MAX_FORWARD_STEP_MS
-    ) {
+    if (time < (this.#lastTimes[frame.type] ?? time) - MAX_BACKWARD_STEP_MS) {
       this.discardMedia();
+    } else if (time > newestTime + MAX_FORWARD_STEP_MS) {
+      // The video decoder stays, because the pictures after a pause may refer to those before it.
+      this.#timeline = new Timeline();
+      this.#audioOnlySince = undefined;
+      this.audio.discardMedia();
     }
     this.#lastTimes[frame.type] = time;
     this.#timeline.recordFrame(performance.now(), time);
     if (frame.type === "audio") {
+      this.#audioOnlySince ??= time;
       this.audio.addPacket(frame);
     } else {
+      this.#audioOnlySince = undefined;
       this.video.addPicture(frame);
     }
+  }
+
+  get hasVideoStopped() {
+    return (this.#lastTimes.audio ?? -Infinity) > (this.#audioOnlySince ?? Infinity) + MAX_PICTURE_INTERVAL_MS;
   }
 
   /** Plays what is due. Must be called every few tens of milliseconds. */
@@ -55,6 +70,7 @@ export class Playback {
   discardMedia() {
     this.#timeline = new Timeline();
     this.#lastTimes = {};
+    this.#audioOnlySince = undefined;
     this.audio.discardMedia();
     this.video.discardMedia();
   }

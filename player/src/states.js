@@ -5,11 +5,15 @@ const TELL_OPERATOR = "Please tell the organization that runs this site.";
 
 /** @type {Record<string, [string, string]>} */
 export const STATE_TEXTS = {
+  loading: ["Loading", ""],
+  "site-unavailable": ["This site does not answer", "The player’s files have not arrived. Still trying."],
   connecting: ["Connecting", "Waiting for the broadcast."],
   playing: ["Live", ""],
   "audio-only": ["Audio only", "Your connection is too slow for video. It returns when the connection improves."],
   "video-off": ["Audio only", "You have turned the video off in the quality menu."],
-  "no-video": ["Live", "There is sound, but no picture so far."],
+  "video-starting": ["Live", "Waiting for the picture."],
+  "still-picture": ["Live sound, no new picture", ""],
+  "no-video": ["Live", "There is sound, but no picture."],
   paused: ["Paused", "The broadcaster is not sending. Playback starts by itself when they do."],
   "broadcast-ended": ["The broadcast has ended", "Playback starts by itself with the next broadcast."],
   reconnecting: ["Reconnecting", "The connection was lost. Trying other servers."],
@@ -34,7 +38,7 @@ export const STATE_TEXTS = {
     "It lacks WebCodecs or WebAssembly. Use a current Chrome, Edge or Safari, or Firefox on a computer.",
   ],
   "unsupported-stream": ["This broadcast cannot be played here", "It is test data, or not in the MPEG-TS format."],
-  "unsupported-video": ["This browser cannot show the video", "The broadcaster should send H.264."],
+  "unsupported-video": ["This browser cannot show the video", "The broadcaster should send H.264 with closed GOPs."],
   "load-failed": ["The player has failed", "Check your internet connection and reload the page."],
 };
 

@@ -2,11 +2,16 @@
 
 /** @import { Bytes } from "./messages.js" */
 
+import { Connector } from "./connector.js";
+import { probeSite } from "./site.js";
+
 /** A congested tunnel drops further messages, which the link repairs or gives up. */
 const MAX_BUFFERED_LENGTH = 64 * 1024;
 /** Holds the burst of a keyframe while the worker is busy. A browser's default may be as low as one datagram. */
 const MAX_INCOMING_DATAGRAM_COUNT = 1024;
 const MAX_OUTGOING_DATAGRAM_COUNT = 64;
+
+export const connector = new Connector(probeSite);
 
 /**
  * @typedef {{ send(message: Bytes): void, close(): void }} Tunnel
@@ -24,7 +29,7 @@ export function openTunnel(url, certificateHash, listener) {
   try {
     return url.startsWith("https:") ? openWebTransport(url, certificateHash, listener) : openWebSocket(url, listener);
   } catch {
-    // The constructors throw for a URL that the page may not use, such as ws: from https:.
+    // The constructor throws for a URL that the page may not use, such as ws: from https:.
     queueMicrotask(listener.handleClosed);
     return { send() {}, close() {} };
   }
@@ -32,14 +37,13 @@ export function openTunnel(url, certificateHash, listener) {
 
 /** @type {typeof openTunnel} */
 function openWebTransport(url, certificateHash, listener) {
-  const options = certificateHash && { serverCertificateHashes: [{ algorithm: "sha-256", value: certificateHash }] };
-  const transport = new WebTransport(url, options);
+  /** @type {WebTransport | undefined} */
+  let transport;
   /** @type {WritableStreamDefaultWriter | undefined} */
   let writer;
   // The writer's `desiredSize` is no measure of congestion: in Chromium it is 0 after every write.
   let pendingCount = 0;
-  const receiveDatagrams = async () => {
-    await transport.ready;
+  const receiveDatagrams = async (/** @type {WebTransport} */ transport) => {
     /** @type {WebTransportDatagramDuplexStream & { createWritable?(): WritableStream }} */
     const datagrams = transport.datagrams;
     // The specification has renamed both limits.
@@ -53,10 +57,19 @@ function openWebTransport(url, certificateHash, listener) {
     listener.handleOpened();
     const reader = datagrams.readable.getReader();
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
+      connector.recordMessage("webtransport");
       listener.handleMessage(result.value);
     }
   };
-  Promise.race([receiveDatagrams(), transport.closed]).then(listener.handleClosed, listener.handleClosed);
+  const handleResult = (/** @type {WebTransport | undefined} */ result) => {
+    transport = result;
+    if (!transport) {
+      return listener.handleClosed();
+    }
+    Promise.race([receiveDatagrams(transport), transport.closed]).then(listener.handleClosed, listener.handleClosed);
+  };
+  const request = { url, certificateHash, handleResult };
+  connector.addRequest(request);
   return {
     send(message) {
       if (writer && pendingCount < MAX_OUTGOING_DATAGRAM_COUNT) {
@@ -64,7 +77,10 @@ function openWebTransport(url, certificateHash, listener) {
         writer.write(message).then(() => (pendingCount -= 1), listener.handleClosed);
       }
     },
-    close: () => transport.close(),
+    close() {
+      connector.removeRequest(request);
+      transport?.close();
+    },
   };
 }
 
@@ -80,6 +96,7 @@ function openWebSocket(url, listener) {
   socket.onclose = listener.handleClosed;
   socket.onmessage = ({ data }) => {
     if (data instanceof ArrayBuffer) {
+      connector.recordMessage("websocket");
       listener.handleMessage(new Uint8Array(data));
     }
   };

@@ -8,13 +8,25 @@ const MAX_DECODED_COUNT = 5;
 const MAX_QUEUED_COUNT = 600;
 /** A decoder that is this far behind the position skips to a keyframe. */
 const MAX_LAG_MS = 1000;
+/** A black H.264 IDR picture of 16 × 16 pixels, with its parameter sets. */
+const PRIMING_PICTURE = Uint8Array.from(
+  "000000016742c00ad91ec044000003000400000300c83c4899200000000168cb83cb200000016588840af2628000a7be".match(/../g) ?? [],
+  (digits) => parseInt(digits, 16),
+);
+/** No picture of a stream has a negative timestamp. */
+const PRIMING_TIMESTAMP = -1;
+/** The format is reported as unsupported after this many decoders have failed without a picture. */
+const MAX_FAILED_START_COUNT = 2;
 
 export class VideoTrack {
   /** @type {VideoDecoder | undefined} */
   #decoder;
   #codec = "";
   /** The codec that the browser has refused, if it is the stream's. */
-  unsupportedCodec = "";
+  #refusedCodec = "";
+  #streamCodec = "";
+  #failedStartCount = 0;
+  #isEnabled = true;
   /** The rendition that is being decoded. */
   rendition = 0;
   hasPicture = false;
@@ -35,6 +47,33 @@ export class VideoTrack {
     this.#canvas = canvas;
     this.#context = canvas.getContext("2d", { alpha: false });
     this.#statistics = statistics;
+  }
+
+  /** The stream's format if the browser cannot decode it, or else empty. */
+  get unsupportedCodec() {
+    if (this.#refusedCodec || this.#failedStartCount < MAX_FAILED_START_COUNT) {
+      return this.#refusedCodec;
+    }
+    return this.#streamCodec.startsWith("avc1") ? "H.264 whose keyframes the decoder rejects" : this.#streamCodec;
+  }
+
+  /**
+   * A disabled track draws nothing, so that no old picture is shown when it is enabled again.
+   * @param {boolean} isEnabled
+   */
+  setEnabled(isEnabled) {
+    this.#isEnabled = isEnabled;
+    if (!isEnabled) {
+      this.clearPicture();
+    }
+  }
+
+  /** Forgets the video of a stream that no longer has any. */
+  removeTrack() {
+    this.discardMedia();
+    this.clearPicture();
+    this.#refusedCodec = "";
+    this.#failedStartCount = 0;
   }
 
   /** @param {VideoEvent} picture */
@@ -63,7 +102,7 @@ export class VideoTrack {
     const dueCount = this.#decoded.findLastIndex((frame) => frame.timestamp / 1000 <= position) + 1;
     const dueFrames = this.#decoded.splice(0, dueCount);
     const frame = dueFrames.at(-1) ?? (this.hasPicture ? undefined : this.#decoded[0]);
-    if (frame) {
+    if (frame && this.#isEnabled) {
       this.#drawFrame(frame);
     }
     dueFrames.forEach((frame) => frame.close());
@@ -92,8 +131,9 @@ export class VideoTrack {
     if (this.#decoder?.state === "closed") {
       return;
     }
-    if (codec !== undefined && codec !== this.unsupportedCodec) {
-      this.unsupportedCodec = "";
+    if (codec !== undefined && codec !== this.#refusedCodec) {
+      this.#refusedCodec = "";
+      this.#streamCodec = codec;
       this.#decoder ??= this.#createDecoder();
       if (codec !== this.#codec || rendition !== this.rendition) {
         this.#decoder.configure({ codec, optimizeForLatency: true });
@@ -102,16 +142,44 @@ export class VideoTrack {
       }
     }
     try {
-      this.#decoder?.decode(new EncodedVideoChunk({ type: codec === undefined ? "delta" : "key", timestamp, data }));
+      if (codec === undefined) {
+        this.#decoder?.decode(new EncodedVideoChunk({ type: "delta", timestamp, data }));
+      } else {
+        this.#decodeKeyframe(codec, { timestamp, data });
+      }
     } catch {
-      // A browser may refuse a recovery point as a keyframe.
       this.#handleError();
+    }
+  }
+
+  /**
+   * WebCodecs starts H.264 only at an IDR picture, but the keyframes of intra refresh are recovery points.
+   * Those follow `PRIMING_PICTURE`, in a software decoder, which tolerates their missing references.
+   * @param {string} codec
+   * @param {Pick<VideoEvent, "timestamp" | "data">} keyframe
+   */
+  #decodeKeyframe(codec, keyframe) {
+    try {
+      this.#decoder?.decode(new EncodedVideoChunk({ type: "key", ...keyframe }));
+    } catch (error) {
+      if (!codec.startsWith("avc1")) {
+        throw error;
+      }
+      this.#decoder?.configure({ codec, optimizeForLatency: true, hardwareAcceleration: "prefer-software" });
+      this.#decoder?.decode(
+        new EncodedVideoChunk({ type: "key", timestamp: PRIMING_TIMESTAMP, data: PRIMING_PICTURE }),
+      );
+      this.#decoder?.decode(new EncodedVideoChunk({ type: "delta", ...keyframe }));
     }
   }
 
   #createDecoder() {
     const decoder = new VideoDecoder({
       output: (frame) => {
+        if (frame.timestamp === PRIMING_TIMESTAMP) {
+          return frame.close();
+        }
+        this.#failedStartCount = 0;
         this.#statistics.decodedPictureCount += 1;
         this.#decoded.push(frame);
         // Some decoders return B-frames in decoding order.
@@ -125,7 +193,7 @@ export class VideoTrack {
         this.#handleError();
         // Browsers differ in the error that they report for a codec which they lack.
         if (!(await VideoDecoder.isConfigSupported({ codec })).supported) {
-          this.unsupportedCodec = codec;
+          this.#refusedCodec = codec;
         }
       },
     });
@@ -135,6 +203,7 @@ export class VideoTrack {
   /** Video resumes at the next keyframe, with a new decoder. */
   #handleError() {
     this.#statistics.decoderErrorCount += 1;
+    this.#failedStartCount += 1;
     this.#closeDecoder();
   }
 

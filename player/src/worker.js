@@ -3,13 +3,17 @@
 /** @import { Command, PageEvent, TunnelEvent } from "./messages.js" */
 /** @import { Tunnel } from "./tunnels.js" */
 
-import { openTunnel } from "./tunnels.js";
+import { fetchFile, fetchManifest, sleepWithJitter } from "./site.js";
+import { connector, openTunnel } from "./tunnels.js";
 import loadModule, { Viewer } from "./viewer.js";
 
 /** The page gets a message at least this often, which drives playback while its own timers are throttled. */
 const TICK_INTERVAL_MS = 25;
 /** The datagrams of one burst are processed before the viewer answers. */
 const BURST_DELAY_MS = 1;
+/** In these states no known relay is usable, so the site may list other relays or certificates. */
+const STATES_WITHOUT_RELAY = ["reconnecting", "unreachable", "relays-full", "relays-refuse", "incompatible"];
+const MANIFEST_REFRESH_INTERVAL_MS = 8000;
 
 /** @type {Viewer | undefined} */
 let viewer;
@@ -21,6 +25,7 @@ const tunnels = new Map();
 let timer;
 let timerDeadline = Infinity;
 let hasEnded = false;
+let stateName = "";
 
 /** @param {number} delayMs */
 function scheduleTurn(delayMs) {
@@ -37,6 +42,7 @@ function runTurn() {
   if (!viewer) {
     return;
   }
+  connector.advance();
   const timeoutMs = viewer.advance() ?? Infinity;
   /** @type {PageEvent[]} */
   const pageEvents = [];
@@ -47,6 +53,7 @@ function runTurn() {
       handleTunnelEvent(viewer, event);
     } else {
       hasEnded ||= event.type === "state" && event.isFinal;
+      stateName = event.type === "state" ? event.name : stateName;
       pageEvents.push(event);
     }
   }
@@ -76,7 +83,10 @@ function handleTunnelEvent(viewer, event) {
         scheduleTurn(BURST_DELAY_MS);
       },
       handleClosed() {
-        closeTunnel(id);
+        // A later viewer may have reused `id`.
+        if (tunnels.get(id) === tunnel) {
+          closeTunnel(id);
+        }
         viewer.handleClosed(id);
       },
     });
@@ -93,10 +103,43 @@ function closeTunnel(id) {
 
 /** @param {string} ticket */
 async function startViewer(ticket) {
-  const [response] = await Promise.all([fetch("manifest", { cache: "no-cache" }), loadModule()]);
-  const manifest = response.ok ? await response.text() : "";
+  const loading = fetchFile("viewer_bg.wasm").then((bytes) => loadModule({ module_or_path: bytes }));
+  let [manifest] = await Promise.all([fetchManifest(), loading]);
+  createViewer(ticket, manifest);
+  while (!hasEnded) {
+    await sleepWithJitter(MANIFEST_REFRESH_INTERVAL_MS);
+    const newManifest = STATES_WITHOUT_RELAY.includes(stateName) ? await fetchManifest() : manifest;
+    if (newManifest !== manifest && !hasEnded) {
+      manifest = newManifest;
+      updateManifest(ticket, manifest);
+    }
+  }
+}
+
+/**
+ * @param {string} ticket
+ * @param {string} manifest
+ */
+function updateManifest(ticket, manifest) {
+  if (viewer?.hasManifest()) {
+    return viewer.mergeManifest(manifest);
+  }
+  try {
+    createViewer(ticket, manifest);
+  } catch {
+    // The new file is unusable, so the previous viewer keeps trying.
+  }
+}
+
+/**
+ * @param {string} ticket
+ * @param {string} manifest
+ */
+function createViewer(ticket, manifest) {
   viewer = new Viewer(ticket, manifest, typeof WebTransport === "function");
+  [...tunnels.keys()].forEach(closeTunnel);
   viewer.setMaxRendition(maxRendition);
+  clearTimeout(timer);
   runTurn();
 }
 

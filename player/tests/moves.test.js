@@ -1,20 +1,18 @@
 // The built player in Chromium, after a manifest has moved the relays.
 
 import assert from "node:assert/strict";
-import { copyFile, readFile, writeFile } from "node:fs/promises";
+import { appendFile, copyFile, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { PlayerPage, launchBrowser } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
-test("an older manifest from a relay does not displace the relays of the site's", async (context) => {
-  const [browser, cluster] = [await launchBrowser(), new Cluster()];
-  context.after(() => Promise.all([browser.close(), cluster.stop()]));
-  await cluster.start(1);
-  const link = await cluster.createLink("ada");
-
-  // The site serves version 2, which no running node has.
+/**
+ * Gives the site a manifest in which the only relay has other ports.
+ * @param {Cluster} cluster
+ */
+async function signMovedRelay(cluster) {
   const [relay] = cluster.relays;
   assert.ok(relay);
   const moved = {
@@ -28,6 +26,17 @@ test("an older manifest from a relay does not displace the relays of the site's"
     .replaceAll(`:${relay.gatewayPort}`, `:${moved.gatewayPort}`);
   await writeFile(hostsPath, hosts);
   await cluster.runCommand("manifest sign hosts.txt");
+  return { relay, moved };
+}
+
+test("an older manifest from a relay does not displace the relays of the site's", async (context) => {
+  const [browser, cluster] = [await launchBrowser(), new Cluster()];
+  context.after(() => Promise.all([browser.close(), cluster.stop()]));
+  await cluster.start(1);
+  const link = await cluster.createLink("ada");
+
+  // The site serves version 2, which no running node has.
+  const { relay, moved } = await signMovedRelay(cluster);
   const player = await PlayerPage.open(browser, link);
   await player.waitForState("paused", "Paused");
 
@@ -39,4 +48,47 @@ test("an older manifest from a relay does not displace the relays of the site's"
     "-re -f lavfi -i color=red:160x180:r=15,pad=320:180:color=blue -c:v libx264 -preset ultrafast -g 15",
   );
   await player.waitForPicture(180, "rb");
+});
+
+test("a page without a usable relay reads the site's manifest again", async (context) => {
+  const [browser, cluster] = [await launchBrowser(), new Cluster()];
+  context.after(() => Promise.all([browser.close(), cluster.stop()]));
+  await cluster.start(1);
+  const link = await cluster.createLink("ada");
+  const connectedPlayer = await PlayerPage.open(browser, link);
+  await connectedPlayer.waitForState("paused", "Paused");
+  await cluster.relays[0]?.process?.stopProcess();
+  const newPlayer = await PlayerPage.open(browser, link);
+  await newPlayer.waitForState("unreachable", "No server answers");
+
+  const { moved } = await signMovedRelay(cluster);
+  await copyFile(join(cluster.directory, "manifest"), join(cluster.directory, moved.directory, "manifest"));
+  await cluster.startRelay(moved);
+  await connectedPlayer.waitForState("paused", "Paused");
+  await newPlayer.waitForState("paused", "Paused");
+});
+
+test("relays without a gateway do not displace a working gateway of the site's manifest", async (context) => {
+  const [browser, cluster] = [await launchBrowser(), new Cluster()];
+  context.after(() => Promise.all([browser.close(), cluster.stop()]));
+  await cluster.start(1);
+  const link = await cluster.createLink("ada");
+  await cluster.relays[0]?.process?.stopProcess();
+  // Nothing runs on these relays. The first 5 have a gateway.
+  for (let index = 0; index < 60; index++) {
+    const address = `127.0.0.1:${await cluster.reservePort()}`;
+    const key = await cluster.runCommand(`key create ${index}.key`);
+    await appendFile(
+      join(cluster.directory, "hosts.txt"),
+      `relay ${address} ${index < 5 ? `wss://${address}/` : ""} ${key}`,
+    );
+  }
+  const { moved } = await signMovedRelay(cluster);
+  await copyFile(join(cluster.directory, "manifest"), join(cluster.directory, moved.directory, "manifest"));
+  await cluster.startRelay(moved);
+  for (let index = 0; index < 4; index++) {
+    const player = await PlayerPage.open(browser, link);
+    await player.waitForState("paused", "Paused");
+    await player.page.goto("about:blank");
+  }
 });

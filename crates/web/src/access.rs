@@ -2,7 +2,7 @@
 
 use blindrelay_proto::text::{FormatError, Kind, Protection, TextRecord};
 use blindrelay_proto::{
-    Bootstrap, Entropy, Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec,
+    Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec,
 };
 
 /// Returns the ticket with the relays that have a gateway, and the site's manifest. An error is the name of the state
@@ -23,7 +23,7 @@ pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAcce
         return Err("foreign-ticket");
     }
     let relays = &mut access.bootstrap.relays;
-    relays.splice(..0, Bootstrap::for_ticket(manifest, &mut Entropy::from_system()).relays);
+    relays.splice(..0, manifest.relays.iter().map(Into::into));
     relays.retain(|relay| relay.list_gateways().next().is_some());
     // A relay that both list becomes one candidate with the gateways of both.
     relays.sort_by_key(|relay| relay.contact);
@@ -47,7 +47,7 @@ fn read_ticket(text: &str) -> Result<ViewerAccess, FormatError> {
 }
 
 /// Accepts an expired manifest, since it serves only to find a relay, which supplies the current one.
-fn read_manifest(text: &str) -> Option<Trust> {
+pub fn read_manifest(text: &str) -> Option<Trust> {
     let record = text.parse::<TextRecord>().ok().filter(|record| record.kind == Kind::Manifest)?;
     let ((organization, manifest), _forks): ((VerifyingKey, Signed<Manifest>), _) =
         codec::decode_prefix(&record.body).ok()?;

@@ -42,6 +42,11 @@ pub enum Event {
     Renditions {
         numbers: Vec<u8>,
     },
+    /// The tracks of the stream, when they change.
+    Tracks {
+        has_audio: bool,
+        has_video: bool,
+    },
     Gap {
         frame_count: f64,
     },

@@ -10,14 +10,15 @@ mod media;
 
 use blindrelay_client_core::tunnel::{Carrier, TunnelId, TunnelRouter};
 use blindrelay_client_core::{TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
+use blindrelay_mpegts::Program;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Node, Now, Outbox, Trust};
 use wasm_bindgen::prelude::*;
 
-use self::access::read_access;
+use self::access::{read_access, read_manifest};
 use self::clock::Clock;
 use self::event::Event;
-use self::media::MediaConverter;
+use self::media::{MediaConverter, read_program};
 #[doc(hidden)]
 pub use self::media::{read_audio_config, read_video_codec};
 
@@ -40,6 +41,8 @@ pub struct Viewer {
     converter: MediaConverter,
     reported_carrier: Option<Carrier>,
     reported_renditions: Vec<u8>,
+    program: Option<Program>,
+    reported_program: Option<Program>,
 }
 
 #[wasm_bindgen]
@@ -66,7 +69,22 @@ impl Viewer {
             converter: MediaConverter::default(),
             reported_carrier: None,
             reported_renditions: Vec::new(),
+            program: None,
+            reported_program: None,
         })
+    }
+
+    /// Returns whether a relay has supplied a manifest. Until then the viewer has no session, and can be replaced.
+    #[wasm_bindgen(js_name = hasManifest)]
+    pub fn has_manifest(&self) -> bool {
+        self.node.trust().manifest().is_some()
+    }
+
+    /// Adopts the site's manifest if it is the organization's, and newer than the viewer's.
+    #[wasm_bindgen(js_name = mergeManifest)]
+    pub fn merge_manifest(&mut self, manifest_text: &str) {
+        let organization = self.node.trust().organization();
+        self.site_trust = read_manifest(manifest_text).filter(|trust| trust.organization() == organization);
     }
 
     /// Reports that `tunnel` has connected.
@@ -130,7 +148,10 @@ impl Viewer {
         }
         while let Some(event) = self.node.poll_event() {
             let event = match event {
-                ViewerEvent::Frame(frame) => self.converter.convert_frame(frame),
+                ViewerEvent::Frame(frame) => {
+                    self.program = read_program(&frame).or(self.program);
+                    self.converter.convert_frame(frame)
+                }
                 ViewerEvent::State(state) => Some(state.into()),
                 ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => {
                     Some(Event::Gap { frame_count: frame_count as f64 })
@@ -141,6 +162,11 @@ impl Viewer {
             if event.is_some() {
                 return event;
             }
+        }
+        if let Some(program) = self.program
+            && self.reported_program.replace(program) != Some(program)
+        {
+            return Some(Event::Tracks { has_audio: program.audio.is_some(), has_video: program.video.is_some() });
         }
         let carrier = self.router.carrier();
         if self.reported_carrier.replace(carrier) != Some(carrier) {

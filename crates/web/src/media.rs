@@ -56,6 +56,11 @@ impl MediaConverter {
     }
 }
 
+/// Returns the tracks that `received` states, if it is from a transport stream.
+pub fn read_program(received: &ReceivedFrame) -> Option<Program> {
+    Some(CodecParameters::decode(&received.description.codec_parameters, received.frame.track == Track::Video)?.program)
+}
+
 /// Returns the codec string of RFC 6381 for `keyframe`, or the name of the format if it has none.
 pub fn read_video_codec(codec: VideoCodec, keyframe: &[u8]) -> Result<String, &'static str> {
     let starts = keyframe.windows(START_CODE.len()).enumerate().filter(|(_, window)| *window == START_CODE);

@@ -1,0 +1,200 @@
+// Paces WebTransport handshakes, because Chromium throttles a page whose handshakes fail.
+//
+// Chromium counts each failure, except the first at an address, for 5 minutes. It delays every handshake of the page by
+// 10 ms × 2^(count − 1), up to 60 s. So a page can afford about 9 failures, and saves them for when it has no connection.
+
+/** @import { Bytes } from "./messages.js" */
+
+const PENALTY_DURATION_MS = 300_000;
+/** With fewer penalties than this, no handshake waits. */
+const FREE_PENALTY_COUNT = 2;
+/** From this count on, the browser's delay exceeds `URGENT_INTERVAL_MS`, and handshakes do not overlap. */
+const MAX_PENALTY_COUNT = 9;
+/** The interval without a working tunnel. It leaves a handshake and a join of P5's 3 s. */
+const URGENT_INTERVAL_MS = 2400;
+/** The interval while only a WebSocket works. */
+const PROBE_INTERVAL_MS = 15_000;
+/** The interval while the site is unreachable too. */
+const OFFLINE_INTERVAL_MS = 60_000;
+/** The interval for failed gateways while another works. It keeps at most 3 penalties. */
+const BACKGROUND_INTERVAL_MS = PENALTY_DURATION_MS / 3;
+/** A carrier no longer works after this long without a message. */
+const SILENCE_TIMEOUT_MS = 1000;
+const SITE_PROBE_INTERVAL_MS = 500;
+/** A session that no request takes is closed after this long. */
+const UNCLAIMED_TIMEOUT_MS = 5000;
+
+/**
+ * @typedef {object} ConnectRequest
+ * @property {string} url
+ * @property {Bytes | undefined} certificateHash
+ * @property {(transport: WebTransport | undefined) => void} handleResult Gets `undefined` if the handshake has failed.
+ */
+
+export class Connector {
+  /** @type {Set<ConnectRequest>} */
+  #requests = new Set();
+  /**
+   * By URL. A handshake outlives its request: the browser may delay it for longer, and counts abandoning it as a failure.
+   * @type {Map<string, { transport: WebTransport, readyTime?: number }>}
+   */
+  #handshakes = new Map();
+  /**
+   * The time of the last failure, by URL. A success removes the entry.
+   * @type {Map<string, number>}
+   */
+  #urlFailures = new Map();
+  /** @type {Map<string, number>} */
+  #hostFailures = new Map();
+  /** @type {number[]} */
+  #penaltyTimes = [];
+  #lastMessageTimes = { webtransport: -Infinity, websocket: -Infinity };
+  #lastStartTime = -Infinity;
+  #lastUrgentStartTime = -Infinity;
+  #siteProbe = { startTime: -Infinity, answerTime: -Infinity };
+  #probeSite;
+
+  /** @param {() => Promise<boolean>} probeSite */
+  constructor(probeSite) {
+    this.#probeSite = probeSite;
+  }
+
+  /** @param {ConnectRequest} request */
+  addRequest(request) {
+    this.#requests.add(request);
+    queueMicrotask(() => this.advance());
+  }
+
+  /** @param {ConnectRequest} request */
+  removeRequest(request) {
+    this.#requests.delete(request);
+  }
+
+  /** @param {"webtransport" | "websocket"} carrier */
+  recordMessage(carrier) {
+    this.#lastMessageTimes[carrier] = performance.now();
+  }
+
+  /** Starts the handshakes that are due, least recently failed first. Must be called every few tens of milliseconds. */
+  advance() {
+    const now = performance.now();
+    this.#penaltyTimes = this.#penaltyTimes.filter((time) => now < time + PENALTY_DURATION_MS);
+    for (const [url, { transport, readyTime = Infinity }] of this.#handshakes) {
+      if (now >= readyTime + UNCLAIMED_TIMEOUT_MS) {
+        transport.close();
+        this.#handshakes.delete(url);
+      } else if (now >= readyTime && this.#completeRequest(url, transport)) {
+        this.#handshakes.delete(url);
+      }
+    }
+    const getFailureTime = (/** @type {ConnectRequest} */ { url }) => this.#urlFailures.get(url) ?? -1;
+    for (const request of [...this.#requests].sort((a, b) => getFailureTime(a) - getFailureTime(b))) {
+      try {
+        if (!this.#handshakes.has(request.url) && this.#takePermit(request.url, now)) {
+          this.#startHandshake(request, now);
+        }
+      } catch {
+        // The URL is invalid, or the page may not use it.
+        this.#completeRequest(request.url, undefined);
+      }
+    }
+  }
+
+  /**
+   * @param {string} url
+   * @param {number} now
+   */
+  #takePermit(url, now) {
+    if (!this.#hasHostFailed(url, now) || this.#penaltyTimes.length + this.#handshakes.size < FREE_PENALTY_COUNT) {
+      return true;
+    }
+    if (this.#penaltyTimes.length >= MAX_PENALTY_COUNT && this.#handshakes.size > 0) {
+      return false;
+    }
+    const elapsedMs = now - this.#lastStartTime;
+    const { webtransport, websocket } = this.#lastMessageTimes;
+    const hasWebTransport = now < webtransport + SILENCE_TIMEOUT_MS;
+    if (hasWebTransport && this.#urlFailures.has(url)) {
+      return elapsedMs >= BACKGROUND_INTERVAL_MS;
+    }
+    if (elapsedMs >= OFFLINE_INTERVAL_MS) {
+      return true;
+    }
+    if (!hasWebTransport && now < websocket + SILENCE_TIMEOUT_MS) {
+      return elapsedMs >= PROBE_INTERVAL_MS;
+    }
+    if (now < this.#lastUrgentStartTime + URGENT_INTERVAL_MS || !(hasWebTransport || this.#checkSite(now))) {
+      return false;
+    }
+    this.#lastUrgentStartTime = now;
+    return true;
+  }
+
+  /**
+   * Returns whether the site has just answered, and otherwise probes it. That costs no penalty.
+   * @param {number} now
+   */
+  #checkSite(now) {
+    const probe = this.#siteProbe;
+    const hasAnswered = now < probe.answerTime + SITE_PROBE_INTERVAL_MS;
+    if (!hasAnswered && now >= probe.startTime + SITE_PROBE_INTERVAL_MS) {
+      probe.startTime = now;
+      this.#probeSite().then((isReachable) => isReachable && (probe.answerTime = performance.now()));
+    }
+    return hasAnswered;
+  }
+
+  /**
+   * @param {string} url
+   * @param {number} now
+   */
+  #hasHostFailed(url, now) {
+    return now < (this.#hostFailures.get(new URL(url).hostname) ?? -Infinity) + PENALTY_DURATION_MS;
+  }
+
+  /**
+   * @param {ConnectRequest} request
+   * @param {number} now
+   */
+  #startHandshake({ url, certificateHash }, now) {
+    const options = certificateHash && { serverCertificateHashes: [{ algorithm: "sha-256", value: certificateHash }] };
+    const transport = new WebTransport(url, options);
+    this.#handshakes.set(url, { transport });
+    this.#lastStartTime = now;
+    Promise.race([transport.ready, transport.closed]).then(
+      () => {
+        this.#handshakes.set(url, { transport, readyTime: performance.now() });
+        this.#urlFailures.delete(url);
+        this.#lastUrgentStartTime = -Infinity;
+        this.advance();
+      },
+      () => this.#handleFailure(url),
+    );
+  }
+
+  /** @param {string} url */
+  #handleFailure(url) {
+    const now = performance.now();
+    if (this.#hasHostFailed(url, now)) {
+      this.#penaltyTimes.push(now);
+    }
+    this.#hostFailures.set(new URL(url).hostname, now);
+    this.#urlFailures.set(url, now);
+    this.#handshakes.delete(url);
+    this.#completeRequest(url, undefined);
+  }
+
+  /**
+   * Returns whether a request for `url` was waiting.
+   * @param {string} url
+   * @param {WebTransport | undefined} transport
+   */
+  #completeRequest(url, transport) {
+    const request = [...this.#requests].find((request) => request.url === url);
+    if (request) {
+      this.#requests.delete(request);
+      request.handleResult(transport);
+    }
+    return request !== undefined;
+  }
+}

@@ -1,0 +1,59 @@
+// The pacing of WebTransport handshakes, on a simulated clock.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+
+import { Connector } from "../src/connector.js";
+
+/**
+ * Retries 4 gateways on one host, which fail for `outageMs`. Returns the delay that Chromium then imposes, and the time
+ * from the end of the outage to a session.
+ * @param {import("node:test").TestContext} context
+ * @param {{ outageMs: number, isSiteReachable?: boolean, hasTunnel?: boolean }} options
+ */
+async function simulateOutage(context, { outageMs, isSiteReachable = true, hasTunnel = false }) {
+  let [now, failureCount, resumeTime] = [0, 0, Infinity];
+  const clock = context.mock.method(performance, "now", () => now);
+  class FakeWebTransport {
+    ready = now < outageMs ? Promise.reject(new Error(`failure ${++failureCount}`)) : Promise.resolve();
+    closed = new Promise(() => {});
+  }
+  Object.assign(globalThis, { WebTransport: FakeWebTransport });
+  const connector = new Connector(async () => isSiteReachable || now >= outageMs);
+  const idleUrls = [1, 2, 3, 4].map((port) => `https://gateway.invalid:${port}/`);
+  for (; resumeTime === Infinity && now < outageMs + 100_000; now += 50) {
+    if (hasTunnel) {
+      connector.recordMessage("webtransport");
+    }
+    for (const url of idleUrls.splice(0, 1)) {
+      connector.addRequest({
+        url,
+        certificateHash: undefined,
+        handleResult: (transport) => (transport ? (resumeTime = now) : idleUrls.push(url)),
+      });
+    }
+    connector.advance();
+    await setImmediate();
+  }
+  clock.mock.restore();
+  const throttleMs = Math.min(10 * 2 ** (failureCount - 2), 60_000);
+  return { throttleMs, resumeMs: resumeTime - outageMs + throttleMs };
+}
+
+test("a page connects within 3 s of a network outage of any length", async (context) => {
+  for (const outageMs of [1000, 8000, 40_000, 290_000]) {
+    const { resumeMs } = await simulateOutage(context, { outageMs, isSiteReachable: false });
+    assert.ok(resumeMs < 3000, `${resumeMs} ms after ${outageMs} ms`);
+  }
+});
+
+test("dead gateways beside a working one do not delay a later failover", async (context) => {
+  const { throttleMs } = await simulateOutage(context, { outageMs: 290_000, hasTunnel: true });
+  assert.ok(throttleMs < 500, `${throttleMs} ms`);
+});
+
+test("expected failure: a page connects within 3 s of a long outage of only its gateways", async (context) => {
+  const { resumeMs } = await simulateOutage(context, { outageMs: 40_000 });
+  assert.ok(resumeMs > 3000, "the bug no longer shows");
+});

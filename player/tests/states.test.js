@@ -1,0 +1,159 @@
+// What the page says and does when the stream, the site or the user's choices change.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { PlayerPage, launchBrowser } from "./browser.js";
+import { Cluster, waitUntil } from "./cluster.js";
+
+const VIDEO_INPUT = "-re -f lavfi -i color=red:160x90:r=15";
+const AUDIO_INPUT = "-re -f lavfi -i sine=440";
+const CODECS = "-c:v libx264 -preset ultrafast -tune zerolatency -pix_fmt yuv420p -g 15 -c:a libopus";
+
+const browser = await launchBrowser();
+after(() => browser.close());
+
+/**
+ * @param {string} name
+ * @param {(cluster: Cluster, player: PlayerPage) => Promise<void>} checkBehavior Gets a cluster with a publisher and no
+ *   encoder.
+ */
+function testPage(name, checkBehavior) {
+  test(name, async (context) => {
+    const cluster = new Cluster();
+    context.after(() => cluster.stop());
+    await cluster.start(1);
+    await cluster.startPublisher();
+    const player = await PlayerPage.open(browser, await cluster.createLink("ada"));
+    context.after(() => player.page.close());
+    await player.waitForState("paused", "Paused");
+    await checkBehavior(cluster, player);
+    assert.deepEqual(player.errors, []);
+  });
+}
+
+/**
+ * @param {Cluster} cluster
+ * @param {PlayerPage} player
+ */
+async function startPlayback(cluster, player, inputs = `${VIDEO_INPUT} ${AUDIO_INPUT}`) {
+  const encoder = cluster.startEncoder(`${inputs} ${CODECS}`);
+  await player.waitForState("playing", "Live");
+  return encoder;
+}
+
+testPage("the page reports that the video has ended while the audio continues", async (cluster, player) => {
+  await (await startPlayback(cluster, player)).stopProcess();
+  cluster.startEncoder(`${AUDIO_INPUT} ${CODECS}`);
+  await player.waitForState("no-video", "Live");
+  assert.equal((await player.getPicture()).colors, "--");
+});
+
+testPage("the last picture of a stalled video track is not shown as live", async (cluster, player) => {
+  cluster.startEncoder(`${VIDEO_INPUT}:d=3 ${AUDIO_INPUT} ${CODECS} -max_interleave_delta 100000`);
+  await player.waitForState("still-picture", "Live sound, no new picture");
+});
+
+testPage("the message about an unsupported track goes with that track", async (cluster, player) => {
+  const encoder = cluster.startEncoder(`${VIDEO_INPUT} ${AUDIO_INPUT} -c:v mpeg2video -c:a libopus`);
+  await player.waitForState("unsupported-video", "This browser cannot show the video");
+  await encoder.stopProcess();
+  const audioEncoder = cluster.startEncoder(`${AUDIO_INPUT} -c:a mp2`);
+  await player.waitForState("no-video", "Live");
+  await player.page.getByText("cannot play the sound").waitFor();
+  await audioEncoder.stopProcess();
+  await startPlayback(cluster, player, VIDEO_INPUT);
+  assert.equal(await player.page.textContent("#notice"), "");
+});
+
+testPage("Audio only on a broadcast without audio does not blame the publisher", async (cluster, player) => {
+  await startPlayback(cluster, player, VIDEO_INPUT);
+  await player.page.selectOption("#quality", "0");
+  // The viewer reports a pause after 1 s without a frame.
+  await player.page.waitForTimeout(4000);
+  await player.waitForState("video-off", "Audio only");
+});
+
+testPage("turning the video on shows neither a slow connection nor the old picture", async (cluster, player) => {
+  cluster.startEncoder(`${VIDEO_INPUT} ${AUDIO_INPUT} ${CODECS} -g 9000`);
+  await player.waitForState("playing", "Live");
+  await player.page.selectOption("#quality", "0");
+  await player.page.waitForTimeout(3000);
+  await player.page.selectOption("#quality", "");
+  await player.page.waitForSelector("[data-state=video-starting], [data-state=no-video]");
+  assert.equal((await player.getPicture()).colors, "--");
+});
+
+testPage("a joiner plays H.264 with intra refresh", async (cluster, player) => {
+  await startPlayback(cluster, player, `${VIDEO_INPUT} ${AUDIO_INPUT} -intra-refresh 1`);
+  await player.waitForProgress();
+  await player.page.reload();
+  await player.waitForPicture(90, "rr");
+  await player.waitForProgress();
+});
+
+testPage("a joiner plays intra refresh with B-frames, or names the format", async (cluster, player) => {
+  cluster.startEncoder(`-re -f lavfi -i testsrc=s=160x90:r=30 ${AUDIO_INPUT}
+    -c:v libx264 -pix_fmt yuv420p -g 30 -intra-refresh 1 -c:a libopus`);
+  for (let index = 0; index < 3; index++) {
+    await player.waitForProgress();
+  }
+  await player.page.reload();
+  await player.page.waitForSelector("[data-state=playing], [data-state=unsupported-video]");
+});
+
+testPage("the pictures after a long pause within a GOP are decoded", async (cluster, player) => {
+  cluster.startEncoder(`${VIDEO_INPUT} -vsync vfr -vf select='not(between(t,2,8))' ${CODECS} -g 9000`);
+  await waitUntil(
+    () => player.getStatistics(),
+    ({ decodedPictureCount }) => decodedPictureCount > 45,
+  );
+});
+
+testPage("a pasted link may contain the escapes that mail software adds", async (cluster, player) => {
+  const link = player.page.url();
+  for (const [text, state, heading] of /** @type {const} */ ([
+    [link.replace(/.{70}/g, "$&%20"), "paused", "Paused"],
+    [link.replace(/.{70}/g, "$&%0D%0A").replace("#", "%23"), "paused", "Paused"],
+    ["no link", "damaged-ticket", "This link is incomplete or damaged"],
+  ])) {
+    await player.page.goto(cluster.siteUrl);
+    await player.page.fill("#ticket", text);
+    await player.page.click("#ticket-form button");
+    await player.waitForState(state, heading);
+  }
+});
+
+testPage("a request to the site that fails or hangs is reported and repeated", async (_, player) => {
+  const context = player.page.context();
+  await context.route("**/manifest", (route) => route.fulfill({ status: 503 }));
+  await context.route("**/*.wasm", () => {}, { times: 1 });
+  await player.page.reload();
+  await player.waitForState("site-unavailable", "This site does not answer");
+  await context.route("**/manifest", (route) => route.continue());
+  await player.waitForState("paused", "Paused");
+});
+
+testPage("the keys set the sound, also after a choice in the quality menu", async (cluster, player) => {
+  const { page } = player;
+  const waitForButton = (/** @type {string} */ name) => page.getByRole("button", { name, exact: true }).waitFor();
+  await startPlayback(cluster, player);
+  await page.press("#quality", "ArrowDown");
+  assert.deepEqual([await page.inputValue("#quality"), await page.inputValue("#volume")], ["", "90"]);
+  await waitForButton("Mute");
+  await page.press("#quality", "m");
+  await page.keyboard.press("ArrowDown");
+  await waitForButton("Unmute");
+  await player.waitForTone(0);
+  await page.fill("#volume", "0");
+  await page.keyboard.press("m");
+  await player.waitForTone(440);
+});
+
+testPage("a viewer who is removed in full screen leaves it", async (cluster, player) => {
+  await player.page.click("#full-screen");
+  await player.page.getByText("Exit full screen").waitFor();
+  await cluster.runCommand("subscriber remove ada@example.org --channel news --timeout 60s");
+  await player.waitForState("removed", "You were removed");
+  await waitUntil(() => player.page.evaluate(() => !document.fullscreenElement), Boolean);
+});
