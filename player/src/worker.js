@@ -14,6 +14,8 @@ const BURST_DELAY_MS = 1;
 /** In these states no known relay is usable, so the site may list other relays or certificates. */
 const STATES_WITHOUT_RELAY = ["reconnecting", "unreachable", "relays-full", "relays-refuse", "incompatible"];
 const MANIFEST_REFRESH_INTERVAL_MS = 8000;
+/** After this long without a message from a relay, the next broadcast may have begun unnoticed. */
+const SILENCE_TIMEOUT_MS = 8000;
 
 /** @type {Viewer | undefined} */
 let viewer;
@@ -25,7 +27,10 @@ const tunnels = new Map();
 let timer;
 let timerDeadline = Infinity;
 let hasEnded = false;
+let viewerStateName = "";
+/** The state that the page has been told. */
 let stateName = "";
+let lastMessageTime = 0;
 
 /** @param {number} delayMs */
 function scheduleTurn(delayMs) {
@@ -53,9 +58,17 @@ function runTurn() {
       handleTunnelEvent(viewer, event);
     } else {
       hasEnded ||= event.type === "state" && event.isFinal;
-      stateName = event.type === "state" ? event.name : stateName;
+      if (event.type === "state") {
+        stateName = viewerStateName = event.name;
+      }
       pageEvents.push(event);
     }
+  }
+  const isCutOff = viewerStateName === "broadcast-ended" && performance.now() > lastMessageTime + SILENCE_TIMEOUT_MS;
+  const name = isCutOff ? "unreachable" : viewerStateName;
+  if (name !== stateName) {
+    stateName = name;
+    pageEvents.push({ type: "state", name, isFinal: false });
   }
   const buffers = pageEvents.flatMap((event) => ("data" in event ? [event.data.buffer] : []));
   postMessage(pageEvents, { transfer: buffers });
@@ -79,6 +92,7 @@ function handleTunnelEvent(viewer, event) {
         scheduleTurn(0);
       },
       handleMessage(message) {
+        lastMessageTime = performance.now();
         viewer.handleMessage(id, message);
         scheduleTurn(BURST_DELAY_MS);
       },

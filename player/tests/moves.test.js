@@ -29,6 +29,14 @@ async function signMovedRelay(cluster) {
   return { relay, moved };
 }
 
+/** @param {Cluster} cluster */
+async function startBroadcast(cluster) {
+  await cluster.startPublisher();
+  cluster.startEncoder(
+    "-re -f lavfi -i color=red:160x180:r=15,pad=320:180:color=blue -c:v libx264 -preset ultrafast -g 15",
+  );
+}
+
 test("an older manifest from a relay does not displace the relays of the site's", async (context) => {
   const [browser, cluster] = [await launchBrowser(), new Cluster()];
   context.after(() => Promise.all([browser.close(), cluster.stop()]));
@@ -43,10 +51,7 @@ test("an older manifest from a relay does not displace the relays of the site's"
   await relay.process?.stopProcess();
   await copyFile(join(cluster.directory, "manifest"), join(cluster.directory, moved.directory, "manifest"));
   await cluster.startRelay(moved);
-  await cluster.startPublisher();
-  cluster.startEncoder(
-    "-re -f lavfi -i color=red:160x180:r=15,pad=320:180:color=blue -c:v libx264 -preset ultrafast -g 15",
-  );
+  await startBroadcast(cluster);
   await player.waitForPicture(180, "rb");
 });
 
@@ -64,8 +69,9 @@ test("a page without a usable relay reads the site's manifest again", async (con
   const { moved } = await signMovedRelay(cluster);
   await copyFile(join(cluster.directory, "manifest"), join(cluster.directory, moved.directory, "manifest"));
   await cluster.startRelay(moved);
-  await connectedPlayer.waitForState("paused", "Paused");
-  await newPlayer.waitForState("paused", "Paused");
+  await startBroadcast(cluster);
+  await connectedPlayer.waitForPicture(180, "rb");
+  await newPlayer.waitForPicture(180, "rb");
 });
 
 test("relays without a gateway do not displace a working gateway of the site's manifest", async (context) => {
@@ -86,9 +92,10 @@ test("relays without a gateway do not displace a working gateway of the site's m
   const { moved } = await signMovedRelay(cluster);
   await copyFile(join(cluster.directory, "manifest"), join(cluster.directory, moved.directory, "manifest"));
   await cluster.startRelay(moved);
+  await startBroadcast(cluster);
   for (let index = 0; index < 4; index++) {
     const player = await PlayerPage.open(browser, link);
-    await player.waitForState("paused", "Paused");
+    await player.waitForPicture(180, "rb");
     await player.page.goto("about:blank");
   }
 });

@@ -154,6 +154,11 @@ test("a phone whose network drops UDP plays over WebSocket, by keyboard, across 
   await player.waitForState("unsupported-video", "This browser cannot show the video");
   await publisher.stopProcess("SIGTERM");
   await player.waitForState("broadcast-ended", "The broadcast has ended");
+  const [relay] = cluster.relays;
+  relay?.process?.child.kill("SIGSTOP");
+  await player.waitForState("unreachable", "No server answers");
+  relay?.process?.child.kill("SIGCONT");
+  await player.waitForState("broadcast-ended", "The broadcast has ended");
   await cluster.startPublisher("synthetic");
   await player.waitForState("unsupported-stream", "This broadcast cannot be played here");
   assert.deepEqual(player.errors, []);

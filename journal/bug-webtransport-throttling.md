@@ -1,0 +1,15 @@
+# Chromium throttled the player's WebTransport
+
+A model tester of the gateway found that an outage of 8 s kept the player black for 295 s, and that waiting beside a dead gateway
+prevented a later failover. Chromium counts failed handshakes for 5 minutes, and doubles its delay with each. The player retried every
+gateway every 2 s, and abandoned delayed handshakes, which counted too.
+
+`player/src/connector.js` now paces the handshakes of the whole page. It holds them back while the site is unreachable too, and never
+abandons one. `player/tests/connector.test.js` checks it against a model of the throttle.
+
+Cost: a gateway that failed repeatedly is retried every 100 s while another works, and every 60 s while the site is down. A page
+without a connection sends up to two `HEAD` requests a second.
+
+Still open: about 9 failures in 5 minutes cannot cover a long outage of all gateways at intervals of under 3 s, if the site stays
+reachable. Rejected without a trial: reloading the page, which loses full screen, and probing the gateway over TCP, where a pinned
+certificate fails like a dead host.
