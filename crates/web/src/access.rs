@@ -1,9 +1,7 @@
 //! Reads the ticket in a link, and the manifest that the site serves beside the player.
 
 use blindrelay_proto::text::{FormatError, Kind, Protection, TextRecord};
-use blindrelay_proto::{
-    Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec,
-};
+use blindrelay_proto::{Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec};
 
 /// Returns the ticket with the relays that have a gateway, and the site's manifest. An error is the name of the state
 /// that explains the failure.
