@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use blindrelay_e2ee::CallSession;
+use blindrelay_e2ee::{CallSession, PathProposal};
 use blindrelay_proto::{Delegated, Instant, Now, Pass};
 use blindrelay_session::message::Presence;
+use blindrelay_transport::LinkId;
 
 use super::CallState;
 use super::paths::{PathSet, get_answer_deadline};
@@ -66,6 +67,11 @@ impl Caller {
 
         self.last_heard = self.last_heard.max(session.get_last_heard().unwrap_or_default());
 
+        let has_link_failed = paths.get_current().is_some_and(|path| connection.has_failed(now.instant, path.link));
+        if session.has_call() && (has_link_failed || paths.loss_monitor.is_suspect(now.instant)) {
+            request_transit(now, &healthy_links, paths, session, connection);
+        }
+
         // A transit path ends at a relay that the source cannot name, and a standby there would replace its bridge.
         let current_path = paths.get_current().filter(|path| path.presence == Presence::Direct && session.has_call());
         let Some(current_relay) = current_path.map(|path| path.relay) else { return };
@@ -77,5 +83,26 @@ impl Caller {
                 session.propose_path(now, path.route.clone(), path.create_proposal(false));
             }
         }
+    }
+}
+
+/// Makes the relays at `healthy_links` look for the reporter, unless one other than the current one reaches it already.
+/// A relay looks only after a signal, and then reports the reporter's presence.
+fn request_transit(
+    now: Now,
+    healthy_links: &[LinkId],
+    paths: &mut PathSet,
+    session: &mut CallSession,
+    connection: &RelayConnection,
+) {
+    let current_link = paths.get_current().map(|path| path.link);
+    let is_standby = |link| Some(link) != current_link && healthy_links.contains(&link);
+    if paths.iter().any(|path| is_standby(path.link) && path.presence != Presence::Absent) {
+        return;
+    }
+    for path in paths.iter_mut().filter(|path| is_standby(path.link) && path.answer_deadline <= now.instant) {
+        path.answer_deadline = get_answer_deadline(now.instant, path.link, connection);
+        // The reporter ignores this proposal at any other relay than `path.relay`, so the current bridge stays.
+        session.propose_path(now, path.route.clone(), PathProposal { relay: Some(path.relay), is_selected: false });
     }
 }

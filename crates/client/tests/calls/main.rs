@@ -2,6 +2,7 @@
 
 mod network;
 mod outages;
+mod paths;
 mod relay_limit;
 mod stalls;
 mod totals;

@@ -26,7 +26,7 @@ pub struct Host<N> {
     pub blocked_sources: Vec<SocketAddr>,
     /// The addresses to which the host has sent.
     pub destinations: BTreeSet<SocketAddr>,
-    address: SocketAddr,
+    pub address: SocketAddr,
     socket_buffer: Vec<(SocketAddr, Vec<u8>)>,
 }
 

@@ -1,0 +1,75 @@
+//! A call leaves relays that no longer serve it.
+
+use blindrelay_client::{CallEvent, Frame, LinkProfile, Track};
+
+use crate::network::{LISTENER, Network};
+
+const CALLER: usize = 1;
+
+/// Each party sends `frame_count` frames, 20 ms apart.
+fn send_frames(network: &mut Network, frame_count: usize) {
+    let frame = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 100].into() };
+    for _ in 0..frame_count {
+        for host in &mut network.parties {
+            // A refused frame is missing from the peer's count.
+            let _ = host.node.node_mut().send_frame(network.now, &frame);
+        }
+        network.run_for(20);
+    }
+}
+
+fn count_frames(network: &Network) -> [usize; 2] {
+    [LISTENER, CALLER]
+        .map(|party| network.events[party].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count())
+}
+
+fn find_relay_index(network: &Network, party: usize) -> usize {
+    let address = network.parties[party].node.node().get_relay();
+    network.relays.iter().position(|relay| Some(relay.address) == address).unwrap()
+}
+
+/// Returns a call whose parties reach no common relay, after 100 frames of each.
+fn create_transit_call(seed: u64, rtt_ms: f64) -> Network {
+    let mut network = Network::new(5, seed);
+    network.parties[LISTENER].blocked_sources = network.ranking[3..].to_vec();
+    network.add_caller(LinkProfile { rtt_ms, ..LinkProfile::default() });
+    network.parties[CALLER].blocked_sources = network.ranking[..3].to_vec();
+    network.run_for(10_000 + seed * 7);
+    send_frames(&mut network, 100);
+    network
+}
+
+fn assert_lossless_drain(party: usize) {
+    for (seed, rtt_ms) in (0..).zip([0.0, 20.0, 60.0, 160.0]) {
+        let mut network = create_transit_call(seed, rtt_ms);
+        let index = find_relay_index(&network, party);
+        network.relays[index].node.node_mut().start_drain(network.now);
+        for _ in 0..150 {
+            send_frames(&mut network, 1);
+            network.relays[index].is_suspended = network.relays[index].node.node().is_drained();
+        }
+        assert_ne!(find_relay_index(&network, party), index, "rtt_ms {rtt_ms}");
+        send_frames(&mut network, 100);
+        network.run_for(500);
+        assert_eq!(count_frames(&network), [350; 2], "rtt_ms {rtt_ms}");
+    }
+}
+
+#[test]
+fn transit_call_leaves_the_draining_relay_of_the_source_without_loss() {
+    assert_lossless_drain(CALLER);
+}
+
+#[test]
+fn transit_call_leaves_the_draining_relay_of_the_reporter_without_loss() {
+    assert_lossless_drain(LISTENER);
+}
+
+#[test]
+fn transit_call_leaves_a_relay_that_does_not_hear_the_source() {
+    let mut network = create_transit_call(0, 20.0);
+    let index = find_relay_index(&network, CALLER);
+    network.relays[index].blocked_sources = vec![network.parties[CALLER].address];
+    send_frames(&mut network, 150);
+    assert!(count_frames(&network)[LISTENER] > 100);
+}
