@@ -51,7 +51,7 @@ pub enum Message {
     /// A publisher says whether this relay should take its stream. A standby takes it only when it has no other source.
     SetPrimary(bool),
     /// The relay's own sources have stalled, or deliver only a part of the stream.
-    /// A standby relay sends it to the publisher after an invalid bundle.
+    /// A standby relay sends it to the publisher after an invalid bundle, and while it takes a copy and has no parent.
     SourceLost,
     /// A whole key update.
     KeyUpdate(Bytes),

@@ -32,7 +32,6 @@ fn call_leaves_two_altering_relays() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn publisher_leaves_two_isolated_relays() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/isolated-ingest-relays.toml")));
 }

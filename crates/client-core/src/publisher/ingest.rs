@@ -12,7 +12,7 @@ use super::broadcast::{Broadcast, Obligation};
 use super::subscription_requests::is_late;
 use crate::relay_connection::{RANKED_POLICY, RelayConnection};
 
-/// The number of links while relays falsify the stream. The standby may supply the other relays no better than the ingest
+/// The number of links while relays falsify the stream or are cut off. The standby may supply the other relays no better than the ingest
 /// relay does, and only a relay with a link can say so, by asking for the stream too.
 const EXTENDED_LINK_COUNT: usize = 4;
 /// Long enough for the standby's copy to start, and for another relay to get a link and a copy.
@@ -26,7 +26,7 @@ pub struct Ingest {
     /// What the ingest relay owes, and since when.
     obligation: Option<(Obligation, Instant)>,
     last_served_at: Option<Instant>,
-    /// Until when the last report of invalid data counts.
+    /// Until when the last `SourceLost` report counts.
     report_expiry: Instant,
     has_extra_links: bool,
     /// When the ingest relay may next be replaced because the uplink cannot carry two copies.
@@ -92,7 +92,7 @@ impl Ingest {
         self.check_obligation(now.instant, connection, link, obligation);
     }
 
-    /// Records a standby's report that another relay has sent it invalid data.
+    /// Records a standby's report that another relay has sent it invalid data, or that it has no parent.
     pub fn handle_source_lost(&mut self, now: Instant) {
         self.report_expiry = now + REPORT_LIFETIME;
     }

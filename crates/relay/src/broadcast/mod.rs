@@ -59,6 +59,8 @@ pub struct Broadcast {
     is_stalled: bool,
     /// Whether a source has ever withheld a key update.
     were_keys_withheld: bool,
+    /// When a standby relay that the publisher feeds next checks whether it has a parent.
+    next_parent_check: Instant,
     unused_since: Option<Instant>,
     /// When the unused stream last arrived incomplete.
     last_incomplete: Instant,
@@ -82,6 +84,7 @@ impl Broadcast {
             is_fault_reported: false,
             is_stalled: false,
             were_keys_withheld: false,
+            next_parent_check: now,
             unused_since: None,
             last_incomplete: Instant::ZERO,
         }

@@ -106,6 +106,10 @@ impl Neighbor {
         self.delivery_period.filter(|_| self.is_source).map(|(_, end)| end + SOURCE_TIMEOUT)
     }
 
+    fn is_standby_publisher(&self) -> bool {
+        self.role == PeerRole::Publisher && self.is_standby
+    }
+
     fn is_delivering(&self, now: Instant) -> bool {
         self.get_delivery_end().is_some_and(|end| now < end)
     }
@@ -177,11 +181,7 @@ impl Broadcast {
             Err(Rejection::OtherIncarnation) => return context.count_drop("bundle_of_other_incarnation"),
             Err(Rejection::Invalid) => {
                 self.parents.reject(now, link, FailoverReason::InvalidData, context.endpoint);
-                for (publisher_link, neighbor) in &self.neighbors {
-                    if neighbor.role == PeerRole::Publisher && neighbor.is_standby {
-                        context.endpoint.send(*publisher_link, &Message::SourceLost);
-                    }
-                }
+                self.report_fault_to_publishers(context);
                 return context.count_drop("invalid_bundle");
             }
         };
@@ -223,6 +223,22 @@ impl Broadcast {
         }
         self.source = Some(link);
         self.last_progress = now;
+        if self.neighbors.get(&link).is_some_and(Neighbor::is_standby_publisher) && now >= self.next_parent_check {
+            self.next_parent_check = now + HEARTBEAT_INTERVAL;
+            // The ingest relay may be cut off from the other relays too.
+            if self.parents.get_healthy_links(now, context.endpoint).is_empty() {
+                self.report_fault_to_publishers(context);
+            }
+        }
+    }
+
+    /// Makes each publisher whose standby this relay is link to more relays.
+    fn report_fault_to_publishers(&self, context: &mut Context<'_>) {
+        for (link, neighbor) in &self.neighbors {
+            if neighbor.is_standby_publisher() {
+                context.endpoint.send(*link, &Message::SourceLost);
+            }
+        }
     }
 
     /// Judges the neighbor at `link` by its authentic `bundle`. Returns whether it has left out no frame.
