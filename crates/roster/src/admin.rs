@@ -15,7 +15,9 @@ use crate::links::{Change, LinkEvent, NodeLinks};
 use crate::message::{Entry, NodeStatus, Refusal, Reply, Request};
 use crate::protocol::coordinator::{Coordinator, Kind, RequestError, RequestId};
 use crate::protocol::listing::Listing;
+use crate::protocol::quorum::find_majority_value;
 use crate::register::{Register, SubscriberState};
+use crate::transfer::Transfer;
 
 /// How long a request may make no progress, unless [`AdminNode::set_timeout`] changes it.
 pub const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -100,7 +102,10 @@ pub struct AdminNode {
     links: NodeLinks,
     coordinator: Coordinator,
     surveys: BTreeMap<RequestId, Survey>,
-    listings: BTreeMap<RequestId, Listing>,
+    /// Each with its timeout.
+    listings: BTreeMap<RequestId, (Listing, Duration)>,
+    /// By slot.
+    transfers: BTreeMap<usize, Transfer>,
     reports: Vec<AdminEvent>,
     last_request: u64,
     /// The manifests that roster nodes have sent, without those that are not pushed yet.
@@ -122,6 +127,7 @@ impl AdminNode {
             coordinator,
             surveys: BTreeMap::new(),
             listings: BTreeMap::new(),
+            transfers: BTreeMap::new(),
             reports: Vec::new(),
             last_request: 0,
         }
@@ -218,7 +224,7 @@ impl AdminNode {
 
     fn insert_listing(&mut self, listing: Listing) -> RequestId {
         let request = self.allocate_request_id();
-        self.listings.insert(request, listing);
+        self.listings.insert(request, (listing, self.coordinator.timeout));
         self.send_listing_requests();
         request
     }
@@ -250,7 +256,7 @@ impl AdminNode {
             survey.deadline = now.instant + FIRST_STATUS_TIMEOUT.min(self.coordinator.timeout);
         }
         let node_count = self.links.get_node_count();
-        self.listings.values_mut().for_each(|listing| listing.reset_nodes(node_count));
+        self.listings.values_mut().for_each(|(listing, _)| listing.reset_nodes(node_count));
         self.send_listing_requests();
         (0..node_count).for_each(|slot| self.repeat_surveys(slot));
     }
@@ -300,16 +306,54 @@ impl AdminNode {
     }
 
     fn send_listing_requests(&mut self) {
-        for (id, listing) in &mut self.listings {
+        for (id, (listing, _)) in &mut self.listings {
             while let Some((slot, request)) = listing.poll_request(id.0) {
                 self.links.send_request(&mut self.endpoint, slot, &request);
             }
         }
     }
 
+    fn send_batch_requests(&mut self) {
+        while let Some((slot, request)) = self.coordinator.poll_request() {
+            let Some(before) = self.links.get_serving_status(&self.endpoint, slot) else { continue };
+            self.links.send_request(&mut self.endpoint, slot, &request);
+            if let Request::Read { tag, .. } | Request::Prepare { tag, .. } | Request::Write { tag, .. } = request
+                && let Some(after) = self.links.get_serving_status(&self.endpoint, slot)
+            {
+                self.transfers.entry(slot).or_default().record_request(tag.operation, before.bulk, after.bulk);
+            }
+        }
+    }
+
+    /// Extends the deadlines of the requests that wait for a transfer that has advanced. The progress is dated to when a
+    /// majority was last heard, because no request finishes without one.
+    fn record_transfer_progress(&mut self) {
+        let node_count = self.links.get_node_count();
+        let get_status = |slot| self.links.get_serving_status(&self.endpoint, slot);
+        for (slot, transfer) in &mut self.transfers {
+            let Some(progress) = get_status(*slot).and_then(|status| transfer.poll_progress(status.bulk)) else {
+                continue;
+            };
+            let receive_times = (0..node_count).filter_map(get_status).map(|status| status.last_received);
+            let Some(time) = find_majority_value(node_count, receive_times) else { continue };
+            for operation in progress.sending_operations {
+                self.coordinator.record_send_progress(time, operation);
+            }
+            if progress.is_receiving {
+                self.coordinator.record_receive_progress(time);
+                for (listing, timeout) in self.listings.values_mut() {
+                    listing.deadline = listing.deadline.max(time + *timeout);
+                }
+            }
+        }
+    }
+
     fn handle_link_event(&mut self, now: Now, event: LinkEvent) {
         match event {
-            LinkEvent::Connected(slot) => self.repeat_surveys(slot),
+            LinkEvent::Connected(slot) => {
+                self.transfers.entry(slot).or_default().handle_connection();
+                self.repeat_surveys(slot);
+            }
             LinkEvent::Refused(error) => {
                 let error = RequestError::Refused(Refusal::Untrusted(error));
                 self.coordinator.fail_all_requests(error);
@@ -329,10 +373,13 @@ impl AdminNode {
     }
 
     fn handle_reply(&mut self, now: Instant, slot: usize, reply: Reply) {
+        if matches!(reply, Reply::Registers { .. } | Reply::Acknowledgement { .. } | Reply::Holders { .. }) {
+            self.transfers.entry(slot).or_default().record_reply();
+        }
         match reply {
             Reply::Serving => {
                 self.coordinator.handle_connection(slot);
-                self.listings.values_mut().for_each(|listing| listing.handle_connection(slot));
+                self.listings.values_mut().for_each(|(listing, _)| listing.handle_connection(slot));
             }
             Reply::Registers { tag, values } => self.coordinator.handle_registers(now, slot, tag, values),
             Reply::Acknowledgement { tag, result } => self.coordinator.handle_acknowledgement(now, slot, tag, result),
@@ -345,9 +392,9 @@ impl AdminNode {
                 }
             }
             Reply::Holders { tag, page } => {
-                let Some(listing) = self.listings.get_mut(&RequestId(tag.operation)) else { return };
+                let Some((listing, timeout)) = self.listings.get_mut(&RequestId(tag.operation)) else { return };
                 listing.add_page(slot, tag.nonce, page);
-                listing.deadline = now + self.coordinator.timeout;
+                listing.deadline = now + *timeout;
             }
             _ => {}
         }
@@ -355,13 +402,12 @@ impl AdminNode {
 
     fn finish_listings(&mut self, now: Instant) {
         let node_count = self.links.get_node_count();
-        let error = RequestError::Timeout { node_count, timeout: self.coordinator.timeout };
-        let has_ended = |_: &_, listing: &mut Listing| listing.is_complete() || listing.deadline <= now;
-        for (request, listing) in self.listings.extract_if(.., has_ended) {
+        let has_ended = |_: &_, (listing, _): &mut (Listing, _)| listing.is_complete() || listing.deadline <= now;
+        for (request, (listing, timeout)) in self.listings.extract_if(.., has_ended) {
             self.reports.push(if listing.is_complete() {
                 AdminEvent::Listed { request, subscribers: listing.into_subscribers() }
             } else {
-                AdminEvent::Failed { request, error }
+                AdminEvent::Failed { request, error: RequestError::Timeout { node_count, timeout } }
             });
         }
     }
@@ -411,10 +457,9 @@ impl Node for AdminNode {
             self.merge_trust(now, &self.trust().clone());
         }
         self.links.advance(now.instant, &mut self.endpoint);
+        self.record_transfer_progress();
         self.coordinator.advance(now.instant);
-        while let Some((slot, request)) = self.coordinator.poll_request() {
-            self.links.send_request(&mut self.endpoint, slot, &request);
-        }
+        self.send_batch_requests();
         self.finish_listings(now.instant);
         self.send_listing_requests();
         self.advance_surveys(now.instant);
@@ -423,7 +468,7 @@ impl Node for AdminNode {
 
     fn poll_timeout(&self) -> Option<Instant> {
         let survey_times = self.surveys.values().flat_map(|survey| [Some(survey.deadline), survey.next_poll]);
-        let listing_times = self.listings.values().map(|listing| Some(listing.deadline));
+        let listing_times = self.listings.values().map(|(listing, _)| Some(listing.deadline));
         let timeouts = [self.links.poll_timeout(), self.coordinator.poll_timeout(), self.endpoint.poll_timeout()];
         find_earliest(timeouts.into_iter().chain(survey_times).chain(listing_times))
     }

@@ -24,6 +24,7 @@ pub mod register;
 pub mod server;
 #[cfg(feature = "server")]
 pub mod storage;
+mod transfer;
 mod watcher;
 
 pub use admin::{AdminEvent, AdminNode, DEFAULT_REQUEST_TIMEOUT, Issuance, NodeReport};

@@ -9,7 +9,7 @@ use blindrelay_proto::{
     Identity, Instant, Manifest, ManifestHash, ManifestId, Now, Reachable, RosterEntry, Signed, Signer, Trust,
     TrustError, VerifyingKey,
 };
-use blindrelay_transport::{Endpoint, Event, Flow, LinkId};
+use blindrelay_transport::{Endpoint, Event, Flow, LinkId, LinkStatus};
 use serde::Serialize;
 
 use crate::DropReason;
@@ -157,6 +157,11 @@ impl NodeLinks {
 
     pub fn get_node_count(&self) -> usize {
         self.membership.nodes.len()
+    }
+
+    /// Returns the status of the link to `slot`, if that node is serving.
+    pub fn get_serving_status(&self, endpoint: &Endpoint, slot: usize) -> Option<LinkStatus> {
+        endpoint.get_status(self.connections.get(slot).filter(|connection| connection.is_serving)?.link?)
     }
 
     pub fn get_refusal(&self, slot: usize) -> Option<TrustError> {

@@ -20,7 +20,7 @@ pub use congestion::{EgressDemands, MediaDemand, SendPolicy};
 pub use endpoint::{Endpoint, Event, LinkId};
 pub use flow::{Batch, BatchShape, Flow};
 pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy};
-pub use link::{LinkStatus, MediaStatus, PacketCounts};
+pub use link::{BulkProgress, LinkStatus, MediaStatus, PacketCounts};
 pub use rate_limit::RateLimit;
 pub use tap::Tap;
 

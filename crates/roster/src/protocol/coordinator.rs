@@ -1,7 +1,7 @@
 //! An administrator's reads, issues and removals: cut or merged into batches, which run concurrently.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
@@ -18,6 +18,8 @@ const MAX_PENDING_REQUEST_COUNT: usize = 1 << 20;
 /// The limits on operations in flight. Requests beyond them wait, and are merged into larger batches.
 const MAX_OPERATION_COUNT: usize = 256;
 const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 16 * MAX_BATCH_ENTRY_COUNT;
+/// A request for at most this many subscribers is exempt from `MAX_IN_FLIGHT_ENTRY_COUNT`, so that no import delays it.
+const MAX_SHORT_REQUEST_ENTRY_COUNT: usize = 64;
 /// A monitor cannot write a register back, so it repeats its read at this interval until the nodes agree.
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -92,6 +94,7 @@ struct PendingRequest {
     /// The number of leading `subscribers` that are part of an operation.
     started_count: usize,
     finished_count: usize,
+    timeout: Duration,
     deadline: Instant,
 }
 
@@ -110,6 +113,10 @@ struct Operation {
     request: StageRequest,
     /// No request is sent before this time.
     retry_time: Option<Instant>,
+    /// Whether this repeats a monitor's read, which is no progress.
+    is_repetition: bool,
+    /// When a message of the operation, or one that it waits behind, last advanced.
+    progress_time: Instant,
 }
 
 impl Operation {
@@ -143,6 +150,10 @@ pub struct Coordinator {
     waiting: BTreeSet<RequestId>,
     operations: BTreeMap<u64, Operation>,
     next_operation: u64,
+    /// The latest progress of any operation, which is also that of the `waiting` requests.
+    progress_time: Instant,
+    /// Whether `deadlines` may lack some progress.
+    has_new_progress: bool,
     output: VecDeque<(usize, Request)>,
     outcomes: VecDeque<Outcome>,
 }
@@ -159,6 +170,8 @@ impl Coordinator {
             waiting: BTreeSet::new(),
             operations: BTreeMap::new(),
             next_operation: 0,
+            progress_time: Instant::ZERO,
+            has_new_progress: false,
             output: VecDeque::new(),
             outcomes: VecDeque::new(),
         }
@@ -166,6 +179,7 @@ impl Coordinator {
 
     /// Starts all pending requests over with another membership.
     pub fn set_membership(&mut self, membership: MembershipHash, node_count: usize) {
+        self.extend_deadlines();
         self.membership = membership;
         self.node_count = node_count;
         self.operations.clear();
@@ -190,6 +204,7 @@ impl Coordinator {
         let mut subscribers: Vec<_> = subscribers.into_iter().zip(0..).collect();
         subscribers.sort_unstable();
         let deadline = now + self.timeout;
+        let is_short = subscribers.len() <= MAX_SHORT_REQUEST_ENTRY_COUNT;
         let request = PendingRequest {
             kind,
             channel,
@@ -198,43 +213,90 @@ impl Coordinator {
             registers,
             started_count: 0,
             finished_count: 0,
+            timeout: self.timeout,
             deadline,
         };
         self.requests.insert(id, request);
         self.deadlines.insert((deadline, id));
         self.waiting.insert(id);
+        if is_short && self.operations.len() < MAX_OPERATION_COUNT / 2 && self.is_entry_limit_reached() {
+            self.start_operation(id);
+        }
+    }
+
+    /// Reports that the request of `operation` has advanced in a send queue at `time`.
+    pub fn record_send_progress(&mut self, time: Instant, operation: u64) {
+        self.record_progress(time, operation..=operation, |_| true);
+    }
+
+    /// Reports that a part of a long reply has arrived at `time`. The reply to each read is that one, or follows it.
+    pub fn record_receive_progress(&mut self, time: Instant) {
+        self.record_progress(time, 0..=u64::MAX, |operation| matches!(operation.request, StageRequest::Read));
+    }
+
+    fn record_progress(&mut self, time: Instant, ids: RangeInclusive<u64>, is_affected: fn(&Operation) -> bool) {
+        for (_, operation) in self.operations.range_mut(ids) {
+            if !operation.is_repetition && time > operation.progress_time && is_affected(operation) {
+                operation.progress_time = time;
+                (self.progress_time, self.has_new_progress) = (self.progress_time.max(time), true);
+            }
+        }
+    }
+
+    /// Applies the recorded progress to `deadlines`. This visits every request, so it is deferred until one is due.
+    fn extend_deadlines(&mut self) {
+        if !std::mem::take(&mut self.has_new_progress) {
+            return;
+        }
+        let operations = self.operations.values();
+        let started =
+            operations.flat_map(|operation| operation.parts.iter().map(|(id, _)| (*id, operation.progress_time)));
+        for (id, progress_time) in started.chain(self.waiting.iter().map(|id| (*id, self.progress_time))) {
+            if let Some(request) = self.requests.get_mut(&id)
+                && request.deadline < progress_time + request.timeout
+            {
+                self.deadlines.remove(&(request.deadline, id));
+                request.deadline = progress_time + request.timeout;
+                self.deadlines.insert((request.deadline, id));
+            }
+        }
     }
 
     /// Fails the requests that are overdue, and starts operations for those that wait.
     pub fn advance(&mut self, now: Instant) {
-        let error = RequestError::Timeout { node_count: self.node_count, timeout: self.timeout };
+        if self.deadlines.first().is_some_and(|(deadline, _)| *deadline <= now) {
+            self.extend_deadlines();
+        }
+        let node_count = self.node_count;
         let overdue = self.deadlines.iter().take_while(|(deadline, _)| *deadline <= now).map(|(_, id)| *id).collect();
-        self.fail_requests(overdue, error);
+        self.fail_requests(overdue, |request| RequestError::Timeout { node_count, timeout: request.timeout });
         for (id, operation) in &mut self.operations {
             if operation.retry_time.take_if(|time| *time <= now).is_some() {
                 operation.send_requests(*id, &mut self.output);
             }
         }
-        while self.can_start_operation() {
-            self.start_operation();
+        while self.can_start_operation()
+            && let Some(&id) = self.waiting.first()
+        {
+            self.start_operation(id);
         }
     }
 
     fn can_start_operation(&self) -> bool {
-        !self.waiting.is_empty()
-            && self.operations.len() < MAX_OPERATION_COUNT
-            && self.operations.values().map(|operation| operation.batch.subscribers.len()).sum::<usize>()
-                < MAX_IN_FLIGHT_ENTRY_COUNT
+        !self.waiting.is_empty() && self.operations.len() < MAX_OPERATION_COUNT && !self.is_entry_limit_reached()
     }
 
-    /// Makes one operation of the leading waiting requests that have the same kind and channel.
-    fn start_operation(&mut self) {
-        let Some(&PendingRequest { kind, channel, .. }) = self.waiting.first().map(|id| &self.requests[id]) else {
-            return;
-        };
+    fn is_entry_limit_reached(&self) -> bool {
+        self.operations.values().map(|operation| operation.batch.subscribers.len()).sum::<usize>()
+            >= MAX_IN_FLIGHT_ENTRY_COUNT
+    }
+
+    /// Makes one operation of the consecutive waiting requests from `first_id` that have the same kind and channel.
+    fn start_operation(&mut self, first_id: RequestId) {
+        let PendingRequest { kind, channel, .. } = self.requests[&first_id];
         let (mut parts, mut subscribers) = (Vec::new(), Vec::new());
         while subscribers.len() < MAX_BATCH_ENTRY_COUNT
-            && let Some(&id) = self.waiting.first()
+            && let Some(&id) = self.waiting.range(first_id..).next()
             && let Some(request) = self.requests.get_mut(&id)
             && (request.kind, request.channel) == (kind, channel)
         {
@@ -248,7 +310,16 @@ impl Coordinator {
             }
         }
         let (batch, stage) = BatchOperation::new(kind, subscribers, self.node_count);
-        self.start_stage(Operation { channel, parts, batch, request: StageRequest::Read, retry_time: None }, stage);
+        let operation = Operation {
+            channel,
+            parts,
+            batch,
+            request: StageRequest::Read,
+            retry_time: None,
+            is_repetition: false,
+            progress_time: self.progress_time,
+        };
+        self.start_stage(operation, stage);
     }
 
     /// Gives `operation` a new ID, so that replies to its earlier stages are ignored.
@@ -304,18 +375,20 @@ impl Coordinator {
             }
             Some(Transition::Start(_)) if is_monitor && operation.batch.kind == Kind::Read => {
                 let (batch, stage) = operation.batch.create_repetition();
-                self.start_stage(Operation { batch, retry_time: Some(now + READ_RETRY_INTERVAL), ..operation }, stage);
+                let retry_time = Some(now + READ_RETRY_INTERVAL);
+                self.start_stage(Operation { batch, retry_time, is_repetition: true, ..operation }, stage);
             }
             Some(Transition::Start(stage)) => self.start_stage(operation, stage),
             Some(Transition::Finish) => self.finish_operation(now, operation),
             Some(Transition::Fail(refusal)) => {
                 let ids = operation.parts.iter().map(|(id, _)| *id).collect();
-                self.fail_requests(ids, RequestError::Refused(refusal));
+                self.fail_requests(ids, |_| RequestError::Refused(refusal));
             }
         }
     }
 
     fn finish_operation(&mut self, now: Instant, Operation { parts, batch, .. }: Operation) {
+        (self.progress_time, self.has_new_progress) = (now, true);
         let (kind, mut registers) = (batch.kind, batch.iterate_results());
         for (id, range) in parts {
             let results: Vec<_> = registers.by_ref().take(range.len()).collect();
@@ -326,7 +399,7 @@ impl Coordinator {
             }
             self.deadlines.remove(&(request.deadline, id));
             if request.finished_count < request.subscribers.len() {
-                request.deadline = now + self.timeout;
+                request.deadline = now + request.timeout;
                 self.deadlines.insert((request.deadline, id));
             } else {
                 self.outcomes.extend(self.requests.remove(&id).map(|request| (id, Ok((kind, request.registers)))));
@@ -335,10 +408,10 @@ impl Coordinator {
     }
 
     pub fn fail_all_requests(&mut self, error: RequestError) {
-        self.fail_requests(self.requests.keys().copied().collect(), error);
+        self.fail_requests(self.requests.keys().copied().collect(), |_| error);
     }
 
-    fn fail_requests(&mut self, ids: Vec<RequestId>, error: RequestError) {
+    fn fail_requests(&mut self, ids: Vec<RequestId>, get_error: impl Fn(&PendingRequest) -> RequestError) {
         if ids.is_empty() {
             return;
         }
@@ -346,7 +419,7 @@ impl Coordinator {
             let Some(request) = self.requests.remove(&id) else { continue };
             self.deadlines.remove(&(request.deadline, id));
             self.waiting.remove(&id);
-            self.outcomes.push_back((id, Err(error)));
+            self.outcomes.push_back((id, Err(get_error(&request))));
         }
         self.operations.retain(|_, operation| operation.parts.iter().any(|(id, _)| self.requests.contains_key(id)));
     }

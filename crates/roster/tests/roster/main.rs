@@ -15,4 +15,5 @@ mod rollbacks;
 mod server;
 mod standby;
 mod takeovers;
+mod timeouts;
 mod witnesses;

@@ -20,7 +20,7 @@ use prefetch_index::prefetch_index;
 
 pub use media::MediaStatus;
 pub(crate) use receive::Delivery;
-pub use status::{LinkStatus, PacketCounts};
+pub use status::{BulkProgress, LinkStatus, PacketCounts};
 
 use self::media::MediaState;
 use self::ping_allowance::PingAllowance;
@@ -105,6 +105,7 @@ pub(crate) struct Link {
     request_credit: f32,
     /// For each flow, the bytes of its guaranteed share that it has not used yet.
     share_credits: [f32; Flow::ALL.len()],
+    acknowledged_bulk_length: u64,
     receivers: [FlowReceiver; Flow::ALL.len()],
     /// The address that is being validated, and the challenge that was sent to it.
     pending_address: Option<(SocketAddr, [u8; 8])>,
@@ -158,6 +159,7 @@ impl Link {
             retry_limit: RateLimit::default(),
             request_credit: MAX_REQUEST_CREDIT,
             share_credits: Default::default(),
+            acknowledged_bulk_length: 0,
             receivers: Default::default(),
             pending_address: None,
             channel_binding: secrets.transcript_hash,

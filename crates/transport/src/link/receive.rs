@@ -215,7 +215,11 @@ impl Link {
     ) {
         for flow in self.sending_flows.iter() {
             let sender = &mut self.senders[flow as usize];
+            let unacknowledged_length = sender.get_unacknowledged_length();
             sender.handle_acknowledgement(feedback.next_blocks[flow as usize]);
+            if flow == Flow::Bulk {
+                self.acknowledged_bulk_length += (unacknowledged_length - sender.get_unacknowledged_length()) as u64;
+            }
             self.sending_flows.set_flow(flow, !sender.is_idle());
         }
         let totals = &feedback.arrivals.totals;

@@ -25,6 +25,17 @@ impl From<&ArrivalTotals> for PacketCounts {
     }
 }
 
+/// The state of [`Flow::Bulk`] in both directions of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BulkProgress {
+    /// The bytes that the peer has acknowledged since the link's start.
+    pub acknowledged_length: u64,
+    /// The bytes that are queued or in flight.
+    pub unacknowledged_length: u64,
+    /// The blocks that have arrived in order. The count wraps.
+    pub received_block_count: u16,
+}
+
 /// A snapshot of an established link.
 #[derive(Clone, Copy, Debug)]
 pub struct LinkStatus {
@@ -73,6 +84,8 @@ pub struct LinkStatus {
     pub peer_load: u32,
     /// The UDP payload bytes sent so far.
     pub sent_length: u64,
+    /// The progress of long messages.
+    pub bulk: BulkProgress,
 }
 
 impl LinkStatus {
@@ -108,6 +121,11 @@ impl Link {
             queued_media_length: self.get_queued_length(Flow::Media),
             peer_load: self.peer_load,
             sent_length: self.sent_length,
+            bulk: BulkProgress {
+                acknowledged_length: self.acknowledged_bulk_length,
+                unacknowledged_length: self.senders[Flow::Bulk as usize].get_unacknowledged_length() as u64,
+                received_block_count: self.receivers[Flow::Bulk as usize].next_sequence(),
+            },
         }
     }
 }
