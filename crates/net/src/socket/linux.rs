@@ -25,6 +25,7 @@ use crate::system::check_result;
 const SEND_BATCH_SIZE: usize = 64;
 /// The index of the payload byte that selects a socket of a group.
 const STEERING_INDEX: usize = 1;
+const MEMORY_INFO_COUNT: usize = libc::SK_MEMINFO_DROPS as usize + 1;
 
 /// Which offloads a socket uses.
 #[derive(Debug)]
@@ -102,7 +103,12 @@ pub(super) fn attach_steering_program(socket: &UdpSocket, load_key: (u32, u32), 
 
 /// Returns how many datagrams the kernel has dropped from the full receive buffer of `socket`.
 pub(super) fn read_drop_count(socket: &UdpSocket) -> Option<u32> {
-    let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    read_memory_info(socket).map(|values| values[libc::SK_MEMINFO_DROPS as usize])
+}
+
+/// Returns the result of `SO_MEMINFO`, which the `SK_MEMINFO_*` constants index.
+pub(super) fn read_memory_info(socket: &UdpSocket) -> Option<[u32; MEMORY_INFO_COUNT]> {
+    let mut values = [0u32; MEMORY_INFO_COUNT];
     let mut length = size_of_val(&values) as libc::socklen_t;
     // SAFETY: the pointer and `length` describe `values`.
     let result = unsafe {
@@ -114,7 +120,7 @@ pub(super) fn read_drop_count(socket: &UdpSocket) -> Option<u32> {
             &mut length,
         )
     };
-    check_result(result).ok().map(|_| values[libc::SK_MEMINFO_DROPS as usize])
+    check_result(result).ok().map(|_| values)
 }
 
 impl Socket {
@@ -157,9 +163,18 @@ impl Socket {
 
     pub(super) fn send_batches(&mut self, outbox: &Outbox, wait: &mut SendWait) {
         let mut messages = SmallVec::<[OutgoingMessage<'_>; SEND_BATCH_SIZE]>::new();
+        self.neighbor_filter.expire_states(get_instant);
         for mut remainder in outbox.iter() {
             while !remainder.contents.is_empty() {
+                if self.neighbor_filter.is_check_due() {
+                    self.send_messages(&messages, wait);
+                    messages.clear();
+                    if self.neighbor_filter.check_buffer(get_instant(), &self.socket).is_err() {
+                        self.counters.increment("socket_neighbor_lookup_failed");
+                    }
+                }
                 let transmit = split_message(&mut remainder, self.offload.has_segmentation);
+                let Some(transmit) = self.filter_message(transmit) else { continue };
                 messages.push(self.prepare_message(transmit));
                 if messages.len() == SEND_BATCH_SIZE {
                     self.send_messages(&messages, wait);
@@ -168,6 +183,19 @@ impl Socket {
             }
         }
         self.send_messages(&messages, wait);
+    }
+
+    /// Returns the part of `transmit` that the neighbor filter admits, and counts the rest.
+    fn filter_message<'a>(&mut self, transmit: Transmit<'a>) -> Option<Transmit<'a>> {
+        let (datagram_count, segment_length) = (transmit.datagrams().len(), transmit.segment_length);
+        let admitted_count =
+            self.neighbor_filter.admit_datagrams(transmit.destination.ip(), datagram_count, segment_length);
+        if admitted_count == datagram_count {
+            return Some(transmit);
+        }
+        self.counters.add("socket_neighbor_unresolved", (datagram_count - admitted_count) as u64);
+        (admitted_count > 0)
+            .then(|| Transmit { contents: &transmit.contents[..admitted_count * segment_length], ..transmit })
     }
 
     fn prepare_message<'a>(&self, transmit: Transmit<'a>) -> OutgoingMessage<'a> {

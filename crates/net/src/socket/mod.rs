@@ -6,6 +6,8 @@ mod burst_receiver;
 mod control;
 #[cfg(target_os = "linux")]
 mod linux;
+#[cfg(target_os = "linux")]
+mod neighbors;
 #[cfg_attr(target_os = "linux", allow(dead_code))]
 mod portable;
 #[cfg(target_os = "linux")]
@@ -54,6 +56,8 @@ pub struct Socket {
     offload: linux::Offload,
     #[cfg(target_os = "linux")]
     reply_addresses: Option<reply_addresses::ReplyAddresses>,
+    #[cfg(target_os = "linux")]
+    neighbor_filter: neighbors::NeighborFilter,
     counters: Counters,
 }
 
@@ -99,6 +103,8 @@ impl Socket {
             offload: linux::configure_socket(&socket),
             #[cfg(target_os = "linux")]
             reply_addresses: linux::track_reply_addresses(&socket, address)?,
+            #[cfg(target_os = "linux")]
+            neighbor_filter: neighbors::NeighborFilter::default(),
             socket,
             counters: Counters::default(),
         })
