@@ -152,6 +152,11 @@ impl<N: Driven> Driver<N> {
         let is_confined = confinement.is_confined();
         let mut tunnels = Tunnels::new(&bootstrap, confinement, event_loop.create_waker(), entropy.fork());
         trust.iter().for_each(|trust| tunnels.update_directory(trust));
+        let mut port_rotation =
+            options.bind_address.is_none().then(|| PortRotation::new(get_now().instant, interface.cloned()));
+        if let (Some(port_rotation), Some(trust)) = (&mut port_rotation, &trust) {
+            port_rotation.update_directory(trust);
+        }
         let discovery = (!is_confined).then(|| DiscoveryFallback::new(bootstrap));
         let node = LinkedNode::new(node, options.link, entropy.generate_u64());
         let (node, direct_access) = SharedNode::new(node, event_loop.create_alarm());
@@ -167,8 +172,6 @@ impl<N: Driven> Driver<N> {
         let waker = event_loop.create_waker();
         // One core is left to the node's thread.
         let jobs = JobPool::new(1, Some(waker.clone()));
-        let port_rotation =
-            options.bind_address.is_none().then(|| PortRotation::new(get_now().instant, interface.cloned()));
         let runner = Runner {
             node,
             event_loop,
@@ -336,6 +339,9 @@ impl<N: Driven> Runner<N> {
         if published.as_ref().map(Trust::manifest_id) != trust.map(Trust::manifest_id) {
             *published = trust.cloned();
             trust.iter().for_each(|trust| self.tunnels.update_directory(trust));
+            if let (Some(port_rotation), Some(trust)) = (&mut self.port_rotation, trust) {
+                port_rotation.update_directory(trust);
+            }
         }
     }
 
@@ -345,7 +351,10 @@ impl<N: Driven> Runner<N> {
         let mut wake_time = None;
         loop {
             self.event_loop.wait_and_receive(
-                &mut self.tunnels.wrap_node(DiscoveryFallback::observe(&mut self.discovery, &mut self.node)),
+                &mut self.tunnels.wrap_node(PortRotation::observe_node(
+                    &mut self.port_rotation,
+                    DiscoveryFallback::observe(&mut self.discovery, &mut self.node),
+                )),
                 wake_time,
             );
             self.adopt_discovered_trust();
@@ -385,9 +394,10 @@ impl<N: Driven> Runner<N> {
                 }
             }
             drop(state);
-            let now = self
-                .event_loop
-                .flush(&mut self.tunnels.wrap_node(DiscoveryFallback::observe(&mut self.discovery, &mut self.node)));
+            let now = self.event_loop.flush(&mut self.tunnels.wrap_node(PortRotation::observe_node(
+                &mut self.port_rotation,
+                DiscoveryFallback::observe(&mut self.discovery, &mut self.node),
+            )));
             self.publish_trust();
 
             let mut state = self.node.lock_state();
