@@ -33,7 +33,4 @@ start_nodes() {
     create_ticket viewer
 }
 
-# enable_firewall INDEX: admits only replies to that interface, as a home router does.
-enable_firewall() { add_filter "oifname port$1 meta l4proto udp ct state new drop"; }
-
 wait_for_frames() { wait_for_line "$1.frames" . || abort_setup "$1 received no frame: $(tail -1 "$1.log")"; }
