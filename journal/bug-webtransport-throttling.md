@@ -13,3 +13,6 @@ without a connection sends up to two `HEAD` requests a second.
 Still open: about 9 failures in 5 minutes cannot cover a long outage of all gateways at intervals of under 3 s, if the site stays
 reachable. Rejected without a trial: reloading the page, which loses full screen, and probing the gateway over TCP, where a pinned
 certificate fails like a dead host.
+
+Measured: the failover takes 0.11 s. After network outages of 8, 15 and 40 s that include the site, playback resumes in 0.26, 0.39 and
+0.82 s. `browser-resume-after-outage`, whose site stays reachable, takes 4.0 s and still fails.

@@ -73,15 +73,5 @@ start_browser() {
     wait_for_line "$2.states" "${3:-playing}" 30 || abort_setup "the player does not play: $(tail -n1 "$2.states" "$2.log")"
 }
 
-# get_browser_relay_index NAME
-get_browser_relay_index() { tail -1 "$1.states" | awk '{ split($3, parts, ":"); print parts[2] - 7400 }'; }
-
 # print_browser_states NAME START_TIME
 print_browser_states() { awk -v start="$2" '{ $1 = sprintf("%+7.2f s", $1 - start); print }' "$1.states"; }
-
-# wait_for_audio NAME TIMEOUT_S: waits until the browser receives another audio frame.
-wait_for_audio() {
-    local start_time deadline=$((SECONDS + $2))
-    start_time=$(get_time)
-    until (($(count_frames "$1" "$start_time" 0) || SECONDS >= deadline)); do sleep 0.2; done
-}
