@@ -28,6 +28,6 @@ pub use event_loop::{EventLoop, Waker};
 pub use impairment::{Direction, Impaired, Impairment, LinkModel, LinkProfile};
 pub use interface::Interface;
 pub use job_pool::JobPool;
-pub use route::has_route;
+pub use route::{has_route, has_route_from};
 pub use socket::{ReceiveBuffer, Socket};
 pub use system::read_file_handle;

@@ -2,10 +2,27 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
+use crate::Interface;
+
 /// Returns whether this machine has a route to `address`.
 ///
 /// Connecting a UDP socket looks up the route, and sends nothing.
 pub fn has_route(address: SocketAddr) -> bool {
+    has_route_from(None, None, address)
+}
+
+/// Like [`has_route`], for a socket that is bound to `local_address` and, on Linux, to `interface`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables, reason = "only Linux binds to an interface"))]
+pub fn has_route_from(local_address: Option<IpAddr>, interface: Option<&Interface>, address: SocketAddr) -> bool {
     let ip: IpAddr = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    UdpSocket::bind((ip, 0)).and_then(|socket| socket.connect(address)).is_ok()
+    let Ok(socket) = UdpSocket::bind((local_address.filter(|ip| *ip != Ipv6Addr::UNSPECIFIED).unwrap_or(ip), 0)) else {
+        return false;
+    };
+    #[cfg(target_os = "linux")]
+    if let Some(interface) = interface
+        && socket2::SockRef::from(&socket).bind_device(Some(interface.name().as_bytes())).is_err()
+    {
+        return false;
+    }
+    socket.connect(address).is_ok()
 }

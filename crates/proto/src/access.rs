@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 
 use crate::codec::decode;
 use crate::credential::{Delegated, Pass, Ticket};
-use crate::endpoint::{Contact, HostName, NodeEndpoint, Reachable, implement_reachable};
+use crate::endpoint::{Contact, HostName, NodeEndpoint, Reachable, implement_reachable, split_covering_sample};
 use crate::entropy::Entropy;
 use crate::id::StreamId;
 use crate::identity::{Identity, VerifyingKey};
@@ -18,6 +18,8 @@ use crate::text::{FormatError, Kind};
 
 /// The number of relays that a ticket or invite lists, if the manifest has that many.
 pub const BOOTSTRAP_RELAY_COUNT: usize = 12;
+/// It lists further relays until each kind of client can reach this many.
+const RELAY_COUNT_PER_KIND: usize = 4;
 
 /// A relay in a ticket or invite.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,20 +70,10 @@ impl Bootstrap {
         self.relays.first().map(|relay| relay.zone.as_str()).filter(|zone| !zone.is_empty())
     }
 
-    /// Takes the first of `candidates`, and for each address family or gateway that they lack, the next that has it.
+    /// Takes the first of `candidates`, and the next that have an address family or gateway that few of them have.
     fn select(manifest: &Manifest, candidates: &[&RelayEntry]) -> Self {
-        let (first, others) = candidates.split_at(candidates.len().min(BOOTSTRAP_RELAY_COUNT));
-        let mut selected = first.to_vec();
-        let capabilities: [fn(&RelayEntry) -> bool; 3] = [
-            |relay| relay.list_contacts().any(|contact| contact.address.is_ipv4()),
-            |relay| relay.list_contacts().any(|contact| contact.address.is_ipv6()),
-            |relay| relay.list_gateways().next().is_some(),
-        ];
-        for has_capability in capabilities {
-            if !selected.iter().any(|relay| has_capability(relay)) {
-                selected.extend(others.iter().find(|relay| has_capability(relay)));
-            }
-        }
+        let (selected, _) =
+            split_covering_sample(candidates.iter().copied(), BOOTSTRAP_RELAY_COUNT, RELAY_COUNT_PER_KIND);
         Self { relays: selected.into_iter().map(Into::into).collect(), names: manifest.bootstrap_names.clone() }
     }
 
@@ -206,7 +198,7 @@ mod tests {
     use std::net::{Ipv6Addr, SocketAddr};
 
     use super::*;
-    use crate::ExchangeKey;
+    use crate::{ExchangeKey, Gateway};
 
     /// Returns 100 IPv4 relays, of which the first two are in a zone of their own and the last also has IPv6.
     fn create_manifest() -> Manifest {
@@ -227,6 +219,29 @@ mod tests {
             assert!((BOOTSTRAP_RELAY_COUNT..=BOOTSTRAP_RELAY_COUNT + 1).contains(&bootstrap.relays.len()));
             assert_eq!(bootstrap.relays.iter().filter(|relay| relay.zone == "small").count(), 2);
             assert!(bootstrap.list_contacts().iter().any(|contact| contact.address.is_ipv6()));
+        }
+    }
+
+    #[test]
+    fn tickets_and_invites_list_several_relays_of_each_rare_kind() {
+        let mut manifest = create_manifest();
+        let create_gateway = |url: &str| NodeEndpoint::Gateway(Gateway { url: url.to_owned(), certificate_hash: None });
+        let endpoints = [
+            create_gateway("wss://192.0.2.1/"),
+            create_gateway("https://192.0.2.1/"),
+            manifest.relays[99].alternatives.remove(0),
+        ];
+        for (relay, endpoint) in manifest.relays[10..22].iter_mut().zip(endpoints.iter().cycle()) {
+            relay.alternatives.push(endpoint.clone());
+        }
+        for seed in 0..20 {
+            let ticket = Bootstrap::for_ticket(&manifest, &mut Entropy::from_seed(seed.into()));
+            for bootstrap in [ticket, Bootstrap::for_invite(&manifest, &StreamId([seed; 16]), None)] {
+                for endpoint in &endpoints {
+                    let relays = bootstrap.relays.iter().filter(|relay| relay.alternatives.contains(endpoint));
+                    assert_eq!(relays.count(), 4, "{endpoint}");
+                }
+            }
         }
     }
 

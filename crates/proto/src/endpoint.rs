@@ -40,6 +40,13 @@ pub struct Gateway {
     pub certificate_hash: Option<[u8; 32]>,
 }
 
+impl Gateway {
+    /// Returns whether the URL is a WebSocket's, the only kind that native clients use.
+    pub fn is_web_socket(&self) -> bool {
+        matches!(self.url.split_once("://"), Some(("wss" | "ws", _)))
+    }
+}
+
 /// One way to reach a node.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum NodeEndpoint {
@@ -83,6 +90,16 @@ pub trait Reachable {
         std::iter::once(first).chain(others)
     }
 
+    /// Returns whether the node has an IPv4 address, an IPv6 address, a WebSocket gateway, and any gateway.
+    fn get_capabilities(&self) -> [bool; 4] {
+        [
+            self.list_contacts().any(|contact| contact.address.is_ipv4()),
+            self.list_contacts().any(|contact| contact.address.is_ipv6()),
+            self.list_gateways().any(Gateway::is_web_socket),
+            self.list_gateways().next().is_some(),
+        ]
+    }
+
     /// Iterates over the node's DNS names.
     fn list_names(&self) -> impl Iterator<Item = &HostName> {
         self.alternatives().iter().filter_map(|endpoint| match endpoint {
@@ -98,6 +115,27 @@ pub trait Reachable {
             _ => None,
         })
     }
+}
+
+/// Splits `nodes` into a sample and the remainder, both in order. The sample has the first `count` nodes, and the first
+/// `count_per_kind` for each kind of client: one with only IPv4, only IPv6 or only TCP, and a browser.
+pub fn split_covering_sample<'a, N: Reachable>(
+    nodes: impl IntoIterator<Item = &'a N>,
+    count: usize,
+    count_per_kind: usize,
+) -> (Vec<&'a N>, Vec<&'a N>) {
+    let mut missing_counts = [count, count_per_kind, count_per_kind, count_per_kind, count_per_kind];
+    nodes.into_iter().partition(|node| {
+        let capabilities = std::iter::once(true).chain(node.get_capabilities());
+        let mut is_selected = false;
+        for (missing_count, has_capability) in missing_counts.iter_mut().zip(capabilities) {
+            if has_capability && *missing_count > 0 {
+                *missing_count -= 1;
+                is_selected = true;
+            }
+        }
+        is_selected
+    })
 }
 
 /// Implements [`Reachable`] for a struct with the fields `contact` and `alternatives`.

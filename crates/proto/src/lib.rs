@@ -41,7 +41,7 @@ pub use call_probe::CallProbe;
 pub use codec::DecodeError;
 pub use counters::Counters;
 pub use credential::{Credential, Delegated, Pass, Role, Signer, Ticket, TrustError};
-pub use endpoint::{Contact, Gateway, HostName, NodeEndpoint, Reachable};
+pub use endpoint::{Contact, Gateway, HostName, NodeEndpoint, Reachable, split_covering_sample};
 pub use entropy::Entropy;
 pub use id::{InviteId, Serial, StreamId, SubscriberId};
 pub use identity::{ExchangeKey, Identity, PublicIdentity, Signature, VerifyingKey};

@@ -34,6 +34,28 @@ fn has_relay_port(manifest: &Manifest, name: &HostName) -> bool {
 
 /// Returns a warning if tickets and invites that were issued up to `previous` lose ways to reach the relays of `next`.
 pub fn describe_stranded_tickets(previous: &Manifest, next: &Manifest) -> Option<String> {
+    let consequences =
+        describe_lost_addresses(previous, next).into_iter().chain(describe_lost_gateways(previous, next));
+    let text = consequences.reduce(|first, second| format!("{first}; {second}"))?;
+    Some(format!("{text}; see \"Moving relays\" in docs/operations.md before you push"))
+}
+
+/// Describes the effect on native clients without UDP, to which no address or bootstrap name is of use.
+fn describe_lost_gateways(previous: &Manifest, next: &Manifest) -> Option<String> {
+    let [previous_gateways, next_gateways] = [previous, next].map(|manifest| -> HashSet<_> {
+        manifest.relays.iter().flat_map(RelayEntry::list_gateways).filter(|gateway| gateway.is_web_socket()).collect()
+    });
+    let lost_count = previous_gateways.difference(&next_gateways).count();
+    (lost_count > 0).then(|| {
+        format!(
+            "{lost_count} of {} WebSocket gateways lose their URL or pinned certificate, and on a network without UDP \
+             an issued ticket, invite or manifest stops working once all gateways that it lists are gone",
+            previous_gateways.len()
+        )
+    })
+}
+
+fn describe_lost_addresses(previous: &Manifest, next: &Manifest) -> Option<String> {
     let (common_names, mut lost_names): (Vec<_>, Vec<_>) =
         previous.bootstrap_names.iter().partition(|name| next.bootstrap_names.contains(name));
     let (usable_names, stale_names): (Vec<_>, Vec<_>) =
@@ -73,15 +95,15 @@ pub fn describe_stranded_tickets(previous: &Manifest, next: &Manifest) -> Option
     } else if !keeps_name && !lost_names.is_empty() {
         "no bootstrap name remains, so issued tickets and invites depend on the relays that they list".to_owned()
     } else {
-        // A ticket of a version before `previous` may lack every address and name that remains.
-        let endpoint = lost_endpoint.filter(|_| previous.version > 1)?;
+        // A ticket may lack every address and name that remains, and its holder may have no route to those that it has.
+        let endpoint = lost_endpoint?;
         format!(
-            "this manifest has no relay at {endpoint}, so a ticket or invite that is older than the remaining \
-             addresses and names stops working"
+            "this manifest has no relay at {endpoint}, so a ticket or invite stops working if it is older than the \
+             remaining addresses and names, or if its holder cannot reach them"
         )
     };
     for name in stale_names {
         consequence += &format!("; no relay has the port of the bootstrap name {name}");
     }
-    Some(format!("{consequence}; see \"Moving relays\" in docs/operations.md before you push"))
+    Some(consequence)
 }

@@ -168,6 +168,22 @@ fn search_for_an_expired_manifests_successor_obeys_the_interface_and_the_relay_l
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn party_with_an_interface_reserves_no_relay_for_a_bootstrap_name() {
+    let cluster = Cluster::create(12, 1);
+    let bootstrap_line = format!("bootstrap localhost:{}\n", cluster.relays[0].address.port());
+    cluster.write_file("hosts.txt", cluster.read_file("hosts.txt") + &bootstrap_line);
+    cluster.run_command("manifest sign hosts.txt");
+    let sockets = bind_silent_nodes(&cluster);
+    let _listener = cluster.spawn_process("call listen --interface lo");
+    let count_nonempty_sockets = || sockets.iter().filter(|socket| socket.peek(&mut [0; 2048]).is_ok()).count();
+    crate::support::wait_until(|| count_nonempty_sockets() >= 6, || format!("{} relays", count_nonempty_sockets()));
+    // This covers the first manifest search.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(count_contacted_nodes(&sockets), 6);
+}
+
+#[test]
 fn invite_with_a_bootstrap_name_outlives_twelve_relays_within_the_relay_limit() {
     let mut cluster = Cluster::create(12, 1);
     let new_relay = Node::new("relay", Ipv4Addr::LOCALHOST.into());

@@ -64,7 +64,7 @@ fn spawn_receiver(
     });
 }
 
-/// One relay and one roster node, each behind a closed firewall and with a gateway.
+/// Relays and one roster node, each behind a closed firewall and with a gateway.
 struct BlockedCluster {
     cluster: Cluster,
     firewalls: Vec<Firewall>,
@@ -74,7 +74,11 @@ struct BlockedCluster {
 impl BlockedCluster {
     /// The gateways' URLs have `host`, and with `is_pinned` the hash of their certificate.
     fn start(host: &str, is_pinned: bool) -> Self {
-        let mut cluster = Cluster::create(1, 1);
+        Self::start_with_relays(1, host, is_pinned)
+    }
+
+    fn start_with_relays(relay_count: usize, host: &str, is_pinned: bool) -> Self {
+        let mut cluster = Cluster::create(relay_count, 1);
         let certificate = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
         cluster.write_file("fullchain.pem", certificate.cert.pem());
         cluster.write_file("privkey.pem", certificate.signing_key.serialize_pem());
@@ -270,4 +274,32 @@ fn silent_proxy_is_reported_and_only_https_proxy_applies() {
     let listener = blocked.spawn_with_variables("call listen", &[("ALL_PROXY", &format!("socks5://{address}"))]);
     wait_for_carrier(&listener, "websocket");
     publisher.wait_for_stderr("HTTPS_PROXY");
+}
+
+#[test]
+fn refused_viewer_on_tcp_finds_an_added_relay() {
+    let mut blocked = BlockedCluster::start_with_relays(2, "127.0.0.1", true);
+    blocked.set_udp_open(true);
+    let [full_arguments, added_arguments] =
+        [0, 1].map(|index| format!("--listen 127.0.0.1:{} --max-viewers 1", blocked.gateways[index].1.number));
+    let cluster = &mut blocked.cluster;
+    cluster.relays.iter_mut().for_each(|relay| relay.kill_process());
+    let (hosts, added_address) = (cluster.read_file("hosts.txt"), format!("{} ", cluster.relays[1].address));
+    let other_lines = hosts.split_inclusive('\n').filter(|line| !line.contains(&added_address));
+    cluster.write_file("earlier.txt", String::from_iter(other_lines));
+    cluster.run_command("manifest sign earlier.txt");
+    cluster.relays[0].start_process(&full_arguments);
+    cluster.run_command("manifest push");
+    let _publisher = cluster.start_publisher("");
+    let first_viewer = cluster.start_viewer("ada", "");
+    first_viewer.wait_for_frames();
+    cluster.run_command("subscriber add bob@example.org --channel news --output bob.ticket");
+
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.copy_manifest(&cluster.relays[1]);
+    cluster.relays[1].start_process(&added_arguments);
+    cluster.run_command("manifest push");
+    blocked.set_udp_open(false);
+    wait_for_carrier(&first_viewer, "websocket");
+    blocked.spawn_with_variables("watch bob.ticket", &[]).wait_for_frames();
 }

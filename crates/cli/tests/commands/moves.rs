@@ -132,6 +132,26 @@ fn sign_warns_if_a_name_or_address_is_replaced_in_two_steps() {
 }
 
 #[test]
+fn sign_warns_if_version_2_replaces_one_of_two_addresses() {
+    let hosts = create_hosts().replace("127.0.0.1:7400", "127.0.0.1:7400 [::1]:7400");
+    let [_, warning] = sign_versions([&hosts, &hosts.replace("127.0.0.1:7400", "127.0.0.2:7400")]);
+    assert!(warning.contains("this manifest has no relay at 127.0.0.1:7400,"), "{warning}");
+}
+
+#[test]
+fn sign_warns_if_a_gateway_loses_its_url_or_its_pin() {
+    let hosts = create_hosts() + "bootstrap localhost:7400\n";
+    let add_gateway = |url: &str| hosts.replace("127.0.0.1:7400", &format!("127.0.0.1:7400 {url}"));
+    let url = format!("wss://localhost:8400/#sha256={}", "ab".repeat(32));
+    for next in [&url.replace("ab", "cd"), &url.replace("8400", "8401"), ""].map(add_gateway) {
+        let [earlier @ .., warning, repeated] = sign_versions([&hosts, &add_gateway(&url), &next, &next]);
+        assert_eq!(earlier, ["", ""]);
+        assert!(warning.contains("1 of 1 WebSocket gateways"), "{warning}");
+        assert_eq!(repeated, "");
+    }
+}
+
+#[test]
 fn call_continues_after_its_relays_get_new_addresses() {
     let mut cluster = Cluster::create(2, 1);
     for relay in &mut cluster.relays {

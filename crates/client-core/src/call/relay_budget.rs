@@ -6,10 +6,15 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use blindrelay_proto::{Bootstrap, BootstrapRelay, ExchangeKey, HostName, ManifestId, Reachable, StreamId, Trust};
+use blindrelay_proto::{
+    Bootstrap, BootstrapRelay, ExchangeKey, Gateway, HostName, ManifestId, Reachable, StreamId, Trust,
+};
 
 use crate::relay_connection::RANKED_POLICY;
 use crate::relay_subset::select_relay_subset;
+
+/// An address family is unusable if the party has no route to this many of its addresses.
+const FAMILY_SAMPLE_COUNT: usize = 16;
 
 /// The relays that a call party has contacted, and those that it may contact, by links and manifest fetches together.
 #[derive(Clone, Debug)]
@@ -21,6 +26,11 @@ pub struct RelayBudget {
     excluded_count: usize,
     has_refused_address: bool,
     names: Vec<HostName>,
+    resolves_names: bool,
+    /// Whether the party can send over IPv4 and over IPv6.
+    usable_families: [bool; 2],
+    /// The best-ranked IPv4 and IPv6 addresses.
+    family_samples: [Vec<SocketAddr>; 2],
     manifest_id: ManifestId,
     contacted_keys: Vec<ExchangeKey>,
     contacted_addresses: BTreeSet<SocketAddr>,
@@ -46,6 +56,9 @@ impl RelayBudget {
             excluded_count: 0,
             has_refused_address: false,
             names: Vec::new(),
+            resolves_names: true,
+            usable_families: [true; 2],
+            family_samples: Default::default(),
             manifest_id: ManifestId::default(),
             contacted_keys: Vec::new(),
             contacted_addresses: BTreeSet::new(),
@@ -68,6 +81,20 @@ impl RelayBudget {
         &self.names
     }
 
+    /// Reserves no relay for bootstrap names, for a party that looks none up. It applies from the next selection.
+    pub fn ignore_names(&mut self) {
+        self.resolves_names = false;
+    }
+
+    /// Determines the usable address families with `has_route`, and returns whether the relays must be selected again.
+    pub fn update_address_families(&mut self, has_route: impl Fn(SocketAddr) -> bool) -> bool {
+        if self.family_samples.iter().any(Vec::is_empty) {
+            return false;
+        }
+        let families = self.family_samples.each_ref().map(|addresses| addresses.iter().copied().any(&has_route));
+        families.contains(&true) && std::mem::replace(&mut self.usable_families, families) != families
+    }
+
     /// Chooses the permitted relays of `line` from the manifest of `trust`, or from `invite` without a manifest.
     pub fn select_relays(&mut self, trust: &Trust, invite: &Bootstrap, line: &StreamId, zone: Option<&str>) {
         let ranking = trust.manifest().map_or_else(
@@ -82,7 +109,24 @@ impl RelayBudget {
         }
         self.extra_addresses.retain(|address| !ranking.iter().any(|relay| has_address(relay, *address)));
         let max_count = self.get_unreserved_count().saturating_sub(self.extra_addresses.len());
-        self.permitted = select_relay_subset(&ranking, max_count, |relay| self.has_contacted(relay));
+        self.family_samples = [false, true].map(|is_ipv6| {
+            let addresses = ranking.iter().flat_map(Reachable::list_contacts).map(|contact| contact.address);
+            addresses.filter(|address| address.is_ipv6() == is_ipv6).take(FAMILY_SAMPLE_COUNT).collect()
+        });
+        // A relay of the other family gets only a share that no usable relay needs.
+        let is_usable = |relay: &&BootstrapRelay| {
+            self.has_contacted(relay)
+                || relay.list_contacts().any(|contact| self.usable_families[usize::from(contact.address.is_ipv6())])
+        };
+        // A proxy or a gateway's name can lead to a relay of either family.
+        let has_gateway = |relay: &&BootstrapRelay| relay.list_gateways().any(Gateway::is_web_socket);
+        let gateway_count = ranking.iter().filter(is_usable).filter(has_gateway).count();
+        let other_gateways = ranking.iter().filter(|relay| !is_usable(relay)).filter(has_gateway);
+        let missing_count = RANKED_POLICY.link_count.saturating_sub(gateway_count);
+        let usable =
+            Vec::from_iter(ranking.iter().filter(is_usable).chain(other_gateways.take(missing_count)).cloned());
+        let preferred = select_relay_subset(&usable, max_count, |relay| self.has_contacted(relay));
+        self.permitted = select_relay_subset(&ranking, max_count, |relay| preferred.contains(relay));
         self.excluded_count = ranking.len() - self.permitted.len();
     }
 
@@ -125,7 +169,11 @@ impl RelayBudget {
 
     /// With a bootstrap name, one relay in six is reserved for its addresses, because all known relays may be retired.
     fn get_unreserved_count(&self) -> usize {
-        let reserved_count = if self.names.is_empty() { 0 } else { self.max_count.div_ceil(Self::DEFAULT_MAX_COUNT) };
+        let reserved_count = if self.names.is_empty() || !self.resolves_names {
+            0
+        } else {
+            self.max_count.div_ceil(Self::DEFAULT_MAX_COUNT)
+        };
         (self.max_count - reserved_count).max(RANKED_POLICY.link_count)
     }
 

@@ -18,11 +18,10 @@ pub enum Carrier {
 impl Carrier {
     /// Returns the carrier that the scheme of `gateway` names.
     pub fn of_gateway(gateway: &Gateway) -> Option<Self> {
-        match gateway.url.split_once("://")?.0 {
-            "https" => Some(Self::WebTransport),
-            "wss" | "ws" => Some(Self::WebSocket),
-            _ => None,
+        if gateway.is_web_socket() {
+            return Some(Self::WebSocket);
         }
+        gateway.url.starts_with("https://").then_some(Self::WebTransport)
     }
 }
 
@@ -37,7 +36,10 @@ pub enum TunnelFault {
     #[error("the proxy in HTTPS_PROXY does not connect to a gateway; check its http:// address and credentials")]
     Proxy,
     /// The certificate is neither the pinned one nor valid under the system's authorities.
-    #[error("a gateway's certificate is not trusted; the network may intercept TLS")]
+    #[error(
+        "a gateway's certificate is not trusted; the network may intercept TLS, or the ticket, invite or \
+         manifest may pin an earlier certificate"
+    )]
     Certificate,
     /// The TLS or WebSocket handshake failed for another reason.
     #[error("a gateway, or the network before it, refused the WebSocket")]

@@ -6,10 +6,14 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use blindrelay_net::Waker;
-use blindrelay_proto::{Bootstrap, HostName, Instant, Node, Now, Outbox, Trust};
+use blindrelay_proto::{
+    Bootstrap, BootstrapRelay, Entropy, Gateway, HostName, Instant, Node, Now, Outbox, Reachable, Trust,
+};
 
-use super::{ManifestSources, fetch_trust, resolve_routable_addresses};
+use super::survey::search_trust;
+use super::{ManifestSources, resolve_routable_addresses};
 use crate::sdk::driver::Driven;
+use crate::sdk::tunnels::Confinement;
 
 /// A search shows the client's address to a resolver and to more relays, so a short outage starts none.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -17,6 +21,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_UNANSWERED_SEND_COUNT: u32 = 3;
 /// The time between searches doubles from `SILENCE_TIMEOUT` up to this.
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+/// The most relays to whose gateways one search connects.
+const MAX_GATEWAY_RELAY_COUNT: usize = 4;
 
 /// A period in which a client sends and receives nothing.
 struct Silence {
@@ -32,11 +38,12 @@ enum SearchResult {
     Resolved(Vec<SocketAddr>),
 }
 
-/// Watches a client's traffic, and runs [`fetch_trust`] on another thread during a silence or after a hint.
+/// Watches a client's traffic, and runs [`search_trust`] on another thread during a silence or after a hint.
 #[derive(Default)]
 pub struct DiscoveryFallback {
     /// The sources in the client's ticket or invite. They stay in use, since a relay may supply an obsolete manifest.
     bootstrap: Bootstrap,
+    confinement: Confinement,
     silence: Option<Silence>,
     /// Hints are not authenticated, so their searches are spaced like those of a silence until one finds a new manifest.
     next_hinted_search: Instant,
@@ -45,13 +52,13 @@ pub struct DiscoveryFallback {
 }
 
 impl DiscoveryFallback {
-    pub fn new(bootstrap: Bootstrap) -> Self {
-        Self { bootstrap, ..Self::default() }
+    pub fn new(bootstrap: Bootstrap, confinement: Confinement) -> Self {
+        Self { bootstrap, confinement, ..Self::default() }
     }
 
-    /// Returns `node`, with its traffic reported to `fallback` if there is one.
-    pub fn observe<'a, N: Node>(fallback: &'a mut Option<Self>, node: &'a mut N) -> impl Node + 'a {
-        ObservedNode { node, fallback: fallback.as_mut() }
+    /// Returns `node`, with its traffic reported to `fallback`.
+    pub fn observe<'a, N: Node>(fallback: &'a mut Self, node: &'a mut N) -> impl Node + 'a {
+        ObservedNode { node, fallback }
     }
 
     /// Starts a search from the trust of `node` if one is due, and returns the result of one that has ended.
@@ -63,6 +70,9 @@ impl DiscoveryFallback {
     ) -> Option<Trust> {
         node.get_trust()?;
         let has_hint = node.take_manifest_hint();
+        // Gateways lengthen a search that fails, so the first of a silence omits them.
+        let uses_gateways =
+            self.search.is_none() && (has_hint || self.silence.as_ref().is_some_and(|silence| silence.has_searched));
         let (sources, deferred_names) = if let Some(search) = &self.search {
             let result = search.try_recv();
             self.search.take_if(|_| !matches!(result, Err(TryRecvError::Empty)));
@@ -94,10 +104,13 @@ impl DiscoveryFallback {
 
         let (sender, search) = mpsc::channel();
         let trust = node.get_trust()?.clone();
+        let gateway_relays = if uses_gateways { self.select_gateway_relays(&trust, &sources) } else { Vec::new() };
+        let confinement = self.confinement.clone();
+        let deferred_names = if confinement.is_confined() { Vec::new() } else { deferred_names };
         let waker = create_waker();
         let run_search = move || {
             // A search that fails, or whose thread cannot start, is repeated after the interval.
-            let result = match fetch_trust(&trust, &sources) {
+            let result = match search_trust(&trust, &sources, gateway_relays, confinement) {
                 Ok(Some(trust)) => SearchResult::Found(Box::new(trust)),
                 _ => SearchResult::Resolved(resolve_routable_addresses(&deferred_names)),
             };
@@ -108,6 +121,18 @@ impl DiscoveryFallback {
         self.search =
             std::thread::Builder::new().name("blindrelay-search".into()).spawn(run_search).ok().map(|_| search);
         None
+    }
+
+    /// Returns a sample of those relays with a gateway whose addresses are all among `sources`.
+    fn select_gateway_relays(&self, trust: &Trust, sources: &ManifestSources) -> Vec<BootstrapRelay> {
+        let listed_relays = trust.manifest().into_iter().flat_map(|manifest| &manifest.relays).map(Into::into);
+        let mut relays = Vec::from_iter(self.bootstrap.relays.iter().cloned().chain(listed_relays).filter(|relay| {
+            relay.list_gateways().any(Gateway::is_web_socket)
+                && relay.list_contacts().all(|contact| sources.addresses.contains(&contact.address))
+        }));
+        Entropy::from_system().shuffle(&mut relays);
+        relays.truncate(MAX_GATEWAY_RELAY_COUNT);
+        relays
     }
 
     /// Returns the sources to ask at once, and the names whose addresses the budget of `node` must admit first.
@@ -127,27 +152,25 @@ impl DiscoveryFallback {
 
 struct ObservedNode<'a, N> {
     node: &'a mut N,
-    fallback: Option<&'a mut DiscoveryFallback>,
+    fallback: &'a mut DiscoveryFallback,
 }
 
 impl<N: Node> Node for ObservedNode<'_, N> {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        if let Some(fallback) = &mut self.fallback {
-            fallback.silence = None;
-        }
+        self.fallback.silence = None;
         self.node.handle_datagram(now, source, datagram);
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         self.node.advance(now, outbox);
-        if let Some(fallback) = self.fallback.as_mut().filter(|_| !outbox.is_empty()) {
+        if !outbox.is_empty() {
             let start = Silence {
                 send_count: 0,
                 next_search: now.instant + SILENCE_TIMEOUT,
                 search_interval: SILENCE_TIMEOUT,
                 has_searched: false,
             };
-            let silence = fallback.silence.get_or_insert(start);
+            let silence = self.fallback.silence.get_or_insert(start);
             silence.send_count = silence.send_count.saturating_add(1);
         }
     }

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_net::{EventLoop, Interface, Socket, get_now};
+use blindrelay_net::{EventLoop, Interface, get_now, has_route_from};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
 use blindrelay_proto::{
     Bootstrap, BootstrapRelay, Entropy, Manifest, ManifestId, Reachable, RelayEntry, Signed, StreamId, Trust,
@@ -98,7 +98,13 @@ pub fn survey_line_relays(
     interface: Option<&Interface>,
     budget: &mut RelayBudget,
 ) -> io::Result<NodeSurvey> {
+    if interface.is_some() {
+        budget.ignore_names();
+    }
     budget.select_relays(trust, &Bootstrap::default(), line, zone);
+    if budget.update_address_families(|address| has_route_from(None, interface, address)) {
+        budget.select_relays(trust, &Bootstrap::default(), line, zone);
+    }
     let is_current = |fetcher: &ManifestFetcher| {
         let is_unexpired = |head: &Signed<Manifest>| get_now().wall < head.get_unverified().expiry;
         fetcher.answer_count() > 0 && fetcher.trust().list_heads().iter().any(is_unexpired)
@@ -121,6 +127,24 @@ pub fn survey_line_relays(
     })
 }
 
+/// Like [`fetch_trust`](super::fetch_trust), but within `confinement`, and also through the gateways of `gateway_relays`
+/// if UDP gets no answer. It must not run on a thread of a runtime.
+pub(super) fn search_trust(
+    trust: &Trust,
+    sources: &ManifestSources,
+    gateway_relays: Vec<BootstrapRelay>,
+    confinement: Confinement,
+) -> io::Result<Option<Trust>> {
+    let mut sources = sources.clone();
+    sources
+        .addresses
+        .splice(..0, gateway_relays.iter().flat_map(Reachable::list_contacts).map(|contact| contact.address));
+    let mut surveyor = Surveyor::with_confinement(trust, gateway_relays, confinement)?;
+    surveyor.ask_sources(&sources, |fetcher| fetcher.answer_count() > 0)?;
+    let survey = surveyor.into_survey();
+    Ok((!survey.answers.is_empty()).then_some(survey.trust))
+}
+
 /// Tunnels own a runtime, which cannot be closed on a thread of the caller's runtime.
 fn run_on_own_thread(survey: impl FnOnce() -> io::Result<NodeSurvey> + Send) -> io::Result<NodeSurvey> {
     std::thread::scope(|scope| {
@@ -141,18 +165,20 @@ struct Surveyor {
 impl Surveyor {
     /// Returns a surveyor that can use the gateways of `nodes`.
     fn new(trust: &Trust, nodes: Vec<BootstrapRelay>, interface: Option<&Interface>) -> io::Result<Self> {
-        let socket = Socket::bind_ephemeral()?;
-        interface.map(|interface| interface.bind_socket(&socket)).transpose()?;
-        let event_loop = EventLoop::new(socket)?;
+        Self::with_confinement(trust, nodes, Confinement { interface: interface.cloned(), local_address: None })
+    }
+
+    fn with_confinement(trust: &Trust, nodes: Vec<BootstrapRelay>, confinement: Confinement) -> io::Result<Self> {
+        let event_loop = EventLoop::new(confinement.bind_socket()?)?;
         let mut entropy = Entropy::from_system();
-        let confinement = Confinement { interface: interface.cloned(), local_address: None };
+        let is_confined = confinement.is_confined();
         let directory = Bootstrap { relays: nodes, names: Vec::new() };
         let tunnels = Tunnels::new(&directory, confinement, event_loop.create_waker(), entropy.fork());
         let mut fetcher = ManifestFetcher::new(trust.clone(), entropy);
         if directory.relays.iter().any(|node| node.list_gateways().next().is_some()) {
             fetcher.set_source_timeout(GATEWAY_SOURCE_TIMEOUT);
         }
-        Ok(Self { event_loop, tunnels, fetcher, is_confined: interface.is_some() })
+        Ok(Self { event_loop, tunnels, fetcher, is_confined })
     }
 
     fn ask_sources(

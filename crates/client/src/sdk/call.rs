@@ -1,12 +1,12 @@
 //! One-to-one calls.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, SealError};
-use blindrelay_net::Interface;
+use blindrelay_net::{Interface, has_route_from};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     self as proto, Bootstrap, Counters, Entropy, Invite, InviteId, Node, Now, Outbox, Signer, Trust,
@@ -21,6 +21,8 @@ use crate::store::InviteEntry;
 
 /// How often a bound party checks its interface. The kernel confines the traffic in between too.
 const INTERFACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a party checks which address families it can use.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The settings of a [`Call`]. Start from the default and set fields.
 #[derive(Clone, Debug, Default)]
@@ -110,7 +112,12 @@ impl Call {
         let interface = options.interface.as_deref().map(Interface::find).transpose()?;
         let create_party = |now: Now, entropy| {
             let mut node = create_node(now, entropy);
-            node.set_relay_budget(options.relay_budget.clone());
+            let mut budget = options.relay_budget.clone();
+            let local_address = options.network.bind_address.map(|address| address.ip());
+            if interface.is_some() || local_address.is_some_and(|address| !address.is_unspecified()) {
+                budget.ignore_names();
+            }
+            node.set_relay_budget(budget);
             if let Some(payload_length) = options.max_audio_length {
                 node.session_mut().set_max_audio_length(payload_length);
             }
@@ -119,6 +126,8 @@ impl Call {
                 waits_for_recovery: options.waits_for_recovery,
                 interface: interface.clone(),
                 next_interface_check: now.instant,
+                local_address,
+                next_route_check: now.instant,
             }
         };
         let driver = Driver::spawn_client(&options.network, interface.as_ref(), bootstrap, create_party)?;
@@ -319,9 +328,21 @@ struct Party {
     waits_for_recovery: bool,
     interface: Option<Interface>,
     next_interface_check: proto::Instant,
+    local_address: Option<IpAddr>,
+    next_route_check: proto::Instant,
 }
 
 impl Party {
+    fn update_address_families(&mut self) {
+        let budget = self.node.relay_budget_mut();
+        if budget
+            .update_address_families(|address| has_route_from(self.local_address, self.interface.as_ref(), address))
+        {
+            let budget = budget.clone();
+            self.node.set_relay_budget(budget);
+        }
+    }
+
     fn get_node_in_call(&mut self, call: Option<CallId>) -> Option<&mut CallNode> {
         (self.node.get_call() == call).then_some(&mut self.node)
     }
@@ -338,6 +359,10 @@ impl Node for Party {
             if self.interface.as_ref().is_some_and(|interface| !interface.is_up()) {
                 self.node.abort(CallEnd::InterfaceLost);
             }
+        }
+        if now.instant >= self.next_route_check {
+            self.next_route_check = now.instant + ROUTE_CHECK_INTERVAL;
+            self.update_address_families();
         }
         self.node.advance(now, outbox);
     }

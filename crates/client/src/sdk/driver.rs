@@ -148,16 +148,14 @@ impl<N: Driven> Driver<N> {
         let local_address =
             options.bind_address.map(|address| address.ip()).filter(|address| !address.is_unspecified());
         let confinement = Confinement { interface: interface.cloned(), local_address };
-        // A search uses the system's resolver and a socket of its own, which no binding confines.
-        let is_confined = confinement.is_confined();
-        let mut tunnels = Tunnels::new(&bootstrap, confinement, event_loop.create_waker(), entropy.fork());
+        let mut tunnels = Tunnels::new(&bootstrap, confinement.clone(), event_loop.create_waker(), entropy.fork());
         trust.iter().for_each(|trust| tunnels.update_directory(trust));
         let mut port_rotation =
             options.bind_address.is_none().then(|| PortRotation::new(get_now().instant, interface.cloned()));
         if let (Some(port_rotation), Some(trust)) = (&mut port_rotation, &trust) {
             port_rotation.update_directory(trust);
         }
-        let discovery = (!is_confined).then(|| DiscoveryFallback::new(bootstrap));
+        let discovery = DiscoveryFallback::new(bootstrap, confinement);
         let node = LinkedNode::new(node, options.link, entropy.generate_u64());
         let (node, direct_access) = SharedNode::new(node, event_loop.create_alarm());
 
@@ -316,7 +314,7 @@ struct Runner<N: Driven> {
     requests: mpsc::Receiver<Request<N>>,
     send_requests: mpsc::Receiver<Request<N>>,
     jobs: JobPool<Command<N>>,
-    discovery: Option<DiscoveryFallback>,
+    discovery: DiscoveryFallback,
     tunnels: Tunnels,
     shared: Arc<Shared<N::Event>>,
 }
@@ -325,9 +323,8 @@ impl<N: Driven> Runner<N> {
     fn adopt_discovered_trust(&mut self) {
         let mut state = self.node.lock_state();
         let node = state.node.node_mut();
-        let Some(discovery) = &mut self.discovery else { return };
         let now = get_now();
-        if let Some(found) = discovery.poll_trust(now.instant, node, || self.event_loop.create_waker()) {
+        if let Some(found) = self.discovery.poll_trust(now.instant, node, || self.event_loop.create_waker()) {
             node.adopt_trust(now, &found);
         }
     }

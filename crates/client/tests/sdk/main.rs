@@ -4,6 +4,7 @@ mod admin;
 mod backpressure;
 mod broadcast;
 mod call;
+mod candidates;
 mod cluster;
 mod delivery;
 mod drain;

@@ -98,6 +98,8 @@ pub(super) struct CandidateList {
     entries: Vec<Entry>,
     /// The entries of the local relays, and of the others, that replace full ones in turn.
     reserves: [VecDeque<Vec<Entry>>; 2],
+    /// The candidates that no reserve replaces.
+    pub permanent_contacts: Vec<Contact>,
     /// Whether each candidate ranks above the next. Otherwise the local ones have rank 0, and the others rank 1.
     is_ranked: bool,
     /// How many of the first candidates are local.
@@ -106,7 +108,13 @@ pub(super) struct CandidateList {
 
 impl CandidateList {
     pub fn new(is_ranked: bool) -> Self {
-        Self { entries: Vec::new(), reserves: Default::default(), is_ranked, local_count: usize::MAX }
+        Self {
+            entries: Vec::new(),
+            reserves: Default::default(),
+            permanent_contacts: Vec::new(),
+            is_ranked,
+            local_count: usize::MAX,
+        }
     }
 
     pub fn get_relay_count(&self) -> usize {
@@ -134,6 +142,9 @@ impl CandidateList {
 
     /// Exchanges the unranked relay of `contact` with the next reserve of its rank, if there is one.
     pub fn rotate_relay(&mut self, contact: &Contact) {
+        if self.permanent_contacts.contains(contact) {
+            return;
+        }
         let Some(index) = self.find_index(contact).filter(|_| !self.is_ranked) else { return };
         let (rank, relay_index) = (self.get_rank(index), self.entries[index].relay_index);
         let Some(mut added_entries) = self.reserves[rank].pop_front() else { return };

@@ -200,6 +200,11 @@ impl RelaySelector {
         self.candidates.set_reserves(reserves);
     }
 
+    /// Keeps the candidates `contacts` even when they are full, because the client may be unable to reach the reserves.
+    pub fn set_permanent_contacts(&mut self, contacts: Vec<Contact>) {
+        self.candidates.permanent_contacts = contacts;
+    }
+
     fn update_ranks(&mut self) {
         for link in &mut self.links {
             link.rank = self.candidates.find_relay_rank(&link.contact).unwrap_or(usize::MAX);

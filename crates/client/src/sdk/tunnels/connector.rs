@@ -4,8 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use blindrelay_net::Interface;
 use blindrelay_net::tcp::configure_tunnel_socket;
+use blindrelay_net::{Interface, Socket};
 use blindrelay_proto::Gateway;
 use blindrelay_proto::gateway_message::MAX_MESSAGE_LENGTH;
 use futures_util::future::{Either, select_ok};
@@ -42,6 +42,13 @@ pub struct Confinement {
 }
 
 impl Confinement {
+    /// Binds a UDP socket to an ephemeral port within the confinement.
+    pub fn bind_socket(&self) -> std::io::Result<Socket> {
+        let socket = self.local_address.map_or_else(Socket::bind_ephemeral, |ip| Socket::bind((ip, 0).into()))?;
+        self.interface.iter().try_for_each(|interface| interface.bind_socket(&socket))?;
+        Ok(socket)
+    }
+
     /// Returns whether the client must not use the system's resolver, which no binding confines.
     pub fn is_confined(&self) -> bool {
         self.interface.is_some() || self.local_address.is_some()
