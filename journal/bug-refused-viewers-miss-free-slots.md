@@ -24,7 +24,7 @@ Following a hint at the pace of other attempts: in the simulator, 7 of 8 seeds s
 - A viewer that loses the race for a slot needs another cycle of about 3 s over the relays. When the same 47 viewers join within 2 s
   in the simulator, 2 of 24 seeds have joins of 3 to 3.6 s. With 48 viewers, 3 of 8 have one of up to 5.2 s.
   [A shared limit](bug-relay-limits.md) has since fixed that.
-- The web player, viewers on TCP and viewers with a bound address run no manifest search, so the version does not help them.
+- Viewers on TCP and viewers with a bound address ran no manifest search until [a later fix](bug-unreachable-candidates.md).
 
 ## Tests
 
