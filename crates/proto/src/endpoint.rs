@@ -90,13 +90,13 @@ pub trait Reachable {
         std::iter::once(first).chain(others)
     }
 
-    /// Returns whether the node has an IPv4 address, an IPv6 address, a WebSocket gateway, and any gateway.
+    /// Returns whether the node has an IPv4 address, an IPv6 address, a WebSocket gateway, and a WebTransport one.
     fn get_capabilities(&self) -> [bool; 4] {
         [
             self.list_contacts().any(|contact| contact.address.is_ipv4()),
             self.list_contacts().any(|contact| contact.address.is_ipv6()),
             self.list_gateways().any(Gateway::is_web_socket),
-            self.list_gateways().next().is_some(),
+            self.list_gateways().any(|gateway| !gateway.is_web_socket()),
         ]
     }
 
