@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use blindrelay_client::discovery::{ManifestSources, fetch_trust};
-use blindrelay_client::store::{FileError, StagedFile, save_applied_trust};
+use blindrelay_client::store::{FileError, ManifestFile, Record, StagedFile, save_applied_trust};
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
 use blindrelay_proto::{Entropy, HostName, Instant, Manifest, ManifestId, Reachable, Trust};
@@ -77,8 +77,13 @@ struct PendingWrite {
 }
 
 /// Returns whether it replaced the file at `path`, and the state of the file that is durable.
-fn store_durably(trust: &Trust, path: &Path) -> Result<(bool, Option<FileStamp>), FileError> {
-    let is_replaced = save_applied_trust(trust, path)?;
+fn store_durably(trust: &Trust, path: &Path, has_failed: bool) -> Result<(bool, Option<FileStamp>), FileError> {
+    let mut is_replaced = save_applied_trust(trust, path)?;
+    // After a failed `fsync`, the next one succeeds without writing the lost pages.
+    if has_failed && !is_replaced {
+        ManifestFile::load(path)?.save(path)?;
+        is_replaced = true;
+    }
     let stamp = get_stamp(path.metadata());
     // A file that an operator has copied needs no change, but may be only in the page cache.
     let synchronize = || path.canonicalize()?.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all());
@@ -97,6 +102,8 @@ pub struct ManifestKeeper {
     stamp: Option<FileStamp>,
     /// The state of the file when it was last made durable.
     durable_stamp: Option<FileStamp>,
+    /// The state of the file when that last failed.
+    failed_stamp: Option<FileStamp>,
     /// The contents of the file, or the default if it is missing or invalid.
     stored_id: ManifestId,
     /// The manifest whose failure to be stored was logged.
@@ -125,6 +132,7 @@ impl ManifestKeeper {
             path,
             stamp: None,
             durable_stamp: None,
+            failed_stamp: None,
             stored_id: ManifestId::default(),
             unstored_id: None,
             repair_time: Instant::ZERO,
@@ -251,10 +259,11 @@ impl ManifestKeeper {
     /// A failed write is logged once, and retried in every round.
     fn write_file(&mut self) {
         let (trust, path) = (self.trust().clone(), self.path.clone());
+        let has_failed = self.failed_stamp.is_some() && self.failed_stamp == self.stamp;
         let (sender, result) = mpsc::channel();
         self.pending_write =
             Some(PendingWrite { id: trust.manifest_id(), previous_file: File::open(&path).ok(), result });
-        let run_write = move || drop(sender.send(store_durably(&trust, &path)));
+        let run_write = move || drop(sender.send(store_durably(&trust, &path, has_failed)));
         if let Err(cause) = thread::Builder::new().name("blindrelay-store".into()).spawn(run_write) {
             error!(%cause, "cannot start the thread that stores the manifest");
         }
@@ -264,7 +273,11 @@ impl ManifestKeeper {
     fn finish_write(&mut self, timeout: Duration) {
         let Some(write) = self.pending_write.take() else { return };
         let id = write.id;
-        match write.result.recv_timeout(timeout) {
+        let result = write.result.recv_timeout(timeout);
+        if matches!(result, Ok(Err(_))) {
+            self.failed_stamp = self.stamp;
+        }
+        match result {
             Ok(Ok((is_replaced, stamp))) => {
                 self.durable_stamp = stamp;
                 self.replaced_files.extend(write.previous_file.filter(|_| is_replaced).map(|file| (file, None)));

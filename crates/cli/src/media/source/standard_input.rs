@@ -12,6 +12,8 @@ use tokio::sync::mpsc;
 
 /// The capacity of a pipe.
 const CHUNK_LENGTH: usize = 64 << 10;
+/// A full pipe holds less than its capacity if its first page is partly filled.
+const MIN_FULL_PIPE_LENGTH: usize = CHUNK_LENGTH - 4096;
 /// An input that has not been empty for this long may have blocked the producer, which then has a backlog of its own.
 const BACKLOG_DELAY: Duration = Duration::from_millis(250);
 /// How often an idle input is seen to be empty.
@@ -66,7 +68,7 @@ impl StandardInput {
     pub async fn read_chunk(&mut self) -> io::Result<Option<Vec<u8>>> {
         let Some((empty_time, result)) = self.chunks.recv().await else { return Ok(None) };
         self.pending_count.fetch_sub(1, Ordering::SeqCst);
-        self.was_chunk_delayed = result.as_ref().is_ok_and(|chunk| chunk.len() == CHUNK_LENGTH);
+        self.was_chunk_delayed = result.as_ref().is_ok_and(|chunk| chunk.len() >= MIN_FULL_PIPE_LENGTH);
         if empty_time.elapsed() >= BACKLOG_DELAY {
             self.was_chunk_delayed = true;
             self.record_blocked_producer(empty_time.elapsed());
