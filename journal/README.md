@@ -161,48 +161,48 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-unregistered-incarnation](bug-unregistered-incarnation.md) | An incarnation that the roster lacked blocked all later ones |
 | [bug-unstored-reads](bug-unstored-reads.md) | A repeated `sync` confirmed removals that no majority had stored |
 | [bug-upgraded-removals](bug-upgraded-removals.md) | Removals missed tickets of the release 0.1.0 |
-| [bug-call-confirms-lost-frames.md](bug-call-confirms-lost-frames.md) | A call took lost frames as delivered, and delivered ones as lost |
-| [bug-call-keeps-departing-relay.md](bug-call-keeps-departing-relay.md) | A call through two relays stayed on a draining or failed one |
-| [bug-call-rendition-ends.md](bug-call-rendition-ends.md) | A call dropped pictures when its rendition ended |
-| [bug-challenges-fill-uplink.md](bug-challenges-fill-uplink.md) | Challenges and handshakes collapsed a narrow uplink |
-| [bug-copied-manifest-not-durable.md](bug-copied-manifest-not-durable.md) | A push confirmed a manifest that was not on the node's disk |
-| [bug-crash-loop-hides-listener.md](bug-crash-loop-hides-listener.md) | A device in a crash loop made a live listener unreachable |
-| [bug-dead-neighbors.md](bug-dead-neighbors.md) | Dead hosts on a node's subnet blocked all its sends |
-| [bug-dead-sessions-fill-device-limit.md](bug-dead-sessions-fill-device-limit.md) | Dead sessions counted against a ticket's three devices |
-| [bug-false-alerts.md](bug-false-alerts.md) | Alerts, metrics and the channel's state were wrong |
-| [bug-finds-in-new-fixes.md](bug-finds-in-new-fixes.md) | Three open finds in the fixes to removals, devices and calls |
-| [bug-mpeg-ts-pictures.md](bug-mpeg-ts-pictures.md) | Ordinary MPEG-TS gave wrong pictures |
-| [bug-mpeg-ts-streams-dropped.md](bug-mpeg-ts-streams-dropped.md) | Ordinary MPEG-TS stopped, or lost a stream without a word |
-| [bug-overload-capacity.md](bug-overload-capacity.md) | A full cluster holds too few viewers |
-| [bug-pause-stops-degraded-roster.md](bug-pause-stops-degraded-roster.md) | A short pause stopped a roster that had a node down |
-| [bug-player-discards-media.md](bug-player-discards-media.md) | The web player discarded media that had arrived |
-| [bug-player-site-manifest.md](bug-player-site-manifest.md) | The web player ignored relays of the site's manifest |
-| [bug-player-states.md](bug-player-states.md) | The web player showed states that were not true |
-| [bug-preferred-source-address.md](bug-preferred-source-address.md) | Replies left from a new preferred address |
-| [bug-publisher-counts-lost-frames-as-sent.md](bug-publisher-counts-lost-frames-as-sent.md) | A publisher counted frames that never left as sent |
-| [bug-quoted-filter-values.md](bug-quoted-filter-values.md) | A space before a quote made `remove --where` remove everyone |
-| [bug-receipts-after-accepted-loss.md](bug-receipts-after-accepted-loss.md) | Nodes ignored a publisher's receipts after an accepted loss |
-| [bug-refused-picture-partly-sent.md](bug-refused-picture-partly-sent.md) | A refused picture was sent in part, and audio with rendition 0 was refused |
-| [bug-regressions-of-sums-and-bounds.md](bug-regressions-of-sums-and-bounds.md) | Four regressions of the fixes to frame counts and removals |
-| [bug-relay-limits.md](bug-relay-limits.md) | Limits refused viewers that fitted, or were exceeded |
-| [bug-removal-misses-lost-serial.md](bug-removal-misses-lost-serial.md) | A removal missed a ticket whose serial the roster had lost |
-| [bug-renewed-reporter-list.md](bug-renewed-reporter-list.md) | After the renewal of an encrypted reporter credential, every command failed without a remedy |
-| [bug-restart-ends-distant-publisher.md](bug-restart-ends-distant-publisher.md) | A rolling restart of the roster ended a distant publisher |
-| [bug-restore-without-birth-times.md](bug-restore-without-birth-times.md) | Without birth times, a restored backup passed for the original |
-| [bug-stale-port-mapping.md](bug-stale-port-mapping.md) | One group's answers hid the silence of the other |
-| [bug-stalled-disk-blocks-drain.md](bug-stalled-disk-blocks-drain.md) | A relay whose disk stalled ignored SIGTERM |
-| [bug-status-false-outage.md](bug-status-false-outage.md) | `status` reported a lost majority in a healthy cluster |
-| [bug-superseded-publisher-returns.md](bug-superseded-publisher-returns.md) | A superseded publisher returned after a restart of all nodes |
-| [bug-suspensions-after-restores.md](bug-suspensions-after-restores.md) | Restores suspended a good ticket, and admitted a suspended one |
-| [bug-tcp-fallback.md](bug-tcp-fallback.md) | The TCP fallback failed, was slow, or stayed silent |
-| [bug-timeout-during-transfer.md](bug-timeout-during-transfer.md) | An administrator's timeout expired while data flowed |
-| [bug-truncated-output.md](bug-truncated-output.md) | `watch` and `call` truncated their output and exited with 0 |
-| [bug-two-useless-relays.md](bug-two-useless-relays.md) | A publisher or a call kept two useless relays |
-| [bug-unit-stops-after-expired-manifest.md](bug-unit-stops-after-expired-manifest.md) | A node that returned before its network stayed down |
-| [bug-unmarked-roster-key.md](bug-unmarked-roster-key.md) | A key that had served from a read-only mount started an empty roster |
-| [bug-unreachable-candidates.md](bug-unreachable-candidates.md) | Clients chose relays that they could not reach |
-| [bug-unstored-revocation.md](bug-unstored-revocation.md) | A removal that only a publisher had voided a later ticket |
-| [bug-upgraded-list-renews-stolen-key.md](bug-upgraded-list-renews-stolen-key.md) | An upgraded list renewed a ticket for a replaced key |
-| [bug-valid-invite-reported-revoked.md](bug-valid-invite-reported-revoked.md) | A source heard that its valid invite was revoked |
-| [bug-viewer-totals.md](bug-viewer-totals.md) | A viewer does not count omitted video, and names wrong causes (open) |
-| [bug-webtransport-throttling.md](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |
+| [bug-call-confirms-lost-frames](bug-call-confirms-lost-frames.md) | A call took lost frames as delivered, and delivered ones as lost |
+| [bug-call-keeps-departing-relay](bug-call-keeps-departing-relay.md) | A call through two relays stayed on a draining or failed one |
+| [bug-call-rendition-ends](bug-call-rendition-ends.md) | A call dropped pictures when its rendition ended |
+| [bug-challenges-fill-uplink](bug-challenges-fill-uplink.md) | Challenges and handshakes collapsed a narrow uplink |
+| [bug-copied-manifest-not-durable](bug-copied-manifest-not-durable.md) | A push confirmed a manifest that was not on the node's disk |
+| [bug-crash-loop-hides-listener](bug-crash-loop-hides-listener.md) | A device in a crash loop made a live listener unreachable |
+| [bug-dead-neighbors](bug-dead-neighbors.md) | Dead hosts on a node's subnet blocked all its sends |
+| [bug-dead-sessions-fill-device-limit](bug-dead-sessions-fill-device-limit.md) | Dead sessions counted against a ticket's three devices |
+| [bug-false-alerts](bug-false-alerts.md) | Alerts, metrics and the channel's state were wrong |
+| [bug-finds-in-new-fixes](bug-finds-in-new-fixes.md) | Three open finds in the fixes to removals, devices and calls |
+| [bug-mpeg-ts-pictures](bug-mpeg-ts-pictures.md) | Ordinary MPEG-TS gave wrong pictures |
+| [bug-mpeg-ts-streams-dropped](bug-mpeg-ts-streams-dropped.md) | Ordinary MPEG-TS stopped, or lost a stream without a word |
+| [bug-overload-capacity](bug-overload-capacity.md) | A full cluster holds too few viewers |
+| [bug-pause-stops-degraded-roster](bug-pause-stops-degraded-roster.md) | A short pause stopped a roster that had a node down |
+| [bug-player-discards-media](bug-player-discards-media.md) | The web player discarded media that had arrived |
+| [bug-player-site-manifest](bug-player-site-manifest.md) | The web player ignored relays of the site's manifest |
+| [bug-player-states](bug-player-states.md) | The web player showed states that were not true |
+| [bug-preferred-source-address](bug-preferred-source-address.md) | Replies left from a new preferred address |
+| [bug-publisher-counts-lost-frames-as-sent](bug-publisher-counts-lost-frames-as-sent.md) | A publisher counted frames that never left as sent |
+| [bug-quoted-filter-values](bug-quoted-filter-values.md) | A space before a quote made `remove --where` remove everyone |
+| [bug-receipts-after-accepted-loss](bug-receipts-after-accepted-loss.md) | Nodes ignored a publisher's receipts after an accepted loss |
+| [bug-refused-picture-partly-sent](bug-refused-picture-partly-sent.md) | A refused picture was sent in part, and audio with rendition 0 was refused |
+| [bug-regressions-of-sums-and-bounds](bug-regressions-of-sums-and-bounds.md) | Four regressions of the fixes to frame counts and removals |
+| [bug-relay-limits](bug-relay-limits.md) | Limits refused viewers that fitted, or were exceeded |
+| [bug-removal-misses-lost-serial](bug-removal-misses-lost-serial.md) | A removal missed a ticket whose serial the roster had lost |
+| [bug-renewed-reporter-list](bug-renewed-reporter-list.md) | After the renewal of an encrypted reporter credential, every command failed without a remedy |
+| [bug-restart-ends-distant-publisher](bug-restart-ends-distant-publisher.md) | A rolling restart of the roster ended a distant publisher |
+| [bug-restore-without-birth-times](bug-restore-without-birth-times.md) | Without birth times, a restored backup passed for the original |
+| [bug-stale-port-mapping](bug-stale-port-mapping.md) | One group's answers hid the silence of the other |
+| [bug-stalled-disk-blocks-drain](bug-stalled-disk-blocks-drain.md) | A relay whose disk stalled ignored SIGTERM |
+| [bug-status-false-outage](bug-status-false-outage.md) | `status` reported a lost majority in a healthy cluster |
+| [bug-superseded-publisher-returns](bug-superseded-publisher-returns.md) | A superseded publisher returned after a restart of all nodes |
+| [bug-suspensions-after-restores](bug-suspensions-after-restores.md) | Restores suspended a good ticket, and admitted a suspended one |
+| [bug-tcp-fallback](bug-tcp-fallback.md) | The TCP fallback failed, was slow, or stayed silent |
+| [bug-timeout-during-transfer](bug-timeout-during-transfer.md) | An administrator's timeout expired while data flowed |
+| [bug-truncated-output](bug-truncated-output.md) | `watch` and `call` truncated their output and exited with 0 |
+| [bug-two-useless-relays](bug-two-useless-relays.md) | A publisher or a call kept two useless relays |
+| [bug-unit-stops-after-expired-manifest](bug-unit-stops-after-expired-manifest.md) | A node that returned before its network stayed down |
+| [bug-unmarked-roster-key](bug-unmarked-roster-key.md) | A key that had served from a read-only mount started an empty roster |
+| [bug-unreachable-candidates](bug-unreachable-candidates.md) | Clients chose relays that they could not reach |
+| [bug-unstored-revocation](bug-unstored-revocation.md) | A removal that only a publisher had voided a later ticket |
+| [bug-upgraded-list-renews-stolen-key](bug-upgraded-list-renews-stolen-key.md) | An upgraded list renewed a ticket for a replaced key |
+| [bug-valid-invite-reported-revoked](bug-valid-invite-reported-revoked.md) | A source heard that its valid invite was revoked |
+| [bug-viewer-totals](bug-viewer-totals.md) | A viewer does not count omitted video, and names wrong causes (open) |
+| [bug-webtransport-throttling](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |

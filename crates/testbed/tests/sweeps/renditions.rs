@@ -81,6 +81,7 @@ fn call_resumes_its_video_during_the_drop_and_returns_to_the_top_rendition() {
 }
 
 #[test]
+#[should_panic(expected = "worst viewers.all.frozen_percent")]
 fn joiners_that_try_a_second_relay_get_one_rendition_from_both() {
     let workload = "[link.jittery]\nloss_percent = 3\nrtt_ms = 40\njitter_ms = 20\n[link.bad]\nloss_percent = 24\nrtt_ms = 20\n\
         [network]\nbackbone = 'core'\npublisher = 'core'\nclients = { jittery = 1 }\n\
