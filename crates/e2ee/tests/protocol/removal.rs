@@ -251,3 +251,20 @@ fn dead_sessions_do_not_keep_a_returning_device_out() {
     assert_eq!(broadcast.viewers[laptop].frames.last(), broadcast.viewers[tablet].frames.last());
     [tablet, phone].into_iter().for_each(|index| broadcast.assert_gapless(index));
 }
+
+#[test]
+fn device_limit_holds_on_long_round_trips() {
+    for signal_delay_ms in [280, 400, 700] {
+        let mut broadcast = Broadcast::new(1);
+        broadcast.signal_delay_ms = signal_delay_ms;
+        let ticket = broadcast.issue_ticket(0, |_| {});
+        for _ in 0..6 {
+            broadcast.add_device(&ticket);
+            broadcast.run(2000);
+        }
+        broadcast.run(10_000);
+        let refusals: Vec<_> = broadcast.viewers.iter().map(|viewer| viewer.refusal).collect();
+        assert_eq!(refusals, [[Some(Refusal::Replaced); 3], [None; 3]].concat(), "delay of {signal_delay_ms} ms");
+        assert!(broadcast.viewers.iter().all(|viewer| viewer.admission_count == 1), "a live session was ended");
+    }
+}

@@ -12,9 +12,11 @@ use crate::broadcast::sessions::{MAX_TICKET_SESSION_COUNT, Session};
 use crate::broadcast::signal::{PublisherMessage, PublisherSignal, Refusal, ViewerMessage};
 use crate::output::SignalError;
 
-/// A session of a ticket above its device limit ends if it does not answer a probe within this time.
-/// A live device that answers later only has to repeat its handshake.
+/// A session of a ticket above its device limit ends if it does not answer a probe within this time plus the longest
+/// round trip of the probed sessions. A live device that answers later only has to repeat its handshake.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The longest round trip that extends `PROBE_TIMEOUT`.
+const MAX_PROBE_ROUND_TRIP: Duration = Duration::from_secs(3);
 /// The capacity of `leaf_signals`.
 const MAX_LEAF_SIGNAL_COUNT: usize = 4096;
 
@@ -137,19 +139,18 @@ impl BroadcastSender {
             return round_index;
         }
         let leaves = collect_leaves(self.sessions.iter_confirmed(&ticket));
+        let mut round_trip = Duration::ZERO;
         for &leaf in leaves.iter().filter(|leaf| Some(**leaf) != newest_leaf) {
             self.send_liveness_check(now, leaf, &PublisherMessage::Probe);
             if let Some(session) = self.sessions.get_mut(leaf) {
                 session.is_probed = true;
+                round_trip = round_trip.max(session.round_trip.unwrap_or_default());
             }
         }
-        self.probe_rounds.push_back(ProbeRound {
-            deadline: now + PROBE_TIMEOUT,
-            ticket,
-            leaves,
-            handshakes: Vec::new(),
-        });
-        self.probe_rounds.len() - 1
+        let deadline = now + PROBE_TIMEOUT + round_trip.min(MAX_PROBE_ROUND_TRIP);
+        let round_index = self.probe_rounds.partition_point(|round| round.deadline <= deadline);
+        self.probe_rounds.insert(round_index, ProbeRound { deadline, ticket, leaves, handshakes: Vec::new() });
+        round_index
     }
 
     /// Ends the sessions of `round` that have not answered their probe, and then its oldest ones above the limit. A
