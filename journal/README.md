@@ -109,9 +109,11 @@ Language models wrote these reviews. None is an outside audit.
 | --- | --- |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost together |
 | [bug-address-disclosed](bug-address-disclosed.md) | A call party's address reached too many relays, and left `--interface` |
+| [bug-administrator-clock](bug-administrator-clock.md) | An administrator's wrong clock let a ticket survive its removal |
 | [bug-audio-padding-doubles](bug-audio-padding-doubles.md) | Audio of exactly the stated maximum was padded to twice that |
 | [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
+| [bug-distant-devices](bug-distant-devices.md) | Distant devices exceeded a ticket's limit |
 | [bug-fork-replaces-manifest](bug-fork-replaces-manifest.md) | A fork replaced a confirmed manifest |
 | [bug-incomplete-takeover](bug-incomplete-takeover.md) | A takeover that never completed ended the live publisher |
 | [bug-input-reaches-next-caller](bug-input-reaches-next-caller.md) | A reporter's input for one source reached the next |

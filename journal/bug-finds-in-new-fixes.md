@@ -4,8 +4,6 @@
 
 | Script | Cause |
 | --- | --- |
-| `fast-clock-ticket-survives-removal` | A regression of [removals up to the Unix time](bug-removal-misses-lost-serial.md): a fast clock puts the next ticket's serial in the future. The old bug needed no wrong clock, so the fix stays |
-| `distant-devices-exceed-ticket-limit` | The fixed `PROBE_TIMEOUT` of 500 ms ends live sessions as silent, and they resume. Counting only devices of one probe round widened it |
 | `slow-reader-loses-confirmed-frames` | A call's receipt precedes the drop in the SDK's event queue |
 
 Two seeded tests that passed began to fail when a publisher's receipts and its join credit were added. Their seeds and limits are unchanged, and they are marked as expected failures:

@@ -29,6 +29,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a push asks the nodes whether they have stored the manifests.
 const PUSH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How far a node's time can be ahead of its estimate, which rounds down twice and omits the reply's delay.
+const NODE_TIME_ERROR_S: u64 = 2;
 
 /// One node's answer to a status request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,6 +108,8 @@ pub struct AdminNode {
     listings: BTreeMap<RequestId, (Listing, Duration)>,
     /// By slot.
     transfers: BTreeMap<usize, Transfer>,
+    /// By slot, the wall time in the node's latest registers, and their arrival.
+    node_times: BTreeMap<usize, Now>,
     reports: Vec<AdminEvent>,
     last_request: u64,
     /// The manifests that roster nodes have sent, without those that are not pushed yet.
@@ -128,6 +132,7 @@ impl AdminNode {
             surveys: BTreeMap::new(),
             listings: BTreeMap::new(),
             transfers: BTreeMap::new(),
+            node_times: BTreeMap::new(),
             reports: Vec::new(),
             last_request: 0,
         }
@@ -146,6 +151,18 @@ impl AdminNode {
     /// Returns the manifest that the roster nodes apply, if one of them has ever had another than this client.
     pub fn get_received_manifest(&self) -> Option<&Manifest> {
         self.received_trust.manifest()
+    }
+
+    /// Returns `now.wall`, unless it is ahead of or behind every node that has
+    /// answered a read: then it is the nearest node's time. So one wrong clock among this host and two nodes has no effect.
+    pub fn get_corrected_time(&self, now: Now) -> UnixTime {
+        let times =
+            || self.node_times.values().map(|time| time.wall.0.saturating_add((now.instant - time.instant).as_secs()));
+        match (times().min(), times().max()) {
+            (Some(min_time), _) if now.wall.0 < min_time => UnixTime(min_time),
+            (_, Some(max_time)) if now.wall.0 > max_time.saturating_add(NODE_TIME_ERROR_S) => UnixTime(max_time),
+            _ => now.wall,
+        }
     }
 
     /// Installs `tap` beneath link encryption.
@@ -251,6 +268,7 @@ impl AdminNode {
             return;
         }
         self.coordinator.set_membership(self.links.membership().hash, self.links.get_node_count());
+        self.node_times.clear();
         for survey in self.surveys.values_mut() {
             survey.statuses.clear();
             survey.deadline = now.instant + FIRST_STATUS_TIMEOUT.min(self.coordinator.timeout);
@@ -381,7 +399,10 @@ impl AdminNode {
                 self.coordinator.handle_connection(slot);
                 self.listings.values_mut().for_each(|(listing, _)| listing.handle_connection(slot));
             }
-            Reply::Registers { tag, values } => self.coordinator.handle_registers(now, slot, tag, values),
+            Reply::Registers { tag, values, wall } => {
+                self.node_times.insert(slot, Now { instant: now, wall });
+                self.coordinator.handle_registers(now, slot, tag, values);
+            }
             Reply::Acknowledgement { tag, result } => self.coordinator.handle_acknowledgement(now, slot, tag, result),
             Reply::Status { operation, status } => {
                 if let Some(survey) = self.surveys.get_mut(&RequestId(operation)) {

@@ -7,7 +7,7 @@ use blindrelay_proto::credential::Delegable;
 use blindrelay_proto::id::truncate;
 use blindrelay_proto::{
     Credential, Delegated, Incarnation, Manifest, ManifestId, Role, Serial, Signable, Signature, Signed, StreamId,
-    SubscriberId, TrustError, VerifyingKey,
+    SubscriberId, TrustError, UnixTime, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -467,8 +467,8 @@ pub enum Reply {
     Serving,
     /// Answers [`Request::Probe`].
     Probe(ProbeReply),
-    /// Answers [`Request::Read`] and [`Request::Prepare`].
-    Registers { tag: WriteTag, values: RegisterValues },
+    /// Answers [`Request::Read`] and [`Request::Prepare`]. `wall` is the node's time.
+    Registers { tag: WriteTag, values: RegisterValues, wall: UnixTime },
     /// Answers [`Request::Write`] once the batch is durable, and [`Request::Confirm`] at once.
     Acknowledgement { tag: WriteTag, result: Result<BootId, Refusal> },
     /// Answers [`Request::Sync`].

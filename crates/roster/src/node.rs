@@ -375,7 +375,8 @@ impl RosterNode {
                 return Err(DropReason::MalformedMessage);
             }
             (Request::Read { tag, channel, subscribers }, Some(Role::Administrator | Role::Monitor)) => {
-                self.replica.read_registers(&channel, &subscribers).map(|values| Reply::Registers { tag, values })
+                let values = self.replica.read_registers(&channel, &subscribers);
+                values.map(|values| Reply::Registers { tag, values, wall: now.wall })
             }
             (Request::List { tag, channel, start, bucket_mask }, Some(Role::Administrator | Role::Monitor)) => {
                 self.replica.list_holders(&channel, start, bucket_mask).map(|page| Reply::Holders { tag, page })
@@ -389,7 +390,11 @@ impl RosterNode {
                 let keys = self.peers.list_signing_keys();
                 let peer_boots = keys.iter().map(|key| self.peer_instances.get(key)?.1).collect();
                 let values = self.replica.read_registers(channel, &subscribers);
-                values.map(|values| Reply::Registers { tag, values: RegisterValues { peer_boots, ..values } })
+                values.map(|values| Reply::Registers {
+                    tag,
+                    values: RegisterValues { peer_boots, ..values },
+                    wall: now.wall,
+                })
             }
             (Request::Write { tag, batch }, Some(_)) => return self.handle_write(now, link, tag, &batch, true),
             (Request::Confirm { tag }, Some(_)) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindrelay_net::process::Signal;
 
 use crate::recovery::{is_ticket_admitted, issue_ticket, remove_subscriber};
-use crate::support::{Cluster, Node, Workspace, wait_until};
+use crate::support::{BINARY, Cluster, Node, Process, Workspace, is_tool_missing, wait_until};
 
 fn find_commit_marker(node: &Node) -> PathBuf {
     let mut paths = node.workspace.get_path(".").read_dir().unwrap().map(|entry| entry.unwrap().path());
@@ -97,6 +97,47 @@ fn removal_after_a_rollback_voids_the_ticket_that_another_directory_readmitted()
         let _publisher = cluster.start_publisher("");
         assert!(!is_ticket_admitted(&cluster, "ada-2"), "the ticket plays after `{command}`");
     }
+}
+
+/// Runs a subscriber command for Ada with a wall clock that is off by `offset_s`, and returns its exit code.
+fn run_with_clock_offset(workspace: &Workspace, offset_s: i64, command: &str) -> i32 {
+    let mut faketime = workspace.create_command("faketime", &format!("--exclude-monotonic -f {offset_s:+}"));
+    faketime.args([BINARY, "subscriber"]).args(command.split(' ')).args(["ada@example.org", "--channel", "news"]);
+    Process::spawn(&mut faketime).wait_for_exit()
+}
+
+#[test]
+fn removal_with_a_fast_clock_yields_no_ticket_with_a_future_serial() {
+    if is_tool_missing("faketime") {
+        return;
+    }
+    let cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    assert_eq!(run_with_clock_offset(&cluster, 600, "remove"), 0);
+    let (exit_code, process) = cluster.run_to_exit("subscriber readmit ada@example.org --channel news -o new.ticket");
+    assert_eq!(exit_code, 2);
+    assert!(process.get_stderr().contains("ahead of the roster's time"), "{}", process.get_stderr());
+    for command in ["readmit -o new.ticket", "add -o new.ticket"] {
+        assert_eq!(run_with_clock_offset(&cluster, 600, command), 2, "{command}");
+    }
+    assert!(!cluster.get_path("new.ticket").exists());
+}
+
+#[test]
+fn removal_with_a_slow_clock_voids_a_ticket_that_was_readmitted_before_a_rollback() {
+    if is_tool_missing("faketime") {
+        return;
+    }
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    let other = cluster.copy_files();
+    let restore_snapshot = take_snapshot(&mut cluster);
+    remove_subscriber(&cluster, "ada");
+    issue_ticket(&cluster, "readmit", "ada-2");
+    restore_snapshot(&mut cluster);
+    assert_eq!(run_with_clock_offset(&other, -600, "remove"), 0);
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&cluster, "ada-2"), "the removed ticket plays");
 }
 
 #[test]

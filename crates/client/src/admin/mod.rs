@@ -57,6 +57,16 @@ pub enum AdminError {
         /// The latest possible expiry.
         credential_expiry: UnixTime,
     },
+    /// A removal has a time that the roster has not reached, so the subscriber cannot be readmitted yet.
+    #[error(
+        "a removal is dated {} s ahead of the roster's time; correct the clocks of the roster and of the host that \
+         removed, and readmit when the roster has reached that time",
+        .lead.as_secs()
+    )]
+    RemovedInFuture {
+        /// The time until a readmission is possible.
+        lead: Duration,
+    },
     /// The client could not start, or has ended.
     #[error(transparent)]
     Client(#[from] Error),

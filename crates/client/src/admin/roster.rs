@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use blindrelay_net::get_now;
-use blindrelay_proto::{Instant, Manifest, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust};
+use blindrelay_proto::{Instant, Manifest, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust, UnixTime};
 use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_clock_serial, get_completeness_marker};
 use blindrelay_roster::{AdminEvent, AdminNode, Issuance, NodeReport, Register, RequestId, SubscriberState};
 use tokio::sync::oneshot;
@@ -18,6 +18,8 @@ use crate::{Error, NetworkOptions};
 const MAX_SERIAL_LEAD: Duration = Duration::from_secs(30);
 /// The same for a removal, whose serial is ahead if it repeats one of the same second.
 const MAX_REMOVAL_LEAD: Duration = Duration::from_secs(2);
+/// How far a removal's serial may be ahead of the roster's time, which bounds the delay of a readmission.
+const MAX_CLOCK_LEAD_S: u64 = 24 * 3600;
 
 /// The ID of a name, and the other IDs that an earlier release may have stored for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,15 +77,6 @@ pub(super) async fn sleep_on_thread(duration: Duration) -> Result<(), Error> {
     receiver.await.map_err(|_| Error::Closed)
 }
 
-/// Waits until the Unix time has reached `serial`, unless that takes longer than `max_lead`.
-async fn wait_for_serial(serial: Serial, max_lead: Duration) -> Result<(), Error> {
-    let target_time = SystemTime::UNIX_EPOCH + Duration::from_secs(serial.0.into());
-    match target_time.duration_since(SystemTime::now()) {
-        Ok(lead) if lead <= max_lead => sleep_on_thread(lead).await,
-        _ => Ok(()),
-    }
-}
-
 /// Results are in the order of a request's subscribers. `timeout` is how long a request may make no progress.
 pub(super) struct RosterClient(Driver<Dispatcher>);
 
@@ -112,6 +105,22 @@ impl RosterClient {
         match receiver.await.map_err(|_| Error::Closed)? {
             AdminEvent::Failed { error, .. } => Err(error.into()),
             event => Ok(event),
+        }
+    }
+
+    /// Returns this host's time since the Unix epoch, corrected by the nodes' answers to earlier reads.
+    async fn get_corrected_time(&self) -> Result<Duration, Error> {
+        let get_times = |dispatcher: &mut Dispatcher, now: Now| (now.wall, dispatcher.node.get_corrected_time(now));
+        let (own_time, corrected_time) = self.0.call(get_times).await?;
+        let precise_time = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|_| corrected_time == own_time);
+        Ok(precise_time.unwrap_or(Duration::from_secs(corrected_time.0)))
+    }
+
+    /// Waits until the Unix time has reached `serial`, unless that takes longer than `max_lead`.
+    async fn wait_for_serial(&self, serial: Serial, max_lead: Duration) -> Result<(), Error> {
+        match Duration::from_secs(serial.0.into()).checked_sub(self.get_corrected_time().await?) {
+            Some(lead) if lead <= max_lead => sleep_on_thread(lead).await,
+            _ => Ok(()),
         }
     }
 
@@ -166,6 +175,26 @@ impl RosterClient {
         Ok(issuances)
     }
 
+    /// Fails if a readmission of `ids` would get a serial that is too far in the future to wait for. A removal after a
+    /// data loss would miss that ticket.
+    pub async fn check_readmission_time(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        ids: Vec<SubscriberId>,
+    ) -> Result<(), AdminError> {
+        let registers = self.read_registers(timeout, channel, ids).await?;
+        let removed = registers.into_iter().filter(|register| register.state.requires_readmission());
+        let Some(serial) = removed.map(Register::get_next_serial).max() else { return Ok(()) };
+        // Every removal covers the gap serial, whatever the time.
+        let gap_serial = self.read_gap_serial(timeout).await?;
+        let time_s = self.get_corrected_time().await?.as_secs();
+        if u64::from(serial.0) > time_s.max(gap_serial.0.into()) + MAX_SERIAL_LEAD.as_secs() {
+            return Err(AdminError::RemovedInFuture { lead: Duration::from_secs(u64::from(serial.0) - time_s) });
+        }
+        Ok(())
+    }
+
     /// Returns the lowest serial that a new ticket may have, for `subscribers` with their next serials.
     ///
     /// That is the gap serial: a running publisher or another administrator may know a lower serial as revoked.
@@ -180,7 +209,7 @@ impl RosterClient {
         let raised_ids = subscribers.iter().filter(|(_, serial)| *serial < gap_serial).map(|(id, _)| *id).collect();
         self.record_gap_issues(timeout, channel, raised_ids, gap_serial).await?;
         // Removals and accepted losses take their serials from the Unix time, so no ticket's serial may be ahead of that.
-        wait_for_serial(max_serial.max(gap_serial), MAX_SERIAL_LEAD).await?;
+        self.wait_for_serial(max_serial.max(gap_serial), MAX_SERIAL_LEAD).await?;
         Ok(gap_serial)
     }
 
@@ -199,7 +228,9 @@ impl RosterClient {
         let mut ids = BTreeSet::from_iter(list_all_ids(subscribers));
         ids.extend(subscribers.iter().flat_map(|subscriber| recorded.get_aliases(&subscriber.canonical)));
         let ids = Vec::from_iter(ids);
-        let clock_serial = get_clock_serial(get_now().wall);
+        // The read of the aliases has supplied the nodes' times. A roster that was rolled back may have an old time too.
+        let time_s = self.get_corrected_time().await?.as_secs();
+        let clock_serial = get_clock_serial(UnixTime(get_now().wall.0.clamp(time_s, time_s + MAX_CLOCK_LEAD_S)));
         self.record_removal_bounds(timeout, channel.canonical, &ids, clock_serial).await?;
         let registers = self.remove_ids(timeout, channel.canonical, ids.clone(), clock_serial).await?;
         for alias in &channel.aliases {
@@ -207,7 +238,7 @@ impl RosterClient {
         }
         // The gap serial of a later accepted loss must exceed every confirmed removal.
         let max_serial = registers.iter().map(|register| register.revoked_serial).max().unwrap_or_default();
-        wait_for_serial(max_serial, MAX_REMOVAL_LEAD).await?;
+        self.wait_for_serial(max_serial, MAX_REMOVAL_LEAD).await?;
         Ok(ids.into_iter().zip(registers).collect())
     }
 

@@ -164,9 +164,10 @@ impl Admin {
         self.check_expiry(expiry)?;
         let aliased_channel = self.resolve_channel(channel);
         let ids = self.resolve_names(subscribers)?;
-        let canonical_ids = ids.iter().map(|id| id.canonical).collect();
-        self.roster.resume_interrupted_removals(self.timeout, channel, canonical_ids, is_readmission).await?;
+        let canonical_ids: Vec<_> = ids.iter().map(|id| id.canonical).collect();
+        self.roster.resume_interrupted_removals(self.timeout, channel, canonical_ids.clone(), is_readmission).await?;
         let issuances = if is_readmission {
+            self.roster.check_readmission_time(self.timeout, channel, canonical_ids).await?;
             self.roster.readmit_subscribers(self.timeout, &aliased_channel, &ids).await?
         } else {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?

@@ -1,0 +1,19 @@
+# An administrator's wrong clock let a ticket survive its removal
+
+**Found by** a model tester of [removals up to the Unix time](bug-removal-misses-lost-serial.md). The slow clock was found by reading the fix.
+
+**How it showed.** A host whose clock was 2 minutes fast removed a subscriber, who was then readmitted. After a loss of the roster and of
+that host's list, a confirmed removal left the new ticket valid. A removal from a host with a slow clock missed a lost serial in the same way.
+
+**Cause.** Removals rely on no ticket's serial being ahead of the remover's clock. The wait that ensures this was skipped above 30 s, and used one host's clock.
+
+**Fix.** Roster nodes send their time with their registers. A host whose clock is outside the range of all answers uses the nearest of them.
+A removal takes the later of its own and that time, and a readmission is refused while its serial is too far ahead to wait for.
+
+**Option that lost.** A removal that uses only the roster's time would miss serials when a restored roster has an old clock too.
+
+**Cost.** 5 bytes in a reply, and up to two more reads in a readmission. After a removal from a fast host, a readmission is refused for
+as long as its lead, and at most a day.
+
+**Tests.** `removal_with_a_fast_clock_yields_no_ticket_with_a_future_serial` and
+`removal_with_a_slow_clock_voids_a_ticket_that_was_readmitted_before_a_rollback`.
