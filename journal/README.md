@@ -153,6 +153,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-roster-memory-snapshots](bug-roster-memory-snapshots.md) | A memory snapshot of a publisher or a roster node undid a removal |
 | [bug-setup-under-overload](bug-setup-under-overload.md) | A few losses took a join or a failover on an overloaded path past 3 s |
 | [bug-sign-trusts-unusable-bootstrap-name](bug-sign-trusts-unusable-bootstrap-name.md) | `manifest sign` did not warn when tickets lost their bootstrap name |
+| [bug-slow-reader-confirms-frames](bug-slow-reader-confirms-frames.md) | A call party confirmed frames that it then dropped for a slow reader |
 | [bug-snapshot-repeats-nonces](bug-snapshot-repeats-nonces.md) | A restored memory snapshot repeated keys and nonces |
 | [bug-spreadsheet-rows-skipped](bug-spreadsheet-rows-skipped.md) | Subscriber files and filters named the wrong people |
 | [bug-stale-signal-routes](bug-stale-signal-routes.md) | A live device counted as silent after a failover |

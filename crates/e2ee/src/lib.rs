@@ -26,7 +26,9 @@ pub use broadcast::{
     Announcement, BroadcastReceiver, BroadcastSender, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult, ReceiverEvent,
     Refusal, SenderEvent, SenderStats, SliceError, split_hello,
 };
-pub use call::{AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, PathProposal, SafetyCode};
+pub use call::{
+    AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, SafetyCode,
+};
 pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};
 pub use gap_counter::Gap;
 pub use layer_table::LayerTable;

@@ -59,6 +59,12 @@ impl CallNode {
                 self.has_gap = true;
                 CallEvent::Gap { frame_count }
             }
+            e2ee::CallEvent::FrameRefused => {
+                self.last_frame = now.instant;
+                self.paths.loss_monitor.record_frame();
+                self.has_gap = true;
+                CallEvent::Gap { frame_count: 1 }
+            }
             e2ee::CallEvent::SessionGap { frame_count } => CallEvent::Gap { frame_count },
             e2ee::CallEvent::Incoming { call, invite } => {
                 if let Role::Listener(listener) = &mut self.role {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, SealError};
+use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, OutputCheck, SealError};
 use blindrelay_net::{Interface, has_route_from};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
@@ -204,7 +204,8 @@ impl Call {
 
     /// Returns the next event, or `None` after the last. It is cancel safe.
     ///
-    /// If the application falls far behind, [`CallEvent::Gap`] replaces the oldest frames.
+    /// If the application falls far behind, [`CallEvent::Gap`] replaces new frames, which the other party
+    /// reports as [`CallEvent::Unconfirmed`].
     pub async fn next_event(&self) -> Option<CallEvent> {
         let event = self.driver.next_event().await?;
         self.lock_polled_calls().record_event(&event);
@@ -375,6 +376,8 @@ impl Node for Party {
 impl Driven for Party {
     type Event = CallEvent;
     const CARRIER_EVENT: Option<fn(CarrierEvent) -> CallEvent> = Some(CallEvent::Carrier);
+    const SET_OUTPUT_CHECK: Option<fn(&mut Self, OutputCheck)> =
+        Some(|party, is_output_full| party.node.session_mut().set_output_check(is_output_full));
 
     fn take_event(&mut self) -> Option<CallEvent> {
         self.node.poll_event()

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use blindrelay_e2ee::OutputCheck;
 use blindrelay_net::{EventLoop, Interface, JobPool, Socket, Waker, get_now};
 use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Now, Trust};
 use tokio::sync::{mpsc, oneshot};
@@ -47,6 +48,8 @@ pub trait Driven: Node + Send + 'static {
     type Event: QueuedEvent;
     /// Converts a report about the TCP fallback, if the application is to get those.
     const CARRIER_EVENT: Option<fn(CarrierEvent) -> Self::Event> = None;
+    /// Lets a node that confirms frames refuse them while the event queue is full. The queue then evicts none.
+    const SET_OUTPUT_CHECK: Option<fn(&mut Self, OutputCheck)> = None;
 
     /// Returns the next event.
     fn take_event(&mut self) -> Option<Self::Event>;
@@ -93,7 +96,7 @@ pub trait Driven: Node + Send + 'static {
 }
 
 struct Shared<E> {
-    events: EventQueue<E>,
+    events: Arc<EventQueue<E>>,
     is_stop_requested: AtomicBool,
     late_frame_count: AtomicU64,
     /// The latest result of [`Driven::get_trust`].
@@ -143,7 +146,13 @@ impl<N: Driven> Driver<N> {
         }
         let mut event_loop = EventLoop::new(socket)?;
         let mut entropy = Entropy::from_system();
-        let node = create_node(get_now(), entropy.fork());
+        let mut node = create_node(get_now(), entropy.fork());
+        let events =
+            Arc::new(N::SET_OUTPUT_CHECK.map_or_else(EventQueue::default, |_| EventQueue::new_keeping_frames()));
+        if let Some(set_output_check) = N::SET_OUTPUT_CHECK {
+            let events = events.clone();
+            set_output_check(&mut node, Box::new(move || events.is_full()));
+        }
         let trust = node.get_trust().cloned();
         let local_address =
             options.bind_address.map(|address| address.ip()).filter(|address| !address.is_unspecified());
@@ -162,7 +171,7 @@ impl<N: Driven> Driver<N> {
         let (sender, requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let (send_request_sender, send_requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let shared = Arc::new(Shared {
-            events: EventQueue::default(),
+            events,
             is_stop_requested: AtomicBool::new(false),
             late_frame_count: AtomicU64::new(0),
             trust: Mutex::new(trust),

@@ -76,7 +76,10 @@ struct Entry<E> {
 
 struct State<E> {
     events: VecDeque<Entry<E>>,
+    frame_count: usize,
     queued_length: usize,
+    /// Whether frames are never evicted, because the producer adds none while the queue is full.
+    keeps_frames: bool,
     counters: Counters,
     is_closed: bool,
 }
@@ -91,7 +94,14 @@ pub(super) struct EventQueue<E> {
 impl<E> Default for EventQueue<E> {
     fn default() -> Self {
         let counters = Counters::default();
-        let state = State { events: VecDeque::new(), queued_length: 0, counters, is_closed: false };
+        let state = State {
+            events: VecDeque::new(),
+            frame_count: 0,
+            queued_length: 0,
+            keeps_frames: false,
+            counters,
+            is_closed: false,
+        };
         Self { state: Mutex::new(state), notify: Notify::new() }
     }
 }
@@ -103,6 +113,7 @@ fn is_media(event: &impl QueuedEvent) -> bool {
 impl<E: QueuedEvent> State<E> {
     fn remove_entry(&mut self, index: usize) -> Option<Entry<E>> {
         let entry = self.events.remove(index)?;
+        self.frame_count -= usize::from(entry.event.get_frame_length().is_some());
         self.queued_length -= entry.event.get_frame_length().unwrap_or(0);
         Some(entry)
     }
@@ -114,8 +125,34 @@ impl<E: QueuedEvent> State<E> {
             || self.queued_length > MAX_QUEUED_LENGTH
     }
 
-    fn evict_event(&mut self) {
-        let index = self.events.iter().position(|entry| is_media(&entry.event)).unwrap_or(0);
+    /// Returns the index of the event that has to make room, if any.
+    fn find_evicted_index(&self, now: Instant) -> Option<usize> {
+        let find_index = |predicate: fn(&E) -> bool| self.events.iter().position(|entry| predicate(&entry.event));
+        if !self.keeps_frames {
+            return self.is_over_limit(now).then(|| find_index(is_media).unwrap_or(0));
+        }
+        if self.events.len() - self.frame_count <= MAX_EVENT_COUNT {
+            return None;
+        }
+        find_index(|event| event.get_gap_size().is_some()).or_else(|| find_index(|event| !is_media(event)))
+    }
+
+    /// Returns `event`, merged with the last one if both are gaps of a known size in a full queue.
+    fn merge_gap(&mut self, now: Instant, event: E) -> E {
+        let get_size = |event: &E| event.get_gap_size().filter(|frame_count| *frame_count > 0);
+        if self.keeps_frames
+            && self.is_over_limit(now)
+            && let Some((size, last)) = get_size(&event).zip(self.events.back())
+            && let Some(last_size) = get_size(&last.event)
+            && let Some(gap) = E::create_gap(size.saturating_add(last_size).saturating_add(last.gap_size))
+        {
+            self.events.pop_back();
+            return gap;
+        }
+        event
+    }
+
+    fn evict_event(&mut self, index: usize) {
         let Some(Entry { event, mut gap_size, .. }) = self.remove_entry(index) else { return };
         if let Some(frame_count) = event.get_gap_size() {
             gap_size = gap_size.saturating_add(frame_count);
@@ -141,16 +178,29 @@ impl<E: QueuedEvent> State<E> {
 }
 
 impl<E: QueuedEvent> EventQueue<E> {
+    /// Returns a queue that evicts no frame. Its producer must add none while [`is_full`](Self::is_full).
+    pub fn new_keeping_frames() -> Self {
+        let queue = Self::default();
+        queue.lock_state().keeps_frames = true;
+        queue
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.lock_state().is_over_limit(Instant::now())
+    }
+
     pub fn push(&self, event: E) {
         self.push_at(Instant::now(), event);
     }
 
     fn push_at(&self, now: Instant, event: E) {
         let mut state = self.lock_state();
+        let event = state.merge_gap(now, event);
+        state.frame_count += usize::from(event.get_frame_length().is_some());
         state.queued_length += event.get_frame_length().unwrap_or(0);
         state.events.push_back(Entry { arrival: now, gap_size: 0, event });
-        while state.is_over_limit(now) {
-            state.evict_event();
+        while let Some(index) = state.find_evicted_index(now) {
+            state.evict_event(index);
         }
         drop(state);
         self.notify.notify_waiters();
@@ -281,6 +331,26 @@ mod tests {
         let length = MAX_QUEUED_LENGTH / 2;
         let (received, _) = pass_events((0..5).map(|_| Event::Frame(length))).await;
         assert_eq!(received, [Event::Gap(3), Event::Frame(length), Event::Frame(length)]);
+    }
+
+    #[tokio::test]
+    async fn queue_that_keeps_frames_merges_gaps_and_bounds_other_events() {
+        let queue = EventQueue::new_keeping_frames();
+        [Event::State(0), Event::Frame(MAX_QUEUED_LENGTH)].into_iter().for_each(|event| queue.push(event));
+        assert!(!queue.is_full());
+        queue.push(Event::Frame(1));
+        assert!(queue.is_full());
+        (0..5000).for_each(|_| queue.push(Event::Gap(1)));
+        assert_eq!(queue.lock_state().events.len(), 4);
+        (1..=MAX_EVENT_COUNT).for_each(|index| queue.push(Event::State(index)));
+        queue.close();
+        let mut received = Vec::new();
+        while let Some(event) = queue.pop().await {
+            received.push(event);
+        }
+        assert_eq!(received[..3], [Event::Frame(MAX_QUEUED_LENGTH), Event::Frame(1), Event::State(1)]);
+        assert!(received.contains(&Event::Gap(5000)));
+        assert_eq!(received.len(), 3 + MAX_EVENT_COUNT);
     }
 
     #[tokio::test]

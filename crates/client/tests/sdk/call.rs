@@ -167,3 +167,36 @@ async fn both_parties_count_the_lost_frames_however_the_call_ends() {
         assert_eq!([missing_count, unconfirmed_count], [sent_count - received_count; 2], "seed {seed}");
     }
 }
+
+#[tokio::test]
+async fn frames_that_a_slow_reader_loses_are_unconfirmed() {
+    let cluster = Cluster::start();
+    let (reporter, invite, entry) = start_reporter(&cluster);
+    reporter.set_invites([entry]).await.unwrap();
+    let source = Call::dial(invite, &get_loopback_options()).unwrap();
+    tokio::join!(wait_for_safety_code(&source), wait_for_safety_code(&reporter));
+    let mut sent_count = 0;
+    while reporter.get_counters().await.unwrap().get("slow_consumer_frame_dropped") < 100 {
+        source.send_frame(build_frame(sent_count)).await.unwrap();
+        sent_count += 1;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    source.close().await;
+    reporter.close().await;
+    let (mut received_count, mut missing_count, mut unconfirmed_count) = (0, 0, 0);
+    while let Some(event) = reporter.next_event().await {
+        match event {
+            CallEvent::Frame(_) => received_count += 1,
+            CallEvent::Gap { frame_count } => missing_count += frame_count,
+            _ => {}
+        }
+    }
+    while let Some(event) = source.next_event().await {
+        if let CallEvent::Unconfirmed { frame_count } = event {
+            unconfirmed_count += frame_count;
+        }
+    }
+    assert_eq!(received_count + missing_count, sent_count);
+    assert!(missing_count >= 100);
+    assert_eq!(unconfirmed_count, missing_count);
+}

@@ -60,13 +60,13 @@ impl Ledger {
         self.sent_count += 1;
     }
 
-    /// Records the accepted frame `counter`, and returns how many frames are missing before it.
-    pub fn record_received_frame(&mut self, counter: u64, checksum: Checksum) -> u64 {
+    /// Records the frame `counter`, and returns how many frames are missing before it. Without a `checksum` it is skipped.
+    pub fn record_received_frame(&mut self, counter: u64, checksum: Option<Checksum>) -> u64 {
         let missing_count = counter.saturating_sub(self.receipt.received_count);
         self.receipt = Receipt {
             received_count: counter.saturating_add(1),
-            skipped_count: self.receipt.skipped_count + missing_count,
-            checksum: combine_checksums(self.receipt.checksum, checksum),
+            skipped_count: self.receipt.skipped_count + missing_count + u64::from(checksum.is_none()),
+            checksum: combine_checksums(self.receipt.checksum, checksum.unwrap_or_default()),
         };
         missing_count
     }

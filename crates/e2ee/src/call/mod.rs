@@ -94,6 +94,8 @@ pub enum CallEvent {
         /// How many, over all tracks. If the peer has restarted it is a lower bound, and may be 0.
         frame_count: u64,
     },
+    /// The peer's next frame has arrived while the output was full. It is dropped, and receipts count it as skipped.
+    FrameRefused,
     /// A session has ended, and the peer did not accept some of this side's frames, or is not known to have.
     Unconfirmed {
         /// How many, over all tracks.
@@ -104,6 +106,9 @@ pub enum CallEvent {
     /// The call is over. A caller is then finished, and a listener waits for the next call.
     Ended(CallEnd),
 }
+
+/// Returns whether the application has no room for another frame.
+pub type OutputCheck = Box<dyn Fn() -> bool + Send>;
 
 enum Role {
     Caller(Box<Caller>),
@@ -133,8 +138,14 @@ impl CallSession {
     }
 
     fn new(role: Role, entropy: Entropy) -> Self {
-        let context =
-            Context { entropy, key_log: None, output: Output::new(), queue_delay: Duration::ZERO, resumed_at: None };
+        let context = Context {
+            entropy,
+            key_log: None,
+            output: Output::new(),
+            queue_delay: Duration::ZERO,
+            resumed_at: None,
+            is_output_full: None,
+        };
         Self {
             role,
             slot: CallSlot::default(),
@@ -147,6 +158,11 @@ impl CallSession {
     /// Reports the secrets and seals of all later sessions to `key_log`.
     pub fn set_key_log(&mut self, key_log: Arc<dyn KeyLog>) {
         self.context.key_log = Some(key_log);
+    }
+
+    /// Refuses the peer's frames while `is_output_full` returns true, so that no receipt confirms a frame that is dropped.
+    pub fn set_output_check(&mut self, is_output_full: OutputCheck) {
+        self.context.is_output_full = Some(is_output_full);
     }
 
     /// Pads audio frames as if each had `payload_length` bytes, instead of 160.

@@ -11,10 +11,10 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, ExchangeKey, Incarnation, Instant, InviteId, Route, StreamId, VerifyingKey};
 use zeroize::Zeroizing;
 
-use super::CallEvent;
 use super::ledger::{Ledger, get_frame_checksum};
 use super::signal::{Answer, Body, CallEnd, CallSignal, EndStage, Message};
 use super::stall_check::ReceiveHistory;
+use super::{CallEvent, OutputCheck};
 use crate::anchor::Anchor;
 use crate::audit::{Auditor, KeyLog, Scope, SecretName};
 use crate::channel::SignalChannel;
@@ -62,6 +62,7 @@ pub struct Context {
     pub queue_delay: Duration,
     /// The end of the newest suspension.
     pub resumed_at: Option<Instant>,
+    pub is_output_full: Option<OutputCheck>,
 }
 
 /// One side's progress in renewing the keys. The caller starts every exchange.
@@ -224,11 +225,11 @@ impl Session {
         Ok(counter)
     }
 
-    /// Records the accepted `frame` of `ciphertext`, and returns how many frames are missing before it.
-    pub fn record_received_frame(&mut self, now: Instant, frame: &ReceivedFrame, ciphertext: &[u8]) -> u64 {
+    /// Records the authentic `frame`, and returns how many frames are missing before it. A refused one has no `ciphertext`.
+    pub fn record_received_frame(&mut self, now: Instant, frame: &ReceivedFrame, ciphertext: Option<&[u8]>) -> u64 {
         self.receive_history.record_frame(frame.timestamp_ms, self.ledger.receipt.received_count);
         self.last_heard = now;
-        self.ledger.record_received_frame(frame.position.counter, get_frame_checksum(ciphertext))
+        self.ledger.record_received_frame(frame.position.counter, ciphertext.map(get_frame_checksum))
     }
 
     /// Lapses the session, because the peer has frames that this process has not sent. The process was restored from a

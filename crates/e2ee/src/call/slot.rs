@@ -266,10 +266,14 @@ impl CallSlot {
         self.accept_call(context);
         frame.position.incarnation.number = self.session_count;
         let Some(session) = self.get_session_mut() else { return };
-        if let frame_count @ 1.. = session.record_received_frame(now, &frame, ciphertext) {
+        let is_refused = context.is_output_full.as_ref().is_some_and(|is_output_full| is_output_full());
+        if let frame_count @ 1.. = session.record_received_frame(now, &frame, (!is_refused).then_some(ciphertext)) {
             context.output.push_event(CallEvent::Gap { frame_count });
         }
-        context.output.push_event(CallEvent::Frame(frame));
+        if is_refused {
+            context.output.counters.increment("slow_consumer_frame_dropped");
+        }
+        context.output.push_event(if is_refused { CallEvent::FrameRefused } else { CallEvent::Frame(frame) });
     }
 
     /// Stops sealing, and ends the call once both parties have the other's last frame.
