@@ -111,6 +111,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-address-disclosed](bug-address-disclosed.md) | A call party's address reached too many relays, and left `--interface` |
 | [bug-administrator-clock](bug-administrator-clock.md) | An administrator's wrong clock let a ticket survive its removal |
 | [bug-audio-padding-doubles](bug-audio-padding-doubles.md) | Audio of exactly the stated maximum was padded to twice that |
+| [bug-call-data-lost-at-move](bug-call-data-lost-at-move.md) | A change of path right after an outage lost data frames |
 | [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
 | [bug-distant-devices](bug-distant-devices.md) | Distant devices exceeded a ticket's limit |
@@ -164,12 +165,14 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-unregistered-incarnation](bug-unregistered-incarnation.md) | An incarnation that the roster lacked blocked all later ones |
 | [bug-unstored-reads](bug-unstored-reads.md) | A repeated `sync` confirmed removals that no majority had stored |
 | [bug-upgraded-removals](bug-upgraded-removals.md) | Removals missed tickets of the release 0.1.0 |
+| [bug-backoff-outlasts-cause](bug-backoff-outlasts-cause.md) | Retry delays outlasted their cause |
 | [bug-call-confirms-lost-frames](bug-call-confirms-lost-frames.md) | A call took lost frames as delivered, and delivered ones as lost |
 | [bug-call-keeps-departing-relay](bug-call-keeps-departing-relay.md) | A call through two relays stayed on a draining or failed one |
 | [bug-call-rendition-ends](bug-call-rendition-ends.md) | A call dropped pictures when its rendition ended |
 | [bug-challenges-fill-uplink](bug-challenges-fill-uplink.md) | Challenges and handshakes collapsed a narrow uplink |
 | [bug-copied-manifest-not-durable](bug-copied-manifest-not-durable.md) | A push confirmed a manifest that was not on the node's disk |
 | [bug-crash-loop-hides-listener](bug-crash-loop-hides-listener.md) | A device in a crash loop made a live listener unreachable |
+| [bug-dead-candidates](bug-dead-candidates.md) | Dead relays hid the running ones |
 | [bug-dead-neighbors](bug-dead-neighbors.md) | Dead hosts on a node's subnet blocked all its sends |
 | [bug-dead-sessions-fill-device-limit](bug-dead-sessions-fill-device-limit.md) | Dead sessions counted against a ticket's three devices |
 | [bug-false-alerts](bug-false-alerts.md) | Alerts, metrics and the channel's state were wrong |
@@ -209,3 +212,4 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-valid-invite-reported-revoked](bug-valid-invite-reported-revoked.md) | A source heard that its valid invite was revoked |
 | [bug-viewer-totals](bug-viewer-totals.md) | A viewer does not count omitted video, and names wrong causes (open) |
 | [bug-webtransport-throttling](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |
+| [bug-zone-ignored](bug-zone-ignored.md) | With one relay down, calls and standby relays ignored zones |

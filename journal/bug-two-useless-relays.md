@@ -10,10 +10,13 @@ invalid data. Now a standby that takes a copy and has no healthy parent sends `S
 The test is `publisher_leaves_two_isolated_relays`. The cost is that two more relays learn the publisher's address during such a fault,
 and may each take a copy. By reading, two relays that still reach each other report nothing, so that case remains.
 
-## Both relays of a call alter bundles: open
+## Both relays of a call alter bundles: fixed
 
-They pass pings and signals, so both links are healthy, and the parties have no reason to open a third.
+They pass pings and signals, so both links were healthy, and the parties had no reason to open a third.
 
-One attempt marked a path as suspect for 30 s after the call had left it, kept one link more than there were suspects, and moved to a
-bridged path without suspicion after 1.3 s without a frame. `call_leaves_two_altering_relays` passed seeds 1 to 16 with it. In seed 17 one
-call stayed silent for all 14 s. That was not traced, and the attempt was not kept.
+Only one party may see the damage, but both see each change of path. So both now suspect a path for 10 s once the call has left it
+although its link was healthy and it had carried something. They keep one link more than there are suspects, within the limit of six
+relays, and leave a suspect path as soon as a new one is bridged. An outage of the peer makes at most one suspect, and adds no link.
+
+`call_leaves_two_altering_relays` passes its 40 seeds. An earlier attempt, which suspected every path that was left, had failed seed 17.
+The cost is that a call which changes its path twice within 10 s shows both addresses to a third relay.

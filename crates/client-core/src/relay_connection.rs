@@ -19,8 +19,10 @@ use crate::relay_subset::select_relay_subset;
 const FAULT_DELAY: Duration = MAX_RESUME_DURATION.saturating_sub(Duration::from_secs(1));
 /// A refusal explains a fault for this long. Refusing relays are asked again sooner.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
-/// Publishers choose among this many of a stream's best-ranked relays.
+/// Publishers try this many of a stream's best-ranked relays before the others.
 const RANKED_CANDIDATE_COUNT: usize = 16;
+/// A publisher prefers this many relays of other zones as its standby. It keeps retrying each one that is down.
+const STANDBY_CANDIDATE_COUNT: usize = 3;
 
 /// Publishers and call parties keep links to the two best relays that they reach, so failover needs no handshake.
 pub const RANKED_POLICY: SelectorPolicy =
@@ -71,6 +73,9 @@ pub struct RelayConnection {
     pub trust: Trust,
     /// The zone whose best relay ranks first.
     pub first_zone: Option<String>,
+    /// A publisher's relays in rank order, each with its addresses, and the index of the best one that it uses.
+    ranking: Vec<Vec<Candidate>>,
+    leading_index: Option<usize>,
     has_merged_trust: bool,
     manifest_download: ManifestDownload,
     membership: Membership,
@@ -94,6 +99,8 @@ impl RelayConnection {
             selector: RelaySelector::new(policy, []),
             trust,
             first_zone: None,
+            ranking: Vec::new(),
+            leading_index: None,
             has_merged_trust: false,
             manifest_download: ManifestDownload::default(),
             membership,
@@ -118,22 +125,44 @@ impl RelayConnection {
         self.membership.stream
     }
 
-    /// Takes the stream's best-ranked relays as candidates. They cover gateways, address families and a second zone.
+    /// Takes the stream's relays as candidates. The first few cover gateways, address families and a second zone.
     pub fn select_ranked_relays(&mut self) {
         let stream = self.stream();
         let steering = get_home_steering(&stream);
         let Some(manifest) = self.trust.manifest() else { return };
-        let mut relays = manifest.rank_relays_from_zone(&stream, self.first_zone.as_deref());
+        let mut relays = manifest.rank_relays(&stream);
         let ranking = Vec::from_iter(relays.iter().copied().map(Into::into));
         let subset = select_relay_subset(&ranking, RANKED_CANDIDATE_COUNT, |_| false);
-        relays.retain(|relay| subset.iter().any(|selected| selected.contact == relay.contact));
+        relays.sort_by_key(|relay| subset.iter().all(|selected| selected.contact != relay.contact));
         // A fault of a whole zone must not hit a publisher's ingest relay and its standby together.
         if self.membership.profile == LinkRole::Backbone
             && let Some(index) = relays.iter().position(|relay| relay.zone != relays[0].zone)
         {
             relays[1..=index].rotate_right(1);
         }
-        self.selector.set_candidates(relays.into_iter().flat_map(|relay| Candidate::from_relay(relay, steering)));
+        self.ranking = relays.into_iter().map(|relay| Candidate::from_relay(relay, steering).collect()).collect();
+        self.leading_index = None;
+        self.selector.set_candidates(self.ranking.concat());
+    }
+
+    /// Ranks a few relays of other zones right after the best of `healthy_links`, so that the second link moves to one of
+    /// them. No fixed order achieves that for every relay that may be down.
+    pub fn separate_zones(&mut self, healthy_links: &[LinkId]) {
+        let find_index = |link: &LinkId| {
+            let contact = self.selector.get_contact(*link).filter(|_| self.selector.is_selected(*link))?;
+            self.ranking.iter().position(|relay| relay[0].contact.key == contact.key)
+        };
+        let Some(index) = healthy_links.iter().filter_map(find_index).min().filter(|_| healthy_links.len() > 1) else {
+            return;
+        };
+        if self.leading_index.replace(index) != Some(index) {
+            let mut relays = self.ranking.clone();
+            let zone = relays[index][0].zone;
+            let others = relays.extract_if(index + 1.., |relay| relay[0].zone != zone).take(STANDBY_CANDIDATE_COUNT);
+            let others = Vec::from_iter(others);
+            relays.splice(index + 1..index + 1, others);
+            self.selector.set_candidates(relays.concat());
+        }
     }
 
     pub fn get_address(&self, link: Option<LinkId>) -> Option<SocketAddr> {

@@ -153,12 +153,19 @@ impl Manifest {
         relays
     }
 
-    /// Like [`rank_relays`](Self::rank_relays), but the best relay of `zone` comes first. The others keep their order, so
-    /// a peer that does not know `zone` still finds a common relay, and the second relay rarely fails with the first.
+    /// Like [`rank_relays`](Self::rank_relays), but the best relay of `zone` comes first, and its next two are among the
+    /// first four. The best of all others stays second, so a peer that does not know `zone` still finds a common relay, and
+    /// the second relay rarely fails with the first. Without a relay in `zone`, the best relay's zone applies.
     pub fn rank_relays_from_zone(&self, stream: &StreamId, zone: Option<&str>) -> Vec<&RelayEntry> {
         let mut relays = self.rank_relays(stream);
         if let Some(index) = relays.iter().position(|relay| Some(relay.zone.as_str()) == zone) {
             relays[..=index].rotate_right(1);
+        }
+        for (zone_rank, max_index) in [(1, 2), (2, 3)] {
+            let index = (0..relays.len()).filter(|index| relays[*index].zone == relays[0].zone).nth(zone_rank);
+            if let Some(index) = index.filter(|index| *index > max_index) {
+                relays[max_index..=index].rotate_right(1);
+            }
         }
         relays
     }

@@ -26,7 +26,6 @@ fn assert_p5_holds(reports: impl Iterator<Item = Report>) {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn call_leaves_two_altering_relays() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/altering-call-relays.toml")));
 }
@@ -37,7 +36,6 @@ fn publisher_leaves_two_isolated_relays() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn viewers_find_the_last_relay() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/most-relays-down.toml")));
 }

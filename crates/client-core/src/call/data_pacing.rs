@@ -20,6 +20,10 @@ const BACKLOG_WEIGHT: u32 = 2;
 const MAX_DATA_EXCESS: i64 = 16_000;
 /// A relay that fails may not have forwarded the bundles of this time.
 const FORWARDING_MARGIN: Duration = Duration::from_millis(150);
+/// The backlog leaves out bundles that were sent and lost. They may need this long for their repair after a change of
+/// link, or after the relay was silent for `MIN_OUTAGE_DURATION`.
+const REPAIR_DURATION: Duration = Duration::from_millis(500);
+const MIN_OUTAGE_DURATION: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct DataPacing {
@@ -33,6 +37,8 @@ pub struct DataPacing {
     /// When the relay was last heard, and the time before which all bundles had reached it then.
     last_received: Instant,
     delivered_until: Instant,
+    /// Before this time, hearing the relay shows no delivery.
+    repair_end: Instant,
 }
 
 impl DataPacing {
@@ -53,11 +59,20 @@ impl DataPacing {
         self.last_frame.is_some_and(|time| now < time + MAX_FRAME_AGE)
     }
 
+    pub fn start_repair(&mut self, now: Instant) {
+        self.repair_end = now + REPAIR_DURATION;
+    }
+
     /// Records the `status` and the `backlog` of the current link.
     pub fn record_status(&mut self, now: Instant, status: &LinkStatus, backlog: Duration) {
         if status.last_received > self.last_received {
+            if status.last_received >= self.last_received + MIN_OUTAGE_DURATION {
+                self.start_repair(now);
+            }
             self.last_received = status.last_received;
-            self.delivered_until = self.delivered_until.max(status.last_received - (backlog + status.rtt));
+            if now >= self.repair_end {
+                self.delivered_until = self.delivered_until.max(status.last_received - (backlog + status.rtt));
+            }
         }
         while self.min_rates.pop_front_if(|(time, _)| *time + RATE_WINDOW <= now).is_some() {}
         while self.min_rates.pop_back_if(|(_, rate)| *rate >= status.get_media_rate()).is_some() {}

@@ -31,6 +31,8 @@ const QUEUE_DELAY_FACTOR: u32 = 4;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 /// A path without the reporter is tried only once the others have failed this many times more.
 const ABSENCE_PENALTY: u32 = 2;
+/// A path that the call has left although it carried signals is suspect for this long. Its relay may alter or drop media.
+const SUSPECT_DURATION: Duration = Duration::from_secs(10);
 
 pub struct Path {
     pub link: LinkId,
@@ -51,9 +53,15 @@ pub struct Path {
     pub last_arrival: Instant,
     /// How often the path was left since the peer was last heard.
     failure_count: u32,
+    /// Until this time the path is suspect.
+    suspicion_end: Instant,
 }
 
 impl Path {
+    fn is_suspect(&self, now: Instant) -> bool {
+        now < self.suspicion_end
+    }
+
     pub fn create_proposal(&self, is_selected: bool) -> PathProposal {
         PathProposal { relay: (self.presence == Presence::Direct).then_some(self.relay), is_selected }
     }
@@ -64,6 +72,8 @@ pub struct PathSet {
     paths: Vec<Path>,
     current: Option<LinkId>,
     selected_at: Instant,
+    /// Whether a relay of the reporter's zone has carried the call.
+    has_used_zone: bool,
     /// The end of the search that the last failure of a link began.
     search_end: Instant,
     link_count: usize,
@@ -85,6 +95,7 @@ impl PathSet {
             answer_deadline: Instant::ZERO,
             last_arrival: Instant::ZERO,
             failure_count: 0,
+            suspicion_end: Instant::ZERO,
         });
     }
 
@@ -118,6 +129,7 @@ impl PathSet {
     /// Forgets the choices of the previous call.
     pub fn reset_selection(&mut self, connection: &mut RelayConnection) {
         self.current = None;
+        self.paths.iter_mut().for_each(|path| path.suspicion_end = Instant::ZERO);
         self.loss_monitor = LossMonitor::default();
         self.standby_probe = StandbyProbe::default();
         connection.selector.pin(None);
@@ -127,6 +139,39 @@ impl PathSet {
         for path in &mut self.paths {
             path.is_bridged = false;
         }
+    }
+
+    /// Records that the call moves to `link`, at the request of either party. Both thereby suspect the same paths.
+    pub fn record_move(&mut self, now: Instant, link: LinkId, connection: &RelayConnection) {
+        let selected_at = self.selected_at;
+        let previous_link = self.current.filter(|current| *current != link && !connection.has_failed(now, *current));
+        if let Some(path) = previous_link.and_then(|link| self.get_mut(link))
+            && path.is_bridged
+            && path.last_arrival > selected_at
+        {
+            path.suspicion_end = now + SUSPECT_DURATION;
+        }
+    }
+
+    /// Returns a bridged path without suspicion, if the call has returned to a suspect one and left another, and
+    /// `last_frame` is from before that.
+    pub fn find_unsuspected(&self, now: Instant, last_frame: Instant, connection: &RelayConnection) -> Option<LinkId> {
+        self.get_current().filter(|path| path.is_suspect(now) && last_frame <= self.selected_at)?;
+        self.iter().filter(|path| path.is_suspect(now)).nth(1)?;
+        self.find_bridged(now, connection, |path| !path.is_suspect(now))
+    }
+
+    /// Returns a bridged path in the reporter's zone for a call that has begun outside it, because the zone's best relay
+    /// is down. If that relay has only answered late, its path may be bad, so the call does not move to it.
+    pub fn find_zone_path(&mut self, now: Instant, connection: &RelayConnection) -> Option<LinkId> {
+        let selector = &connection.selector;
+        self.has_used_zone = self.has_used_zone || selector.is_in_first_zone(self.current?);
+        if self.has_used_zone {
+            return None;
+        }
+        self.find_bridged(now, connection, |path| {
+            selector.is_in_first_zone(path.link) && selector.get_rank(path.link) > Some(0)
+        })
     }
 
     pub fn select_link(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
@@ -143,12 +188,22 @@ impl PathSet {
 
     /// Returns the best healthy link, other than the current one, at which the call is bridged.
     pub fn find_standby(&self, now: Instant, connection: &RelayConnection) -> Option<LinkId> {
-        let is_bridged = |link: &LinkId| self.paths.iter().any(|path| path.link == *link && path.is_bridged);
+        self.find_bridged(now, connection, |_| true)
+    }
+
+    fn find_bridged(
+        &self,
+        now: Instant,
+        connection: &RelayConnection,
+        is_eligible: impl Fn(&Path) -> bool,
+    ) -> Option<LinkId> {
+        let is_bridged =
+            |link: &LinkId| self.iter().any(|path| path.link == *link && path.is_bridged && is_eligible(path));
         connection.get_healthy_links(now).into_iter().filter(|link| Some(*link) != self.current).find(is_bridged)
     }
 
-    /// Keeps links to `min_count` relays, or to more shortly after a failure. The selector must not have seen the failure
-    /// yet, or its first round of handshakes lacks the added one.
+    /// Keeps links to `min_count` relays, or to more after a failure or while all are suspect. The selector must not have
+    /// seen the failure yet, or its first round of handshakes lacks the added one.
     pub fn update_link_count(&mut self, now: Instant, min_count: usize, connection: &mut RelayConnection) {
         if self.current.is_some_and(|link| connection.has_failed(now, link)) {
             self.search_end = now + SEARCH_DURATION;
@@ -158,6 +213,7 @@ impl PathSet {
         let current_rank = self.current.and_then(get_rank);
         let is_preferred = |path: &&Path| get_rank(path.link) < current_rank && !connection.has_failed(now, path.link);
         let min_count = min_count.max(self.paths.iter().filter(is_preferred).count() + 1);
+        let min_count = min_count.max(self.paths.iter().filter(|path| path.is_suspect(now)).count() + 1);
         let link_count = if now < self.search_end { min_count.max(SEARCH_LINK_COUNT) } else { min_count };
         if link_count != self.link_count {
             self.link_count = link_count;
@@ -255,7 +311,7 @@ impl PathSet {
         }
         let get_cost = |path: &&Path| {
             let penalty = if path.presence == Presence::Absent { ABSENCE_PENALTY } else { 0 };
-            (path.failure_count + penalty, !path.is_bridged, path.presence != Presence::Direct)
+            (path.failure_count + penalty, path.is_suspect(now), !path.is_bridged, path.presence != Presence::Direct)
         };
         // Of equal paths, the first is at the relay with the best rank.
         let healthy_paths = healthy_links.iter().filter_map(|link| self.paths.iter().find(|path| path.link == *link));

@@ -166,6 +166,7 @@ impl CallNode {
             request_bridge(path, route.clone(), &mut self.connection);
         }
         if proposal.is_selected {
+            self.paths.record_move(now.instant, link, &self.connection);
             self.paths.select_link(now.instant, link, &mut self.connection);
             self.session.set_route(route);
         }
@@ -208,6 +209,16 @@ impl CallNode {
         if (is_source || self.session.has_call())
             && let Some(link) = self.paths.find_replacement(now.instant, is_source, &self.session, &mut self.connection)
         {
+            self.paths.record_move(now.instant, link, &self.connection);
+            self.select_path(now, link);
+        } else if let Some(link) = self.paths.find_unsuspected(now.instant, self.last_frame, &self.connection) {
+            record_path_change(FailoverReason::WithheldFrames, &mut self.connection);
+            self.select_path(now, link);
+        } else if is_source
+            && self.session.has_call()
+            && let Some(link) = self.paths.find_zone_path(now.instant, &self.connection)
+        {
+            record_path_change(FailoverReason::Preference, &mut self.connection);
             self.select_path(now, link);
         }
         if let Role::Caller(caller) = &mut self.role {

@@ -134,6 +134,7 @@ impl MediaSender {
                 _ => MIN_BUNDLE_INTERVAL,
             };
             let data_age = self.data_pacing.get_replay_duration(now);
+            self.data_pacing.start_repair(now);
             let start = Start::Recent(age.max(data_age).as_millis() as u16);
             // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
             let is_narrow = self.is_too_narrow(link, connection) || self.get_shortfall().is_some();

@@ -46,7 +46,9 @@ impl Ingest {
 
     /// Makes the best healthy relay the ingest relay, and tells the selector how well that takes the stream.
     pub fn update(&mut self, now: Now, connection: &mut RelayConnection, mut broadcast: Option<&mut Broadcast>) {
-        let Some(link) = connection.get_healthy_links(now.instant).first().copied() else { return };
+        let healthy_links = connection.get_healthy_links(now.instant);
+        let Some(link) = healthy_links.first().copied() else { return };
+        connection.separate_zones(&healthy_links);
         if self.link != Some(link) {
             if let Some(previous_link) = self.link {
                 connection.endpoint.send(previous_link, &Message::SetPrimary(false));

@@ -6,3 +6,4 @@ mod paths;
 mod relay_limit;
 mod stalls;
 mod totals;
+mod zones;

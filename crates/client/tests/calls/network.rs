@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_client::node::{CallEvent, CallNode};
+use blindrelay_client::PublisherConfig;
+use blindrelay_client::node::{CallEvent, CallNode, PublisherNode};
 use blindrelay_client::store::{OrganizationKey, create_invite};
 use blindrelay_net::{Direction, Impaired, LinkProfile};
 use blindrelay_proto::{
@@ -84,6 +85,8 @@ pub struct Network {
     pub parties: Vec<Host<CallNode>>,
     /// The events of each party.
     pub events: Vec<Vec<CallEvent>>,
+    pub publishers: Vec<Host<PublisherNode>>,
+    organization: OrganizationKey,
     invite: Invite,
     reporter: (Signer, Trust),
     entropy: Entropy,
@@ -93,6 +96,11 @@ pub struct Network {
 impl Network {
     /// Returns a network whose listener has waited for a second.
     pub fn new(relay_count: u8, seed: u64) -> Self {
+        Self::with_zones(relay_count, 1, seed)
+    }
+
+    /// Like [`new`](Self::new), with each relay in the zone of its index modulo `zone_count`.
+    pub fn with_zones(relay_count: u8, zone_count: u8, seed: u64) -> Self {
         let mut entropy = Entropy::from_seed(seed);
         let mut now = Now::default();
         now.instant += Duration::from_secs(100);
@@ -101,7 +109,7 @@ impl Network {
         let get_address = |index| SocketAddr::from(([127, 0, 1, index], 1));
         let create_entry = |(index, identity): (u8, &Identity)| {
             let contact = Contact { address: get_address(index), key: identity.public().exchange };
-            RelayEntry::new(contact, identity.public().signing, String::new())
+            RelayEntry::new(contact, identity.public().signing, "z".repeat((index % zone_count).into()))
         };
         let relays = (0..).zip(&identities).map(create_entry).collect();
         let manifest = Manifest { version: 1, expiry: EXPIRY, relays, ..Manifest::default() };
@@ -133,6 +141,8 @@ impl Network {
             ranking,
             parties: vec![],
             events: vec![],
+            publishers: vec![],
+            organization,
             reporter,
             invite,
             entropy,
@@ -163,11 +173,22 @@ impl Network {
         self.add_party(node, LinkProfile::default())
     }
 
+    /// Starts a publisher, which links to relays but finds no roster.
+    pub fn add_publisher(&mut self) {
+        let (identity, role) = (Identity::generate(&mut self.entropy), Role::Publisher(StreamId([1; 16])));
+        let signer = Signer::issue(&self.organization.identity, identity, role, EXPIRY);
+        let config = PublisherConfig { signer, trust: self.reporter.1.clone(), audit: None };
+        let node = PublisherNode::new(config, self.now, self.entropy.fork());
+        let address = SocketAddr::from(([127, 0, 3, self.publishers.len() as u8], 1));
+        self.publishers.push(Host::new(node, address, LinkProfile::default(), &mut self.entropy));
+    }
+
     pub fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             self.now.instant += Duration::from_millis(1);
             let arrivals = std::mem::take(&mut self.in_flight);
             self.relays.iter_mut().for_each(|relay| relay.run_turn(self.now, &arrivals, &mut self.in_flight));
+            self.publishers.iter_mut().for_each(|host| host.run_turn(self.now, &arrivals, &mut self.in_flight));
             for (party, events) in self.parties.iter_mut().zip(&mut self.events) {
                 party.run_turn(self.now, &arrivals, &mut self.in_flight);
                 events.extend(std::iter::from_fn(|| party.node.node_mut().poll_event()));

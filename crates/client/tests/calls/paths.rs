@@ -7,7 +7,7 @@ use crate::network::{LISTENER, Network};
 const CALLER: usize = 1;
 
 /// Each party sends `frame_count` frames, 20 ms apart.
-fn send_frames(network: &mut Network, frame_count: usize) {
+pub fn send_frames(network: &mut Network, frame_count: usize) {
     let frame = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 100].into() };
     for _ in 0..frame_count {
         for host in &mut network.parties {
@@ -18,7 +18,7 @@ fn send_frames(network: &mut Network, frame_count: usize) {
     }
 }
 
-fn count_frames(network: &Network) -> [usize; 2] {
+pub fn count_frames(network: &Network) -> [usize; 2] {
     [LISTENER, CALLER]
         .map(|party| network.events[party].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count())
 }

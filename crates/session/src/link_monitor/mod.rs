@@ -205,6 +205,11 @@ impl LinkMonitor {
         matches!(self.failure, Some((FailoverReason::Silence, _)))
     }
 
+    /// Returns whether the relay answers, but delivers nothing new.
+    pub fn is_stalled(&self) -> bool {
+        matches!(self.failure, Some((FailoverReason::Stall, _)))
+    }
+
     /// Records that the link has delivered something that was new at `time`.
     pub fn record_progress(&mut self, time: Instant) {
         self.last_progress = self.last_progress.max(time);

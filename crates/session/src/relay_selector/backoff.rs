@@ -33,6 +33,18 @@ impl Backoff {
         self.last_cause = now;
     }
 
+    /// Starts the pauses over, because their reason has ended. The current one lasts at most `max_pause` in all.
+    pub fn reset(&mut self, max_pause: Duration) {
+        self.limit_pause(max_pause);
+        self.pause = Duration::ZERO;
+    }
+
+    /// Shortens the current pause to `max_pause` in all.
+    pub fn limit_pause(&mut self, max_pause: Duration) {
+        self.pause_end = self.pause_end - self.pause.saturating_sub(max_pause);
+        self.pause = self.pause.min(max_pause);
+    }
+
     /// Starts a pause that is longer than the last one, and at least `min_pause`.
     pub fn start_pause(&mut self, now: Instant, min_pause: Duration) {
         self.pause = (self.pause * PAUSE_FACTOR).max(MIN_PAUSE).max(min_pause).min(self.max_pause);

@@ -52,6 +52,16 @@ pub(super) enum Penalty {
     Heavy = 4,
 }
 
+/// How a candidate has last responded. One that has not been tried counts as `Greeting`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Response {
+    Greeting,
+    /// It was full, or too busy for the handshake.
+    Overload,
+    /// It did not answer, or was shutting down. An early retry adds no load to a running relay.
+    Absence,
+}
+
 /// Whether an attempt follows a refusal's steering hint ahead of the other candidates.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum HintState {
@@ -70,6 +80,7 @@ struct Entry {
     last_failure: Option<Instant>,
     penalty_sum: u32,
     has_served_badly: bool,
+    last_response: Response,
     distrust_end: Instant,
     hint_state: HintState,
 }
@@ -83,6 +94,7 @@ impl Entry {
             last_failure: None,
             penalty_sum: 0,
             has_served_badly: false,
+            last_response: Response::Greeting,
             distrust_end: Instant::ZERO,
             hint_state: HintState::Absent,
         }
@@ -201,6 +213,10 @@ impl CandidateList {
         first == second || self.find_zone(first).is_some_and(|zone| self.find_zone(second) == Some(zone))
     }
 
+    pub fn is_in_first_zone(&self, contact: &Contact) -> bool {
+        self.entries.first().is_some_and(|first| self.is_colocated(&first.candidate.contact, contact))
+    }
+
     pub fn has_served_badly(&self, contact: &Contact) -> bool {
         self.find_index(contact).is_some_and(|index| self.entries[index].has_served_badly)
     }
@@ -233,6 +249,21 @@ impl CandidateList {
         if !self.is_ranked {
             entry.candidate.steering = entry.candidate.steering.wrapping_add(1);
         }
+    }
+
+    pub fn record_response(&mut self, contact: &Contact, response: Response) {
+        if let Some(index) = self.find_index(contact) {
+            self.entries[index].last_response = response;
+        }
+    }
+
+    pub fn has_responded_with(&self, contact: &Contact, response: Response) -> bool {
+        self.find_index(contact).is_some_and(|index| self.entries[index].last_response == response)
+    }
+
+    /// Returns whether a handshake with `contact` has started at or after `time`.
+    pub fn was_tried_since(&self, contact: &Contact, time: Instant) -> bool {
+        self.find_index(contact).is_some_and(|index| self.entries[index].last_attempt >= Some(time))
     }
 
     /// Directs the next attempt on the unranked `contact` to the worker that `steering` selects.

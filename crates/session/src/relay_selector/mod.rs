@@ -23,11 +23,11 @@ use blindrelay_proto::{Contact, Delegated, ExchangeKey, Instant, StreamHeader, S
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use self::backoff::Backoff;
-use self::candidates::CandidateList;
 pub use self::candidates::{Candidate, ZoneId};
+use self::candidates::{CandidateList, Response};
 use self::goal::Redirect;
 use self::refusals::Refusals;
-use self::search::Search;
+use self::search::{NARROW_LINK_PAUSE, Search};
 use crate::link_monitor::{FailoverReason, LinkMonitor};
 use crate::message::Refusal;
 
@@ -244,6 +244,11 @@ impl RelaySelector {
         self.find_link(link).map(|link| link.rank)
     }
 
+    /// Returns whether the relay of the activated `link` is in the zone of the first candidate.
+    pub fn is_in_first_zone(&self, link: LinkId) -> bool {
+        self.find_link(link).is_some_and(|link| self.candidates.is_in_first_zone(&link.contact))
+    }
+
     /// Returns whether `link` is selected, and not only on trial.
     pub fn is_selected(&self, link: LinkId) -> bool {
         self.find_link(link).is_some_and(ActiveLink::is_selected)
@@ -296,7 +301,7 @@ impl RelaySelector {
     /// Follows the connection, the greeting and the end of this selector's links. Other events are ignored.
     pub fn handle_event(&mut self, now: Instant, event: &Event) {
         match event {
-            Event::Connected { link, .. } => self.search.handle_connection(now, *link),
+            Event::Connected { link, .. } => self.search.handle_connection(now, *link, &mut self.candidates),
             Event::Datagram { link, payload } => self.search.handle_datagram(now, *link, payload),
             Event::Closed { link, .. } => {
                 self.search.handle_closure(now, *link, &mut self.candidates);
@@ -347,10 +352,13 @@ impl RelaySelector {
     }
 
     /// Gives the relay at `link`, which reports a fault of its own source, time to repair it: one more stall timeout,
-    /// counted from `now` at the latest, and a longer comparison.
+    /// counted from `now` at the latest, and a longer comparison. Earlier comparisons say nothing about this fault.
     pub fn handle_source_fault(&mut self, now: Instant, link: LinkId) {
         if let Some(index) = self.find_index(link) {
             self.links[index].monitor.record_source_fault(now);
+            if self.links[index].is_selected() && !self.policy.prefers_earlier {
+                self.comparison_backoff.reset(NARROW_LINK_PAUSE);
+            }
         }
     }
 
@@ -383,6 +391,11 @@ impl RelaySelector {
     /// Replaces `link`. A proven link of a draining relay stays until its replacement is proven.
     pub fn handle_refusal(&mut self, now: Instant, link: LinkId, refusal: Refusal, endpoint: &mut Endpoint) {
         let Some(index) = self.find_index(link) else { return };
+        match refusal {
+            Refusal::Draining => self.candidates.record_response(&self.links[index].contact, Response::Absence),
+            Refusal::Full => self.candidates.record_response(&self.links[index].contact, Response::Overload),
+            _ => {}
+        }
         if refusal == Refusal::Draining && self.links[index].monitor.is_proven() {
             self.links[index].departure = Some((FailoverReason::Draining, now));
             self.next_check = now;

@@ -6,8 +6,8 @@ use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, SLOW_PING_DELAY};
 use blindrelay_proto::{Contact, Instant, codec};
 use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 
-use super::candidates::{CandidateList, Penalty};
-use super::goal::Goal;
+use super::candidates::{CandidateList, Penalty, Response};
+use super::goal::{Goal, OWN_LINK_PAUSE};
 use super::{ActiveLink, LinkState, RelaySelector, SelectorEvent};
 use crate::link_monitor::{FailoverReason, LinkMonitor};
 use crate::message::{FULL_LOAD, Greeting, HIGH_LOAD, Message, MessageEndpoint, Supply};
@@ -28,7 +28,7 @@ const MAX_REPAIRED_LOSS: f64 = 0.3;
 /// A train's first datagram is awaited for this long plus a round trip.
 const TRAIN_TIMEOUT: Duration = Duration::from_millis(400);
 /// The least pause of the comparisons after a train has shown that the own link is too narrow.
-const NARROW_LINK_PAUSE: Duration = Duration::from_secs(6);
+pub(super) const NARROW_LINK_PAUSE: Duration = Duration::from_secs(6);
 /// Keeps a spare link from its idle timeout.
 const SPARE_PING_DELAY: Duration = Duration::from_millis(1500);
 /// A refusal of a handshake is not authenticated, so a response is still accepted for this long after it.
@@ -42,7 +42,7 @@ pub(super) struct Attempt {
     pub rank: usize,
     pub started_at: Instant,
     pub answered_at: Option<Instant>,
-    greeting: Greeting,
+    pub greeting: Greeting,
     train: Option<TrainMeter>,
 }
 
@@ -53,6 +53,8 @@ pub(super) struct Search {
     pub start: Instant,
     pub round_count: usize,
     pub next_round: Instant,
+    /// When a polling viewer next tries a candidate that has not sent a greeting.
+    pub next_retry: Instant,
     /// When a relay last answered a handshake.
     pub last_answer: Instant,
     pub attempts: Vec<Attempt>,
@@ -81,12 +83,13 @@ impl Search {
         }
     }
 
-    pub fn handle_connection(&mut self, now: Instant, link: LinkId) {
+    pub fn handle_connection(&mut self, now: Instant, link: LinkId, candidates: &mut CandidateList) {
         let refused_attempts = self.refused_attempts.extract_if(.., |(attempt, _)| attempt.link == link);
         self.attempts.extend(refused_attempts.map(|(attempt, _)| attempt));
         if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.link == link) {
             attempt.answered_at = Some(now);
             self.last_answer = now;
+            candidates.record_response(&attempt.contact, Response::Greeting);
         }
     }
 
@@ -192,6 +195,7 @@ impl RelaySelector {
         let is_refused = |attempt: &Attempt| endpoint.get_handshake_refusal(attempt.link).is_some();
         while let Some(index) = self.search.attempts.iter().position(is_refused) {
             let attempt = self.search.attempts.remove(index);
+            self.candidates.record_response(&attempt.contact, Response::Overload);
             match goal {
                 Some(Goal::Comparison(_)) => self.comparison_backoff.start_pause(now, Duration::ZERO),
                 _ => self.candidates.record_failure(now, &attempt.contact, Penalty::Light),
@@ -217,6 +221,7 @@ impl RelaySelector {
                 continue;
             };
             let is_slow = self.is_slow_remote_attempt(now, attempt);
+            let has_remote_stall = self.has_remote_stall(now, attempt);
             let is_expired = self.is_congested_attempt(now, attempt)
                 || now >= attempt.answered_at.unwrap_or(attempt.started_at) + ATTEMPT_TIMEOUT;
             let is_unsuitable = attempt.answered_at.is_some() && !self.is_suitable(attempt, goal, endpoint);
@@ -224,6 +229,11 @@ impl RelaySelector {
             let is_optional = matches!(goal, Goal::Comparison(_) | Goal::Redirect(_));
             if (is_unsuitable && !is_optional) || (is_expired && attempt.answered_at.is_none()) {
                 self.candidates.record_failure(now, &attempt.contact, Penalty::Light);
+            }
+            if is_expired && attempt.answered_at.is_none() {
+                let is_busy = endpoint.is_responder_busy(attempt.link);
+                let response = if is_busy { Response::Overload } else { Response::Absence };
+                self.candidates.record_response(&attempt.contact, response);
             }
             // A relay whose viewers are congested too shares the bottleneck, and even handshakes add to it.
             let is_loaded = endpoint.get_status(attempt.link).is_some_and(|status| status.peer_load >= HIGH_LOAD);
@@ -234,11 +244,26 @@ impl RelaySelector {
                 self.record_full_relay(now);
             }
             if is_unsuitable || is_expired {
-                endpoint.close(self.search.attempts.remove(index).link);
+                let attempt = self.search.attempts.remove(index);
+                endpoint.close(attempt.link);
+                self.rotate_absent_relay(&attempt.contact);
+            }
+            if has_remote_stall {
+                self.remote_backoff.reset(Duration::ZERO);
             }
             if is_slow && self.remote_backoff.is_due(now) {
                 self.remote_backoff.start_pause(now, Duration::ZERO);
             }
+        }
+    }
+
+    /// Exchanges the relay of `contact` for a reserve, if neither it nor any other relay answers.
+    fn rotate_absent_relay(&mut self, contact: &Contact) {
+        if self.candidates.has_responded_with(contact, Response::Absence)
+            && self.links.iter().all(|link| link.monitor.is_silent() && link.contact.key != contact.key)
+            && self.search.attempts.iter().all(|attempt| attempt.contact.key != contact.key)
+        {
+            self.candidates.rotate_relay(contact);
         }
     }
 
@@ -322,6 +347,8 @@ impl RelaySelector {
         let min_pause = if meter.has_started() { NARROW_LINK_PAUSE } else { Duration::ZERO };
         if self.is_comparing(goal) {
             self.comparison_backoff.start_pause(now, min_pause);
+            // Only the next train shows that the own link has recovered, and it costs far less than a trial.
+            self.comparison_backoff.limit_pause(OWN_LINK_PAUSE);
         }
         let attempt = self.search.attempts.remove(index);
         self.candidates.record_failure(now, &attempt.contact, Penalty::Light);

@@ -121,8 +121,13 @@ impl RelaySelector {
                 let is_own_fault = self.trial_rate.is_some() && link.monitor.has_bad_path();
                 self.comparison_backoff.start_pause(now, if is_own_fault { OWN_LINK_PAUSE } else { Duration::ZERO });
             }
-            if goal.is_some() && self.is_remote(link.rank) && self.remote_backoff.is_due(now) {
-                self.remote_backoff.start_pause(now, Duration::ZERO);
+            if goal.is_some() && self.is_remote(link.rank) {
+                if link.monitor.is_stalled() && !link.monitor.is_degraded() {
+                    // The path works, and the stream is absent from the other zone too.
+                    self.remote_backoff.reset(Duration::ZERO);
+                } else if self.remote_backoff.is_due(now) {
+                    self.remote_backoff.start_pause(now, Duration::ZERO);
+                }
             }
             self.close_link(index, endpoint);
         }

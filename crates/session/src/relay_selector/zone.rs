@@ -12,6 +12,7 @@ use blindrelay_transport::Endpoint;
 
 use super::search::Attempt;
 use super::{ActiveLink, RelaySelector};
+use crate::message::Supply;
 
 /// A relay answers a handshake within this time plus a round trip, unless it is dead or its path is congested.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
@@ -28,7 +29,7 @@ impl RelaySelector {
         self.links.iter().any(|link| !self.is_remote(link.rank) && !link.monitor.is_silent())
     }
 
-    fn is_overdue(&self, now: Instant, attempt: &Attempt) -> bool {
+    pub(super) fn is_overdue(&self, now: Instant, attempt: &Attempt) -> bool {
         let rtt = self.links.iter().map(|link| link.monitor.base_rtt()).min().unwrap_or_default();
         attempt.answered_at.unwrap_or(now) >= attempt.started_at + ANSWER_TIMEOUT + rtt
     }
@@ -59,6 +60,14 @@ impl RelaySelector {
     pub(super) fn is_congested_attempt(&self, now: Instant, attempt: &Attempt) -> bool {
         self.is_slow_remote_attempt(now, attempt)
             && attempt.answered_at.unwrap_or(now) >= attempt.started_at + MAX_ROUND_TRIP + MAX_SEND_INTERVAL
+    }
+
+    /// Returns whether `attempt` shows that another zone is reachable and lacks the stream too, so that no congestion
+    /// explains the local stall.
+    pub(super) fn has_remote_stall(&self, now: Instant, attempt: &Attempt) -> bool {
+        self.is_remote(attempt.rank)
+            && attempt.greeting.supply == Supply::Stalled
+            && !self.is_congested_attempt(now, attempt)
     }
 
     /// Returns whether the remote `link` has failed, so that even a local `trial` without the stream is better.

@@ -1,5 +1,6 @@
 //! The relay selector against emulated relays, each test over several seeds.
 
+mod backoffs;
 mod full_relays;
 mod moves;
 mod network;

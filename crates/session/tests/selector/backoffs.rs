@@ -1,0 +1,104 @@
+//! A backoff ends when its reason does, and no list of dead candidates hides a running relay.
+
+use std::time::Duration;
+
+use blindrelay_net::impairment::LinkProfile;
+use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
+use blindrelay_session::message::{Message, Refusal, Supply};
+use blindrelay_session::{Candidate, MessageEndpoint};
+
+use crate::SEEDS;
+use crate::network::{Network, RANKED_POLICY, Relay, VIEWER_POLICY, create_profile};
+
+fn set_supply(relay: &mut Relay, supply: Supply) {
+    relay.supply = supply;
+    relay.stated_supply = supply;
+}
+
+#[test]
+fn waiting_viewer_leaves_a_cut_off_relay_within_3_s_of_the_start() {
+    for (seed, local_count) in SEEDS.zip([1, 4].into_iter().cycle()) {
+        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        network.selector.set_local_count(local_count);
+        network.relays.iter_mut().for_each(|relay| set_supply(relay, Supply::Stalled));
+        network.run_for_ms(100_000 + seed * 450);
+        let link = network.selector.active_links().next().unwrap();
+        let contact = network.selector.get_contact(link).unwrap();
+        for relay in network.relays.iter_mut().filter(|relay| relay.contact != contact) {
+            set_supply(relay, Supply::Complete);
+        }
+        network.run_for_ms(2500);
+        assert_eq!(network.get_healthy_links().len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn relay_that_has_restarted_replaces_a_draining_one_at_once() {
+    for seed in SEEDS {
+        let mut network = Network::start(RANKED_POLICY, 2, seed);
+        network.relays[1].is_running = false;
+        network.run_for_ms(40_000 + seed * 900);
+        network.relays[1].is_running = true;
+        let relay = &mut network.relays[0];
+        relay.endpoint.send(relay.links[0], &Message::Refusal(Refusal::Draining));
+        network.run_for_ms(1000);
+        assert_eq!(network.get_healthy_relays(), [1], "seed {seed}");
+    }
+}
+
+/// Returns a viewer whose own link has just recovered from a long narrow period, and whose relay still omits a layer.
+fn create_recovered_viewer(seed: u64) -> (Network, usize) {
+    let mut network = Network::start(VIEWER_POLICY, 4, seed);
+    let index = network.get_healthy_relays()[0];
+    network.selector.set_trial_rate(200_000.0);
+    network.set_own_link(LinkProfile { bandwidth_kbps: 400.0, ..create_profile(0.0, 40.0) });
+    network.relays[index].supply = Supply::Incomplete;
+    network.run_for_ms(90_000 + seed * 1000);
+    network.set_own_link(create_profile(0.0, 40.0));
+    (network, index)
+}
+
+#[test]
+fn source_fault_shortens_the_pause_after_a_narrow_period() {
+    for seed in SEEDS {
+        let (mut network, index) = create_recovered_viewer(seed);
+        network.selector.handle_source_fault(network.now.instant, network.get_healthy_links()[0]);
+        network.run_for_ms(9000);
+        assert_ne!(network.get_healthy_relays(), [index], "seed {seed}");
+    }
+}
+
+#[test]
+fn viewer_measures_a_narrow_link_again_within_18_s() {
+    for seed in SEEDS {
+        let (mut network, index) = create_recovered_viewer(seed);
+        network.run_for_ms(21_000);
+        assert_ne!(network.get_healthy_relays(), [index], "seed {seed}");
+    }
+}
+
+#[test]
+fn viewer_leaves_a_dead_zone_of_48_addresses_within_3_s() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 60, seed);
+        network.selector.set_local_count(48);
+        network.run_for_ms(3000);
+        network.max_gap = Duration::ZERO;
+        network.relays[..48].iter_mut().for_each(|relay| relay.is_running = false);
+        network.run_for_ms(4000);
+        assert!(network.max_gap < MAX_RESUME_DURATION, "seed {seed}: {:?}", network.max_gap);
+    }
+}
+
+#[test]
+fn viewer_finds_a_reserve_when_all_candidates_are_dead() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 8, seed);
+        let create_candidates = |relay: &Relay| vec![Candidate { contact: relay.contact, steering: 0, zone: None }];
+        network.selector.set_candidates(network.relays[..4].iter().flat_map(create_candidates));
+        network.selector.set_reserves([network.relays[4..].iter().map(create_candidates).collect(), Vec::new()]);
+        network.relays[..7].iter_mut().for_each(|relay| relay.is_running = false);
+        network.run_for_ms(3000);
+        assert_eq!(network.get_healthy_relays(), [7], "seed {seed}");
+    }
+}
