@@ -89,7 +89,34 @@ fn joins_during_a_readmission_count_in_restart_resume_ms() {
     ];
     let report = create_report(&create_scenario(&events));
     assert_eq!(report.viewers.total.restart_resume_ms.count, 6);
-    assert!(report.exemptions.iter().map(|exemption| exemption.reason).eq([SenderStopped, Readmission]), "{report}");
+    assert!(report.exemptions.iter().map(|exemption| exemption.reason).eq([SenderStopped]), "{report}");
+}
+
+/// The audio leaves 2 kbit/s of the uplink, so each handshake of 300 bytes takes 1.2 s.
+#[test]
+fn a_readmission_is_exempt_only_if_its_handshakes_need_the_uplink_for_over_3_s() {
+    for (viewer_count, expected_end_s) in [(2, None), (4, Some(10.8))] {
+        let mut scenario = create_scenario(&["action = 'kill', target = 'publisher:b'"]);
+        scenario.links.get_mut("narrow").unwrap().bandwidth_kbps = 34.0;
+        scenario.network.publisher = Some("narrow".to_owned());
+        scenario.broadcasts[0].viewer_count = viewer_count;
+        let readmission = list_exemptions(&scenario).into_iter().find(|exemption| exemption.2 == Readmission);
+        assert_eq!(readmission, expected_end_s.map(|end_s| (6.0, end_s, Readmission, viewer_count.into())));
+    }
+}
+
+#[test]
+fn video_is_exempt_only_while_no_path_carries_it() {
+    for (target, expected_exemptions) in [
+        ("'relay:random', count = 2", vec![]),
+        ("'relay:all'", vec![(4.0, 6.0, NoVideoPath, 4)]),
+        ("'viewer:random'", vec![(4.0, 6.0, NoVideoPath, 1)]),
+    ] {
+        let mut scenario = create_scenario(&[&format!("action = 'set_link', target = {target}, link = 'narrow'")]);
+        scenario.links.get_mut("narrow").unwrap().bandwidth_kbps = 200.0;
+        scenario.media.get_mut("m").unwrap().video_kbps = 200.0;
+        assert_eq!(list_exemptions(&scenario), expected_exemptions, "{target}");
+    }
 }
 
 #[test]

@@ -12,13 +12,15 @@ use blindrelay_net::{Direction, Impairment, LinkProfile};
 use super::Context;
 use super::faults::{Conditions, FaultTable, OTHER_SERVER};
 use crate::plan::{DRAIN_TIMEOUT, Fault, Member, Plan};
-use crate::record::{ClientExemptions, Exemption, ExemptionReason, RunTime};
+use crate::record::{ClientExemptions, Exemption, ExemptionReason, Interruption, MAX_WAIT, RunTime, Schedule};
 use crate::scenario::{Effect, MediaProfile};
 
 const MAX_LOSS_PERCENT: f64 = 20.0;
 const MAX_RTT_MS: f64 = 600.0;
 /// The interval at which the audience is compared with the relays' limit.
 const AUDIENCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The uplink bits of one viewer's handshake: an answer of 300 bytes. The checker does not import the product's size.
+const HANDSHAKE_BITS: f64 = 2400.0;
 
 /// A client, its sender, and the rates that the path between them must carry.
 #[derive(Clone, Copy, Debug)]
@@ -29,13 +31,14 @@ pub struct Route {
     min_kbps: f64,
     /// The audio and the lowest rendition.
     video_kbps: f64,
+    has_video: bool,
 }
 
 impl Route {
     pub fn new(receiver: Member, sender: Member, media: &MediaProfile) -> Self {
         let video_kbps = media.audio_kbps + media.list_renditions().first().map_or(0.0, |rendition| rendition.kbps);
         let min_kbps = if media.audio_kbps > 0.0 { media.audio_kbps } else { video_kbps };
-        Self { receiver, sender, min_kbps, video_kbps }
+        Self { receiver, sender, min_kbps, video_kbps, has_video: video_kbps > media.audio_kbps }
     }
 
     pub fn is_broadcast(&self) -> bool {
@@ -55,6 +58,7 @@ struct RouteClass {
     /// For the receiver and the sender: the link, and for each fault whether it is a target and whether it is a peer.
     ends: [(u16, Vec<[bool; 2]>); 2],
     rate_bits: [u64; 2],
+    has_video: bool,
     is_broadcast: bool,
     has_standby: bool,
 }
@@ -74,6 +78,7 @@ impl ExemptionCache {
         let class = RouteClass {
             ends: [route.receiver, route.sender].map(classify_end),
             rate_bits: [route.min_kbps, route.video_kbps].map(f64::to_bits),
+            has_video: route.has_video,
             is_broadcast: route.is_broadcast(),
             has_standby: route.get_standby_route(&context.plan).is_some(),
         };
@@ -82,8 +87,17 @@ impl ExemptionCache {
     }
 }
 
+/// Returns the rate that a link delivers after its loss.
+fn get_goodput_kbps(profile: &LinkProfile) -> f64 {
+    if profile.bandwidth_kbps == 0.0 {
+        f64::INFINITY
+    } else {
+        profile.bandwidth_kbps * (1.0 - profile.loss_percent / 100.0)
+    }
+}
+
 fn carries_rate(profile: &LinkProfile, kbps: f64) -> bool {
-    profile.bandwidth_kbps == 0.0 || profile.bandwidth_kbps * (1.0 - profile.loss_percent / 100.0) >= kbps
+    get_goodput_kbps(profile) >= kbps
 }
 
 /// Returns when `fault` can disable its targets. A drained relay restarts after its exit, whose time is not planned.
@@ -117,17 +131,18 @@ impl Snapshot<'_> {
         self.is_working(peer) && Direction::BOTH.into_iter().all(is_usable)
     }
 
-    /// Returns the number of relays that the sender's frames can reach, and that the receiver can reach.
-    fn count_serving_relays(&self, route: &Route) -> usize {
+    /// Returns the relays that the sender's frames can reach at `kbps`, and that the receiver can reach at that rate.
+    fn list_serving_relays(&self, route: &Route, kbps: f64) -> Vec<Member> {
         let relays = (0..self.conditions.plan.scenario.cluster.relay_count).map(Member::Relay);
         let (mut supplied, mut unsupplied): (Vec<_>, Vec<_>) =
-            relays.partition(|relay| self.can_reach(route.sender, *relay, route.min_kbps));
+            relays.partition(|relay| self.can_reach(route.sender, *relay, kbps));
         let mut index = 0;
         while let Some(&parent) = supplied.get(index) {
-            supplied.extend(unsupplied.extract_if(.., |relay| self.can_reach(parent, *relay, route.min_kbps)));
+            supplied.extend(unsupplied.extract_if(.., |relay| self.can_reach(parent, *relay, kbps)));
             index += 1;
         }
-        supplied.into_iter().filter(|relay| self.can_reach(route.receiver, *relay, route.min_kbps)).count()
+        supplied.retain(|relay| self.can_reach(route.receiver, *relay, kbps));
+        supplied
     }
 
     /// Updates which roster nodes may not vote. A node cannot tell whether its disk is current, so after a restart it
@@ -155,15 +170,42 @@ impl Snapshot<'_> {
 
     fn can_publish(&self, route: &Route, recovering: &BTreeSet<Member>) -> bool {
         self.is_working(route.sender)
-            && self.count_serving_relays(route) > 0
+            && !self.list_serving_relays(route, route.min_kbps).is_empty()
             && self.has_roster_majority(route.sender, recovering)
     }
 
-    fn carries_video(&self, route: &Route) -> bool {
-        let get_profile =
-            |member| self.conditions.plan.get_link_profile(self.conditions.get_link(member, OTHER_SERVER));
-        [route.receiver, route.sender].into_iter().all(|member| carries_rate(&get_profile(member), route.video_kbps))
+    fn get_access_link(&self, client: Member) -> LinkProfile {
+        self.conditions.plan.get_link_profile(self.conditions.get_link(client, OTHER_SERVER))
     }
+
+    fn carries_video(&self, route: &Route) -> bool {
+        [route.receiver, route.sender]
+            .into_iter()
+            .all(|member| carries_rate(&self.get_access_link(member), route.video_kbps))
+    }
+
+    /// Returns whether the video fits into the receiver's fair share of its link, and of the egress of `relay_count`
+    /// relays during `period`.
+    fn has_share_for_video(&self, route: &Route, relay_count: usize, period: &Range<Duration>) -> bool {
+        let (plan, link) = (self.conditions.plan, self.get_access_link(route.receiver));
+        let has_room =
+            |egress_kbps| count_viewers(plan, period) as f64 * route.video_kbps <= egress_kbps * relay_count as f64;
+        carries_rate(&link, route.video_kbps * (link.competing_flow_count + 1.0))
+            && get_egress_limit_kbps(plan, route).is_none_or(has_room)
+    }
+
+    /// Returns the rate that the media leaves of the sender's uplink. The video counts only if it fits.
+    fn get_spare_uplink_kbps(&self, route: &Route) -> f64 {
+        let uplink_kbps = get_goodput_kbps(&self.get_access_link(route.sender));
+        uplink_kbps - if uplink_kbps > route.video_kbps { route.video_kbps } else { route.min_kbps }
+    }
+}
+
+/// Returns the lower of the scenario's two limits on what one relay sends to viewers.
+fn get_egress_limit_kbps(plan: &Plan, route: &Route) -> Option<f64> {
+    let scenario = &plan.scenario;
+    let limits = [scenario.network.relay_egress_kbps, f64::from(scenario.cluster.max_egress_mbps_per_relay) * 1000.0];
+    limits.into_iter().filter(|limit| *limit > 0.0 && route.is_broadcast()).reduce(f64::min)
 }
 
 /// Returns the viewers that one relay can hold, if the scenario sets a limit.
@@ -180,14 +222,67 @@ fn count_viewers(plan: &Plan, period: &Range<Duration>) -> usize {
     joined.filter(|viewer| viewer.departure.is_none_or(|(time, _)| time > period.start)).count()
 }
 
+/// Returns when the announced faults restart the publisher of `route`, with the uplink bits of its audience's handshakes.
+fn list_readmissions(plan: &Plan, faults: &FaultTable, route: &Route) -> BTreeMap<Duration, f64> {
+    let Member::Publisher(stream) = route.sender else { return BTreeMap::new() };
+    // Publishers without an announced fault share a `RouteClass`.
+    if !faults.list_all().iter().any(|fault| fault.has_target(route.sender)) {
+        return BTreeMap::new();
+    }
+    let count_bits = |time| {
+        let audience = plan.viewers.iter().filter(|viewer| viewer.stream == stream && viewer.is_present(time));
+        (time, audience.count() as f64 * HANDSHAKE_BITS)
+    };
+    let interruptions = Schedule::new(&plan.scenario).interruptions.into_iter();
+    let restarts = interruptions.filter(|(_, interruption)| *interruption == Interruption::PublisherRestart { stream });
+    restarts.map(|(time, _)| count_bits(time - RunTime::ZERO)).collect()
+}
+
+fn convert_period(period: Range<Duration>) -> Range<RunTime> {
+    RunTime::ZERO + period.start..RunTime::ZERO + period.end
+}
+
+/// Appends an exemption that starts no earlier than the others, or extends an adjacent one with the same `reason`.
+fn add_exemption(exemptions: &mut Vec<Exemption>, period: Range<Duration>, reason: ExemptionReason) {
+    let Range { start, end } = convert_period(period);
+    match exemptions.iter_mut().rfind(|other| other.reason == reason) {
+        Some(last) if last.end == start => last.end = end,
+        _ => exemptions.push(Exemption { start, end, reason }),
+    }
+}
+
 fn compute_exemptions(
     plan: &Plan,
     faults: &FaultTable,
     hostile_periods: &[(Member, Range<Duration>)],
     route: Route,
 ) -> ClientExemptions {
+    let mut result = scan_periods(plan, faults, hostile_periods, route, false);
+    for fault in faults.list_all().iter().filter(|fault| fault.effect == Effect::Drain) {
+        let period = get_disabling_period(fault);
+        let period = convert_period(period.start..period.end.min(plan.scenario.get_duration()));
+        result.drains.push((period, fault.end.map_or(Duration::MAX, |end| end - fault.start)));
+    }
+    if !result.drains.is_empty() {
+        let mut drained = scan_periods(plan, faults, hostile_periods, route, true);
+        drained.exemptions.retain(|exemption| !result.exemptions.contains(exemption));
+        result.drain_exemptions = drained.exemptions;
+        result.relay_outages = drained.relay_outages;
+    }
+    result
+}
+
+/// Examines each period in which nothing changes. `is_drain_disabling` decides whether drained relays count as down.
+fn scan_periods(
+    plan: &Plan,
+    faults: &FaultTable,
+    hostile_periods: &[(Member, Range<Duration>)],
+    route: Route,
+    is_drain_disabling: bool,
+) -> ClientExemptions {
     let duration = plan.scenario.get_duration();
     let viewer_limit = get_viewer_limit(plan, &route);
+    let readmissions = list_readmissions(plan, faults, &route);
     let periods = faults
         .list_all()
         .iter()
@@ -195,14 +290,16 @@ fn compute_exemptions(
         .chain(hostile_periods.iter().map(|(_, period)| period.clone()));
     let mut edges: BTreeSet<_> = periods.flat_map(|period| [period.start, period.end.min(duration)]).collect();
     edges.extend([Duration::ZERO, duration]);
-    if viewer_limit.is_some() {
+    if viewer_limit.is_some() || get_egress_limit_kbps(plan, &route).is_some() {
         edges.extend((0..).map(|index| AUDIENCE_INTERVAL * index).take_while(|time| *time < duration));
     }
     let mut result = ClientExemptions::default();
     let mut recovering = BTreeSet::new();
+    let mut handshake_bits = 0.0;
     for (&start, &end) in edges.iter().zip(edges.iter().skip(1)) {
         let is_disabling = |fault: &&Fault| {
-            matches!(fault.effect, Effect::Kill(_) | Effect::Pause | Effect::Drain | Effect::Tamper(_))
+            let is_drained = is_drain_disabling && fault.effect == Effect::Drain;
+            (is_drained || matches!(fault.effect, Effect::Kill(_) | Effect::Pause | Effect::Tamper(_)))
                 && get_disabling_period(fault).contains(&start)
         };
         let snapshot = Snapshot {
@@ -215,30 +312,53 @@ fn compute_exemptions(
                 .collect(),
         };
         snapshot.update_recovering_nodes(&mut recovering);
-        let period = RunTime::ZERO + start..RunTime::ZERO + end;
-        if !snapshot.carries_video(&route) {
-            result.audio_only_periods.push(period.clone());
-        }
         let standby_route = route.get_standby_route(plan).filter(|_| !snapshot.can_publish(&route, &recovering));
         let route = standby_route.unwrap_or(route);
-        let relay_count = snapshot.count_serving_relays(&route);
-        let reason = if !snapshot.is_working(route.receiver) {
-            ExemptionReason::ClientPaused
+        let relays = snapshot.list_serving_relays(&route, route.min_kbps);
+        let video_relay_count = snapshot.list_serving_relays(&route, route.video_kbps).len();
+        let is_audio_only = !snapshot.carries_video(&route) || (!relays.is_empty() && video_relay_count == 0);
+        result.audio_only_periods.extend(is_audio_only.then(|| convert_period(start..end)));
+        if viewer_limit.is_some() {
+            let is_serving = |index| snapshot.is_working(route.receiver) && relays.contains(&Member::Relay(index));
+            let lost_relays = (0..plan.scenario.cluster.relay_count).filter(|index| !is_serving(*index));
+            result.relay_outages.extend(lost_relays.map(|index| (index as u16, convert_period(start..end))));
+        }
+
+        handshake_bits = readmissions.get(&start).copied().unwrap_or(handshake_bits);
+        if handshake_bits > 0.0 && snapshot.can_publish(&Route { receiver: route.sender, ..route }, &recovering) {
+            let spare_bits_per_s = 1000.0 * snapshot.get_spare_uplink_kbps(&route).max(0.0);
+            let (required_s, period_s) = (handshake_bits / spare_bits_per_s, (end - start).as_secs_f64());
+            if required_s > 0.0 {
+                let end = if required_s < period_s { start + Duration::from_secs_f64(required_s) } else { end };
+                add_exemption(&mut result.exemptions, start..end, ExemptionReason::Readmission);
+            }
+            handshake_bits = if required_s < period_s { 0.0 } else { handshake_bits - spare_bits_per_s * period_s };
+        }
+
+        let common_reason = if !snapshot.is_working(route.receiver) {
+            Some(ExemptionReason::ClientPaused)
         } else if !snapshot.is_working(route.sender) {
-            ExemptionReason::SenderStopped
-        } else if relay_count == 0 {
-            ExemptionReason::NoPath
+            Some(ExemptionReason::SenderStopped)
+        } else if relays.is_empty() {
+            Some(ExemptionReason::NoPath)
         } else if route.is_broadcast() && !snapshot.has_roster_majority(route.sender, &recovering) {
-            ExemptionReason::NoRosterMajority
-        } else if viewer_limit.is_some_and(|limit| count_viewers(plan, &(start..end)) > limit * relay_count) {
-            ExemptionReason::RelaysFull
+            Some(ExemptionReason::NoRosterMajority)
         } else {
-            continue;
+            None
         };
-        match result.exemptions.last_mut() {
-            Some(last) if last.end == period.start && last.reason == reason => last.end = period.end,
-            _ => result.exemptions.push(Exemption { start: period.start, end: period.end, reason }),
+        if let Some(reason) = common_reason {
+            add_exemption(&mut result.exemptions, start..end, reason);
+            continue;
+        }
+        if viewer_limit.is_some_and(|limit| count_viewers(plan, &(start..end)) > limit * relays.len()) {
+            add_exemption(&mut result.exemptions, start..end, ExemptionReason::RelaysFull);
+        }
+        let has_room = !is_audio_only && snapshot.has_share_for_video(&route, video_relay_count, &(start..end));
+        if route.has_video && !has_room {
+            add_exemption(&mut result.exemptions, start..end, ExemptionReason::NoVideoPath);
         }
     }
+    // Handshakes that fit into P5's bound do not prevent it.
+    result.exemptions.retain(|it| it.reason != ExemptionReason::Readmission || it.end - it.start > MAX_WAIT);
     result
 }

@@ -23,12 +23,19 @@ pub enum ExemptionReason {
     /// The publisher cannot reach a majority of the roster.
     #[strum(to_string = "the publisher has no roster majority")]
     NoRosterMajority,
-    /// The audience exceeds the limits that the scenario sets on the reachable relays. The decoded share still counts.
-    #[strum(to_string = "every reachable relay is at the scenario's limit")]
+    /// The audience exceeds the limits that the scenario sets on the reachable relays. It applies only to a viewer that
+    /// joins or that a fault has separated from its relay. The decoded share still counts.
+    #[strum(to_string = "every reachable relay is at the scenario's limit, for viewers without a relay")]
     RelaysFull,
-    /// A restarted publisher admits its audience again.
-    #[strum(to_string = "a restarted publisher admits its audience, which restart_resume_ms measures")]
+    /// The handshakes of the audience fill the uplink of a restarted publisher for over 3 s. It applies to no later joiner.
+    #[strum(to_string = "the handshakes of the audience fill the uplink of a restarted publisher")]
     Readmission,
+    /// No path has room for the lowest rendition. It applies only to waits for a picture.
+    #[strum(to_string = "no path has room for the video, for pictures only")]
+    NoVideoPath,
+    /// Another reason applies once a drained relay has exited, for the event's `duration_s` within the period.
+    #[strum(to_string = "a drained relay is down for its duration_s within this period")]
+    RelayDrained,
 }
 
 /// One period in which P5's clock is stopped.
@@ -48,27 +55,88 @@ impl Exemption {
     }
 }
 
+/// The reasons that apply to some waits only. The others apply to all.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct WaitScope {
+    /// Whether the client waits for a picture.
+    pub is_video: bool,
+    /// Whether the client needs a free slot at a relay.
+    pub needs_relay: bool,
+    /// The first restart of the publisher that made the client part of a readmission.
+    pub restart_time: Option<RunTime>,
+}
+
+impl WaitScope {
+    fn is_covered(&self, exemption: &Exemption) -> bool {
+        match exemption.reason {
+            ExemptionReason::RelaysFull => self.needs_relay,
+            ExemptionReason::Readmission => self.restart_time.is_some_and(|time| time <= exemption.start),
+            ExemptionReason::NoVideoPath => self.is_video,
+            _ => true,
+        }
+    }
+
+    /// Returns the length of the union of the parts of `period` that the applicable `exemptions` cover.
+    fn sum_exemptions<'a>(&self, exemptions: impl Iterator<Item = &'a Exemption>, period: &Range<RunTime>) -> Duration {
+        let mut covered: Vec<_> = exemptions.filter(|exemption| self.is_covered(exemption)).collect();
+        covered.sort_unstable();
+        let mut start = period.start;
+        let add_overlap = |exemption: &Exemption| {
+            let overlap = exemption.get_overlap(&(start..period.end));
+            start = start.max(exemption.end);
+            overlap
+        };
+        covered.into_iter().map(add_overlap).sum()
+    }
+}
+
 /// What follows for one client from the scenario and the announced faults.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClientExemptions {
-    /// Ordered and disjoint.
+    /// Those that hold without any drain. Periods with different reasons may overlap.
     pub exemptions: Vec<Exemption>,
-    /// The periods in which the client's or its sender's link is too narrow for the video, so that any frame ends a join.
+    /// The further ones that hold while the drained relays are down.
+    pub drain_exemptions: Vec<Exemption>,
+    /// For each drain, the period that contains the relay's downtime, and the length of that downtime.
+    pub drains: Vec<(Range<RunTime>, Duration)>,
+    /// The periods in which the links are too narrow for the video, so that any frame ends a join.
     pub audio_only_periods: Vec<Range<RunTime>>,
+    /// If the scenario limits the relays: each relay with a period in which it cannot serve the client.
+    pub relay_outages: Vec<(u16, Range<RunTime>)>,
+}
+
+fn is_overlapping(first: &Range<RunTime>, second: &Range<RunTime>) -> bool {
+    first.start.max(second.start) < first.end.min(second.end)
 }
 
 impl ClientExemptions {
-    /// Returns the part of `period` in which the clock runs.
-    pub(super) fn get_judged_duration(&self, period: Range<RunTime>) -> Duration {
-        let stopped_duration = self.exemptions.iter().map(|exemption| exemption.get_overlap(&period)).sum();
-        (period.end - period.start).saturating_sub(stopped_duration)
+    /// Returns the part of `period` in which the clock of a wait with `scope` runs.
+    pub(super) fn get_judged_duration(&self, period: Range<RunTime>, scope: WaitScope) -> Duration {
+        let stopped_duration = scope.sum_exemptions(self.exemptions.iter(), &period);
+        // The product chooses when a drained relay exits, and the scenario for how long it is down.
+        let drains = self.drains.iter().filter(|(drain_period, _)| is_overlapping(drain_period, &period));
+        let downtime = drains.fold(Duration::ZERO, |sum, (_, downtime)| sum.saturating_add(*downtime));
+        let max_stopped_duration = scope.sum_exemptions(self.exemptions.iter().chain(&self.drain_exemptions), &period);
+        (period.end - period.start).saturating_sub(max_stopped_duration.min(stopped_duration.saturating_add(downtime)))
+    }
+
+    /// Returns whether a fault separates the client from `relay` at some time during `period`.
+    pub(super) fn has_outage(&self, relay: u16, period: &Range<RunTime>) -> bool {
+        self.relay_outages.iter().any(|(other, outage)| *other == relay && is_overlapping(outage, period))
+    }
+
+    /// Iterates over the exemptions as the report lists them.
+    pub(super) fn list_reported(&self) -> impl Iterator<Item = Exemption> {
+        let relabel = |exemption: &Exemption| Exemption { reason: ExemptionReason::RelayDrained, ..*exemption };
+        self.exemptions.iter().copied().chain(self.drain_exemptions.iter().map(relabel))
     }
 
     /// Returns whether the decoded share leaves out a frame that is captured or that arrives at `time`.
     #[inline]
     pub(super) fn excludes_frame(&self, time: RunTime) -> bool {
-        self.exemptions.iter().any(|exemption| {
-            (exemption.start..exemption.end).contains(&time) && exemption.reason != ExemptionReason::RelaysFull
-        })
+        let scope = WaitScope { is_video: false, needs_relay: false, restart_time: None };
+        self.exemptions
+            .iter()
+            .any(|exemption| (exemption.start..exemption.end).contains(&time) && scope.is_covered(exemption))
     }
 }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::arrival::{Arrival, FrameId};
 use super::schedule::{SETTLING_DURATION, get_second, get_second_start};
-use super::{ClientExemptions, FrameCounts, GroupId, ReceiverInfo, Recorder, RunTime, Series};
+use super::{ClientExemptions, DecodedShare, FrameCounts, GroupId, ReceiverInfo, Recorder, RunTime, Series};
 
 /// Frames that are captured this shortly before a receiver leaves are not due to it.
 const DEPARTURE_MARGIN: Duration = Duration::from_secs(1);
@@ -165,6 +165,14 @@ impl Ledger {
             let group = recorder.record.groups.entry(self.info.get_group(series)).or_default();
             group.all.add_client(all);
             group.steady.add_client(steady);
+            if series == Series::Viewers && all.judged_undecoded_count > 0 {
+                recorder.record.decoded_shares.push(DecodedShare {
+                    member: self.info.member,
+                    link: self.info.link,
+                    accepted_count: all.judged_accepted_count,
+                    undecoded_count: all.judged_undecoded_count,
+                });
+            }
         }
     }
 

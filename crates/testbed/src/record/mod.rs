@@ -34,14 +34,14 @@ pub use self::moves::Move;
 pub use self::receiver::{Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Stamp};
 pub use self::schedule::*;
 pub use self::violations::{Check, Outcome, Outcomes};
-pub use self::waits::{PendingRestart, Wait, WaitKind};
+pub use self::waits::{MAX_WAIT, Wait, WaitKind};
 use crate::member::Member;
 
 /// The true time since the cluster became ready, which all processes share. Nodes' own clocks may differ from it.
 pub type RunTime = blindrelay_proto::Instant;
 
 /// Starts each serialized delta.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// Returns the bytes that every payload of the run with `seed` contains. A relay process must never call this.
 pub fn compute_marker(seed: u64) -> [u8; 16] {
@@ -119,6 +119,19 @@ pub struct Resumption {
     pub resume_ms: u32,
     /// Until the next such video frame that was not frozen.
     pub video_resume_ms: Option<u32>,
+}
+
+/// The frames that arrived at one instance of a viewer outside its exempt periods.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DecodedShare {
+    /// The viewer.
+    pub member: Member,
+    /// The index of its link profile.
+    pub link: u16,
+    /// The frames that it accepted.
+    pub accepted_count: u64,
+    /// The frames that it did not accept.
+    pub undecoded_count: u64,
 }
 
 /// The kind of a measured process.
@@ -227,6 +240,8 @@ pub struct Record {
     pub missing_shards: Vec<u32>,
     /// The samples that P5 judges.
     pub waits: Vec<Wait>,
+    /// The judged frames of each viewer that has not decoded all of them.
+    pub decoded_shares: Vec<DecodedShare>,
     /// The number of clients to which each exemption applied.
     pub exemptions: BTreeMap<Exemption, u64>,
     /// Why the run is invalid, such as a process that crashed. Any entry fails the run.
@@ -269,6 +284,7 @@ impl Record {
             self.call_bitrates.entry(member).or_default().extend(bitrates);
         }
         self.waits.extend(other.waits);
+        self.decoded_shares.extend(other.decoded_shares);
         add_counts(&mut self.exemptions, other.exemptions);
         self.missing_shards.extend(other.missing_shards);
         self.errors.extend(other.errors);

@@ -17,7 +17,7 @@ use super::arrival::{ArrivalQueue, ArrivalTap, FrameId};
 use super::ledger::{AcceptedFrame, Ledger};
 use super::moves::ViewerMoves;
 use super::schedule::{get_second, get_second_start};
-use super::waits::MIN_RECORDED_DURATION;
+use super::waits::{LastFrame, MIN_RECORDED_DURATION};
 use super::{
     CaptureGrid, Check, ClientExemptions, GroupId, Interruption, Recorder, RunTime, Series, WaitKind, lock,
     round_up_to_ms,
@@ -141,10 +141,10 @@ pub struct ReceiverRecorder {
     max_age: Duration,
     /// The instance and sequence of the newest accepted frame.
     newest: Option<(u32, u32)>,
-    /// When that frame was accepted.
-    last_frame_time: Option<RunTime>,
-    /// When that frame was sent.
-    last_send_time: RunTime,
+    /// The newest accepted frame before [`close`](Self::close).
+    last_frame: Option<LastFrame>,
+    /// The newest decodable picture among those, or the frame that ended a join without video.
+    last_picture: Option<LastFrame>,
     windows: [IndexWindow; 2],
     /// Whether every video frame since the last keyframe was accepted.
     is_video_decodable: bool,
@@ -176,8 +176,8 @@ impl ReceiverRecorder {
             is_joined: false,
             max_age: info.role.get_freshness_window().mul_f64(1.0 + DRIFT_TOLERANCE),
             newest: None,
-            last_frame_time: None,
-            last_send_time: start,
+            last_frame: None,
+            last_picture: None,
             windows: Default::default(),
             is_video_decodable: false,
             rendition: None,
@@ -252,9 +252,11 @@ impl ReceiverRecorder {
         if self.close_time.is_some() {
             return;
         }
+        let last_frame = Some(LastFrame { time: now, send_time: stamp.send_time, relay: self.relay });
         if !self.is_joined && ((is_video && is_keyframe) || !self.is_video_expected(now)) {
             self.is_joined = true;
             self.record_join(recorder, now);
+            self.last_picture = last_frame.filter(|_| self.info.grid.has_video);
         }
         if now >= recorder.schedule.ramp_end {
             self.media_bytes += received.frame.payload.len() as u64;
@@ -263,12 +265,16 @@ impl ReceiverRecorder {
             self.count_playing_second(recorder, now);
             self.playing_second = Some(get_second(now));
         }
+        let is_picture = is_video && self.is_video_decodable;
         if !self.attempts.is_empty() {
-            self.advance_attempts(recorder, now, stamp.send_time, is_video && !is_frozen);
+            self.advance_attempts(recorder, now, stamp.send_time, is_picture, is_video && !is_frozen);
         }
-        self.record_gap_until(recorder, now);
-        self.last_frame_time = Some(now);
-        self.last_send_time = stamp.send_time;
+        self.record_gap_until(recorder, WaitKind::Gap, now);
+        if is_picture {
+            self.record_gap_until(recorder, WaitKind::VideoGap, now);
+            self.last_picture = last_frame;
+        }
+        self.last_frame = last_frame;
     }
 
     fn is_video_expected(&self, now: RunTime) -> bool {
@@ -278,18 +284,23 @@ impl ReceiverRecorder {
 
     /// Leaves the frames from the publisher's restart until `end` out of the decoded share.
     fn end_readmission(&mut self, recorder: &Recorder, end: RunTime) {
-        let restart = recorder.list_restarts(self.info.role).find(|time| *time > self.last_send_time);
+        let last_send_time = self.last_frame.map_or(self.start, |frame| frame.send_time);
+        let restart = recorder.list_restarts(self.info.role).find(|time| *time > last_send_time);
         self.ledger.readmission_periods.extend(restart.map(|time| time..end));
     }
 
+    fn get_last_frame(&self, kind: WaitKind) -> Option<LastFrame> {
+        if kind.is_video() { self.last_picture } else { self.last_frame }
+    }
+
     fn record_wait(&self, recorder: &mut Recorder, kind: WaitKind, period: Range<RunTime>) {
-        recorder.add_wait(&self.info, &self.ledger.exemptions, kind, period, self.last_send_time);
+        recorder.add_wait(&self.info, &self.ledger.exemptions, kind, period, self.get_last_frame(kind));
     }
 
     #[inline]
-    fn record_gap_until(&self, recorder: &mut Recorder, end: RunTime) {
-        if let Some(start) = self.last_frame_time.filter(|start| end - *start >= MIN_RECORDED_DURATION) {
-            self.record_wait(recorder, WaitKind::Gap, start..end);
+    fn record_gap_until(&self, recorder: &mut Recorder, kind: WaitKind, end: RunTime) {
+        if let Some(frame) = self.get_last_frame(kind).filter(|frame| end - frame.time >= MIN_RECORDED_DURATION) {
+            self.record_wait(recorder, kind, frame.time..end);
         }
     }
 
@@ -388,10 +399,11 @@ impl ReceiverRecorder {
         self.start_attempts(recorder, end);
         self.end_readmission(recorder, end);
         self.ledger.finish(recorder);
-        self.record_gap_until(recorder, end);
-        for exemption in &self.ledger.exemptions.exemptions {
+        self.record_gap_until(recorder, WaitKind::Gap, end);
+        self.record_gap_until(recorder, WaitKind::VideoGap, end);
+        for exemption in self.ledger.exemptions.list_reported() {
             if !exemption.get_overlap(&(self.start..end)).is_zero() {
-                *recorder.record.exemptions.entry(*exemption).or_default() += 1;
+                *recorder.record.exemptions.entry(exemption).or_default() += 1;
             }
         }
         if !self.is_joined && end - self.start >= MIN_ABANDONED_DURATION {
@@ -400,6 +412,9 @@ impl ReceiverRecorder {
         for attempt in std::mem::take(&mut self.attempts) {
             if attempt.resume_time.is_none() {
                 self.record_wait(recorder, attempt.get_wait_kind(), attempt.start..end);
+            }
+            if attempt.is_awaiting_picture {
+                self.record_wait(recorder, WaitKind::VideoResumption, attempt.start..end);
             }
             let is_video_known = end - attempt.start >= MIN_ABANDONED_DURATION;
             if is_video_known || attempt.resume_time.is_some() {

@@ -14,6 +14,8 @@ use crate::scenario::Scenario;
 
 const GRID: CaptureGrid =
     CaptureGrid { phase_us: 0, has_audio: true, has_video: true, mean_audio_length: 100, mean_video_length: 100 };
+const INFO: ReceiverInfo =
+    ReceiverInfo { member: Member::Viewer(0), role: ReceiverRole::Viewer { stream: 0 }, link: 0, grid: GRID };
 const DELAY: Duration = Duration::from_millis(50);
 
 fn get_time(time_ms: u64) -> RunTime {
@@ -28,6 +30,8 @@ struct Fixture {
     tap: Box<dyn Tap>,
     /// The incarnation number of the bundles that arrive.
     incarnation: u64,
+    /// Whether video frames arrive.
+    has_video: bool,
 }
 
 impl Fixture {
@@ -36,9 +40,14 @@ impl Fixture {
     }
 
     fn with_action(action: &str) -> Self {
+        Self::with_event(&format!("{action}, target = 'relay:random'"))
+    }
+
+    fn with_event(keys: &str) -> Self {
         let text = format!(
             "name = '<t>'\nduration_s = 23\ncluster = {{ relay_count = 2, roster_count = 1 }}\n\
-             event = [{{ at_s = 10, {action}, target = 'relay:random', duration_s = 1 }}]"
+             media.m = {{ audio_kbps = 32 }}\nbroadcast = [{{ name = 'b', media = 'm', viewer_count = 0 }}]\n\
+             event = [{{ at_s = 10, {keys}, duration_s = 1 }}]"
         );
         let scenario = Scenario::parse(&text).unwrap();
         let mut recorder = Recorder::new(Arc::new(Schedule::new(&scenario)));
@@ -52,11 +61,16 @@ impl Fixture {
             ingest_streams,
             description,
         });
-        let info =
-            ReceiverInfo { member: Member::Viewer(0), role: ReceiverRole::Viewer { stream: 0 }, link: 0, grid: GRID };
-        let mut viewer = ReceiverRecorder::new(info, RunTime::ZERO);
+        let mut viewer = ReceiverRecorder::new(INFO, RunTime::ZERO);
         viewer.record_relay(&mut recorder, RunTime::ZERO, 0);
-        Self { scenario, recorder, tap: viewer.create_tap(), viewer, incarnation: 1 }
+        Self { scenario, recorder, tap: viewer.create_tap(), viewer, incarnation: 1, has_video: true }
+    }
+
+    /// Finishes the viewer, and replaces it with one that joins at `start_ms`.
+    fn start_next_viewer(&mut self, start_ms: u64) {
+        let viewer = std::mem::replace(&mut self.viewer, ReceiverRecorder::new(INFO, get_time(start_ms)));
+        viewer.finish(&mut self.recorder, get_time(23_000));
+        self.tap = self.viewer.create_tap();
     }
 
     /// Returns the frames that are captured in `range_ms`, in order. A keyframe comes every 2 s.
@@ -89,6 +103,9 @@ impl Fixture {
 
     fn deliver_delayed_frames(&mut self, range_ms: Range<u64>, is_accepted: bool, delay: Duration) {
         for (received, stamp) in Self::list_frames(range_ms) {
+            if received.frame.track == Track::Video && !self.has_video {
+                continue;
+            }
             let mut ciphertext = Vec::new();
             Header { key_id: 0, counter: received.position.counter }.encode(&mut ciphertext);
             let Frame { track, is_keyframe, .. } = received.frame;
@@ -191,17 +208,117 @@ fn attempts_that_never_finish_last_until_the_end() {
 #[test]
 fn a_period_without_a_frame_is_judged_without_its_exempt_part() {
     for (exempt_end_ms, expected_status) in
-        [(14_010, Status::Violated), (14_900, Status::Violated), (15_100, Status::Held)]
+        [(15_010, Status::Violated), (15_900, Status::Violated), (16_100, Status::Held)]
     {
         let mut fixture = Fixture::new();
-        let exemption =
-            Exemption { start: get_time(14_000), end: get_time(exempt_end_ms), reason: ExemptionReason::ClientPaused };
-        fixture.viewer.set_exemptions(Arc::new(ClientExemptions { exemptions: vec![exemption], ..Default::default() }));
-        fixture.deliver_frames(0..13_000, true);
-        fixture.deliver_frames(17_000..23_000, true);
+        fixture
+            .viewer
+            .set_exemptions(Arc::new(create_exemptions(ExemptionReason::ClientPaused, 15_000..exempt_end_ms)));
+        fixture.deliver_frames(0..14_000, true);
+        fixture.deliver_frames(18_000..23_000, true);
         let report = fixture.finish();
         assert_eq!(report.promises[4].status, expected_status, "{report}");
     }
+}
+
+fn create_exemptions(reason: ExemptionReason, range_ms: Range<u64>) -> ClientExemptions {
+    let exemption = Exemption { start: get_time(range_ms.start), end: get_time(range_ms.end), reason };
+    ClientExemptions { exemptions: vec![exemption], ..Default::default() }
+}
+
+/// The relay fails at 10 s. Pictures that precede the next keyframe, at an even second, cannot be decoded.
+#[test]
+fn audio_does_not_end_a_wait_for_video() {
+    for (audio_only_ms, exempt_ms, expected_status) in [
+        (10_000..12_000, 0..0, Status::Held),
+        (10_000..12_100, 0..0, Status::Violated),
+        (10_000..23_000, 0..0, Status::Violated),
+        (4000..8000, 0..0, Status::Violated),
+        (4000..8000, 4000..6000, Status::Held),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.viewer.set_exemptions(Arc::new(create_exemptions(ExemptionReason::NoVideoPath, exempt_ms)));
+        fixture.deliver_frames(0..audio_only_ms.start, true);
+        fixture.has_video = false;
+        fixture.deliver_frames(audio_only_ms.clone(), true);
+        fixture.has_video = true;
+        fixture.deliver_frames(audio_only_ms.end..23_000, true);
+        let report = fixture.finish();
+        assert_eq!(report.promises[4].status, expected_status, "{audio_only_ms:?}\n{report}");
+    }
+}
+
+/// Returns the verdict on a viewer at relay 0 that has no frame from 14 to 18 s.
+fn evaluate_gap(exemptions: ClientExemptions) -> Status {
+    let mut fixture = Fixture::new();
+    fixture.viewer.set_exemptions(Arc::new(exemptions));
+    fixture.deliver_frames(0..14_000, true);
+    fixture.deliver_frames(18_000..23_000, true);
+    fixture.finish().promises[4].status
+}
+
+#[test]
+fn a_path_without_room_for_video_exempts_no_audio() {
+    assert_eq!(evaluate_gap(create_exemptions(ExemptionReason::NoVideoPath, 0..23_000)), Status::Violated);
+}
+
+#[test]
+fn full_relays_exempt_only_a_viewer_whose_relay_has_failed() {
+    for (failed_relay, expected_status) in [(0, Status::Held), (1, Status::Violated)] {
+        let relay_outages = vec![(failed_relay, get_time(14_000)..get_time(18_000))];
+        let exemptions = create_exemptions(ExemptionReason::RelaysFull, 14_000..18_000);
+        assert_eq!(evaluate_gap(ClientExemptions { relay_outages, ..exemptions }), expected_status);
+    }
+}
+
+#[test]
+fn a_drain_exempts_no_more_than_the_downtime_of_its_relay() {
+    for (downtime_ms, expected_status) in [(1100, Status::Held), (900, Status::Violated)] {
+        let exemptions = ClientExemptions {
+            drain_exemptions: create_exemptions(ExemptionReason::NoPath, 10_000..21_000).exemptions,
+            drains: vec![(get_time(10_000)..get_time(21_000), Duration::from_millis(downtime_ms))],
+            ..Default::default()
+        };
+        assert_eq!(evaluate_gap(exemptions), expected_status);
+    }
+}
+
+/// The publisher restarts at 11 s, and the scenario allows its handshakes 2 s.
+#[test]
+fn a_readmission_is_exempt_only_for_the_time_that_the_scenario_implies() {
+    for (resume_ms, joiner_ms, expected_status) in [
+        (14_000, 11_500..14_000, Status::Held),
+        (18_000, 11_500..14_000, Status::Violated),
+        (14_000, 12_000..16_000, Status::Violated),
+    ] {
+        let mut fixture = Fixture::with_event("action = 'kill', target = 'publisher:b'");
+        let mut exemptions = create_exemptions(ExemptionReason::SenderStopped, 10_000..11_000);
+        exemptions.exemptions.extend(create_exemptions(ExemptionReason::Readmission, 11_000..13_000).exemptions);
+        let exemptions = Arc::new(exemptions);
+        fixture.viewer.set_exemptions(exemptions.clone());
+        fixture.deliver_frames(0..10_000, true);
+        fixture.deliver_frames(resume_ms..23_000, true);
+        fixture.start_next_viewer(joiner_ms.start);
+        fixture.viewer.set_exemptions(exemptions);
+        fixture.deliver_frames(joiner_ms.end..23_000, true);
+        let report = fixture.finish();
+        assert_eq!(report.promises[4].status, expected_status, "{report}");
+    }
+}
+
+#[test]
+fn other_viewers_do_not_hide_one_below_99_percent() {
+    let mut fixture = Fixture::new();
+    for _ in 0..3 {
+        fixture.deliver_frames(0..23_000, true);
+        fixture.start_next_viewer(0);
+    }
+    fixture.deliver_frames(0..15_500, true);
+    fixture.deliver_frames(15_500..16_000, false);
+    fixture.deliver_frames(16_000..23_000, true);
+    let report = fixture.finish();
+    assert!(report.viewers.total.deliveries.all.decoded_percent > Some(99.0), "{report}");
+    assert_eq!(report.promises[4].status, Status::Violated, "{report}");
 }
 
 #[test]

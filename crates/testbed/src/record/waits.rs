@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::exemptions::WaitScope;
 use super::{ClientExemptions, GroupId, ReceiverInfo, ReceiverRole, Recorder, RunTime, round_up_to_ms};
 use crate::member::Member;
 
+/// P5's bound on each wait.
+pub const MAX_WAIT: Duration = Duration::from_secs(3);
 /// Shorter resumptions and gaps are not recorded. They cannot violate P5, and there are many.
 pub(super) const MIN_RECORDED_DURATION: Duration = Duration::from_secs(1);
 
 /// What a client waited for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumIter)]
 pub enum WaitKind {
     /// The first keyframe of a viewer or call party.
     #[strum(to_string = "join or call setup")]
@@ -26,15 +29,28 @@ pub enum WaitKind {
     /// A frame of a restarted publisher.
     #[strum(to_string = "readmission")]
     Readmission,
+    /// A decodable picture that was sent after a relay fault, a change of address or a restart of the publisher.
+    #[strum(to_string = "resumption of the video")]
+    VideoResumption,
+    /// Any decodable picture, after the join.
+    #[strum(to_string = "period without a picture")]
+    VideoGap,
 }
 
-/// A restart of the publisher, after which a waiting viewer had accepted no frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PendingRestart {
-    /// When the publisher started again.
+impl WaitKind {
+    pub(super) fn is_video(self) -> bool {
+        matches!(self, Self::VideoResumption | Self::VideoGap)
+    }
+}
+
+/// The last frame of some kind that a client has accepted.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LastFrame {
+    /// When it was accepted.
     pub time: RunTime,
-    /// The part of [`Wait::judged_ms`] before that.
-    pub earlier_judged_ms: u32,
+    pub send_time: RunTime,
+    /// The index of the client's relay at that time.
+    pub relay: Option<u16>,
 }
 
 /// One period in which a client waited.
@@ -52,8 +68,10 @@ pub struct Wait {
     pub end: RunTime,
     /// The duration without the client's exemptions.
     pub judged_ms: u32,
-    /// The first restart during the wait. For a join without one, the last restart before it.
-    pub restart: Option<PendingRestart>,
+    /// The part that only [`Readmission`](super::ExemptionReason::Readmission) exempts.
+    pub readmission_ms: u32,
+    /// For a readmission or a join, the first restart of the publisher during the wait, or else the last before it.
+    pub restart_time: Option<RunTime>,
 }
 
 impl Recorder {
@@ -67,29 +85,37 @@ impl Recorder {
         })
     }
 
-    /// Records a wait during `period`. The newest frame that the client had before was sent at `last_send_time`.
+    /// Records a wait during `period`. `last_frame` is the newest of the awaited kind that the client had before.
     pub(super) fn add_wait(
         &mut self,
         info: &ReceiverInfo,
         exemptions: &ClientExemptions,
         kind: WaitKind,
         period: Range<RunTime>,
-        last_send_time: RunTime,
+        last_frame: Option<LastFrame>,
     ) {
         let Range { start, end } = period;
-        let is_short = matches!(kind, WaitKind::Resumption | WaitKind::Gap) && end - start < MIN_RECORDED_DURATION;
+        let is_short = !matches!(kind, WaitKind::Join | WaitKind::Readmission) && end - start < MIN_RECORDED_DURATION;
         if is_short || start >= self.schedule.get_counted_end() {
             return;
         }
-        let get_judged_ms = |end| round_up_to_ms(exemptions.get_judged_duration(start..end)) as u32;
+        let last_frame = last_frame.filter(|_| kind != WaitKind::Join);
+        let last_send_time = last_frame.map_or(start, |frame| frame.send_time.min(start));
         let list_restarts = || self.list_restarts(info.role).take_while(|time| *time <= end);
+        let relay = last_frame.and_then(|frame| frame.relay);
+        let scope = WaitScope {
+            is_video: kind.is_video(),
+            needs_relay: relay.is_none_or(|relay| exemptions.has_outage(relay, &(last_send_time..end))),
+            restart_time: list_restarts().find(|time| *time >= last_send_time),
+        };
         let restart_time = match kind {
             WaitKind::Readmission => Some(start),
-            WaitKind::Join => list_restarts().find(|time| *time >= start).or(list_restarts().last()),
-            WaitKind::Resumption | WaitKind::Gap => list_restarts().find(|time| *time > last_send_time),
+            WaitKind::Join => scope.restart_time.or(list_restarts().last()),
+            _ => None,
         };
-        let restart = restart_time.map(|time| PendingRestart { time, earlier_judged_ms: get_judged_ms(time) });
-        let judged_ms = get_judged_ms(end);
+        let get_judged_ms = |scope| round_up_to_ms(exemptions.get_judged_duration(start..end, scope)) as u32;
+        let judged_ms = get_judged_ms(scope);
+        let readmission_ms = get_judged_ms(WaitScope { restart_time: None, ..scope }).saturating_sub(judged_ms);
         self.record.waits.push(Wait {
             kind,
             member: info.member,
@@ -97,7 +123,8 @@ impl Recorder {
             start,
             end,
             judged_ms,
-            restart,
+            readmission_ms,
+            restart_time,
         });
     }
 }

@@ -40,7 +40,7 @@ impl Report {
             duration_s: scenario.duration_s,
             is_passed: false,
             promises: Vec::new(),
-            exemptions: availability::list_exemptions(record, &availability::Readmissions::new(scenario, record)),
+            exemptions: availability::list_exemptions(record),
             expectations: Vec::new(),
             errors: [record.errors.clone(), errors, list_late_events(scenario, &events)].concat(),
             missing_shards: record.missing_shards.clone(),

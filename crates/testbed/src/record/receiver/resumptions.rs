@@ -12,6 +12,7 @@ pub(super) struct Attempt {
     min_send_time: RunTime,
     relay: Option<u16>,
     pub resume_time: Option<RunTime>,
+    pub is_awaiting_picture: bool,
 }
 
 impl Attempt {
@@ -41,7 +42,14 @@ impl ReceiverRecorder {
 
     pub(super) fn start_attempt(&mut self, interruption: Interruption, start: RunTime, min_send_time: RunTime) {
         if self.is_joined && self.close_time.is_none() {
-            self.attempts.push(Attempt { interruption, start, min_send_time, relay: self.relay, resume_time: None });
+            self.attempts.push(Attempt {
+                interruption,
+                start,
+                min_send_time,
+                relay: self.relay,
+                resume_time: None,
+                is_awaiting_picture: self.info.grid.has_video,
+            });
         }
     }
 
@@ -50,6 +58,7 @@ impl ReceiverRecorder {
         recorder: &mut Recorder,
         now: RunTime,
         send_time: RunTime,
+        is_picture: bool,
         is_fluent_video: bool,
     ) {
         let mut attempts = std::mem::take(&mut self.attempts);
@@ -60,6 +69,9 @@ impl ReceiverRecorder {
             if attempt.resume_time.is_none() {
                 attempt.resume_time = Some(now);
                 self.record_wait(recorder, attempt.get_wait_kind(), attempt.start..now);
+            }
+            if is_picture && std::mem::take(&mut attempt.is_awaiting_picture) {
+                self.record_wait(recorder, WaitKind::VideoResumption, attempt.start..now);
             }
             let is_complete = is_fluent_video || !self.info.grid.has_video;
             if is_complete {
