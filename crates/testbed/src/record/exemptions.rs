@@ -34,7 +34,8 @@ pub enum ExemptionReason {
     #[strum(to_string = "no path has room for the video, for pictures only")]
     NoVideoPath,
     /// Another reason applies once a drained relay has exited, for the event's `duration_s` within the period.
-    #[strum(to_string = "a drained relay is down for its duration_s within this period")]
+    /// A draining relay refuses joiners, who are therefore exempt for the whole period.
+    #[strum(to_string = "a drained relay refuses joiners, and is down for its duration_s within this period")]
     RelayDrained,
 }
 
@@ -60,6 +61,8 @@ impl Exemption {
 pub(super) struct WaitScope {
     /// Whether the client waits for a picture.
     pub is_video: bool,
+    /// Whether the client joins, so that a draining relay refuses it.
+    pub is_join: bool,
     /// Whether the client needs a free slot at a relay.
     pub needs_relay: bool,
     /// The first restart of the publisher that made the client part of a readmission.
@@ -117,7 +120,8 @@ impl ClientExemptions {
         let drains = self.drains.iter().filter(|(drain_period, _)| is_overlapping(drain_period, &period));
         let downtime = drains.fold(Duration::ZERO, |sum, (_, downtime)| sum.saturating_add(*downtime));
         let max_stopped_duration = scope.sum_exemptions(self.exemptions.iter().chain(&self.drain_exemptions), &period);
-        (period.end - period.start).saturating_sub(max_stopped_duration.min(stopped_duration.saturating_add(downtime)))
+        let limit = if scope.is_join { Duration::MAX } else { stopped_duration.saturating_add(downtime) };
+        (period.end - period.start).saturating_sub(max_stopped_duration.min(limit))
     }
 
     /// Returns whether a fault separates the client from `relay` at some time during `period`.
@@ -134,7 +138,7 @@ impl ClientExemptions {
     /// Returns whether the decoded share leaves out a frame that is captured or that arrives at `time`.
     #[inline]
     pub(super) fn excludes_frame(&self, time: RunTime) -> bool {
-        let scope = WaitScope { is_video: false, needs_relay: false, restart_time: None };
+        let scope = WaitScope { is_video: false, is_join: false, needs_relay: false, restart_time: None };
         self.exemptions
             .iter()
             .any(|exemption| (exemption.start..exemption.end).contains(&time) && scope.is_covered(exemption))

@@ -15,7 +15,10 @@ pub const MAX_WAIT: Duration = Duration::from_secs(3);
 pub(super) const MIN_RECORDED_DURATION: Duration = Duration::from_secs(1);
 
 /// What a client waited for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumIter)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display, strum::EnumIter,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum WaitKind {
     /// The first keyframe of a viewer or call party.
     #[strum(to_string = "join or call setup")]
@@ -38,7 +41,8 @@ pub enum WaitKind {
 }
 
 impl WaitKind {
-    pub(super) fn is_video(self) -> bool {
+    /// Returns whether only a picture ends the wait, so that audio may have been playing.
+    pub fn is_video(self) -> bool {
         matches!(self, Self::VideoResumption | Self::VideoGap)
     }
 }
@@ -105,6 +109,7 @@ impl Recorder {
         let relay = last_frame.and_then(|frame| frame.relay);
         let scope = WaitScope {
             is_video: kind.is_video(),
+            is_join: kind == WaitKind::Join,
             needs_relay: relay.is_none_or(|relay| exemptions.has_outage(relay, &(last_send_time..end))),
             restart_time: list_restarts().find(|time| *time >= last_send_time),
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use strum::IntoEnumIterator;
 
-use super::fields::{ExemptionReport, PromiseReport, Status, compute_percent};
+use super::fields::{ExemptionReport, MissReport, PromiseReport, Report, Status, compute_percent};
 use crate::record::{DecodedShare, Exemption, FrameCounts, MAX_WAIT, Record, RunTime, Series, Wait, WaitKind};
 use crate::scenario::Scenario;
 
@@ -53,32 +53,46 @@ pub(super) fn list_exemptions(record: &Record) -> Vec<ExemptionReport> {
     record.exemptions.iter().map(create_report).collect()
 }
 
+fn list_viewer_shares(record: &Record) -> impl Iterator<Item = (f64, &DecodedShare)> {
+    record.decoded_shares.iter().filter_map(|share| {
+        Some((compute_percent(share.accepted_count, share.accepted_count + share.undecoded_count)?, share))
+    })
+}
+
+pub(super) fn count_misses(record: &Record) -> MissReport {
+    let mut wait_counts = BTreeMap::new();
+    for wait in record.waits.iter().filter(|wait| wait.judged_ms > MAX_WAIT_MS) {
+        *wait_counts.entry(wait.kind).or_default() += 1;
+    }
+    let low_shares = list_viewer_shares(record).filter(|(percent, _)| *percent < MIN_DECODED_PERCENT);
+    MissReport { wait_counts, undecoded_viewer_count: low_shares.count() as u64 }
+}
+
 fn get_link_name(scenario: &Scenario, link: u16) -> &str {
     scenario.links.keys().nth(link.into()).map_or("default", String::as_str)
 }
 
-fn evaluate_waits(scenario: &Scenario, record: &Record, promise: &mut PromiseReport) {
+fn evaluate_waits(scenario: &Scenario, record: &Record, misses: &MissReport, promise: &mut PromiseReport) {
     for kind in WaitKind::iter() {
         let waits = record.waits.iter().filter(|wait| wait.kind == kind);
-        let judged = waits.map(|wait| (wait.judged_ms, wait)).filter(|(judged_ms, _)| *judged_ms > 0);
-        let Some((max_ms, longest)) = judged.clone().max_by_key(|(judged_ms, _)| *judged_ms) else { continue };
+        let Some(longest) = waits.filter(|wait| wait.judged_ms > 0).max_by_key(|wait| wait.judged_ms) else { continue };
+        let max_ms = longest.judged_ms;
         let mut detail = format!("the longest {kind} took {max_ms} ms");
         promise.add_result(max_ms <= MAX_WAIT_MS);
-        if max_ms > MAX_WAIT_MS {
+        if let Some(miss_count) = misses.wait_counts.get(&kind) {
             detail += &format!(
-                " ({} on link {}, {:.2} to {:.2} s), and {} took over {MAX_WAIT_MS} ms",
+                " ({} on link {}, {:.2} to {:.2} s), and {miss_count} took over {MAX_WAIT_MS} ms",
                 longest.member,
                 get_link_name(scenario, longest.group.link),
                 convert_to_seconds(longest.start),
                 convert_to_seconds(longest.end),
-                judged.filter(|(judged_ms, _)| *judged_ms > MAX_WAIT_MS).count(),
             );
         }
         promise.details.push(detail);
     }
 }
 
-fn evaluate_decoded_share(scenario: &Scenario, record: &Record, promise: &mut PromiseReport) {
+fn evaluate_decoded_share(scenario: &Scenario, record: &Record, misses: &MissReport, promise: &mut PromiseReport) {
     let mut counts_by_link = BTreeMap::<u16, FrameCounts>::new();
     for (id, group) in
         record.groups.iter().filter(|(id, group)| id.series == Series::Viewers && group.arrival_count > 0)
@@ -95,11 +109,7 @@ fn evaluate_decoded_share(scenario: &Scenario, record: &Record, promise: &mut Pr
         let name = get_link_name(scenario, link);
         promise.details.push(format!("the lowest decoded share is {percent:.3}%, on link {name}"));
     }
-    let compute_viewer_share = |share: &DecodedShare| {
-        Some((compute_percent(share.accepted_count, share.accepted_count + share.undecoded_count)?, *share))
-    };
-    let shares = record.decoded_shares.iter().filter_map(compute_viewer_share);
-    if let Some((percent, lowest)) = shares.clone().min_by(|left, right| left.0.total_cmp(&right.0)) {
+    if let Some((percent, lowest)) = list_viewer_shares(record).min_by(|left, right| left.0.total_cmp(&right.0)) {
         promise.add_result(percent >= MIN_DECODED_PERCENT);
         promise.details.push(format!(
             "the lowest decoded share of one viewer is {percent:.3}% ({} on link {}, {} undecoded frames), and {} are below \
@@ -107,7 +117,7 @@ fn evaluate_decoded_share(scenario: &Scenario, record: &Record, promise: &mut Pr
             lowest.member,
             get_link_name(scenario, lowest.link),
             lowest.undecoded_count,
-            shares.filter(|(percent, _)| *percent < MIN_DECODED_PERCENT).count(),
+            misses.undecoded_viewer_count,
         ));
     }
     let count_excluded = |counts: &FrameCounts| counts.undecoded_count - counts.judged_undecoded_count;
@@ -117,15 +127,12 @@ fn evaluate_decoded_share(scenario: &Scenario, record: &Record, promise: &mut Pr
     }
 }
 
-pub(super) fn evaluate_availability(
-    scenario: &Scenario,
-    record: &Record,
-    exemptions: &[ExemptionReport],
-) -> PromiseReport {
+pub(super) fn evaluate_availability(scenario: &Scenario, record: &Record, report: &Report) -> PromiseReport {
+    let Report { exemptions, misses, .. } = report;
     let title = "viewers decode 99% of arriving frames, and no client waits over 3 s";
     let mut promise = PromiseReport { name: "P5", title, status: Status::NotExamined, details: Vec::new() };
-    evaluate_waits(scenario, record, &mut promise);
-    evaluate_decoded_share(scenario, record, &mut promise);
+    evaluate_waits(scenario, record, misses, &mut promise);
+    evaluate_decoded_share(scenario, record, misses, &mut promise);
     for ExemptionReport { start_s, end_s, reason, client_count } in exemptions.iter().take(MAX_LISTED_EXEMPTION_COUNT) {
         promise
             .details

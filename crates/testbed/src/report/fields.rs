@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::record::{Delivery, ExemptionReason, Histogram, LeakSearch, PARTS_PER_MILLION};
+use crate::record::{Delivery, ExemptionReason, Histogram, LeakSearch, PARTS_PER_MILLION, WaitKind};
 
 /// A summary of durations in milliseconds. The quantiles of an empty distribution are null.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -305,6 +305,24 @@ pub struct PromiseReport {
     pub details: Vec<String>,
 }
 
+/// The violations of P5.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct MissReport {
+    /// The number of waits of over 3 s, for each kind that has any.
+    pub wait_counts: BTreeMap<WaitKind, u64>,
+    /// The number of viewers that decoded less than 99% of the arriving frames.
+    pub undecoded_viewer_count: u64,
+}
+
+impl MissReport {
+    /// Returns whether P5 is violated by waits for a picture and by nothing else.
+    pub fn is_video_only(&self) -> bool {
+        !self.wait_counts.is_empty()
+            && self.wait_counts.keys().all(|kind| kind.is_video())
+            && self.undecoded_viewer_count == 0
+    }
+}
+
 /// A period in which P5's clock was stopped for some clients.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[allow(missing_docs)]
@@ -340,6 +358,8 @@ pub struct Report {
     pub promises: Vec<PromiseReport>,
     /// What the verdict on P5 left out.
     pub exemptions: Vec<ExemptionReport>,
+    /// What violated P5.
+    pub misses: MissReport,
     pub expectations: Vec<ExpectationReport>,
     /// Why the run is invalid.
     pub errors: Vec<String>,

@@ -41,6 +41,7 @@ impl Report {
             is_passed: false,
             promises: Vec::new(),
             exemptions: availability::list_exemptions(record),
+            misses: availability::count_misses(record),
             expectations: Vec::new(),
             errors: [record.errors.clone(), errors, list_late_events(scenario, &events)].concat(),
             missing_shards: record.missing_shards.clone(),

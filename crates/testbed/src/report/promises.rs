@@ -70,6 +70,6 @@ pub(super) fn evaluate_promises(
             "receivers accept only genuine, fresh frames, once and in order",
             &frame_checks,
         ),
-        evaluate_availability(scenario, record, &report.exemptions),
+        evaluate_availability(scenario, record, report),
     ]
 }
