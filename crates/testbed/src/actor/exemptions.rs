@@ -82,7 +82,7 @@ impl ExemptionCache {
             is_broadcast: route.is_broadcast(),
             has_standby: route.get_standby_route(&context.plan).is_some(),
         };
-        let compute = || Arc::new(compute_exemptions(&context.plan, faults, &context.hostile_periods, route));
+        let compute = || Arc::new(compute_exemptions(context, faults, route));
         self.0.entry(class).or_insert_with(compute).clone()
     }
 }
@@ -251,20 +251,15 @@ fn add_exemption(exemptions: &mut Vec<Exemption>, period: Range<Duration>, reaso
     }
 }
 
-fn compute_exemptions(
-    plan: &Plan,
-    faults: &FaultTable,
-    hostile_periods: &[(Member, Range<Duration>)],
-    route: Route,
-) -> ClientExemptions {
-    let mut result = scan_periods(plan, faults, hostile_periods, route, false);
+fn compute_exemptions(context: &Context, faults: &FaultTable, route: Route) -> ClientExemptions {
+    let mut result = scan_periods(context, faults, route, false);
     for fault in faults.list_all().iter().filter(|fault| fault.effect == Effect::Drain) {
         let period = get_disabling_period(fault);
-        let period = convert_period(period.start..period.end.min(plan.scenario.get_duration()));
+        let period = convert_period(period.start..period.end.min(context.plan.scenario.get_duration()));
         result.drains.push((period, fault.end.map_or(Duration::MAX, |end| end - fault.start)));
     }
     if !result.drains.is_empty() {
-        let mut drained = scan_periods(plan, faults, hostile_periods, route, true);
+        let mut drained = scan_periods(context, faults, route, true);
         drained.exemptions.retain(|exemption| !result.exemptions.contains(exemption));
         result.drain_exemptions = drained.exemptions;
         result.relay_outages = drained.relay_outages;
@@ -273,13 +268,8 @@ fn compute_exemptions(
 }
 
 /// Examines each period in which nothing changes. `is_drain_disabling` decides whether drained relays count as down.
-fn scan_periods(
-    plan: &Plan,
-    faults: &FaultTable,
-    hostile_periods: &[(Member, Range<Duration>)],
-    route: Route,
-    is_drain_disabling: bool,
-) -> ClientExemptions {
+fn scan_periods(context: &Context, faults: &FaultTable, route: Route, is_drain_disabling: bool) -> ClientExemptions {
+    let Context { plan, hostile_periods, bottleneck_period, .. } = context;
     let duration = plan.scenario.get_duration();
     let viewer_limit = get_viewer_limit(plan, &route);
     let readmissions = list_readmissions(plan, faults, &route);
@@ -287,7 +277,8 @@ fn scan_periods(
         .list_all()
         .iter()
         .map(get_disabling_period)
-        .chain(hostile_periods.iter().map(|(_, period)| period.clone()));
+        .chain(hostile_periods.iter().map(|(_, period)| period.clone()))
+        .chain(bottleneck_period.clone());
     let mut edges: BTreeSet<_> = periods.flat_map(|period| [period.start, period.end.min(duration)]).collect();
     edges.extend([Duration::ZERO, duration]);
     if viewer_limit.is_some() || get_egress_limit_kbps(plan, &route).is_some() {
@@ -354,8 +345,16 @@ fn scan_periods(
             add_exemption(&mut result.exemptions, start..end, ExemptionReason::RelaysFull);
         }
         let has_room = !is_audio_only && snapshot.has_share_for_video(&route, video_relay_count, &(start..end));
+        let has_rate_limit = || {
+            snapshot.list_serving_relays(&route, f64::INFINITY).is_empty()
+                || get_egress_limit_kbps(plan, &route).is_some()
+                || plan.scenario.simulator.zone_link.is_some()
+                || bottleneck_period.as_ref().is_some_and(|period| period.contains(&start))
+        };
         if route.has_video && !has_room {
             add_exemption(&mut result.exemptions, start..end, ExemptionReason::NoVideoPath);
+        } else if route.has_video && has_rate_limit() {
+            add_exemption(&mut result.exemptions, start..end, ExemptionReason::RateLimited);
         }
     }
     // Handshakes that fit into P5's bound do not prevent it.

@@ -33,6 +33,10 @@ pub enum ExemptionReason {
     /// No path has room for the lowest rendition. It applies only to waits for a picture.
     #[strum(to_string = "no path has room for the video, for pictures only")]
     NoVideoPath,
+    /// Every path has a rate limit, behind which P5 promises no video. It applies only to a period without a picture that
+    /// follows no relay fault, so joins and resumptions of the video are still judged.
+    #[strum(to_string = "every path has a rate limit, for periods without a picture that follow no relay fault")]
+    RateLimited,
     /// Another reason applies once a drained relay has exited, for the event's `duration_s` within the period.
     /// A draining relay refuses joiners, who are therefore exempt for the whole period.
     #[strum(to_string = "a drained relay refuses joiners, and is down for its duration_s within this period")]
@@ -61,6 +65,8 @@ impl Exemption {
 pub(super) struct WaitScope {
     /// Whether the client waits for a picture.
     pub is_video: bool,
+    /// Whether that wait neither is a resumption nor starts within 3 s of a relay fault.
+    pub is_steady_video: bool,
     /// Whether the client joins, so that a draining relay refuses it.
     pub is_join: bool,
     /// Whether the client needs a free slot at a relay.
@@ -75,6 +81,7 @@ impl WaitScope {
             ExemptionReason::RelaysFull => self.needs_relay,
             ExemptionReason::Readmission => self.restart_time.is_some_and(|time| time <= exemption.start),
             ExemptionReason::NoVideoPath => self.is_video,
+            ExemptionReason::RateLimited => self.is_steady_video,
             _ => true,
         }
     }
@@ -138,7 +145,13 @@ impl ClientExemptions {
     /// Returns whether the decoded share leaves out a frame that is captured or that arrives at `time`.
     #[inline]
     pub(super) fn excludes_frame(&self, time: RunTime) -> bool {
-        let scope = WaitScope { is_video: false, is_join: false, needs_relay: false, restart_time: None };
+        let scope = WaitScope {
+            is_video: false,
+            is_steady_video: false,
+            is_join: false,
+            needs_relay: false,
+            restart_time: None,
+        };
         self.exemptions
             .iter()
             .any(|exemption| (exemption.start..exemption.end).contains(&time) && scope.is_covered(exemption))

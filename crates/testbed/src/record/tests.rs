@@ -248,6 +248,18 @@ fn audio_does_not_end_a_wait_for_video() {
     }
 }
 
+#[test]
+fn a_rate_limit_exempts_no_video_that_stops_at_or_soon_after_a_relay_fault() {
+    for (start_ms, expected_status) in [(9000, Status::Violated), (12_100, Status::Violated), (14_000, Status::Held)] {
+        let mut fixture = Fixture::new();
+        fixture.viewer.set_exemptions(Arc::new(create_exemptions(ExemptionReason::RateLimited, 0..23_000)));
+        fixture.deliver_frames(0..start_ms, true);
+        fixture.has_video = false;
+        fixture.deliver_frames(start_ms..23_000, true);
+        assert_eq!(fixture.finish().promises[4].status, expected_status, "start_ms = {start_ms}");
+    }
+}
+
 /// Returns the verdict on a viewer at relay 0 that has no frame from 14 to 18 s.
 fn evaluate_gap(exemptions: ClientExemptions) -> Status {
     let mut fixture = Fixture::new();
@@ -309,12 +321,12 @@ fn a_readmission_is_exempt_only_for_the_time_that_the_scenario_implies() {
 #[test]
 fn other_viewers_do_not_hide_one_below_99_percent() {
     let mut fixture = Fixture::new();
-    for _ in 0..3 {
+    for _ in 0..9 {
         fixture.deliver_frames(0..23_000, true);
         fixture.start_next_viewer(0);
     }
-    fixture.deliver_frames(0..15_500, true);
-    fixture.deliver_frames(15_500..16_000, false);
+    fixture.deliver_frames(0..15_000, true);
+    fixture.deliver_frames(15_000..16_000, false);
     fixture.deliver_frames(16_000..23_000, true);
     let report = fixture.finish();
     assert!(report.viewers.total.deliveries.all.decoded_percent > Some(99.0), "{report}");

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::exemptions::WaitScope;
-use super::{ClientExemptions, GroupId, ReceiverInfo, ReceiverRole, Recorder, RunTime, round_up_to_ms};
+use super::{ClientExemptions, GroupId, Interruption, ReceiverInfo, ReceiverRole, Recorder, RunTime, round_up_to_ms};
 use crate::member::Member;
 
 /// P5's bound on each wait.
@@ -107,7 +107,11 @@ impl Recorder {
         let last_send_time = last_frame.map_or(start, |frame| frame.send_time.min(start));
         let list_restarts = || self.list_restarts(info.role).take_while(|time| *time <= end);
         let relay = last_frame.and_then(|frame| frame.relay);
+        let is_recent_fault = |(time, interruption): &(RunTime, Interruption)| {
+            matches!(interruption, Interruption::RelayFault { .. }) && (*time..*time + MAX_WAIT).contains(&start)
+        };
         let scope = WaitScope {
+            is_steady_video: kind == WaitKind::VideoGap && !self.schedule.interruptions.iter().any(is_recent_fault),
             is_video: kind.is_video(),
             is_join: kind == WaitKind::Join,
             needs_relay: relay.is_none_or(|relay| exemptions.has_outage(relay, &(last_send_time..end))),

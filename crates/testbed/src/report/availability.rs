@@ -9,6 +9,9 @@ use crate::record::{DecodedShare, Exemption, FrameCounts, MAX_WAIT, Record, RunT
 use crate::scenario::Scenario;
 
 const MIN_DECODED_PERCENT: f64 = 99.0;
+/// About a minute of audio and video. A viewer with fewer frames may leave 1% of this many undecoded, since 1% of a short
+/// stay is less than one late batch. The share of its link profile has no such allowance.
+const MIN_SAMPLE_COUNT: u64 = 5000;
 const MAX_WAIT_MS: u32 = MAX_WAIT.as_millis() as u32;
 /// The verdict's text lists this many exemptions. The report's `exemptions` has all.
 const MAX_LISTED_EXEMPTION_COUNT: usize = 5;
@@ -55,7 +58,8 @@ pub(super) fn list_exemptions(record: &Record) -> Vec<ExemptionReport> {
 
 fn list_viewer_shares(record: &Record) -> impl Iterator<Item = (f64, &DecodedShare)> {
     record.decoded_shares.iter().filter_map(|share| {
-        Some((compute_percent(share.accepted_count, share.accepted_count + share.undecoded_count)?, share))
+        let frame_count = (share.accepted_count + share.undecoded_count).max(MIN_SAMPLE_COUNT);
+        Some((compute_percent(frame_count - share.undecoded_count, frame_count)?, share))
     })
 }
 
@@ -112,11 +116,11 @@ fn evaluate_decoded_share(scenario: &Scenario, record: &Record, misses: &MissRep
     if let Some((percent, lowest)) = list_viewer_shares(record).min_by(|left, right| left.0.total_cmp(&right.0)) {
         promise.add_result(percent >= MIN_DECODED_PERCENT);
         promise.details.push(format!(
-            "the lowest decoded share of one viewer is {percent:.3}% ({} on link {}, {} undecoded frames), and {} are below \
-             {MIN_DECODED_PERCENT}%",
+            "the worst viewer ({} on link {}) left {} of {} frames undecoded, and {} decoded too few",
             lowest.member,
             get_link_name(scenario, lowest.link),
             lowest.undecoded_count,
+            lowest.accepted_count + lowest.undecoded_count,
             misses.undecoded_viewer_count,
         ));
     }

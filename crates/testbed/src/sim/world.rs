@@ -86,6 +86,9 @@ impl<'a> World<'a> {
             (Member::Relay(fault.relay), period.start..period.end + TICK)
         };
         let hostile_periods = simulator.control_faults.iter().map(get_hostile_period).collect();
+        let bottleneck =
+            fault_config.bottleneck.as_ref().filter(|it| it.datagrams_per_s.min(it.bytes_per_s).is_finite());
+        let bottleneck_period = bottleneck.map(|bottleneck| bottleneck.period.clone());
         let mut wire = Wire::default();
         wire.shared_queue =
             fault_config.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
@@ -95,7 +98,14 @@ impl<'a> World<'a> {
         let disk = MemoryStorage::from(deployment.create_roster_history(&plan));
         Self {
             fault_scheduler: FaultScheduler::new(&plan),
-            context: Arc::new(Context { plan, deployment, origin: START + WARM_UP, clocks, hostile_periods }),
+            context: Arc::new(Context {
+                plan,
+                deployment,
+                origin: START + WARM_UP,
+                clocks,
+                hostile_periods,
+                bottleneck_period,
+            }),
             fault_config,
             now: get_now(START),
             entropy: Entropy::from_seed(seed),

@@ -3,13 +3,15 @@
 use std::path::Path;
 
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::sweep_seeds;
+use blindrelay_testbed::sim::{FaultConfig, simulate};
+
+use crate::assert_seeds_pass;
 
 #[track_caller]
 fn assert_scenario_passes(name: &str, seed_count: usize) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
-    let sweep = sweep_seeds(&Scenario::load(&path).unwrap(), seed_count);
-    assert!(sweep.is_passed, "{sweep}");
+    let create_report = |scenario: &Scenario| simulate(scenario, &FaultConfig::default()).report;
+    assert_seeds_pass(&Scenario::load(&path).unwrap(), seed_count, create_report);
 }
 
 #[test]

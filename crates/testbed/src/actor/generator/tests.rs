@@ -112,8 +112,14 @@ fn run_echo_client(has_lookahead: bool, effect: Effect) -> (Trace, Trace, usize)
     let deployment = Deployment::new(topology, 1);
     let share = Share { clients: None, streams: Vec::new(), is_standby: false };
     let credentials = Credentials::prepare(&plan, &deployment, &share, Entropy::from_seed(1));
-    let context =
-        Arc::new(Context { plan, deployment, origin: Instant::ZERO, clocks: None, hostile_periods: Vec::new() });
+    let context = Arc::new(Context {
+        plan,
+        deployment,
+        origin: Instant::ZERO,
+        clocks: None,
+        hostile_periods: Vec::new(),
+        bottleneck_period: None,
+    });
     let mut generator = Generator::new(context.clone(), &share, 0, credentials, Entropy::from_seed(2));
     if has_lookahead {
         generator.enable_lookahead();
