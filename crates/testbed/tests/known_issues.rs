@@ -58,9 +58,25 @@ fn every_random_schedule_keeps_p5() {
     assert_p5_holds((91_000_000..91_001_000).map(|seed| simulate_random(seed).report));
 }
 
-/// Either a fast readmission or a verdict that bounds its exemption would pass.
+/// The publisher restarts behind a hop with a round trip of 600 ms and 20% loss.
 #[test]
-#[should_panic(expected = "P5 is reported as held")]
+#[should_panic(expected = "P5 is violated")]
+fn audience_returns_after_a_restart_behind_a_distant_lossy_hop() {
+    let texts = [include_str!("known-issues/random-7000448.toml"), include_str!("known-issues/random-5202438.toml")];
+    let reports = texts.map(|text| simulate(&Scenario::parse(text).unwrap(), &FaultConfig::default()).report);
+    for report in &reports {
+        assert!(report.list_failures().iter().all(|failure| failure.starts_with("P5")), "{report}");
+    }
+    assert_p5_holds(reports.into_iter());
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn audience_returns_within_3_s_of_a_restart_on_a_narrow_uplink() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/restart-on-narrow-uplink.toml")));
+}
+
+#[test]
 fn slow_readmission_violates_p5() {
     for report in simulate_seeds(include_str!("known-issues/restart-on-narrow-uplink.toml")) {
         let resume_ms = report.viewers.total.restart_resume_ms.max.unwrap();

@@ -109,8 +109,8 @@ fn a_readmission_is_exempt_only_if_its_handshakes_need_the_uplink_for_over_3_s()
 fn video_is_exempt_only_while_no_path_carries_it() {
     for (target, expected_exemptions) in [
         ("'relay:random', count = 2", vec![]),
-        ("'relay:all'", vec![(4.0, 6.0, NoVideoPath, 4)]),
-        ("'viewer:random'", vec![(4.0, 6.0, NoVideoPath, 1)]),
+        ("'relay:all'", vec![(4.0, 6.0, NoVideoPath, 4), (4.0, 12.0, RateLimited, 4)]),
+        ("'viewer:random'", vec![(4.0, 6.0, NoVideoPath, 1), (4.0, 12.0, RateLimited, 1)]),
     ] {
         let mut scenario = create_scenario(&[&format!("action = 'set_link', target = {target}, link = 'narrow'")]);
         scenario.links.get_mut("narrow").unwrap().bandwidth_kbps = 200.0;

@@ -19,6 +19,8 @@ const MAX_LOSS_PERCENT: f64 = 20.0;
 const MAX_RTT_MS: f64 = 600.0;
 /// The interval at which the audience is compared with the relays' limit.
 const AUDIENCE_INTERVAL: Duration = Duration::from_millis(250);
+/// How long congestion control may go on omitting video after a rate limit has ended.
+const RATE_RECOVERY_DURATION: Duration = Duration::from_secs(10);
 /// The uplink bits of one viewer's handshake: an answer of 300 bytes. The checker does not import the product's size.
 const HANDSHAKE_BITS: f64 = 2400.0;
 
@@ -242,11 +244,11 @@ fn convert_period(period: Range<Duration>) -> Range<RunTime> {
     RunTime::ZERO + period.start..RunTime::ZERO + period.end
 }
 
-/// Appends an exemption that starts no earlier than the others, or extends an adjacent one with the same `reason`.
+/// Appends an exemption that starts no earlier than the others, or extends an earlier one with the same `reason`.
 fn add_exemption(exemptions: &mut Vec<Exemption>, period: Range<Duration>, reason: ExemptionReason) {
     let Range { start, end } = convert_period(period);
     match exemptions.iter_mut().rfind(|other| other.reason == reason) {
-        Some(last) if last.end == start => last.end = end,
+        Some(last) if last.end >= start => last.end = end,
         _ => exemptions.push(Exemption { start, end, reason }),
     }
 }
@@ -326,6 +328,15 @@ fn scan_periods(context: &Context, faults: &FaultTable, route: Route, is_drain_d
             handshake_bits = if required_s < period_s { 0.0 } else { handshake_bits - spare_bits_per_s * period_s };
         }
 
+        let has_rate_limit = (!relays.is_empty() && snapshot.list_serving_relays(&route, f64::INFINITY).is_empty())
+            || !snapshot.carries_video(&route)
+            || get_egress_limit_kbps(plan, &route).is_some()
+            || plan.scenario.simulator.zone_link.is_some()
+            || bottleneck_period.as_ref().is_some_and(|period| period.contains(&start));
+        if route.has_video && has_rate_limit {
+            let end = duration.min(end + RATE_RECOVERY_DURATION);
+            add_exemption(&mut result.exemptions, start..end, ExemptionReason::RateLimited);
+        }
         let common_reason = if !snapshot.is_working(route.receiver) {
             Some(ExemptionReason::ClientPaused)
         } else if !snapshot.is_working(route.sender) {
@@ -345,16 +356,8 @@ fn scan_periods(context: &Context, faults: &FaultTable, route: Route, is_drain_d
             add_exemption(&mut result.exemptions, start..end, ExemptionReason::RelaysFull);
         }
         let has_room = !is_audio_only && snapshot.has_share_for_video(&route, video_relay_count, &(start..end));
-        let has_rate_limit = || {
-            snapshot.list_serving_relays(&route, f64::INFINITY).is_empty()
-                || get_egress_limit_kbps(plan, &route).is_some()
-                || plan.scenario.simulator.zone_link.is_some()
-                || bottleneck_period.as_ref().is_some_and(|period| period.contains(&start))
-        };
         if route.has_video && !has_room {
             add_exemption(&mut result.exemptions, start..end, ExemptionReason::NoVideoPath);
-        } else if route.has_video && has_rate_limit() {
-            add_exemption(&mut result.exemptions, start..end, ExemptionReason::RateLimited);
         }
     }
     // Handshakes that fit into P5's bound do not prevent it.

@@ -33,9 +33,11 @@ pub enum ExemptionReason {
     /// No path has room for the lowest rendition. It applies only to waits for a picture.
     #[strum(to_string = "no path has room for the video, for pictures only")]
     NoVideoPath,
-    /// Every path has a rate limit, behind which P5 promises no video. It applies only to a period without a picture that
+    /// Every path has had a rate limit within 10 s, behind which P5 promises no video. It applies only to a period without a picture that
     /// follows no relay fault, so joins and resumptions of the video are still judged.
-    #[strum(to_string = "every path has a rate limit, for periods without a picture that follow no relay fault")]
+    #[strum(
+        to_string = "every path has had a rate limit within 10 s, for periods without a picture that follow no relay fault"
+    )]
     RateLimited,
     /// Another reason applies once a drained relay has exited, for the event's `duration_s` within the period.
     /// A draining relay refuses joiners, who are therefore exempt for the whole period.

@@ -56,6 +56,23 @@ pub(super) fn list_exemptions(record: &Record) -> Vec<ExemptionReport> {
     record.exemptions.iter().map(create_report).collect()
 }
 
+fn sum_frames_by_link(record: &Record) -> BTreeMap<u16, FrameCounts> {
+    let mut counts_by_link = BTreeMap::<u16, FrameCounts>::new();
+    for (id, group) in
+        record.groups.iter().filter(|(id, group)| id.series == Series::Viewers && group.arrival_count > 0)
+    {
+        counts_by_link.entry(id.link).or_default().merge(&group.all.counts);
+    }
+    counts_by_link
+}
+
+fn list_link_shares(counts_by_link: &BTreeMap<u16, FrameCounts>) -> impl Iterator<Item = (f64, u16)> {
+    counts_by_link.iter().filter_map(|(link, counts)| {
+        let arrived_count = counts.judged_accepted_count + counts.judged_undecoded_count;
+        Some((compute_percent(counts.judged_accepted_count, arrived_count)?, *link))
+    })
+}
+
 fn list_viewer_shares(record: &Record) -> impl Iterator<Item = (f64, &DecodedShare)> {
     record.decoded_shares.iter().filter_map(|share| {
         let frame_count = (share.accepted_count + share.undecoded_count).max(MIN_SAMPLE_COUNT);
@@ -69,7 +86,25 @@ pub(super) fn count_misses(record: &Record) -> MissReport {
         *wait_counts.entry(wait.kind).or_default() += 1;
     }
     let low_shares = list_viewer_shares(record).filter(|(percent, _)| *percent < MIN_DECODED_PERCENT);
-    MissReport { wait_counts, undecoded_viewer_count: low_shares.count() as u64 }
+    let low_link_count =
+        list_link_shares(&sum_frames_by_link(record)).filter(|(percent, _)| *percent < MIN_DECODED_PERCENT).count();
+    MissReport {
+        wait_counts,
+        undecoded_viewer_count: low_shares.count() as u64,
+        undecoded_link_count: low_link_count as u64,
+    }
+}
+
+impl Report {
+    /// If only late video or the decoded shares of single viewers violate P5, removes P5 from `promises` and returns its
+    /// details. A test of such an open bug can thereby assert everything else first.
+    pub fn take_partial_miss(&mut self) -> Option<String> {
+        let is_partial =
+            self.misses.wait_counts.keys().all(|kind| kind.is_video()) && self.misses.undecoded_link_count == 0;
+        let is_missed = |promise: &PromiseReport| promise.name == "P5" && promise.status == Status::Violated;
+        let index = self.promises.iter().position(is_missed).filter(|_| is_partial)?;
+        Some(self.promises.remove(index).details.join("; "))
+    }
 }
 
 fn get_link_name(scenario: &Scenario, link: u16) -> &str {
@@ -97,18 +132,8 @@ fn evaluate_waits(scenario: &Scenario, record: &Record, misses: &MissReport, pro
 }
 
 fn evaluate_decoded_share(scenario: &Scenario, record: &Record, misses: &MissReport, promise: &mut PromiseReport) {
-    let mut counts_by_link = BTreeMap::<u16, FrameCounts>::new();
-    for (id, group) in
-        record.groups.iter().filter(|(id, group)| id.series == Series::Viewers && group.arrival_count > 0)
-    {
-        counts_by_link.entry(id.link).or_default().merge(&group.all.counts);
-    }
-    let compute_share = |(link, counts): (&u16, &FrameCounts)| {
-        let arrived_count = counts.judged_accepted_count + counts.judged_undecoded_count;
-        Some((compute_percent(counts.judged_accepted_count, arrived_count)?, *link))
-    };
-    let shares = counts_by_link.iter().filter_map(compute_share);
-    if let Some((percent, link)) = shares.min_by(|left, right| left.0.total_cmp(&right.0)) {
+    let counts_by_link = sum_frames_by_link(record);
+    if let Some((percent, link)) = list_link_shares(&counts_by_link).min_by(|left, right| left.0.total_cmp(&right.0)) {
         promise.add_result(percent >= MIN_DECODED_PERCENT);
         let name = get_link_name(scenario, link);
         promise.details.push(format!("the lowest decoded share is {percent:.3}%, on link {name}"));

@@ -312,15 +312,8 @@ pub struct MissReport {
     pub wait_counts: BTreeMap<WaitKind, u64>,
     /// The number of viewers that decoded less than 99% of the arriving frames.
     pub undecoded_viewer_count: u64,
-}
-
-impl MissReport {
-    /// Returns whether P5 is violated by waits for a picture and by nothing else.
-    pub fn is_video_only(&self) -> bool {
-        !self.wait_counts.is_empty()
-            && self.wait_counts.keys().all(|kind| kind.is_video())
-            && self.undecoded_viewer_count == 0
-    }
+    /// The number of link profiles whose viewers together did.
+    pub undecoded_link_count: u64,
 }
 
 /// A period in which P5's clock was stopped for some clients.

@@ -6,7 +6,7 @@ use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, Sweep, simulate};
 
-use crate::{SEED_COUNT, assert_sweep_passes, simulate_judged};
+use crate::{SEED_COUNT, assert_no_seed_misses, assert_sweep_passes, simulate_judged};
 
 const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";
 const MANY_VIEWERS: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 200 }]";
@@ -85,6 +85,7 @@ fn joiners_get_a_keyframe_while_the_budget_withholds_video() {
 }
 
 #[test]
+#[should_panic(expected = "P5 is missed in part")]
 fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
     let workload = "calls = { count = 6, media = 'audio', ramp_s = 2, mean_duration_s = 1000 }
         broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 80, joins_per_s = 1, removals_per_s = 1 }]
@@ -94,13 +95,14 @@ fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
 }
 
 #[test]
+#[should_panic(expected = "P5 is missed in part")]
 fn repair_does_not_multiply_the_load_on_a_short_queue() {
     const MAX_LOAD_RATIO: f64 = 1.1;
     let text = create_scenario_text(MANY_VIEWERS, "");
     let demand = measure_demand(&text, BottleneckScope::Clients);
     let fault_config =
         limit_datagrams(Bottleneck { max_queue_delay: Duration::from_millis(25), ..demand.clone() }, 1.1);
-    let sweep = Sweep::run(&Scenario::parse(&text).unwrap(), SEED_COUNT, |scenario| {
+    assert_no_seed_misses(&text, |scenario| {
         let mut simulation = simulate(scenario, &fault_config);
         let offered_count: u64 = simulation.offered_loads[10..20].iter().map(|load| load.datagram_count).sum();
         let load_ratio = offered_count as f64 / 10.0 / demand.datagrams_per_s;
@@ -111,7 +113,6 @@ fn repair_does_not_multiply_the_load_on_a_short_queue() {
         ));
         simulation.report
     });
-    assert!(sweep.is_passed, "{sweep}");
 }
 
 #[test]
@@ -129,35 +130,32 @@ fn calls_send_fewer_datagrams_instead_of_losing_audio() {
     assert_sweep_passes(&text, &limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.2));
 }
 
-/// Sweeps viewers with churn on links of `link_fields` at 20% loss. The profile `longer` has a round trip of 160 ms.
-#[track_caller]
-fn assert_unlimited_links_pass(video_kbps: u32, link_fields: &str, events: &str, expectations: &str) {
-    let text = format!(
+/// Returns a scenario of viewers with churn on links of `link_fields` at 20% loss. The profile `longer` has a round trip of 160 ms.
+fn create_unlimited_links_text(video_kbps: u32, link_fields: &str, events: &str, expectations: &str) -> String {
+    format!(
         "name = 'links'\nseed = 1\nduration_s = 20\ncluster = {{ relay_count = 1, roster_count = 1 }}
         media.m = {{ audio_kbps = 32, video_kbps = {video_kbps} }}\nlink.server = {{ rtt_ms = 20 }}
         link.l = {{ loss_percent = 20, {link_fields} }}\nlink.longer = {{ loss_percent = 20, rtt_ms = 160 }}
         network = {{ backbone = 'server', publisher = 'server', clients = {{ l = 1 }} }}\nevent = [{events}]
         broadcast = [{{ name = 'b', media = 'm', viewer_count = 20, ramp_s = 2, joins_per_s = 3, leaves_per_s = 3 }}]
         [expect]\n{expectations}"
-    );
-    assert_sweep_passes(&text, &FaultConfig::default());
+    )
 }
 
 #[test]
+#[should_panic(expected = "P5 is missed in part")]
 fn jitter_is_no_bottleneck() {
-    assert_unlimited_links_pass(
-        1200,
-        "rtt_ms = 150, jitter_ms = 100",
-        "",
-        "'viewers.all.frozen_percent' = { max = 1 }",
-    );
+    let expectations = "'viewers.all.frozen_percent' = { max = 1 }";
+    let text = create_unlimited_links_text(1200, "rtt_ms = 150, jitter_ms = 100", "", expectations);
+    assert_no_seed_misses(&text, |scenario| simulate_judged(scenario, &FaultConfig::default()));
 }
 
 #[test]
 fn a_longer_route_is_no_congestion() {
     let event = "{ at_s = 5, action = 'set_link', target = 'viewer:random', count = 20, link = 'longer' }";
     let expectations = "'viewers.all.delivered_percent' = { min = 99.99 }\n'viewers.all.delay_ms.p99' = { max = 500 }";
-    assert_unlimited_links_pass(100, "rtt_ms = 40, jitter_ms = 10", event, expectations);
+    let text = create_unlimited_links_text(100, "rtt_ms = 40, jitter_ms = 10", event, expectations);
+    assert_sweep_passes(&text, &FaultConfig::default());
 }
 
 /// Returns a scenario of 120 viewers whose links all change to `link_fields` at 10 s. A relay is killed 3 s later.
@@ -177,10 +175,11 @@ fn create_link_change_text(link_fields: &str, expectations: &str) -> String {
 }
 
 #[test]
+#[should_panic(expected = "P5 is missed in part")]
 fn a_longer_route_with_jitter_delays_no_failover() {
     let expectations = "'viewers.all.delivered_percent' = { min = 99.5 }";
     let text = create_link_change_text("rtt_ms = 200, loss_percent = 20, jitter_ms = 30", expectations);
-    assert_sweep_passes(&text, &FaultConfig::default());
+    assert_no_seed_misses(&text, |scenario| simulate_judged(scenario, &FaultConfig::default()));
 }
 
 #[test]

@@ -13,8 +13,10 @@ use std::sync::Mutex;
 use blindrelay_testbed::report::{Report, Status};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
+use rayon::prelude::*;
 
 const SEED_COUNT: usize = 20;
+const MAX_SEARCHED_SEED_COUNT: u64 = 400;
 
 /// Returns the report of `scenario`, with an error if it left nothing for P5 to judge.
 fn simulate_judged(scenario: &Scenario, fault_config: &FaultConfig) -> Report {
@@ -31,24 +33,29 @@ fn assert_sweep_passes(text: &str, fault_config: &FaultConfig) {
     assert_seeds_pass(&Scenario::parse(text).unwrap(), SEED_COUNT, |scenario| simulate_judged(scenario, fault_config));
 }
 
-/// Asserts that the sweep passes. Late video is asserted last and has a message of its own, so that a test which is
-/// expected to fail for it still checks everything else.
+/// Asserts that the sweep passes. Late video and the shares of single viewers are asserted last, with a message of their own.
 #[track_caller]
 fn assert_seeds_pass(scenario: &Scenario, seed_count: usize, create_report: impl Fn(&Scenario) -> Report + Sync) {
-    let late_video = Mutex::new(BTreeMap::new());
+    let partial_misses = Mutex::new(BTreeMap::new());
     let sweep = Sweep::run(scenario, seed_count, |scenario| {
         let mut report = create_report(scenario);
-        if report.misses.is_video_only() {
-            let index = report.promises.iter().position(|promise| promise.name == "P5").unwrap();
-            late_video.lock().unwrap().insert(scenario.seed, report.promises.remove(index).details.join("; "));
-        }
+        partial_misses.lock().unwrap().extend(report.take_partial_miss().map(|details| (scenario.seed, details)));
         report
     });
     assert!(sweep.is_passed, "{sweep}");
-    let late_video = late_video.into_inner().unwrap();
-    assert!(
-        late_video.is_empty(),
-        "only the video is late, on {} of {seed_count} seeds: {late_video:#?}",
-        late_video.len()
-    );
+    let misses = partial_misses.into_inner().unwrap();
+    assert!(misses.is_empty(), "P5 is missed in part, on {} of {seed_count} seeds: {misses:#?}", misses.len());
+}
+
+/// For a test that is expected to fail with "P5 is missed in part". It asserts everything else like [`assert_seeds_pass`],
+/// and then searches further seeds for such a miss, so that a change of timing cannot make it pass.
+#[track_caller]
+fn assert_no_seed_misses(text: &str, create_report: impl Fn(&Scenario) -> Report + Sync) {
+    let scenario = Scenario::parse(text).unwrap();
+    assert_seeds_pass(&scenario, SEED_COUNT, &create_report);
+    let find_miss = |seed| create_report(&Scenario { seed, ..scenario.clone() }).take_partial_miss();
+    let seeds = (SEED_COUNT as u64..MAX_SEARCHED_SEED_COUNT).into_par_iter().map(|index| scenario.seed + index);
+    if let Some(details) = seeds.find_map_any(find_miss) {
+        panic!("P5 is missed in part: {details}");
+    }
 }
