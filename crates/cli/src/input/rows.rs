@@ -126,6 +126,12 @@ pub fn is_address_heading(heading: &str) -> bool {
 pub fn parse_address_cell(cell: &str) -> Result<String, String> {
     let address =
         parse_address(cell.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_PREFIXES)).unwrap_or(cell))?;
+    // A domain has no quote or bracket, unless it is an address literal.
+    let is_enclosed =
+        !address.contains("@[") && address.ends_with(['\'', '`', '‘', '’', '“', '”', '«', '»', ')', ']', '}']);
+    if is_enclosed || address.starts_with('#') {
+        return Err(format!("{} is quoted, bracketed or commented out; leave only the address", quote_excerpt(cell)));
+    }
     match address.contains('|') {
         true => Err(format!("{} is not an email address, since it contains the separator \"|\"", quote_excerpt(cell))),
         false => Ok(address),

@@ -84,3 +84,16 @@ fn all_invalid_rows_are_listed_and_can_be_skipped() {
         );
     }
 }
+
+#[test]
+fn negated_filter_that_excludes_no_row_removes_nobody() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("members.csv", "email,status\nada@example.org,active\nben@example.org,trial\n");
+    let (exit_code, process) =
+        cluster.run_to_exit("subscriber import members.csv --channel news --where status!=fre --output tickets.csv");
+    assert_eq!(exit_code, 0);
+    assert!(process.get_stderr().contains("--where excludes \"fre\", which is not"), "{}", process.get_stderr());
+    let command = "subscriber remove --file members.csv --channel news --where";
+    cluster.assert_failure(&format!("{command} status!=activ"), 2, "so nobody was removed");
+    assert_eq!(cluster.run_json(&format!("{command} status!=active"))["removed_count"], 1);
+}

@@ -34,11 +34,25 @@ impl RowOptions {
         if spreadsheet.members.is_empty() {
             return Err(failure!(InvalidInput, "{path:?}: the file contains no email address"));
         }
+        warn_unused_exclusions(context, path, &spreadsheet);
         Ok(spreadsheet)
     }
 
+    /// Reads a file of subscribers to remove. A negated filter that leaves all of them selected is an error.
+    pub fn load_removals(&self, context: &Context, path: &Path) -> Result<Vec<Member>> {
+        let spreadsheet = self.load_spreadsheet(context, path, false)?;
+        if let (0, Some(exclusion)) = (spreadsheet.filtered_count, spreadsheet.unused_exclusions.first()) {
+            return Err(failure!(
+                InvalidInput,
+                "{path:?}: {exclusion}, so nobody was removed; correct the filter, or omit it to remove everyone in the file"
+            ));
+        }
+        warn_unused_exclusions(context, path, &spreadsheet);
+        Ok(spreadsheet.members)
+    }
+
     /// Reads the file at `path`. With `checks_status`, a selected row that marks a former member is an error.
-    pub fn load_spreadsheet(&self, context: &Context, path: &Path, checks_status: bool) -> Result<Spreadsheet> {
+    fn load_spreadsheet(&self, context: &Context, path: &Path, checks_status: bool) -> Result<Spreadsheet> {
         let options = ReadOptions { column: self.column.as_deref(), filters: &self.filters, checks_status };
         let spreadsheet = parse_spreadsheet(&read_text(path)?, &options);
         let spreadsheet = spreadsheet.map_err(|cause| failure!(InvalidInput, "{path:?}: {cause}"))?;
@@ -67,6 +81,12 @@ impl RowOptions {
             return Err(failure!(InvalidInput, "{path:?} has {rows}; correct them, or pass --skip-invalid"));
         }
         Ok(spreadsheet)
+    }
+}
+
+fn warn_unused_exclusions(context: &Context, path: &Path, spreadsheet: &Spreadsheet) {
+    for exclusion in &spreadsheet.unused_exclusions {
+        context.output.print_warning(format_args!("{path:?}: {exclusion}"));
     }
 }
 

@@ -52,7 +52,7 @@ pub struct RemoveOptions {
 pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Result<()> {
     let names = match &options.file {
         Some(path) => {
-            let members = options.rows.load_spreadsheet(context, path, false)?.members;
+            let members = options.rows.load_removals(context, path)?;
             members.into_iter().map(|member| member.subscriber.name).collect()
         }
         None => options.emails,

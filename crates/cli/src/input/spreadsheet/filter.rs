@@ -84,8 +84,19 @@ struct ColumnFilter<'a> {
     filter: &'a RowFilter,
     index: usize,
     has_accepted_row: bool,
+    /// The filter's values that no row has had.
+    unused_values: BTreeSet<&'a String>,
     /// Some of the values of the rows that were rejected.
     rejected_values: BTreeSet<String>,
+}
+
+impl ColumnFilter<'_> {
+    /// Returns whether a listed value would be in the column if the `missing_count` cells that `row` lacks came before it.
+    fn has_shifted_value(&self, row: &Row, missing_count: usize) -> bool {
+        let is_listed = |index| self.filter.values.contains(&normalize_value(row.get_cell(index)));
+        let mut indexes = self.index.saturating_sub(missing_count)..self.index.min(row.cells.len());
+        indexes.any(is_listed) && !is_listed(self.index)
+    }
 }
 
 /// The filters of a command, applied to the columns of one file.
@@ -100,7 +111,8 @@ impl<'a> RowSelector<'a> {
         let bind_filter = |filter: &'a RowFilter| {
             let header = header.ok_or("--where needs a header row, with the heading \"email\" or that of --column")?;
             let index = header.find_column(&filter.heading)?;
-            Ok(ColumnFilter { filter, index, has_accepted_row: false, rejected_values: BTreeSet::new() })
+            let unused_values = filter.values.iter().collect();
+            Ok(ColumnFilter { filter, index, has_accepted_row: false, unused_values, rejected_values: BTreeSet::new() })
         };
         let max_cell_count = header.map_or(0, |Header { row: header_row, .. }| {
             let is_member = |row: &Row| row.line_number > header_row.line_number && row.cells.as_slice().contains('@');
@@ -128,7 +140,11 @@ impl<'a> RowSelector<'a> {
         }
         let is_shifted = cell_count > self.max_cell_count
             || row.cells.iter().skip(heading_count).any(|cell| !cell.is_empty())
-            || (cell_count != heading_count && !is_address_cell(address_cell));
+            || (cell_count != heading_count && !is_address_cell(address_cell))
+            || self
+                .columns
+                .iter()
+                .any(|column| column.has_shifted_value(row, heading_count.saturating_sub(cell_count)));
         if is_shifted || (!is_selected && self.columns.iter().any(|column| column.index >= cell_count)) {
             return Err(format!(
                 "its cell count is {cell_count} and the header's is {heading_count}, so its columns are ambiguous"
@@ -161,6 +177,7 @@ impl<'a> RowSelector<'a> {
         for column in &mut self.columns {
             let value = normalize_value(row.get_cell(column.index));
             let is_accepted = column.filter.values.contains(&value) != column.filter.is_negated;
+            column.unused_values.remove(&value);
             if !is_accepted && column.rejected_values.len() < MAX_REPORTED_VALUE_COUNT {
                 column.rejected_values.insert(value);
             }
@@ -189,6 +206,17 @@ impl<'a> RowSelector<'a> {
              with --where HEADING=VALUE, or pass --ignore-status",
             row.line_number
         ))
+    }
+
+    /// Returns each value of a negated filter that no row has, as a mistyped one does.
+    pub fn list_unused_exclusions(&self) -> Vec<String> {
+        let columns = self.columns.iter().filter(|column| column.filter.is_negated && column.has_accepted_row);
+        let values =
+            columns.flat_map(|column| column.unused_values.iter().map(|value| (&column.filter.heading, value)));
+        let describe_value = |(heading, value): (&String, &&String)| {
+            format!("--where excludes {}, which is not in the column {}", quote_excerpt(value), quote_excerpt(heading))
+        };
+        values.map(describe_value).collect()
     }
 
     /// Fails if a filter rejected every row, as one with a mistyped value does.

@@ -55,6 +55,8 @@ pub struct Spreadsheet {
     pub duplicate_count: usize,
     /// The rows that a filter rejected.
     pub filtered_count: usize,
+    /// A description of each value of a negated filter that no row has.
+    pub unused_exclusions: Vec<String>,
     /// The number and defect of each invalid row.
     pub invalid_rows: Vec<String>,
     /// The number of a title row that mentions an address, such as that of the export's author.
@@ -95,7 +97,7 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
         builder.add_row(&row, header)?;
     }
     selector.check_matches()?;
-    Ok(builder.spreadsheet)
+    Ok(Spreadsheet { unused_exclusions: selector.list_unused_exclusions(), ..builder.spreadsheet })
 }
 
 struct Builder {

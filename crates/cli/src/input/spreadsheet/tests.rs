@@ -173,3 +173,31 @@ fn quotes_around_a_value_make_no_difference_to_a_filter() {
     let error = parse_filtered("email,plan\na@x.org,\"A, x\"\nb@x.org,\"B, y\"", &["plan=\"A, x\", \"B, y\""]);
     assert!(error.unwrap_err().contains("--where is ambiguous"));
 }
+
+#[test]
+fn short_row_is_invalid_if_a_missing_cell_would_change_its_selection() {
+    let create_text = |row| format!("email,name,status,plan\na@x.org,A,active,gold\n{row}\nc@x.org,C,trial,free\n");
+    for (row, filter) in [
+        ("b@x.org,active,gold", "status=active"),
+        ("b@x.org,active,gold", "status!=active"),
+        ("b@x.org,active", "status!=active"),
+        ("b@x.org,free", "plan!=free"),
+    ] {
+        let error = parse_filtered(&create_text(row), &[filter]).unwrap_err();
+        assert!(error.starts_with("row 3: its cell count is"), "{row}, {filter}: {error}");
+    }
+    // Some exports omit the empty cells at the end of a row.
+    assert_eq!(parse_filtered(&create_text("b@x.org,B,active"), &["status=active"]).unwrap(), ["a@x.org", "b@x.org"]);
+    assert_eq!(parse_filtered(&create_text("b@x.org,B,trial"), &["status=active"]).unwrap(), ["a@x.org"]);
+}
+
+#[test]
+fn enclosed_address_is_not_another_subscriber() {
+    for cell in ["'b@x.org'", "‘b@x.org’", "“b@x.org”", "(b@x.org)", "[b@x.org]", "#b@x.org"] {
+        for text in [format!("email\na@x.org\n{cell}\n"), format!("\na@x.org\n{cell}\n")] {
+            let error = parse_names(&text, None).unwrap_err();
+            assert!(error.starts_with("row 3:") && error.ends_with("leave only the address"), "{text:?}: {error}");
+        }
+    }
+    assert_eq!(parse_names("o'neil@x.org\nb@[192.0.2.1]\n", None).unwrap(), ["o'neil@x.org", "b@[192.0.2.1]"]);
+}

@@ -1,0 +1,17 @@
+# A short row, a quoted address and a mistyped exclusion removed current members
+
+**Found by** a model tester of the operator's tools.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Under `email,name,status,plan`, `sync --where status=active` removed the row `b@x.org,active,gold` | A short row passed whenever its address was valid | It is invalid if a missing cell before the filter's column would change its selection |
+| `sync` removed `b@x.org` and admitted `'b@x.org'` | A domain could end with any character | A file's address in quotes or brackets, or after `#`, is invalid |
+| `remove --file --where 'status!=activ'` removed 100 of 100 | Only positive filters were checked for a match | An unused excluded value gives a warning, and stops a `remove` of every row |
+
+**Options that lost.** Refusing every short row would refuse exports that omit empty cells at the end. Refusing values that resemble a
+cell would refuse `status!=inactive` when all are `active`. `sync` only warns, since a list without any excluded member is normal.
+
+**Cost.** A script that runs `remove --file` with a negated filter fails on a file in which the filter excludes nobody.
+
+**Tests.** `short_row_is_invalid_if_a_missing_cell_would_change_its_selection`, `enclosed_address_is_not_another_subscriber` and
+`negated_filter_that_excludes_no_row_removes_nobody`.
