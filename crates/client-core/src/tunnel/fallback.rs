@@ -43,7 +43,14 @@ impl Fallback {
         }
         self.last_send = now;
         let unanswered_since = *self.unanswered_since.get_or_insert(now);
-        if self.is_active() || now < unanswered_since + FALLBACK_DELAY {
+        if now >= unanswered_since + FALLBACK_DELAY {
+            self.activate(now);
+        }
+    }
+
+    /// Starts the fallback, unless it is active.
+    pub fn activate(&mut self, now: Instant) {
+        if self.is_active() {
             return;
         }
         if self.last_return.is_none_or(|time| now >= time + STABLE_DURATION) {

@@ -72,6 +72,8 @@ pub enum TunnelAction {
 struct DirectoryEntry {
     gateways: Vec<Gateway>,
     is_relay: bool,
+    /// The node's index among the relays or the roster nodes.
+    node_index: usize,
     /// Whether the node has stopped reporting what it is sent. Its own datagrams then do not show that UDP works.
     is_unresponsive: bool,
 }
@@ -105,6 +107,8 @@ pub struct TunnelRouter {
     routes: BTreeMap<SocketAddr, Route>,
     /// By [`get_group_index`](Self::get_group_index).
     fallbacks: [Fallback; 2],
+    /// Each roster node's own silence over UDP, by node index. The answers of a minority do not end the group's fallback.
+    roster_fallbacks: Vec<Fallback>,
     next_id: u32,
     actions: VecDeque<TunnelAction>,
     entropy: Entropy,
@@ -122,6 +126,7 @@ impl TunnelRouter {
             organization: None,
             routes: BTreeMap::new(),
             fallbacks: Default::default(),
+            roster_fallbacks: Vec::new(),
             next_id: 0,
             actions: VecDeque::new(),
             entropy,
@@ -139,6 +144,7 @@ impl TunnelRouter {
         self.directory.clear();
         self.add_nodes(&manifest.relays, true);
         self.add_nodes(&manifest.roster, false);
+        self.roster_fallbacks = manifest.roster.iter().map(|_| Fallback::default()).collect();
     }
 
     /// Takes the state of one of the client's links, which shows a network that drops only outbound UDP.
@@ -186,7 +192,7 @@ impl TunnelRouter {
             // During a fallback, a stranger's datagram must not move the client off the carrier that works.
             None => !self.fallbacks[group_index].is_active(),
         };
-        if is_answer {
+        if is_answer && self.update_roster_node(source, |fallback| fallback.record_answer(now)) {
             self.fallbacks[group_index].record_answer(now);
             self.carriers[group_index] = Carrier::Udp;
         }
@@ -249,10 +255,11 @@ impl TunnelRouter {
     }
 
     fn add_nodes(&mut self, nodes: &[impl Reachable], is_relay: bool) {
-        for node in nodes {
+        for (node_index, node) in nodes.iter().enumerate() {
             for contact in node.list_contacts() {
                 let entry = self.directory.entry(contact.address).or_default();
                 entry.is_relay = is_relay;
+                entry.node_index = node_index;
                 for gateway in node.list_gateways() {
                     if !entry.gateways.contains(gateway) {
                         entry.gateways.push(gateway.clone());
@@ -265,6 +272,16 @@ impl TunnelRouter {
     /// Returns 1 for a roster node and otherwise 0. A firewall may pass the UDP of only one of the two groups.
     fn get_group_index(&self, address: SocketAddr) -> usize {
         self.directory.get(&address).is_some_and(|entry| !entry.is_relay).into()
+    }
+
+    /// Applies `update` if a roster node is at `address`. Returns false if the silent nodes then leave no majority.
+    fn update_roster_node(&mut self, address: SocketAddr, update: impl FnOnce(&mut Fallback)) -> bool {
+        let entry = self.directory.get(&address).filter(|entry| !entry.is_relay);
+        let Some(fallback) = entry.and_then(|entry| self.roster_fallbacks.get_mut(entry.node_index)) else {
+            return true;
+        };
+        update(fallback);
+        self.roster_fallbacks.iter().filter(|fallback| !fallback.is_active()).count() > self.roster_fallbacks.len() / 2
     }
 
     fn remove_unused_route(&mut self, now: Instant) {
@@ -335,6 +352,9 @@ impl TunnelRouter {
         let carrier = self.get_carrier(address);
         if carrier != Carrier::WebSocket {
             self.fallbacks[self.get_group_index(address)].record_send(now);
+        }
+        if carrier == Carrier::Udp && !self.update_roster_node(address, |fallback| fallback.record_send(now)) {
+            self.fallbacks[self.get_group_index(address)].activate(now);
         }
         self.open_tunnels(now, address);
         let tunnel = self.routes.get_mut(&address).and_then(|route| {

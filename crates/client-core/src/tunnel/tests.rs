@@ -206,3 +206,25 @@ fn unused_route_gives_way_to_a_new_one() {
     assert!(network.run(3000, &[200]) <= 1000);
     assert_eq!(network.tunnels.len(), MAX_ROUTE_COUNT);
 }
+
+#[test]
+fn roster_client_falls_back_exactly_while_no_majority_answers_udp() {
+    let mut network = Network::new(Carrier::Udp, &["wss"], &[Carrier::Udp, Carrier::WebSocket]);
+    let gateways = network.router.directory[&get_address(1)].gateways.clone();
+    for (node_index, host) in [1, 2, 3].into_iter().enumerate() {
+        let entry = DirectoryEntry { gateways: gateways.clone(), node_index, ..DirectoryEntry::default() };
+        network.router.directory.insert(get_address(host), entry);
+        network.router.roster_fallbacks.push(Fallback::default());
+    }
+    network.dead_hosts = vec![3];
+    network.run(10_000, &[1, 2, 3]);
+    assert!(network.opened_urls.is_empty());
+
+    network.dead_hosts = vec![2, 3];
+    network.run(1100, &[1, 2, 3]);
+    assert!((0..1200).all(|_| network.run_step(&[1, 2, 3]).len() == 3));
+
+    network.dead_hosts = vec![3];
+    network.run(17_000, &[1, 2, 3]);
+    assert_eq!(network.router.carrier(), Carrier::Udp);
+}
