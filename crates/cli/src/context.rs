@@ -51,7 +51,7 @@ pub struct AdminOptions {
     /// The signed manifest
     #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
     pub manifest: PathBuf,
-    /// How long to wait for the nodes to answer
+    /// How long to wait for the nodes to answer; `status` and `manifest push` wait less unless it exceeds the default
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
     pub timeout: Duration,
 }

@@ -32,6 +32,11 @@ const PUSH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How far a node's time can be ahead of its estimate, which rounds down twice and omits the reply's delay.
 const NODE_TIME_ERROR_S: u64 = 2;
 
+/// Returns how long a survey of the nodes waits. `limit` shortens every `timeout` up to the default.
+pub fn limit_survey_timeout(timeout: Duration, limit: Duration) -> Duration {
+    if timeout > DEFAULT_REQUEST_TIMEOUT { timeout } else { timeout.min(limit) }
+}
+
 /// One node's answer to a status request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NodeReport {
@@ -86,6 +91,7 @@ impl AdminEvent {
 
 struct Survey {
     channel: Option<StreamId>,
+    start: Instant,
     deadline: Instant,
     /// For a push, when the nodes are asked again.
     next_poll: Option<Instant>,
@@ -247,19 +253,19 @@ impl AdminNode {
     }
 
     /// Asks every node for its state, and about the publisher of `channel`. Ends with [`AdminEvent::Status`] when all
-    /// have answered, after 5 s without any answer, or 2 s after the latest.
+    /// have answered, after 5 s without any answer, or at least 2 s after the latest. See [`limit_survey_timeout`].
     pub fn start_status(&mut self, now: Now, channel: Option<StreamId>) -> RequestId {
-        let deadline = now.instant + FIRST_STATUS_TIMEOUT.min(self.coordinator.timeout);
-        self.start_survey(Survey { channel, deadline, next_poll: None, statuses: BTreeMap::new() })
+        let deadline = now.instant + limit_survey_timeout(self.coordinator.timeout, FIRST_STATUS_TIMEOUT);
+        self.start_survey(Survey { channel, start: now.instant, deadline, next_poll: None, statuses: BTreeMap::new() })
     }
 
     /// Sends the manifests to every node, which no other request does. Ends with [`AdminEvent::Status`] when all nodes
     /// have stored them, or after 5 s.
     pub fn start_push(&mut self, now: Now) -> RequestId {
         self.links.start_sharing(&mut self.endpoint);
-        let deadline = now.instant + PUSH_TIMEOUT.min(self.coordinator.timeout);
+        let deadline = now.instant + limit_survey_timeout(self.coordinator.timeout, PUSH_TIMEOUT);
         let next_poll = Some(now.instant + PUSH_POLL_INTERVAL);
-        self.start_survey(Survey { channel: None, deadline, next_poll, statuses: BTreeMap::new() })
+        self.start_survey(Survey { channel: None, start: now.instant, deadline, next_poll, statuses: BTreeMap::new() })
     }
 
     /// Adopts the manifests of `trust`. Pending requests start over if a node has moved or was replaced.
@@ -271,7 +277,7 @@ impl AdminNode {
         self.node_times.clear();
         for survey in self.surveys.values_mut() {
             survey.statuses.clear();
-            survey.deadline = now.instant + FIRST_STATUS_TIMEOUT.min(self.coordinator.timeout);
+            survey.deadline = now.instant + limit_survey_timeout(self.coordinator.timeout, FIRST_STATUS_TIMEOUT);
         }
         let node_count = self.links.get_node_count();
         self.listings.values_mut().for_each(|(listing, _)| listing.reset_nodes(node_count));
@@ -408,7 +414,9 @@ impl AdminNode {
                 if let Some(survey) = self.surveys.get_mut(&RequestId(operation)) {
                     let is_new = survey.statuses.insert(slot, status).is_none();
                     if is_new && survey.next_poll.is_none() {
-                        survey.deadline = now + STATUS_TIMEOUT.min(self.coordinator.timeout);
+                        // On a network that delayed this answer, the others may need as long again.
+                        let limit = STATUS_TIMEOUT.max(now - survey.start);
+                        survey.deadline = now + limit_survey_timeout(self.coordinator.timeout, limit);
                     }
                 }
             }

@@ -27,7 +27,7 @@ pub mod storage;
 mod transfer;
 mod watcher;
 
-pub use admin::{AdminEvent, AdminNode, DEFAULT_REQUEST_TIMEOUT, Issuance, NodeReport};
+pub use admin::{AdminEvent, AdminNode, DEFAULT_REQUEST_TIMEOUT, Issuance, NodeReport, limit_survey_timeout};
 pub use membership::{MAX_NODE_COUNT, MembershipError};
 pub use message::{NodeState, NodeStatus, Provenance, PublisherStatus, Refusal};
 #[cfg(feature = "server")]

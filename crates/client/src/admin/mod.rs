@@ -195,7 +195,7 @@ impl Admin {
             signer: self.signer.clone(),
             stream: channel.unwrap_or(StreamId([0; 16])),
             is_pushing,
-            timeout: self.timeout.min(MAX_PROBE_TIMEOUT),
+            timeout: blindrelay_roster::limit_survey_timeout(self.timeout, MAX_PROBE_TIMEOUT),
         };
         let probe = Driver::spawn_client(&NetworkOptions::default(), None, bootstrap, |now, entropy| {
             RelayProbe::new(config, now, entropy)

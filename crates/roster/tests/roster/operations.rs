@@ -175,3 +175,16 @@ fn status_tells_serving_recovering_and_unreachable_nodes_apart() {
     assert_eq!(states, [Some(NodeState::Serving), Some(NodeState::Recovering), None]);
     assert_eq!(nodes[0].status.unwrap().entry_count, 4);
 }
+
+#[test]
+fn status_waits_for_a_timeout_above_the_default() {
+    let mut cluster = Cluster::start(3);
+    cluster.cut_power(2);
+    for (timeout_s, expected_wait_s) in [(10, 2), (20, 20)] {
+        cluster.admin.node_mut().set_timeout(Duration::from_secs(timeout_s));
+        let start = cluster.now.instant;
+        let request = cluster.admin.node_mut().start_status(cluster.now, None);
+        cluster.wait_for_result(request);
+        assert_eq!((cluster.now.instant - start).as_secs(), expected_wait_s);
+    }
+}
