@@ -23,11 +23,11 @@ groups:
           summary: "The publisher {{ $labels.instance }} is {{ $labels.state }}."
           description: "Paused: no majority of the roster answers. Unreachable: no relay takes the stream."
       - alert: BlindrelayInputDropped
-        expr: increase(blindrelay_events_total{reason=~"input_(frame_late|datagram_overflow|damaged)"}[1m]) > 10
+        expr: increase(blindrelay_events_total{reason=~"input_(frame_late|frame_undelivered|rendition_dropped|datagram_overflow|damaged)"}[1m]) > 10
         labels: { severity: warning }
         annotations:
           summary: "The publisher {{ $labels.instance }} drops input: {{ $labels.reason }}."
-          description: "Late frames mean that the uplink is slower than the encoder's bitrate."
+          description: "Late, undelivered and dropped frames mean that the uplink is slower than the encoder's bitrate."
       - alert: BlindrelayCredentialExpiring
         expr: blindrelay_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

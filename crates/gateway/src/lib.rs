@@ -5,6 +5,7 @@
 
 mod admission;
 mod certificate;
+mod drop_reporter;
 mod node_socket;
 mod web_socket;
 mod web_transport;

@@ -15,6 +15,7 @@ use blindrelay_proto::Outbox;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 
 use crate::admission::{ClientAddress, Permit};
+use crate::drop_reporter::DropReporter;
 use crate::{IDLE_TIMEOUT, Shared};
 
 /// Bounds the kernel memory of a session that is not read. It holds the burst of a keyframe.
@@ -28,6 +29,7 @@ pub struct NodeSocket {
     socket: Socket,
     outbox: Outbox,
     last_received: Instant,
+    drop_reporter: DropReporter,
     permit: Permit,
     shared: Arc<Shared>,
 }
@@ -36,7 +38,14 @@ impl NodeSocket {
     pub fn bind(permit: Permit, shared: Arc<Shared>) -> io::Result<Self> {
         let socket = Socket::bind((select_source_address(permit.address(), &shared), 0).into())?;
         socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
-        Ok(Self { socket, outbox: Outbox::default(), last_received: Instant::now(), permit, shared })
+        Ok(Self {
+            socket,
+            outbox: Outbox::default(),
+            last_received: Instant::now(),
+            drop_reporter: DropReporter::default(),
+            permit,
+            shared,
+        })
     }
 
     /// Queues `datagram` for [`flush_datagrams`](Self::flush_datagrams), unless it exceeds a limit.
@@ -71,6 +80,9 @@ impl NodeSocket {
         if received_length > 0 {
             self.shared.node_received_bytes.fetch_add(received_length, Ordering::Relaxed);
             self.last_received = Instant::now();
+            if self.drop_reporter.is_due(self.last_received) {
+                self.drop_reporter.report_drops(self.last_received, self.socket.get_counters(), &self.shared);
+            }
         }
         has_more
     }
@@ -89,7 +101,7 @@ impl AsRawFd for NodeSocket {
 
 impl Drop for NodeSocket {
     fn drop(&mut self) {
-        self.shared.merge_counters(&self.socket.get_counters());
+        self.drop_reporter.report_drops(Instant::now(), self.socket.get_counters(), &self.shared);
     }
 }
 
@@ -105,5 +117,40 @@ fn select_source_address(client: ClientAddress, shared: &Shared) -> IpAddr {
         node if node.is_loopback() => node,
         IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+    use crate::admission::SessionTable;
+    use crate::{Carrier, Limits};
+
+    #[test]
+    fn kernel_drops_are_counted_once_while_the_session_is_open() {
+        let node = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let shared = Arc::new(Shared {
+            node_address: node.local_addr().unwrap(),
+            source_hasher: Default::default(),
+            sessions: Arc::new(SessionTable::new(Limits::DEFAULT)),
+            node_sent_bytes: 0.into(),
+            node_received_bytes: 0.into(),
+            counters: Default::default(),
+        });
+        let permit = shared.sessions.admit_session(get_instant(), Ipv4Addr::LOCALHOST.into(), Carrier::WebSocket);
+        let mut socket = NodeSocket::bind(permit.unwrap(), shared.clone()).unwrap();
+        socket.queue_datagram(b"hello");
+        socket.flush_datagrams();
+        let (_, session_address) = node.recv_from(&mut [0; 5]).unwrap();
+        (0..5000).for_each(|_| _ = node.send_to(&[0; 1400], session_address).unwrap());
+
+        let mut received_count = 0;
+        while socket.receive_datagrams(|_| received_count += 1) {}
+        let get_drop_count = || shared.counters.lock().unwrap().get("socket_receive_buffer_full");
+        assert!(get_drop_count() > 0);
+        drop(socket);
+        assert!(get_drop_count() + received_count <= 5000);
     }
 }

@@ -33,6 +33,7 @@ impl PublisherMetrics {
         }
         events.add("input_frame_unsent", totals.unsent_frame_count);
         events.add("input_frame_undelivered", totals.undelivered_frame_count);
+        events.add("input_rendition_dropped", totals.dropped_rendition_frame_count);
         events.add("input_frame_late", totals.late_frame_count);
         events.add("input_datagram_overflow", totals.overflow_datagram_count);
         events.add("input_damaged", totals.damaged_input_count);

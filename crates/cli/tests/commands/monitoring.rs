@@ -175,6 +175,31 @@ fn standby_fires_no_alert() {
 }
 
 #[test]
+fn frames_that_a_slow_uplink_loses_fire_an_alert() {
+    if is_tool_missing("promtool") {
+        return;
+    }
+    let cluster = Cluster::start(1, 1);
+    let port = Port::reserve();
+    let _publisher = cluster.start_publisher(&format!("--metrics 127.0.0.1:{}", port.number));
+    let fetch_metrics = || fetch_path(port.number, "/metrics").1;
+    let create_test = |reason| {
+        let series = format!("blindrelay_events_total{{reason=\"{reason}\"}}");
+        wait_until(|| fetch_metrics().contains(&series), fetch_metrics);
+        let expression = "count(ALERTS{alertname='BlindrelayInputDropped', alertstate='firing'})";
+        json!({
+            "interval": "10s",
+            "input_series": [{ "series": series, "values": "0+100x18" }],
+            "promql_expr_test": [{ "expr": expression, "eval_time": "3m", "exp_samples": [{ "labels": "{}", "value": 1 }] }],
+        })
+    };
+    let tests = ["input_frame_undelivered", "input_rendition_dropped"].map(create_test);
+    let rule_files = [Path::new(DEPLOY_DIRECTORY).join("prometheus-rules.yml")];
+    cluster.write_file("test.yml", json!({ "rule_files": rule_files, "tests": tests }).to_string());
+    Process::spawn(&mut cluster.create_command("promtool", "test rules test.yml")).assert_exit(0);
+}
+
+#[test]
 fn publisher_names_a_metrics_address_that_is_in_use() {
     let cluster = Cluster::start(1, 1);
     cluster.assert_failure(

@@ -7,6 +7,8 @@ use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
 
+use blindrelay_net::socket::read_drop_count;
+use blindrelay_proto::Counters;
 use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use socket2::Type;
@@ -54,6 +56,13 @@ impl QuicSocket {
     /// Returns the most packets of one [`Transmit`].
     pub fn get_max_segment_count(&self) -> usize {
         self.state.max_gso_segments().min(MAX_SEGMENT_COUNT)
+    }
+
+    /// Returns the count of packets that the kernel dropped from the full receive buffer.
+    pub fn get_counters(&self) -> Counters {
+        let mut counters = Counters::default();
+        counters.add("socket_receive_buffer_full", read_drop_count(&self.socket).unwrap_or(0).into());
+        counters
     }
 
     /// Sends the packets that QUIC has written to `buffer`, and clears it.

@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use super::session::{Phase, Session};
 use super::socket::{PacketBuffer, QuicSocket};
 use crate::Shared;
+use crate::drop_reporter::DropReporter;
 
 /// The most handshakes in progress whose source address is unproven. Further clients must first answer a QUIC retry.
 const MAX_UNVALIDATED_HANDSHAKE_COUNT: usize = 256;
@@ -45,6 +46,7 @@ pub struct Worker {
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     unvalidated_slots: Arc<Semaphore>,
     send_buffer: Vec<u8>,
+    drop_reporter: DropReporter,
     shared: Arc<Shared>,
 }
 
@@ -62,6 +64,7 @@ impl Worker {
             timers: BTreeSet::new(),
             unvalidated_slots: Arc::new(Semaphore::new(MAX_UNVALIDATED_HANDSHAKE_COUNT)),
             send_buffer: Vec::new(),
+            drop_reporter: DropReporter::default(),
             shared,
         };
         Ok((worker, waker))
@@ -97,7 +100,10 @@ impl Worker {
 
     /// Returns whether more packets may be queued.
     fn receive_packets(&mut self, buffer: &mut PacketBuffer) -> bool {
-        let socket = self.socket.clone();
+        let (socket, now) = (self.socket.clone(), Instant::now());
+        if self.drop_reporter.is_due(now) {
+            self.drop_reporter.report_drops(now, socket.get_counters(), &self.shared);
+        }
         (0..MAX_RECEIVE_COUNT).all(|_| socket.receive_packets(buffer, |meta, packet| self.handle_packet(meta, packet)))
     }
 
@@ -193,7 +199,8 @@ impl Worker {
 }
 
 fn send_packets(socket: &QuicSocket, transmit: &Transmit, buffer: &mut Vec<u8>, shared: &Shared) {
-    if socket.send_packets(transmit, buffer).is_err() {
-        shared.count_event("quic_send_failed");
+    if let Err(error) = socket.send_packets(transmit, buffer) {
+        let is_full = error.kind() == io::ErrorKind::WouldBlock;
+        shared.count_event(if is_full { "socket_send_buffer_full" } else { "quic_send_failed" });
     }
 }

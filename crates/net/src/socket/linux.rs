@@ -102,7 +102,7 @@ pub(super) fn attach_steering_program(socket: &UdpSocket, load_key: (u32, u32), 
 }
 
 /// Returns how many datagrams the kernel has dropped from the full receive buffer of `socket`.
-pub(super) fn read_drop_count(socket: &UdpSocket) -> Option<u32> {
+pub fn read_drop_count(socket: &UdpSocket) -> Option<u32> {
     read_memory_info(socket).map(|values| values[libc::SK_MEMINFO_DROPS as usize])
 }
 

@@ -24,6 +24,10 @@ use socket2::{Domain, Type};
 
 #[cfg(target_os = "linux")]
 pub use self::burst_receiver::{BurstReceiver, TimedDatagram};
+#[cfg(target_os = "linux")]
+pub use self::linux::read_drop_count;
+#[cfg(not(target_os = "linux"))]
+pub use self::portable::read_drop_count;
 use crate::system::poll_descriptors;
 
 /// The size requested for each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
