@@ -115,7 +115,9 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
 | [bug-distant-devices](bug-distant-devices.md) | Distant devices exceeded a ticket's limit |
+| [bug-drain-loses-distant-frames](bug-drain-loses-distant-frames.md) | A drained relay lost a distant call party's frames |
 | [bug-fork-replaces-manifest](bug-fork-replaces-manifest.md) | A fork replaced a confirmed manifest |
+| [bug-hang-up-ends-as-timeout](bug-hang-up-ends-as-timeout.md) | A hang-up ended as a timeout, and the source connected again |
 | [bug-incomplete-takeover](bug-incomplete-takeover.md) | A takeover that never completed ended the live publisher |
 | [bug-input-reaches-next-caller](bug-input-reaches-next-caller.md) | A reporter's input for one source reached the next |
 | [bug-interrupted-removal](bug-interrupted-removal.md) | An unconfirmed removal voided a later ticket |
@@ -126,6 +128,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-listening-reporter-absent](bug-listening-reporter-absent.md) | A listening reporter was reported as absent |
 | [bug-lossy-slow-ingest-relay](bug-lossy-slow-ingest-relay.md) | A publisher was slow to leave a lossy and slow ingest relay |
 | [bug-message-before-hello](bug-message-before-hello.md) | A message that overtook a lost hello got a valid link refused |
+| [bug-minority-prevents-fallback](bug-minority-prevents-fallback.md) | One roster node that answered UDP prevented the TCP fallback |
 | [bug-node-ignores-new-port](bug-node-ignores-new-port.md) | A node stayed on its old port and reported `serving` |
 | [bug-node-reverts-copied-manifest](bug-node-reverts-copied-manifest.md) | A node overwrote a manifest that was being copied to it |
 | [bug-old-answer-cancels-challenge](bug-old-answer-cancels-challenge.md) | A viewer that was paused with a challenge in flight rejected every frame |
@@ -133,6 +136,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-orphaned-call-handshake](bug-orphaned-call-handshake.md) | A call changed relays for 60 s after a short outage |
 | [bug-outdated-position](bug-outdated-position.md) | An outdated position file repeated frames |
 | [bug-overload-collapse](bug-overload-collapse.md) | An overloaded cluster collapsed and stayed down |
+| [bug-padding-outlives-call](bug-padding-outlives-call.md) | One audio frame enlarged the padding of all later calls |
 | [bug-passphrase-flags](bug-passphrase-flags.md) | A passphrase consumed the media, or encrypted nothing |
 | [bug-plain-subscriber-list](bug-plain-subscriber-list.md) | A plain subscriber list was accepted for an encrypted one |
 | [bug-probe-without-trains](bug-probe-without-trains.md) | Redundancy left a probe no room for a train |
@@ -153,13 +157,16 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-roster-false-states](bug-roster-false-states.md) | Roster nodes reported a false `data-loss`, and a false `serving` |
 | [bug-roster-memory-snapshots](bug-roster-memory-snapshots.md) | A memory snapshot of a publisher or a roster node undid a removal |
 | [bug-setup-under-overload](bug-setup-under-overload.md) | A few losses took a join or a failover on an overloaded path past 3 s |
+| [bug-shifted-rows-and-exclusions](bug-shifted-rows-and-exclusions.md) | A short row, a quoted address and a mistyped exclusion removed current members |
 | [bug-sign-trusts-unusable-bootstrap-name](bug-sign-trusts-unusable-bootstrap-name.md) | `manifest sign` did not warn when tickets lost their bootstrap name |
+| [bug-silent-alerts](bug-silent-alerts.md) | Two alerts missed the drops that they describe |
 | [bug-slow-reader-confirms-frames](bug-slow-reader-confirms-frames.md) | A call party confirmed frames that it then dropped for a slow reader |
 | [bug-snapshot-repeats-nonces](bug-snapshot-repeats-nonces.md) | A restored memory snapshot repeated keys and nonces |
 | [bug-spreadsheet-rows-skipped](bug-spreadsheet-rows-skipped.md) | Subscriber files and filters named the wrong people |
 | [bug-stale-signal-routes](bug-stale-signal-routes.md) | A live device counted as silent after a failover |
 | [bug-standby-misjudges-silence](bug-standby-misjudges-silence.md) | A standby replaced a healthy publisher, and waited behind a useless one |
 | [bug-state-outlives-call](bug-state-outlives-call.md) | The output format, gaps and the memory of an end crossed calls |
+| [bug-status-ignores-timeout](bug-status-ignores-timeout.md) | `status` and `manifest push` ignored a long `--timeout` |
 | [bug-ticket-lists-unpushed-relays](bug-ticket-lists-unpushed-relays.md) | A ticket listed only relays that were not in service yet |
 | [bug-unlisted-link-blocks-relay](bug-unlisted-link-blocks-relay.md) | A manifest change left the publisher without a usable relay |
 | [bug-unregistered-incarnation](bug-unregistered-incarnation.md) | An incarnation that the roster lacked blocked all later ones |

@@ -26,6 +26,8 @@ const JITTER_MARGIN: Duration = Duration::from_millis(30);
 const AUDIO_MARGIN: Duration = Duration::from_millis(15);
 /// A new path repeats the frames since the peer's last one, and those of this time before it.
 const REPLAY_MARGIN: Duration = Duration::from_millis(150);
+/// The part of `REPLAY_MARGIN` that is for the round trip to the relay. The rest covers two bundles.
+const COVERED_ROUND_TRIP: Duration = Duration::from_millis(60);
 /// A longer replay would delay the live frames, so only the newest bundle is repeated then.
 const MAX_REPLAY_DURATION: Duration = Duration::from_millis(550);
 /// After this long without a frame the peer is idle, and its last frame does not date a failure.
@@ -127,10 +129,13 @@ impl MediaSender {
         }
         self.replace_link(link);
         if let Some(link) = link {
+            // What a party sent in the round trip before it could know of the failure is lost too.
+            let round_trip = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
+            let added_margin = round_trip.saturating_sub(COVERED_ROUND_TRIP);
             let age = match now - last_frame + REPLAY_MARGIN {
                 _ if self.start_time.is_none() => MAX_FIRST_REPLAY_DURATION,
-                age if age <= MAX_REPLAY_DURATION => age,
-                age if age >= IDLE_DURATION => MAX_REPLAY_DURATION,
+                age if age <= MAX_REPLAY_DURATION => age + added_margin,
+                age if age >= IDLE_DURATION => MAX_REPLAY_DURATION + added_margin,
                 _ => MIN_BUNDLE_INTERVAL,
             };
             let data_age = self.data_pacing.get_replay_duration(now);

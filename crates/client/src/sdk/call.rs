@@ -41,7 +41,7 @@ pub struct CallOptions {
     /// [`create_invite_in_zone`](crate::store::create_invite_in_zone). A source ignores it.
     pub zone: Option<String>,
     /// The longest audio payload that the encoder produces, 160 bytes by default. Every audio frame is padded to it.
-    /// A longer frame doubles it from then on, which relays can see.
+    /// A longer frame doubles it for the rest of the call, which relays can see.
     pub max_audio_length: Option<usize>,
     /// Whether sending waits, for up to 15 s, while the call is interrupted. It suits input that is not live, such as a
     /// file. By default the frames of that time are lost, or fail with [`SealError::Paused`].

@@ -73,3 +73,19 @@ fn transit_call_leaves_a_relay_that_does_not_hear_the_source() {
     send_frames(&mut network, 150);
     assert!(count_frames(&network)[LISTENER] > 100);
 }
+
+#[test]
+fn distant_party_loses_no_frame_when_its_relay_drains() {
+    for (seed, rtt_ms) in (0..).zip([200.0, 250.0, 350.0, 500.0]) {
+        let mut network = Network::new(4, seed);
+        network.add_caller(LinkProfile { rtt_ms, ..LinkProfile::default() });
+        network.run_for(10_000 + seed * 7);
+        send_frames(&mut network, 100);
+        let index = find_relay_index(&network, CALLER);
+        network.relays[index].node.node_mut().start_drain(network.now);
+        send_frames(&mut network, 250);
+        network.run_for(1000);
+        assert_ne!(find_relay_index(&network, CALLER), index, "rtt_ms {rtt_ms}");
+        assert_eq!(count_frames(&network), [350; 2], "rtt_ms {rtt_ms}");
+    }
+}

@@ -121,7 +121,6 @@ enum Role {
 pub struct CallSession {
     role: Role,
     slot: CallSlot,
-    padding: AudioPadding,
     next_keyframe_request: Instant,
     context: Context,
 }
@@ -146,13 +145,7 @@ impl CallSession {
             resumed_at: None,
             is_output_full: None,
         };
-        Self {
-            role,
-            slot: CallSlot::default(),
-            padding: AudioPadding::default(),
-            next_keyframe_request: Instant::ZERO,
-            context,
-        }
+        Self { role, slot: CallSlot::default(), next_keyframe_request: Instant::ZERO, context }
     }
 
     /// Reports the secrets and seals of all later sessions to `key_log`.
@@ -167,7 +160,7 @@ impl CallSession {
 
     /// Pads audio frames as if each had `payload_length` bytes, instead of 160.
     pub fn set_max_audio_length(&mut self, payload_length: usize) {
-        self.padding = AudioPadding::new(payload_length);
+        self.slot.set_padding(AudioPadding::new(payload_length));
     }
 
     /// Sets what queues add to a round trip between the parties, which lengthens the retry intervals.
@@ -289,11 +282,8 @@ impl CallSession {
     /// Seals `frame` into the open bundle and returns its counter. Without a connected call it is paused.
     pub fn seal_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
         self.expire_sessions(now);
-        let mut frame = frame.into();
-        self.padding.pad_frame(&mut frame);
-        let is_connected = self.is_connected();
-        let session = self.slot.get_session_mut().filter(|_| is_connected).ok_or(SealError::Paused);
-        let result = session.and_then(|session| session.seal_frame(now.instant, &frame));
+        let result =
+            if self.is_connected() { self.slot.seal_frame(now.instant, frame.into()) } else { Err(SealError::Paused) };
         result.inspect_err(|error| self.context.output.counters.increment(*error))
     }
 

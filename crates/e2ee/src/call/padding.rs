@@ -11,8 +11,9 @@ const DEFAULT_PAYLOAD_LENGTH: usize = 160;
 const FRAMING_LENGTH: usize = 6;
 const MAX_TIME_LENGTH: usize = 10;
 
+#[derive(Clone, Copy)]
 pub struct AudioPadding {
-    /// It doubles until the longest frame so far fits, and never shrinks.
+    /// It doubles until the longest frame so far fits, and never shrinks within a call.
     payload_length: usize,
     /// The longest codec parameters so far.
     parameter_length: usize,

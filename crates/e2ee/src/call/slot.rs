@@ -9,9 +9,10 @@ use blindrelay_proto::{Bundle, Instant, InviteId, Route};
 use super::CallEvent;
 use super::handshake::CallerToken;
 use super::ledger::LedgerHistory;
+use super::padding::AudioPadding;
 use super::session::{Context, RETRY_INTERVAL, Session};
 use super::signal::{Answer, Body, CallEnd, EndStage, Message, PathProposal, SessionSummary};
-use crate::frame::{BundleError, ReceivedFrame};
+use crate::frame::{BundleError, OutgoingFrame, ReceivedFrame, SealError};
 use crate::opener::OpenError;
 use crate::output::SignalError;
 
@@ -36,6 +37,7 @@ struct Call {
     /// The next request for the peer's summary of the earlier sessions, until that has arrived.
     next_summary: Option<Instant>,
     closing: Option<Closing>,
+    padding: AudioPadding,
 }
 
 /// Holds at most one call, and repeats the end of an earlier one to a peer that missed it.
@@ -49,6 +51,7 @@ pub struct CallSlot {
     history_token: Option<CallerToken>,
     session_count: u64,
     has_ended: bool,
+    initial_padding: AudioPadding,
 }
 
 impl CallSlot {
@@ -58,6 +61,21 @@ impl CallSlot {
 
     pub fn get_session_mut(&mut self) -> Option<&mut Session> {
         self.call.as_mut().map(|call| &mut call.session)
+    }
+
+    pub fn set_padding(&mut self, padding: AudioPadding) {
+        self.initial_padding = padding;
+        self.call.iter_mut().for_each(|call| call.padding = padding);
+    }
+
+    /// Pads and seals `frame`. A refused frame does not change the padding of later ones.
+    pub fn seal_frame(&mut self, now: Instant, mut frame: OutgoingFrame) -> Result<u64, SealError> {
+        let call = self.call.as_mut().ok_or(SealError::Paused)?;
+        let mut padding = call.padding;
+        padding.pad_frame(&mut frame);
+        let counter = call.session.seal_frame(now, &frame)?;
+        call.padding = padding;
+        Ok(counter)
     }
 
     pub fn get_last_heard(&self) -> Option<Instant> {
@@ -98,9 +116,10 @@ impl CallSlot {
         session.last_heard = now;
         session.apply_suspension(now, context);
         report_answer(&session, context);
+        let padding = previous.as_ref().map_or(self.initial_padding, |call| call.padding);
         let closing = previous.and_then(|call| call.closing).map(|closing| Closing::new(now, closing.deadline));
         let next_summary = (!self.history.is_empty()).then_some(now);
-        self.call = Some(Call { session, token, next_summary, closing });
+        self.call = Some(Call { session, token, next_summary, closing, padding });
         self.request_summary(now, context);
     }
 
@@ -307,6 +326,7 @@ impl CallSlot {
 
     /// Ends the call at once, or the attempt to connect, and tells the peer.
     pub fn end_call(&mut self, now: Instant, reason: CallEnd, context: &mut Context) {
+        let reason = if reason == CallEnd::TimedOut && self.is_closing() { CallEnd::HungUp } else { reason };
         // A caller that returns after a timeout starts a new call.
         if let Some(session) = self.get_session_mut().filter(|_| reason != CallEnd::TimedOut) {
             session.send_close(now, reason, context);

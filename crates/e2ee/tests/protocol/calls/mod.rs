@@ -281,3 +281,43 @@ fn audio_frames_of_a_variable_rate_have_one_size_that_only_grows() {
     assert_eq!(lengths[6..], [lengths[0] + 160; 3]);
     assert!(measure_ciphertext(Track::Data, 3) < lengths[0]);
 }
+
+#[test]
+fn hang_up_survives_the_timeout_of_a_silent_caller() {
+    let mut line = Line::connect();
+    (line.signal_loss_percent, line.sends_media) = (100, false);
+    line.run(14_000);
+    line.parties[LISTENER].session.hang_up(get_now(line.time_ms));
+    line.run(2000);
+    line.signal_loss_percent = 0;
+    line.run(5000);
+    assert_eq!([LISTENER, 1].map(|index| line.parties[index].get_end()), [Some(CallEnd::HungUp); 2]);
+    assert_eq!(line.parties[LISTENER].count_calls(), 1);
+}
+
+/// Returns the length of the listener's bundle with one audio frame.
+fn seal_audio(line: &mut Line, payload_length: usize, parameter_length: usize) -> Result<usize, SealError> {
+    let payload = vec![0; payload_length].into();
+    let mut frame = blindrelay_e2ee::OutgoingFrame::from(Frame { track: Track::Audio, is_keyframe: false, payload });
+    frame.description.codec_parameters = vec![0; parameter_length].into();
+    let session = &mut line.parties[LISTENER].session;
+    session.seal_frame(get_now(line.time_ms), frame)?;
+    Ok(session.finish_bundle().unwrap().len())
+}
+
+#[test]
+fn audio_padding_grows_neither_by_a_refused_frame_nor_beyond_its_call() {
+    let mut line = Line::connect();
+    line.sends_media = false;
+    assert_eq!(seal_audio(&mut line, 1000, 2000), Err(SealError::TooLarge));
+    assert!(seal_audio(&mut line, 10, 0).unwrap() < 320);
+    seal_audio(&mut line, 1000, 0).unwrap();
+    assert!(seal_audio(&mut line, 10, 0).unwrap() > 1000);
+
+    line.parties[1].session.hang_up(get_now(line.time_ms));
+    line.run(3000);
+    assert_eq!(seal_audio(&mut line, 1000, 0), Err(SealError::Paused));
+    line.add_caller(2, 2);
+    line.run(1000);
+    assert!(seal_audio(&mut line, 10, 0).unwrap() < 320);
+}
