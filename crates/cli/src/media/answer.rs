@@ -24,9 +24,15 @@ pub enum AnswerChoice {
 
 impl AnswerChoice {
     /// Returns `Ask` if a person runs the command in the foreground of a terminal.
-    pub fn detect(is_json: bool) -> Self {
-        let is_foreground = tcgetpgrp(io::stdin()) == Ok(getpgrp());
-        if is_foreground && io::stderr().is_terminal() && !is_json { Self::Ask } else { Self::Automatic }
+    ///
+    /// A script's background job has no terminal on standard input, which proves nothing if `is_media_on_stdin`.
+    pub fn detect(is_json: bool, is_media_on_stdin: bool) -> Self {
+        let is_foreground = tcgetpgrp(io::stderr()) == Ok(getpgrp());
+        if is_foreground && (is_media_on_stdin || io::stdin().is_terminal()) && !is_json {
+            Self::Ask
+        } else {
+            Self::Automatic
+        }
     }
 }
 

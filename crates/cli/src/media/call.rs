@@ -141,11 +141,12 @@ impl CallCommand {
                         reporter_options.credential.display()
                     ));
                 }
-                let (answer_mode, answers) =
-                    match answer.unwrap_or_else(|| AnswerChoice::detect(context.output.is_json)) {
-                        AnswerChoice::Ask => (AnswerMode::Manual, Some(read_answers()?)),
-                        AnswerChoice::Automatic => (AnswerMode::Automatic, None),
-                    };
+                let (answer_mode, answers) = match answer
+                    .unwrap_or_else(|| AnswerChoice::detect(context.output.is_json, media.source.is_standard_input()))
+                {
+                    AnswerChoice::Ask => (AnswerMode::Manual, Some(read_answers()?)),
+                    AnswerChoice::Automatic => (AnswerMode::Automatic, None),
+                };
                 let (mut source, sink) = media.open_media().await?;
                 source.record_start_delay(start.elapsed());
                 let entries = invites.entries.values().cloned();

@@ -1,6 +1,6 @@
 use std::net::{Ipv4Addr, UdpSocket};
 
-use crate::support::{BINARY, Cluster, Node, Process};
+use crate::support::{BINARY, Cluster, Node, Process, wait_until};
 
 fn get_safety_code(process: &Process) -> String {
     let event = process.get_events("state").into_iter().rfind(|event| event["state"] == "connected").unwrap();
@@ -204,4 +204,16 @@ fn invite_with_a_bootstrap_name_outlives_twelve_relays_within_the_relay_limit() 
     let _listener = cluster.spawn_process("call listen");
     cluster.spawn_process("call dial source.invite").wait_for_state("connected");
     assert_eq!(count_contacted_nodes(&sockets), 5);
+}
+
+#[test]
+fn listener_in_a_terminal_asks_although_its_input_is_a_pipe() {
+    let cluster = Cluster::start(2, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let pipeline = format!("sleep 60 | {BINARY} call listen --input -");
+    let terminal = Process::spawn(cluster.create_command("script", "--quiet /dev/null --command").arg(pipeline));
+    let _caller = cluster.spawn_process("call dial source.invite");
+    let has_call = || ["accept?", "safety code"].iter().any(|text| terminal.get_stdout_text().contains(text));
+    wait_until(has_call, || terminal.get_stdout_text());
+    assert!(terminal.get_stdout_text().contains("accept?"), "{}", terminal.get_stdout_text());
 }

@@ -50,9 +50,13 @@ pub struct SourceOptions {
 }
 
 impl SourceOptions {
+    pub fn is_standard_input(&self) -> bool {
+        matches!(self.input, MediaEndpoint::Standard)
+    }
+
     /// Fails if both the media and the file at `path`, which is read to its end, are standard input.
     pub fn check_exclusive_input(&self, path: Option<&Path>, description: &str) -> Result<()> {
-        if matches!(self.input, MediaEndpoint::Standard) && path == Some(Path::new("-")) {
+        if self.is_standard_input() && path == Some(Path::new("-")) {
             return Err(failure!(
                 InvalidInput,
                 "--input - and {description} cannot both be standard input; name a file"

@@ -1,0 +1,12 @@
+# A listener with piped input accepted calls without asking
+
+**Found by** a model tester of calls.
+
+**How it showed.** `PRODUCER | blindrelay call listen --input -` in a terminal connected each call at once, and sent the reporter's media.
+
+**Cause.** The default of `--answer` looked for the terminal on standard input, which was the pipe.
+
+**Fix.** The foreground test uses standard error. Standard input must be a terminal only if it carries no media.
+No attempt failed. The cost: a script that runs this pipeline in a terminal must pass `--answer automatic`.
+
+**Test.** `listener_in_a_terminal_asks_although_its_input_is_a_pipe`.
