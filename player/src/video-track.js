@@ -34,6 +34,11 @@ export class VideoTrack {
   #queue = [];
   /** @type {VideoFrame[]} */
   #decoded = [];
+  /**
+   * The current picture, if it became due while the page was hidden.
+   * @type {VideoFrame | undefined}
+   */
+  #undrawnFrame;
   #position = -Infinity;
   #canvas;
   #context;
@@ -94,6 +99,8 @@ export class VideoTrack {
   clearPicture() {
     this.#context?.clearRect(0, 0, this.#canvas.width, this.#canvas.height);
     this.hasPicture = false;
+    this.#undrawnFrame?.close();
+    this.#undrawnFrame = undefined;
   }
 
   /** @param {number} position The presentation time that is due, in ms. */
@@ -103,7 +110,14 @@ export class VideoTrack {
     const dueFrames = this.#decoded.splice(0, dueCount);
     const frame = dueFrames.at(-1) ?? (this.hasPicture ? undefined : this.#decoded[0]);
     if (frame && this.#isEnabled) {
-      this.#drawFrame(frame);
+      this.hasPicture = true;
+      this.#undrawnFrame?.close();
+      this.#undrawnFrame = frame.clone();
+    }
+    if (this.#undrawnFrame && !document.hidden) {
+      this.#drawFrame(this.#undrawnFrame);
+      this.#undrawnFrame.close();
+      this.#undrawnFrame = undefined;
     }
     dueFrames.forEach((frame) => frame.close());
     this.#feedDecoder();
@@ -217,10 +231,6 @@ export class VideoTrack {
 
   /** @param {VideoFrame} frame */
   #drawFrame(frame) {
-    this.hasPicture = true;
-    if (document.hidden) {
-      return;
-    }
     if (this.#canvas.width !== frame.displayWidth || this.#canvas.height !== frame.displayHeight) {
       this.#canvas.width = frame.displayWidth;
       this.#canvas.height = frame.displayHeight;

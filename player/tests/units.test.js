@@ -7,6 +7,7 @@ import { setImmediate } from "node:timers/promises";
 import { AudioTrack } from "../src/audio-track.js";
 import { Timeline } from "../src/timeline.js";
 import { openTunnel } from "../src/tunnels.js";
+import { VideoTrack } from "../src/video-track.js";
 
 /**
  * Feeds a frame every 20 ms, and returns the playout delay after each.
@@ -91,4 +92,32 @@ test("gapless audio whose timestamps have jitter is played whole", () => {
     track.advance(now - 100, now);
   }
   assert.equal(statistics.playedAudioCount, 500);
+});
+
+test("a slide that arrives while the page is hidden is drawn when the page is shown", () => {
+  const page = { hidden: false };
+  class FakeDecoder {
+    decodeQueueSize = 0;
+    /** @param {{ output(frame: object): void }} callbacks */
+    constructor({ output }) {
+      /** @param {object} chunk */
+      this.decode = (chunk) => output({ ...chunk, clone: () => ({ ...chunk, close() {} }), close() {} });
+    }
+    configure() {}
+  }
+  Object.assign(globalThis, { document: page, VideoDecoder: FakeDecoder, EncodedVideoChunk: Object });
+  /** @type {number[]} */
+  const drawnTimestamps = [];
+  const context = { drawImage: (/** @type {VideoFrame} */ frame) => drawnTimestamps.push(frame.timestamp) };
+  const canvas = /** @type {HTMLCanvasElement} */ (/** @type {unknown} */ ({ getContext: () => context }));
+  const track = new VideoTrack(canvas, /** @type {import("../src/messages.js").Statistics} */ ({}));
+  for (const timestamp of [0, 1000, 2000]) {
+    track.addPicture({ type: "video", timestamp, rendition: 1, codec: "vp8", data: new Uint8Array() });
+    track.advance(timestamp);
+    page.hidden = true;
+  }
+  page.hidden = false;
+  track.advance(3000);
+  track.advance(4000);
+  assert.deepEqual(drawnTimestamps, [0, 2000]);
 });
