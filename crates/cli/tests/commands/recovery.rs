@@ -2,6 +2,7 @@
 
 use blindrelay_client::Entropy;
 use blindrelay_client::store::{Record, TicketFile};
+use blindrelay_net::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{Cluster, Workspace};
@@ -177,10 +178,13 @@ fn ticket_from_after_a_loss_exceeds_the_serials_that_the_publisher_and_the_lists
     issue_ticket(&cluster, "add", "ada");
     remove_subscriber(&cluster, "ada");
     issue_ticket(&cluster, "readmit", "ada-2");
-    let _publisher = cluster.start_publisher("");
+    let mut publisher = cluster.start_publisher("");
     assert!(!is_ticket_admitted(&cluster, "ada"));
+    // A running publisher restores the removal, after which `add` is refused.
+    publisher.send_signal(Signal::Stop);
     lose_database(&mut cluster, None);
     issue_ticket(&other, "add", "ada-3");
+    publisher.send_signal(Signal::Continue);
     record_local_list(&cluster, "ada");
     assert!(is_ticket_admitted(&other, "ada-3"));
 }
