@@ -81,6 +81,8 @@ pub struct CallNode {
     relay: Option<SocketAddr>,
     /// Whether frames were lost since the last video frame.
     has_gap: bool,
+    /// When a keyframe was last requested, until one has arrived.
+    last_keyframe_request: Option<Instant>,
     dropped_picture_count: u64,
     /// When the peer's last frame arrived.
     last_frame: Instant,
@@ -154,6 +156,7 @@ impl CallNode {
             paths: PathSet::default(),
             relay: None,
             has_gap: false,
+            last_keyframe_request: None,
             dropped_picture_count: 0,
             last_frame: Instant::ZERO,
             last_packet: now.instant,
@@ -264,9 +267,9 @@ impl CallNode {
         self.session.get_last_heard().is_some_and(|time| now < time + RECONNECTING_TIMEOUT)
     }
 
-    /// Asks the other party for a keyframe.
+    /// Asks the other party for a keyframe, and again each second in which its video continues without one.
     pub fn request_keyframe(&mut self, now: Now) {
-        self.session.request_keyframe(now);
+        self.send_keyframe_request(now);
         self.process_session_output(now);
     }
 

@@ -1,5 +1,7 @@
 //! What a party does with the signals and events of its end-to-end session.
 
+use std::time::Duration;
+
 use blindrelay_e2ee as e2ee;
 use blindrelay_proto::{Instant, Now, Track};
 use blindrelay_session::MessageEndpoint;
@@ -8,6 +10,9 @@ use blindrelay_transport::LinkId;
 
 use super::sender::MediaSender;
 use super::{CallEnd, CallEvent, CallNode, CallState, Phase, Role};
+
+/// A keyframe request is a single signal, so it is repeated if no keyframe follows within this time plus the queue delay.
+const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl CallNode {
     pub(super) fn process_session_output(&mut self, now: Now) {
@@ -48,9 +53,8 @@ impl CallNode {
             e2ee::CallEvent::Frame(frame) => {
                 self.last_frame = now.instant;
                 self.paths.loss_monitor.record_frame();
-                // After a gap, a link that has only left out video resumes it at a keyframe, and needs no other.
-                if frame.frame.track == Track::Video && std::mem::take(&mut self.has_gap) && !frame.frame.is_keyframe {
-                    self.session.request_keyframe(now);
+                if frame.frame.track == Track::Video {
+                    self.handle_picture(now, frame.frame.is_keyframe);
                 }
                 CallEvent::Frame(frame)
             }
@@ -88,6 +92,23 @@ impl CallNode {
         self.events.push_back(event);
     }
 
+    pub(super) fn send_keyframe_request(&mut self, now: Now) {
+        self.last_keyframe_request = Some(now.instant);
+        self.session.request_keyframe(now);
+    }
+
+    fn handle_picture(&mut self, now: Now, is_keyframe: bool) {
+        let has_gap = std::mem::take(&mut self.has_gap);
+        let is_overdue =
+            |time| now.instant >= time + KEYFRAME_TIMEOUT + self.paths.estimate_queue_delay(&self.connection);
+        // After a gap, a link that has only left out video resumes it at a keyframe, and needs no other.
+        if is_keyframe {
+            self.last_keyframe_request = None;
+        } else if has_gap || self.last_keyframe_request.is_some_and(is_overdue) {
+            self.send_keyframe_request(now);
+        }
+    }
+
     fn start_session(&mut self, now: Now, state: CallState) {
         // The bundles of an earlier session would not open.
         self.sender = MediaSender::new(self.connection.stream());
@@ -104,6 +125,7 @@ impl CallNode {
 
     fn finish_call(&mut self, now: Instant, reason: e2ee::CallEnd) {
         self.call_state = None;
+        self.last_keyframe_request = None;
         self.sender = MediaSender::new(self.connection.stream());
         let Role::Listener(listener) = &mut self.role else { return self.abort(CallEnd::Session(reason)) };
         listener.call = None;

@@ -1,6 +1,6 @@
 //! Who keeps the line when a party is cut off.
 
-use blindrelay_client::{CallEnd, CallEvent, CallState, LinkProfile, SessionEnd};
+use blindrelay_client::{CallEnd, CallEvent, CallState, Frame, LinkProfile, SessionEnd, Track};
 
 use crate::network::{LISTENER, Network};
 
@@ -52,4 +52,27 @@ fn crash_loop_of_another_device_does_not_displace_a_live_listener() {
     let caller = network.add_caller(LinkProfile::default());
     network.run_for(3000);
     assert!(network.events[caller].iter().any(|event| matches!(event, CallEvent::State(CallState::Connected { .. }))));
+}
+
+#[test]
+fn keyframe_request_is_repeated_until_a_keyframe_arrives() {
+    let mut network = Network::new(2, 0);
+    let caller = network.add_caller(LinkProfile::default());
+    network.run_for(2000);
+    // Sends 3 s of video, and returns the number of requests that the caller got.
+    let send_video = |network: &mut Network, has_keyframe: bool| {
+        network.events[caller].clear();
+        for index in 0..75 {
+            let is_keyframe = has_keyframe && index == 0;
+            let frame = Frame { track: Track::Video, is_keyframe, payload: vec![0; 100].into() };
+            network.parties[caller].node.node_mut().send_frame(network.now, frame).unwrap();
+            network.run_for(40);
+        }
+        network.events[caller].iter().filter(|event| matches!(event, CallEvent::KeyframeRequested)).count()
+    };
+    assert_eq!(send_video(&mut network, true), 0);
+    network.parties[LISTENER].node.node_mut().request_keyframe(network.now);
+    assert_eq!(send_video(&mut network, false), 3);
+    network.run_for(100);
+    assert_eq!(send_video(&mut network, true), 0);
 }

@@ -201,3 +201,16 @@ async fn viewer_that_restarts_without_its_position_gets_no_frame_again() {
     };
     run_while_sending(async |_| publisher.send_frame(build_frame(1)).await, FRAME_INTERVAL, body).await;
 }
+
+#[tokio::test]
+async fn standby_that_refused_a_picture_requests_a_keyframe_when_it_takes_over() {
+    let cluster = Cluster::start();
+    let active = start_publisher(&cluster).await;
+    let signer = cluster.issue_signer(Role::Publisher(CHANNEL));
+    let config = PublisherConfig { signer, trust: cluster.trust.clone(), audit: None };
+    let standby = Publisher::start_standby(config, &get_loopback_options()).unwrap();
+    wait_for_event!(standby, PublisherEvent::State(PublisherState::Standby));
+    assert!(matches!(standby.send_frame(build_frame(0)).await, Err(Error::Seal(SealError::Paused))));
+    active.close().await;
+    wait_for_event!(standby, PublisherEvent::KeyframeRequested);
+}
