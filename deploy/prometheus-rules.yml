@@ -43,14 +43,18 @@ groups:
   - name: blindrelay-nodes
     rules:
       - alert: BlindrelayRelayDown
-        expr: up{job="blindrelay-relay"} == 0 or blindrelay_serving{job="blindrelay-relay"} == 0
+        expr: >
+          up{job="blindrelay-relay"} == 0
+          or (blindrelay_serving{job="blindrelay-relay"} == 0 unless ignoring (state) blindrelay_state{state="manifest_expired"})
         # A drain and a restart take less.
         for: 15s
         labels: { severity: warning }
         annotations:
           summary: "The relay {{ $labels.instance }} is not serving."
       - alert: BlindrelayRosterNodeDown
-        expr: up{job="blindrelay-roster"} == 0 or blindrelay_serving{job="blindrelay-roster"} == 0
+        expr: >
+          up{job="blindrelay-roster"} == 0
+          or (blindrelay_serving{job="blindrelay-roster"} == 0 unless ignoring (state) blindrelay_state{state="manifest_expired"})
         for: 15s
         labels: { severity: warning }
         annotations:
@@ -67,7 +71,10 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
       - alert: BlindrelayRosterMajorityLost
-        expr: (sum(blindrelay_serving{job="blindrelay-roster"}) or vector(0)) <= count(up{job="blindrelay-roster"}) / 2
+        # A running node serves with an expired manifest, which BlindrelayManifestExpiring reports.
+        expr: >
+          (sum(blindrelay_state{job="blindrelay-roster", state=~"serving|manifest_expired"}) or vector(0))
+          <= count(up{job="blindrelay-roster"}) / 2
         for: 10s
         labels: { severity: critical }
         annotations:

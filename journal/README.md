@@ -110,14 +110,18 @@ Language models wrote these reviews. None is an outside audit.
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost together |
 | [bug-address-disclosed](bug-address-disclosed.md) | A call party's address reached too many relays, and left `--interface` |
 | [bug-administrator-clock](bug-administrator-clock.md) | An administrator's wrong clock let a ticket survive its removal |
+| [bug-administrator-hides-carrier](bug-administrator-hides-carrier.md) | Administrators' commands hid why the TCP fallback failed |
 | [bug-audio-padding-doubles](bug-audio-padding-doubles.md) | Audio of exactly the stated maximum was padded to twice that |
 | [bug-call-data-lost-at-move](bug-call-data-lost-at-move.md) | A change of path right after an outage lost data frames |
 | [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
+| [bug-close-loses-last-events](bug-close-loses-last-events.md) | A stall during `Call::close` suppressed the last events |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
 | [bug-distant-devices](bug-distant-devices.md) | Distant devices exceeded a ticket's limit |
 | [bug-drain-loses-distant-frames](bug-drain-loses-distant-frames.md) | A drained relay lost a distant call party's frames |
+| [bug-expired-manifest-alerts](bug-expired-manifest-alerts.md) | An expired manifest was reported as an outage of the nodes |
 | [bug-fork-replaces-manifest](bug-fork-replaces-manifest.md) | A fork replaced a confirmed manifest |
 | [bug-hang-up-ends-as-timeout](bug-hang-up-ends-as-timeout.md) | A hang-up ended as a timeout, and the source connected again |
+| [bug-hidden-tab-old-slide](bug-hidden-tab-old-slide.md) | The player showed an old slide after its tab was hidden |
 | [bug-incomplete-takeover](bug-incomplete-takeover.md) | A takeover that never completed ended the live publisher |
 | [bug-input-reaches-next-caller](bug-input-reaches-next-caller.md) | A reporter's input for one source reached the next |
 | [bug-interrupted-removal](bug-interrupted-removal.md) | An unconfirmed removal voided a later ticket |
@@ -129,6 +133,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-lossy-slow-ingest-relay](bug-lossy-slow-ingest-relay.md) | A publisher was slow to leave a lossy and slow ingest relay |
 | [bug-message-before-hello](bug-message-before-hello.md) | A message that overtook a lost hello got a valid link refused |
 | [bug-minority-prevents-fallback](bug-minority-prevents-fallback.md) | One roster node that answered UDP prevented the TCP fallback |
+| [bug-missing-keyframe-requests](bug-missing-keyframe-requests.md) | Video stayed undecodable for want of a keyframe request |
 | [bug-node-ignores-new-port](bug-node-ignores-new-port.md) | A node stayed on its old port and reported `serving` |
 | [bug-node-reverts-copied-manifest](bug-node-reverts-copied-manifest.md) | A node overwrote a manifest that was being copied to it |
 | [bug-old-answer-cancels-challenge](bug-old-answer-cancels-challenge.md) | A viewer that was paused with a challenge in flight rejected every frame |
@@ -138,8 +143,10 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-overload-collapse](bug-overload-collapse.md) | An overloaded cluster collapsed and stayed down |
 | [bug-padding-outlives-call](bug-padding-outlives-call.md) | One audio frame enlarged the padding of all later calls |
 | [bug-passphrase-flags](bug-passphrase-flags.md) | A passphrase consumed the media, or encrypted nothing |
+| [bug-piped-listener-answers](bug-piped-listener-answers.md) | A listener with piped input accepted calls without asking |
 | [bug-plain-subscriber-list](bug-plain-subscriber-list.md) | A plain subscriber list was accepted for an encrypted one |
 | [bug-probe-without-trains](bug-probe-without-trains.md) | Redundancy left a probe no room for a train |
+| [bug-racing-recovery-test](bug-racing-recovery-test.md) | A recovery test raced with the publisher |
 | [bug-readmitted-public-key](bug-readmitted-public-key.md) | A readmission bound the new ticket to the stolen key |
 | [bug-recovery-from-lists](bug-recovery-from-lists.md) | The recovery from a data loss left removed tickets playing, and voided good ones |
 | [bug-refused-viewers-miss-free-slots](bug-refused-viewers-miss-free-slots.md) | Refused viewers waited although there was room |

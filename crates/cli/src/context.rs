@@ -21,6 +21,7 @@ use zeroize::Zeroizing;
 use crate::address_family::warn_about_address_family;
 use crate::expiry::{describe_expiry, format_time, is_expired, parse_duration};
 use crate::failure::failure;
+use crate::media::carrier::print_carrier_event;
 use crate::output::Output;
 
 /// The default path of the manifest.
@@ -192,6 +193,8 @@ impl Context {
         let file = self.load_secret(&options.credential)?;
         let credential = self.verify_credential(file, &options.credential, &trust, &options.manifest, role_names)?;
         let admin = Admin::start(credential.clone(), trust)?.with_timeout(options.timeout);
+        let output = self.output;
+        tokio::spawn(admin.watch_carrier(move |event| print_carrier_event(output, event)));
         Ok(AdminSession { admin, credential, manifest_path: options.manifest.clone() })
     }
 

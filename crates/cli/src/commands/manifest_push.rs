@@ -13,10 +13,12 @@ use super::discarded_forks::save_discarded_forks;
 use super::status::{NodeReport, format_reports, list_node_reports};
 use crate::context::{AdminOptions, AdminSession, Context, ExpiryPolicy, FORK_REMEDY, read_trust};
 use crate::failure::failure;
+use crate::media::carrier::print_carrier_event;
 
 /// Asks the nodes of `local`, and then those of any other manifest that they supply.
-fn survey_cluster(local: &Trust) -> Result<NodeSurvey> {
+fn survey_cluster(context: &Context, local: &Trust) -> Result<NodeSurvey> {
     let survey = survey_nodes(local, None)?;
+    survey.carrier_events().iter().for_each(|event| print_carrier_event(context.output, *event));
     if survey.trust().manifest_id() == local.manifest_id() {
         return Ok(survey);
     }
@@ -28,7 +30,7 @@ pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<
     let local = admin.trust().clone();
     let version = local.manifest_version();
     // Each node checks the ancestry itself, but one that has missed a version cannot recognize a fork of it.
-    let survey = survey_cluster(&local)?;
+    let survey = survey_cluster(context, &local)?;
     if survey.list_applied_ids().next().is_none() {
         return Err(failure!(
             Unavailable,
@@ -74,7 +76,7 @@ pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<
 }
 
 pub fn pull_manifest(context: &Context, path: &Path) -> Result<()> {
-    let survey = survey_cluster(&read_trust(path)?)?;
+    let survey = survey_cluster(context, &read_trust(path)?)?;
     let Some(cluster_id) = survey.find_prevailing_id() else {
         return Err(failure!(Unavailable, "no node of the manifest {path:?} answered; copy the file from any node"));
     };

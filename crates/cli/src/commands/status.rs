@@ -102,7 +102,8 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     let id = admin.trust().manifest_id();
     let unhealthy_count = nodes.iter().filter(|node| node.state != "serving").count();
     let rollback = if has_roster_majority(&status) { find_rollback(&session).await } else { Ok(None) };
-    let is_healthy = unhealthy_count == 0 && matches!(rollback, Ok(None));
+    let has_expired = admin.get_newest_trust().manifest().is_some_and(|manifest| is_expired(manifest.expiry));
+    let is_healthy = unhealthy_count == 0 && matches!(rollback, Ok(None)) && !has_expired;
     let value = json!({ "healthy": is_healthy, "manifest_version": id.version, "nodes": nodes, "channel": channel });
     context.output.print_result(value, text)?;
     if nodes.iter().filter_map(|node| node.manifest).any(|found| found != id) {
@@ -131,7 +132,7 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     if let Some(channel) = channel.filter(|channel| options.require_live && channel.state != ChannelState::Live) {
         return Err(failure!(Unavailable, "the channel {} is {}", channel.name, channel.state.describe()));
     }
-    if admin.get_newest_trust().manifest().is_some_and(|manifest| is_expired(manifest.expiry)) {
+    if has_expired {
         return Err(failure!(
             Expired,
             "the manifest has expired, so nodes and publishers cannot start; sign and push one"

@@ -2,7 +2,7 @@
 
 mod answer;
 pub(crate) mod call;
-mod carrier;
+pub(crate) mod carrier;
 mod endpoint;
 pub mod framing;
 mod position;

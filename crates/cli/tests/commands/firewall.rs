@@ -303,3 +303,15 @@ fn refused_viewer_on_tcp_finds_an_added_relay() {
     wait_for_carrier(&first_viewer, "websocket");
     blocked.spawn_with_variables("watch bob.ticket", &[]).wait_for_frames();
 }
+
+#[test]
+fn administrator_commands_name_the_carrier_and_a_dead_proxy() {
+    let blocked = BlockedCluster::start("localhost", true);
+    wait_for_carrier(&blocked.spawn_with_variables("status --timeout 60s", &[]), "websocket");
+    let closed_port = Port::reserve();
+    let dead_proxy = format!("127.0.0.1:{}", closed_port.number);
+    ["status", "manifest pull"]
+        .map(|command| blocked.spawn_with_variables(command, &[("HTTPS_PROXY", &dead_proxy)]))
+        .iter()
+        .for_each(|process| process.wait_for_stderr("HTTPS_PROXY"));
+}

@@ -175,6 +175,34 @@ fn standby_fires_no_alert() {
 }
 
 #[test]
+fn expired_manifest_is_no_outage_of_the_nodes() {
+    if is_tool_missing("promtool") {
+        return;
+    }
+    let cluster = Cluster::create(1, 1);
+    let create_test = |(state, alert_count): (&str, usize)| {
+        let list_series = |job| {
+            let labels = format!("job='blindrelay-{job}', instance='{job}'");
+            [("up", "", 1), ("blindrelay_serving", "", 0), ("blindrelay_state", &*format!(", state='{state}'"), 1)].map(
+                |(name, label, value)| json!({ "series": format!("{name}{{{labels}{label}}}"), "values": format!("{value}+0x5") }),
+            )
+        };
+        let expression = "count(ALERTS{alertstate='firing', alertname=~'.*(Down|MajorityLost)'}) or vector(0)";
+        let samples = [json!({ "labels": "{}", "value": alert_count })];
+        let series = ["relay", "roster"].map(list_series).concat();
+        json!({
+            "interval": "1m",
+            "input_series": series,
+            "promql_expr_test": [{ "expr": expression, "eval_time": "3m", "exp_samples": samples }],
+        })
+    };
+    let tests = [("manifest_expired", 0), ("starting", 3)].map(create_test);
+    let rule_files = [Path::new(DEPLOY_DIRECTORY).join("prometheus-rules.yml")];
+    cluster.write_file("test.yml", json!({ "rule_files": rule_files, "tests": tests }).to_string());
+    Process::spawn(&mut cluster.create_command("promtool", "test rules test.yml")).assert_exit(0);
+}
+
+#[test]
 fn frames_that_a_slow_uplink_loses_fire_an_alert() {
     if is_tool_missing("promtool") {
         return;

@@ -33,7 +33,7 @@ pub use self::subscribers::IssuedTickets;
 pub use self::tickets::Subscriber;
 use crate::sdk::driver::Driver;
 use crate::store::CredentialFile;
-use crate::{Error, NetworkOptions};
+use crate::{CarrierEvent, Error, NetworkOptions};
 
 /// The longest that a status request or a manifest push waits for relays without any progress.
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -134,6 +134,12 @@ impl Admin {
     /// Returns the newest manifest that this client has learned. [`save_trust`](crate::store::save_trust) stores it.
     pub fn get_newest_trust(&self) -> Trust {
         self.roster.get_trust()
+    }
+
+    /// Returns a future that reports each change between UDP and TCP on the way to the roster, and why a gateway cannot be
+    /// reached. It ends when this client is dropped.
+    pub fn watch_carrier<F: FnMut(CarrierEvent)>(&self, handle_event: F) -> impl Future<Output = ()> + use<F> {
+        self.roster.watch_carrier(handle_event)
     }
 
     /// Returns the identifier of the channel `name`, whatever its letter case and surrounding spaces.

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::AdminError;
 use crate::sdk::driver::{Driven, Driver, QueuedEvent};
-use crate::{Error, NetworkOptions};
+use crate::{CarrierEvent, Error, NetworkOptions};
 
 /// The longest that an issue waits for the Unix time to reach a serial. A larger lead comes from a wrong clock.
 const MAX_SERIAL_LEAD: Duration = Duration::from_secs(30);
@@ -88,6 +88,10 @@ impl RosterClient {
             is_stopped: false,
         };
         Driver::spawn(&NetworkOptions::default(), create_dispatcher).map(Self)
+    }
+
+    pub fn watch_carrier<F: FnMut(CarrierEvent)>(&self, handle_event: F) -> impl Future<Output = ()> + use<F> {
+        self.0.forward_events(handle_event)
     }
 
     /// Runs `start_request` on the node's thread, and returns the event that ends that request unless it is a failure.
@@ -428,10 +432,8 @@ struct Dispatcher {
     is_stopped: bool,
 }
 
-/// Each event goes to its waiter, so none is queued.
-enum NoEvent {}
-
-impl QueuedEvent for NoEvent {}
+/// Each of the node's events goes to its waiter, so only these are queued.
+impl QueuedEvent for CarrierEvent {}
 
 impl Node for Dispatcher {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
@@ -454,9 +456,10 @@ impl Node for Dispatcher {
 }
 
 impl Driven for Dispatcher {
-    type Event = NoEvent;
+    type Event = CarrierEvent;
+    const CARRIER_EVENT: Option<fn(CarrierEvent) -> CarrierEvent> = Some(std::convert::identity);
 
-    fn take_event(&mut self) -> Option<NoEvent> {
+    fn take_event(&mut self) -> Option<CarrierEvent> {
         None
     }
 

@@ -12,6 +12,7 @@ use blindrelay_proto::{
 };
 
 use super::{ManifestSources, resolve_routable_addresses, run_fetch};
+use crate::CarrierEvent;
 use crate::node::RelayBudget;
 use crate::sdk::tunnels::{Confinement, Tunnels};
 
@@ -29,6 +30,7 @@ type Answers = BTreeMap<SocketAddr, ManifestId>;
 pub struct NodeSurvey {
     trust: Trust,
     answers: Answers,
+    carrier_events: Vec<CarrierEvent>,
 }
 
 impl NodeSurvey {
@@ -41,6 +43,11 @@ impl NodeSurvey {
     #[must_use]
     pub fn with_earlier_answers(self, earlier: Self) -> Self {
         Self { answers: earlier.answers.into_iter().chain(self.answers).collect(), ..self }
+    }
+
+    /// Returns the survey's changes between UDP and TCP, and why a gateway could not be reached.
+    pub fn carrier_events(&self) -> &[CarrierEvent] {
+        &self.carrier_events
     }
 
     /// Iterates over what the nodes apply. It is empty if none answered.
@@ -194,8 +201,9 @@ impl Surveyor {
     }
 
     fn into_survey(mut self) -> NodeSurvey {
+        let carrier_events = std::iter::from_fn(|| self.tunnels.poll_event()).collect();
         self.tunnels.close();
-        NodeSurvey { trust: self.fetcher.trust().clone(), answers: self.fetcher.answers().clone() }
+        NodeSurvey { trust: self.fetcher.trust().clone(), answers: self.fetcher.answers().clone(), carrier_events }
     }
 }
 

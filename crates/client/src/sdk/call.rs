@@ -410,6 +410,10 @@ impl Driven for Party {
         self.node.stop(now);
     }
 
+    fn abort_shutdown(&mut self) {
+        self.node.abort(CallEnd::Stopped);
+    }
+
     fn has_ended(&self) -> bool {
         self.node.is_finished()
     }

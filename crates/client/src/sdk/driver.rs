@@ -91,6 +91,9 @@ pub trait Driven: Node + Send + 'static {
     /// Starts a graceful shutdown.
     fn start_shutdown(&mut self, now: Now);
 
+    /// Ends a shutdown that has timed out, so that the node reports its last events.
+    fn abort_shutdown(&mut self) {}
+
     /// Returns whether the node has ended and has nothing more to send.
     fn has_ended(&self) -> bool;
 }
@@ -278,6 +281,19 @@ impl<N: Driven> Driver<N> {
         self.shared.events.pop().await
     }
 
+    /// Returns a future that passes on every event until the node has ended. It does not keep the node running.
+    pub(crate) fn forward_events<F: FnMut(N::Event)>(
+        &self,
+        mut handle_event: F,
+    ) -> impl Future<Output = ()> + use<N, F> {
+        let events = self.shared.events.clone();
+        async move {
+            while let Some(event) = events.pop().await {
+                handle_event(event);
+            }
+        }
+    }
+
     /// Starts a graceful shutdown and waits for its end, which takes at most 3 s. Queued events remain readable.
     pub async fn close(&self) {
         self.request_stop();
@@ -419,6 +435,8 @@ impl<N: Driven> Runner<N> {
             let can_send = !self.send_requests.is_empty() && node.get_send_backlog(now) <= MAX_BACKLOG;
             let has_ended = node.has_ended() && !state.node.is_sending();
             if has_ended || (is_shutting_down && stop_time.is_some_and(|time| now.instant >= time + STOP_TIMEOUT)) {
+                state.node.node_mut().abort_shutdown();
+                self.shared.publish_events(state.node.node_mut());
                 return self.tunnels.close();
             }
             let stop_timeout = if is_shutting_down { STOP_TIMEOUT } else { BACKLOG_FLUSH_TIMEOUT };

@@ -15,6 +15,8 @@ struct IdleNode {
     event: Option<JobsCompleted>,
     /// When to report the event without any job.
     event_time: Option<Instant>,
+    /// Whether to report the event when the shutdown times out.
+    has_last_event: bool,
 }
 
 struct JobsCompleted;
@@ -57,6 +59,10 @@ impl Driven for IdleNode {
     }
 
     fn start_shutdown(&mut self, _now: Now) {}
+
+    fn abort_shutdown(&mut self) {
+        self.event = self.has_last_event.then_some(JobsCompleted);
+    }
 
     fn has_ended(&self) -> bool {
         false
@@ -123,4 +129,12 @@ async fn task_that_sends_in_a_loop_lets_other_tasks_run() {
 fn invalid_link_profile_is_refused() {
     let link = LinkProfile { loss_percent: -1.0, ..Default::default() };
     assert!(matches!(spawn_driver(&NetworkOptions { link, ..get_loopback_options() }), Err(Error::LinkProfile(_))));
+}
+
+#[tokio::test]
+async fn shutdown_that_times_out_delivers_the_last_events() {
+    let driver = spawn_driver(&get_loopback_options()).unwrap();
+    driver.call(|node, _| node.has_last_event = true).await.unwrap();
+    driver.close().await;
+    assert!(driver.next_event().await.is_some());
 }
