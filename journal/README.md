@@ -159,6 +159,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-restored-publisher-reaches-nobody](bug-restored-publisher-reaches-nobody.md) | A restored publisher said `live`, and reached nobody |
 | [bug-restored-receiver-repeats-frames](bug-restored-receiver-repeats-frames.md) | A restored receiver accepted its original's frames again |
 | [bug-restored-roster-database](bug-restored-roster-database.md) | Restored, foreign and overwritten roster databases served |
+| [bug-resubscription-skips-abandoned-blocks](bug-resubscription-skips-abandoned-blocks.md) | A short outage lost frames of standard input |
 | [bug-revoked-invite-returns](bug-revoked-invite-returns.md) | Revoked invites connected again |
 | [bug-roster-disk-snapshots](bug-roster-disk-snapshots.md) | Disk snapshots undid removals that publishers and lists had seen |
 | [bug-roster-false-states](bug-roster-false-states.md) | Roster nodes reported a false `data-loss`, and a false `serving` |

@@ -117,6 +117,14 @@ impl Fanout {
         self.insert_feed(now, link, Feed::new(now, start, None, &self.cache));
     }
 
+    /// Like [`subscribe`](Self::subscribe), for a link that is still delivering the bundles up to `queued_sequence`.
+    /// The feed sends those again only if the link abandons them.
+    pub fn resubscribe(&mut self, now: Instant, link: LinkId, start: Start, queued_sequence: u64) {
+        let held_sequence = if let Start::After(sequence) = start { sequence } else { 0 };
+        let feed = Feed::new(now, Start::After(queued_sequence.max(held_sequence)), None, &self.cache);
+        self.insert_feed(now, link, feed.with_held_sequence(held_sequence));
+    }
+
     /// Like [`subscribe`](Self::subscribe), but each layer above 0 starts only after a probe has carried its rate.
     pub fn subscribe_with_probing(&mut self, now: Instant, link: LinkId, start: Start) {
         self.insert_feed(now, link, Feed::new(now, start, None, &self.cache).with_base_layer());

@@ -152,6 +152,10 @@ impl Feed {
         Self { layer: 0, allowed_layer: 0, picture_deadline: Instant::ZERO, ..self }
     }
 
+    pub fn with_held_sequence(self, held_sequence: u64) -> Self {
+        Self { held_sequence, ..self }
+    }
+
     pub fn with_keyframe_wait(self) -> Self {
         Self { layer: 0, min_switch_index: self.live_index, picture_deadline: Instant::ZERO, ..self }
     }
