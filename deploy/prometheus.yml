@@ -1,4 +1,5 @@
 # An example configuration. The alert rules and the dashboard rely on these job names. See docs/monitoring.md.
+# The endpoints default to 127.0.0.1: give each process its target's address with --metrics.
 
 global:
   scrape_interval: 5s
