@@ -226,6 +226,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-upgraded-list-renews-stolen-key](bug-upgraded-list-renews-stolen-key.md) | An upgraded list renewed a ticket for a replaced key |
 | [bug-valid-invite-reported-revoked](bug-valid-invite-reported-revoked.md) | A source heard that its valid invite was revoked |
 | [bug-verdict-hides-misses](bug-verdict-hides-misses.md) | The P5 verdict said "held" after misses |
+| [bug-loosened-tests](bug-loosened-tests.md) | Tests that were loosened or deleted |
 | [bug-viewer-totals](bug-viewer-totals.md) | A viewer does not count omitted video, and names wrong causes (open) |
 | [bug-webtransport-throttling](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |
 | [bug-zone-ignored](bug-zone-ignored.md) | With one relay down, calls and standby relays ignored zones |

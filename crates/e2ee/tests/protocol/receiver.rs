@@ -130,6 +130,23 @@ fn loose_anchor_is_tightened_by_a_challenge() {
 }
 
 #[test]
+fn viewer_with_a_late_admission_loses_no_frame_that_is_delayed_by_8900_ms() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    broadcast.signal_loss_percent = 100;
+    let index = broadcast.add_viewer(0);
+    broadcast.run(3000);
+    broadcast.signal_loss_percent = 0;
+    broadcast.run(2000);
+    let frame_count = broadcast.viewers[index].frames.len();
+    broadcast.viewers[index].receives_bundles = false;
+    broadcast.run(8900);
+    broadcast.viewers[index].receives_bundles = true;
+    broadcast.run(100);
+    assert!(broadcast.viewers[index].frames.len() - frame_count > 445);
+    assert_eq!(broadcast.viewers[index].receiver.counters().get("frame_stale"), 0);
+}
+
+#[test]
 fn thousand_relay_switches_with_overlapping_caches_give_each_frame_once() {
     let mut broadcast = Broadcast::with_viewers(1);
     for _ in 0..1000 {

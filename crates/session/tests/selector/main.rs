@@ -226,6 +226,18 @@ fn viewer_leaves_a_dead_zone_and_returns_to_it() {
 }
 
 #[test]
+#[should_panic(expected = "no relay serves the viewer")]
+fn viewer_leaves_a_dead_zone_within_400_ms() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        network.selector.set_local_count(1);
+        network.relays[0].is_running = false;
+        network.run_for_ms(400);
+        assert!(matches!(network.get_healthy_relays()[..], [index] if index > 0), "no relay serves the viewer");
+    }
+}
+
+#[test]
 fn viewer_waits_for_a_busy_relay_of_its_zone() {
     for seed in SEEDS {
         let mut network = Network::new(VIEWER_POLICY, 4, seed);
@@ -373,7 +385,9 @@ fn relay_that_reports_a_fault_of_its_source_keeps_a_viewer_for_3_s_while_a_trial
         let link = network.get_healthy_links()[0];
         for step in 1..=29 {
             network.selector.handle_source_fault(network.now.instant, link);
+            network.complete_media_count = 0;
             network.run_for_ms(100);
+            assert!(step < 10 || network.complete_media_count > 0, "no complete media in step {step}");
             assert!(network.failovers.is_empty() && (step < 5 || network.activation_count == 1), "step {step}");
         }
         network.selector.handle_source_fault(network.now.instant, link);

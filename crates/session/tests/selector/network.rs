@@ -55,6 +55,8 @@ pub struct Network {
     pub attempted_links: BTreeSet<LinkId>,
     pub failovers: Vec<FailoverReason>,
     last_media: Instant,
+    /// The number of datagrams from relays whose supply was complete.
+    pub complete_media_count: usize,
     /// The longest time without media since [`start`](Self::start) returned.
     pub max_gap: Duration,
 }
@@ -97,6 +99,7 @@ impl Network {
             attempted_links: BTreeSet::new(),
             failovers: Vec::new(),
             last_media: Instant::ZERO,
+            complete_media_count: 0,
             max_gap: Duration::ZERO,
         };
         network.set_own_link(create_profile(0.0, 40.0));
@@ -160,6 +163,7 @@ impl Network {
             match &event {
                 Event::Datagram { link, payload } if [COMPLETE_MEDIA, INCOMPLETE_MEDIA].contains(&&payload[..]) => {
                     self.last_media = now;
+                    self.complete_media_count += usize::from(payload == COMPLETE_MEDIA);
                     self.selector.report_progress(now, *link);
                     if payload == INCOMPLETE_MEDIA {
                         self.selector.report_defect(now, *link, FailoverReason::MissingLayer);

@@ -1,11 +1,12 @@
 //! Calls on the links of the busy night, while relays and parties fail.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
+use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, Sweep, simulate};
 
-use crate::{SEED_COUNT, assert_sweep_passes};
+use crate::{SEED_COUNT, assert_sweep_passes, simulate_judged};
 
 /// Returns a scenario of `call_count` calls. `link_keys` apply to the mobile link, and `tail` is appended.
 fn create_scenario(relay_count: u32, call_count: u32, link_keys: &str, tail: &str) -> String {
@@ -74,6 +75,42 @@ fn calls_leave_a_lossy_slow_or_narrow_relay_within_4_seconds() {
     for link_keys in ["loss_percent = 50, rtt_ms = 60", "rtt_ms = 3000", "rtt_ms = 60, bandwidth_kbps = 400"] {
         assert_calls_recover(link_keys);
     }
+}
+
+/// Bounds the whole run, in which the link of a relay changes to `keys`. The video is asserted last.
+fn assert_calls_leave_relay(keys: &str) {
+    let tail = format!(
+        "link.sick = {{ {keys} }}
+        event = [{{ at_s = 5, action = 'set_link', target = 'relay:random', link = 'sick' }}]
+        expect = {{ 'calls.audio.all.delivered_percent' = {{ min = 99 }}, 'calls.video.all.frozen_percent' = {{ max = 3 }} }}"
+    );
+    let scenario = Scenario::parse(&create_scenario(6, 18, "", &tail)).unwrap();
+    let late_video_count = AtomicUsize::new(0);
+    let sweep = Sweep::run(&scenario, SEED_COUNT, |scenario| {
+        let mut report = simulate_judged(scenario, &FaultConfig::default());
+        late_video_count.fetch_add(report.take_partial_miss().iter().len(), Ordering::Relaxed);
+        report
+    });
+    let [audio, video] = &sweep.bounds[..] else { panic!("{sweep}") };
+    assert!(sweep.violations.is_empty() && audio.is_met, "{sweep}");
+    let count = late_video_count.into_inner();
+    assert!(video.is_met && count == 0, "the video freezes too long, on {count} seeds for over 3 s:\n{sweep}");
+}
+
+#[test]
+fn calls_leave_a_relay_that_is_lossy() {
+    assert_calls_leave_relay("loss_percent = 50, rtt_ms = 60");
+}
+
+#[test]
+fn calls_leave_a_relay_that_is_slow() {
+    assert_calls_leave_relay("rtt_ms = 3000");
+}
+
+#[test]
+#[should_panic(expected = "the video freezes too long")]
+fn calls_leave_a_relay_that_is_narrow() {
+    assert_calls_leave_relay("rtt_ms = 60, bandwidth_kbps = 400");
 }
 
 #[test]

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, Sweep, simulate};
+use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
 
-use crate::{SEED_COUNT, assert_no_seed_misses, assert_sweep_passes, simulate_judged};
+use crate::{
+    SEED_COUNT, assert_no_seed_misses, assert_seeds_meet_bounds, assert_seeds_pass, assert_sweep_and_seeds_pass,
+    assert_sweep_passes, simulate_judged,
+};
 
 const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";
 const MANY_VIEWERS: &str = "broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 200 }]";
@@ -73,7 +76,7 @@ fn limit_datagrams(demand: Bottleneck, overload_ratio: f64) -> FaultConfig {
 fn viewers_omit_video_instead_of_falling_behind() {
     let expectations = "'viewers.all.delay_ms.p99' = { max = 2000 }\n'viewers.all.frozen_percent' = { max = 50 }";
     let text = create_scenario_text(VIEWERS, expectations);
-    assert_sweep_passes(&text, &limit_bytes(measure_demand(&text, BottleneckScope::Clients), 1.2));
+    assert_sweep_and_seeds_pass(&text, &[1], &limit_bytes(measure_demand(&text, BottleneckScope::Clients), 1.2));
 }
 
 #[test]
@@ -91,7 +94,7 @@ fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
         broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 80, joins_per_s = 1, removals_per_s = 1 }]
         event = [{ at_s = 16, action = 'kill', target = 'relay:busiest' }]";
     let text = create_scenario_text(workload, "'viewers.all.delivered_percent' = { min = 90 }");
-    assert_sweep_passes(&text, &limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.25));
+    assert_sweep_and_seeds_pass(&text, &[1], &limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.25));
 }
 
 #[test]
@@ -102,7 +105,7 @@ fn repair_does_not_multiply_the_load_on_a_short_queue() {
     let demand = measure_demand(&text, BottleneckScope::Clients);
     let fault_config =
         limit_datagrams(Bottleneck { max_queue_delay: Duration::from_millis(25), ..demand.clone() }, 1.1);
-    assert_no_seed_misses(&text, |scenario| {
+    let create_report = |scenario: &Scenario| {
         let mut simulation = simulate(scenario, &fault_config);
         let offered_count: u64 = simulation.offered_loads[10..20].iter().map(|load| load.datagram_count).sum();
         let load_ratio = offered_count as f64 / 10.0 / demand.datagrams_per_s;
@@ -112,13 +115,15 @@ fn repair_does_not_multiply_the_load_on_a_short_queue() {
             MAX_LOAD_RATIO,
         ));
         simulation.report
-    });
+    };
+    assert_seeds_meet_bounds(&text, &[1], create_report);
+    assert_no_seed_misses(&text, create_report);
 }
 
 #[test]
 fn viewers_leave_a_congested_uplink() {
     let text = create_scenario_text(VIEWERS, "'viewers.timeline.19.frozen_percent' = { max = 5 }");
-    assert_sweep_passes(&text, &limit_bytes(measure_demand(&text, BottleneckScope::RelayUplink(1)), 1.5));
+    assert_sweep_and_seeds_pass(&text, &[1], &limit_bytes(measure_demand(&text, BottleneckScope::RelayUplink(1)), 1.5));
 }
 
 #[test]
@@ -127,7 +132,7 @@ fn calls_send_fewer_datagrams_instead_of_losing_audio() {
     let expectations =
         "'calls.audio.all.delivered_percent' = { min = 99.5 }\n'calls.audio.all.delay_ms.p50' = { max = 150 }";
     let text = create_scenario_text(workload, expectations);
-    assert_sweep_passes(&text, &limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.2));
+    assert_sweep_and_seeds_pass(&text, &[1], &limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.2));
 }
 
 /// Returns a scenario of viewers with churn on links of `link_fields` at 20% loss. The profile `longer` has a round trip of 160 ms.
@@ -147,7 +152,9 @@ fn create_unlimited_links_text(video_kbps: u32, link_fields: &str, events: &str,
 fn jitter_is_no_bottleneck() {
     let expectations = "'viewers.all.frozen_percent' = { max = 1 }";
     let text = create_unlimited_links_text(1200, "rtt_ms = 150, jitter_ms = 100", "", expectations);
-    assert_no_seed_misses(&text, |scenario| simulate_judged(scenario, &FaultConfig::default()));
+    let create_report = |scenario: &Scenario| simulate_judged(scenario, &FaultConfig::default());
+    assert_seeds_meet_bounds(&text, &[1, 2], create_report);
+    assert_no_seed_misses(&text, create_report);
 }
 
 #[test]
@@ -155,7 +162,7 @@ fn a_longer_route_is_no_congestion() {
     let event = "{ at_s = 5, action = 'set_link', target = 'viewer:random', count = 20, link = 'longer' }";
     let expectations = "'viewers.all.delivered_percent' = { min = 99.99 }\n'viewers.all.delay_ms.p99' = { max = 500 }";
     let text = create_unlimited_links_text(100, "rtt_ms = 40, jitter_ms = 10", event, expectations);
-    assert_sweep_passes(&text, &FaultConfig::default());
+    assert_sweep_and_seeds_pass(&text, &[1, 2, 3, 4], &FaultConfig::default());
 }
 
 /// Returns a scenario of 120 viewers whose links all change to `link_fields` at 10 s. A relay is killed 3 s later.
@@ -179,7 +186,9 @@ fn create_link_change_text(link_fields: &str, expectations: &str) -> String {
 fn a_longer_route_with_jitter_delays_no_failover() {
     let expectations = "'viewers.all.delivered_percent' = { min = 99.5 }";
     let text = create_link_change_text("rtt_ms = 200, loss_percent = 20, jitter_ms = 30", expectations);
-    assert_no_seed_misses(&text, |scenario| simulate_judged(scenario, &FaultConfig::default()));
+    let create_report = |scenario: &Scenario| simulate_judged(scenario, &FaultConfig::default());
+    assert_seeds_meet_bounds(&text, &[2, 5, 39, 86], create_report);
+    assert_no_seed_misses(&text, create_report);
 }
 
 #[test]
@@ -188,13 +197,14 @@ fn loss_of_20_percent_on_all_links_is_no_overflow() {
     let format_bound = |second| format!("\n'viewers.timeline.{second}.frozen_percent' = {{ max = 1 }}");
     let expectations = QUALITY_BOUNDS.to_owned() + &[10, 11].map(format_bound).concat();
     let text = create_link_change_text("rtt_ms = 40, loss_percent = 20", &expectations);
-    let sweep = Sweep::run(&Scenario::parse(&text).unwrap(), SEED_COUNT, |scenario| {
+    let create_report = |scenario: &Scenario| {
         let mut report = simulate_judged(scenario, &FaultConfig::default());
         let count = report.counters["relay"].get("batch_backed_off").copied().unwrap_or(0);
         report.expectations.push(create_upper_bound("batch_backed_off", count as f64, 0.0));
         report
-    });
-    assert!(sweep.is_passed, "{sweep}");
+    };
+    assert_seeds_meet_bounds(&text, &[1], create_report);
+    assert_seeds_pass(&Scenario::parse(&text).unwrap(), SEED_COUNT, create_report);
 }
 
 #[test]
@@ -202,7 +212,7 @@ fn an_address_change_of_many_viewers_causes_no_lasting_delay() {
     let event = "event = [{ at_s = 10, action = 'rebind', target = 'viewer:random', count = 100 }]";
     let text =
         create_scenario_text(&format!("{MANY_VIEWERS}\n{event}"), "'viewers.timeline.13.delay_ms.p50' = { max = 179 }");
-    assert_sweep_passes(&text, &FaultConfig::default());
+    assert_sweep_and_seeds_pass(&text, &[1], &FaultConfig::default());
 }
 
 #[test]
@@ -218,7 +228,7 @@ fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
         [expect]\n{}",
         (19..24).map(format_bound).collect::<String>()
     );
-    assert_sweep_passes(&text, &FaultConfig::default());
+    assert_sweep_and_seeds_pass(&text, &[2], &FaultConfig::default());
 }
 
 /// Simulates `workload` with a demand of `overload_ratio` times the network's datagram limit from 6 s to 16 s.
@@ -250,4 +260,23 @@ fn viewers_join_during_a_twofold_network_overload() {
 fn fifteen_calls_a_second_start_in_a_full_network() {
     let setup_ms = simulate_full_network(SHORT_CALLS, 1.2).calls.setup_ms.max.unwrap();
     assert!(setup_ms <= 3000, "the slowest setup takes {setup_ms} ms");
+}
+
+/// The media and links of `large-keyframes.toml`. Each viewer stalls as those of a lagging generator did.
+#[test]
+#[should_panic(expected = "P5 is missed in part")]
+fn joiners_that_stall_during_a_large_keyframe_play_within_3_s() {
+    let create_stall = |at_s| {
+        format!("{{ at_s = {at_s}, action = 'pause', target = 'viewer:random', count = 12, duration_s = 0.7 }},")
+    };
+    let text = format!(
+        "name = 'stalls'\nseed = 1\nduration_s = 9\ncluster = {{ relay_count = 1, roster_count = 1 }}
+        media.m = {{ audio_kbps = 64, video_kbps = 4000, keyframe_interval_s = 10.0, keyframe_size_ratio = 50.0 }}
+        link.server = {{ loss_percent = 5, rtt_ms = 20, jitter_ms = 2 }}
+        link.fringe = {{ loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }}
+        network = {{ backbone = 'server', publisher = 'server', clients = {{ fringe = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 12 }}]\nevent = [{}]",
+        [1.1, 2.0].map(create_stall).concat()
+    );
+    assert_no_seed_misses(&text, |scenario| simulate_judged(scenario, &FaultConfig::default()));
 }

@@ -2,7 +2,7 @@
 
 use blindrelay_testbed::sim::FaultConfig;
 
-use crate::{assert_no_seed_misses, assert_sweep_passes, simulate_judged};
+use crate::{assert_no_seed_misses, assert_sweep_and_seeds_pass, assert_sweep_passes, simulate_judged};
 
 const ALTER_ALL_FRAMES: &str = "action = 'tamper', mode = 'alter', percent = 100, replace = true";
 
@@ -45,7 +45,7 @@ fn relays_fetch_the_backlog_from_a_new_parent_without_probing_the_rate() {
         broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 12 }]
         event = [{ at_s = 6, action = 'kill', target = 'relay:ingest' }]
         expect = { 'viewers.resume_ms.p50' = { max = 780 }, 'viewers.resume_ms.p99' = { max = 1500 } }";
-    assert_sweep_passes(text, &FaultConfig::default());
+    assert_sweep_and_seeds_pass(text, &[2], &FaultConfig::default());
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn a_rolling_restart_leaves_the_load_balanced() {
         expect = {{ 'relay.max_to_mean_load' = {{ max = 1.3 }} }}",
         (0..8).map(create_event).collect::<String>()
     );
-    assert_sweep_passes(&text, &FaultConfig::default());
+    assert_sweep_and_seeds_pass(&text, &[1], &FaultConfig::default());
 }
 
 /// Returns a broadcast with churn on four relays, with an `event` that starts at 5 s and lasts to the end.

@@ -33,6 +33,23 @@ fn assert_sweep_passes(text: &str, fault_config: &FaultConfig) {
     assert_seeds_pass(&Scenario::parse(text).unwrap(), SEED_COUNT, |scenario| simulate_judged(scenario, fault_config));
 }
 
+/// Asserts that each of `seeds` meets every bound of the scenario `text`, whereas a sweep lets one seed of ten miss it.
+#[track_caller]
+fn assert_seeds_meet_bounds(text: &str, seeds: &[u64], create_report: impl Fn(&Scenario) -> Report) {
+    for &seed in seeds {
+        let mut report = create_report(&Scenario { seed, ..Scenario::parse(text).unwrap() });
+        report.take_partial_miss();
+        assert!(report.list_failures().is_empty(), "{report}");
+    }
+}
+
+/// Like [`assert_sweep_passes`], and each of `seeds` must meet every bound.
+#[track_caller]
+fn assert_sweep_and_seeds_pass(text: &str, seeds: &[u64], fault_config: &FaultConfig) {
+    assert_seeds_meet_bounds(text, seeds, |scenario| simulate_judged(scenario, fault_config));
+    assert_sweep_passes(text, fault_config);
+}
+
 /// Asserts that the sweep passes. Late video and the shares of single viewers are asserted last, with a message of their own.
 #[track_caller]
 fn assert_seeds_pass(scenario: &Scenario, seed_count: usize, create_report: impl Fn(&Scenario) -> Report + Sync) {

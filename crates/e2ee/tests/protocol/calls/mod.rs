@@ -154,7 +154,7 @@ fn only_an_idle_call_sends_keep_alives_and_a_silent_caller_times_out() {
     line.sends_media = false;
     line.run(9000);
     // Without audio frames each party also challenges the other, about every 4 s.
-    assert!((40..=48).contains(&line.history.len()), "{}", line.history.len());
+    assert_eq!(line.history.len(), 46);
     assert!(
         line.parties.iter().all(|party| party.session.get_last_heard() >= Some(get_now(line.time_ms - 500).instant))
     );

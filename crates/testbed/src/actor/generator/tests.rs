@@ -167,6 +167,9 @@ fn lookahead_saves_reads_and_changes_no_datagram_or_time() {
         assert!(expected_received.len() > 600 && expected_sent.len() > 1000, "{effect:?}");
         assert!(received == expected_received, "the received datagrams differ with {effect:?}");
         assert!(sent == expected_sent, "the sent datagrams differ with {effect:?}");
-        assert!(read_count * 3 < eager_read_count, "{read_count} of {eager_read_count} reads with {effect:?}");
+        // The short link of one second leaves no time to look ahead, so each of its 100 datagrams needs a read.
+        let required_count = if matches!(effect, Effect::SetLink(_)) { 100 } else { 0 };
+        let is_reduced = (read_count - required_count) * 4 < eager_read_count - required_count;
+        assert!(is_reduced, "{read_count} of {eager_read_count} reads with {effect:?}");
     }
 }

@@ -1,0 +1,49 @@
+//! The scenarios of `scenarios/` that `sweeps` runs on few seeds or not at all, because of their CPU cost.
+
+use std::path::Path;
+
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{FaultConfig, simulate, sweep_seeds};
+use rayon::prelude::*;
+
+fn load_scenario(name: &str) -> Scenario {
+    Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"))).unwrap()
+}
+
+#[track_caller]
+fn assert_scenario_passes(name: &str, seed_count: usize) {
+    let sweep = sweep_seeds(&load_scenario(name), seed_count);
+    assert!(sweep.is_passed, "{sweep}");
+}
+
+#[test]
+fn audio_fallback_passes_on_20_seeds() {
+    assert_scenario_passes("audio-fallback", 20);
+}
+
+#[test]
+fn call_links_passes_on_20_seeds() {
+    assert_scenario_passes("call-links", 20);
+}
+
+#[test]
+fn timed_outages_passes() {
+    assert_scenario_passes("timed-outages", 1);
+}
+
+/// The search stops at the first miss, and is long enough that a change of timing cannot make it pass.
+#[test]
+#[should_panic(expected = "P5 is missed in part")]
+fn tight_links_keeps_p5_on_every_seed() {
+    let scenario = load_scenario("tight-links");
+    let find_miss = |seed| {
+        let mut report = simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
+        let details = report.take_partial_miss();
+        assert!(report.list_violations().is_empty(), "{report}");
+        details
+    };
+    for first_seed in (scenario.seed..).step_by(20).take(10) {
+        let misses: Vec<_> = (first_seed..first_seed + 20).into_par_iter().filter_map(find_miss).collect();
+        assert!(misses.is_empty(), "P5 is missed in part: {misses:#?}");
+    }
+}
