@@ -55,9 +55,14 @@ fn assert_audience_returns(viewer_count: u32, uplink_kbps: u32, loss_percent: u3
 }
 
 #[test]
-#[should_panic(expected = "a viewer waited for")]
 fn audience_returns_after_a_restart_on_a_narrow_uplink() {
     assert_audience_returns(500, 150, 0, 150);
+}
+
+/// The limit is less than a third of what the return takes if the publisher adds redundancy against its own loss.
+#[test]
+fn redundancy_does_not_displace_admissions_on_a_narrow_uplink() {
+    assert_audience_returns(500, 150, 0, 40);
 }
 
 #[test]

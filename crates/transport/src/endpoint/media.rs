@@ -81,6 +81,11 @@ impl Endpoint {
         self.budget.is_recovering(now) || self.get_send_interval() > MAX_SEND_INTERVAL
     }
 
+    /// Makes all links send fewer datagrams and less redundancy for a moment, because the owner fills their shared path.
+    pub fn record_egress_overload(&mut self, now: Instant) {
+        self.budget.record_overload(now);
+    }
+
     /// Makes `max_egress_rate` the limit of all endpoints of `demands` together. They reach each other at `sibling_address`,
     /// and that traffic does not count.
     pub fn share_egress_limit(&mut self, demands: EgressDemands, sibling_address: SocketAddr) {
