@@ -40,10 +40,14 @@ impl ViewerNode {
     }
 
     /// One relay may have switched renditions just before a second subscription began. The other's bundles then wait
-    /// for the first one's copies.
+    /// for the first one's copies. So do later ones without a picture, which would otherwise release them.
     fn awaits_rendition(&self, bytes: &[u8]) -> bool {
+        let is_undecodable = |bundle: &Bundle<'_>| self.renditions.is_undecodable(bundle);
         self.connection.selector.active_links().count() > 1
-            && Bundle::decode(bytes).is_ok_and(|bundle| self.renditions.is_undecodable(&bundle))
+            && Bundle::decode(bytes).is_ok_and(|bundle| {
+                is_undecodable(&bundle)
+                    || (!bundle.has_video() && self.reorder_buffer.has_earlier_bundle(&bundle, is_undecodable))
+            })
     }
 
     /// Sends the proof that the publisher has reached `newest_bundle`. One that has not was restored from a memory snapshot.

@@ -55,6 +55,14 @@ impl ReorderBuffer {
         true
     }
 
+    /// Returns whether a held bundle that precedes `next_bundle` satisfies `predicate`.
+    pub fn has_earlier_bundle(&self, next_bundle: &Bundle<'_>, predicate: impl Fn(&Bundle<'_>) -> bool) -> bool {
+        let next_position = (next_bundle.incarnation, next_bundle.get_first_sequence());
+        self.bundles.iter().any(|held| {
+            held.position < next_position && Bundle::decode(&held.bytes).is_ok_and(|bundle| predicate(&bundle))
+        })
+    }
+
     /// Takes the bundles that precede `next_bundle`. A relay sends in order, so it will not supply those, and the
     /// receiver would reject them after `next_bundle`. A forged position only forfeits the gap, as a genuine one can.
     pub fn take_earlier_bundles(&mut self, next_bundle: &[u8]) -> Vec<Bytes> {
