@@ -191,7 +191,6 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-dead-neighbors](bug-dead-neighbors.md) | Dead hosts on a node's subnet blocked all its sends |
 | [bug-dead-sessions-fill-device-limit](bug-dead-sessions-fill-device-limit.md) | Dead sessions counted against a ticket's three devices |
 | [bug-false-alerts](bug-false-alerts.md) | Alerts, metrics and the channel's state were wrong |
-| [bug-finds-in-new-fixes](bug-finds-in-new-fixes.md) | Three open finds in the fixes to removals, devices and calls |
 | [bug-mpeg-ts-pictures](bug-mpeg-ts-pictures.md) | Ordinary MPEG-TS gave wrong pictures |
 | [bug-mpeg-ts-streams-dropped](bug-mpeg-ts-streams-dropped.md) | Ordinary MPEG-TS stopped, or lost a stream without a word |
 | [bug-overload-capacity](bug-overload-capacity.md) | A full cluster holds too few viewers |
@@ -205,6 +204,9 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-receipts-after-accepted-loss](bug-receipts-after-accepted-loss.md) | Nodes ignored a publisher's receipts after an accepted loss |
 | [bug-refused-picture-partly-sent](bug-refused-picture-partly-sent.md) | A refused picture was sent in part, and audio with rendition 0 was refused |
 | [bug-regressions-of-sums-and-bounds](bug-regressions-of-sums-and-bounds.md) | Four regressions of the fixes to frame counts and removals |
+| [bug-egress-limit-starves-threads](bug-egress-limit-starves-threads.md) | Threads withheld video that fitted the relay's egress limit |
+| [bug-move-releases-other-rendition](bug-move-releases-other-rendition.md) | A planned move froze the picture |
+| [bug-redundancy-displaces-admissions](bug-redundancy-displaces-admissions.md) | Redundancy filled a narrow uplink during a crowd |
 | [bug-relay-limits](bug-relay-limits.md) | Limits refused viewers that fitted, or were exceeded |
 | [bug-removal-misses-lost-serial](bug-removal-misses-lost-serial.md) | A removal missed a ticket whose serial the roster had lost |
 | [bug-renewed-reporter-list](bug-renewed-reporter-list.md) | After the renewal of an encrypted reporter credential, every command failed without a remedy |

@@ -16,7 +16,7 @@ const MAX_LOAD_RATIO: f64 = 1.25;
 const MIN_EXCESS_COUNT: f64 = 10.0;
 const MIN_DEVIATION_COUNT: f64 = 2.0;
 /// The share of a worker's viewers that is asked to move in one update. An overloaded worker asks twice as many.
-const MAX_MOVED_SHARE: f64 = 0.06;
+pub const MAX_MOVED_SHARE: f64 = 0.06;
 /// The share that leaves the zone in one update of overload below the configured limits. The link between the zones may be
 /// the cause, and it must be able to show that before it is full.
 const MAX_REMOTE_SHARE: f64 = 0.005;

@@ -21,7 +21,7 @@ use blindrelay_session::message::FULL_LOAD;
 use blindrelay_transport::{Endpoint, Event};
 
 pub use self::balance::Plan;
-use self::balance::{Balancer, CRITICAL_LOAD};
+use self::balance::{Balancer, CRITICAL_LOAD, MAX_MOVED_SHARE};
 use self::headroom::{Headroom, ThreadSample};
 pub use self::load_meter::{LoadMeter, Pressure};
 use self::survey::Survey;
@@ -68,9 +68,9 @@ pub struct Capacity {
     last_update: Instant,
     update_count: u64,
     last_sent_length: u64,
-    /// In bytes per second, smoothed over about three updates.
+    /// Of all workers, in bytes per second, smoothed over about three updates.
     egress_rate: f64,
-    /// The worker's part of the configured egress at the last update.
+    /// The configured egress of all workers.
     max_egress_rate: Option<f64>,
     egress_pressure: Pressure,
     /// The viewers whose audio fits the configured egress.
@@ -224,6 +224,9 @@ impl Capacity {
         if let Some(plan) = moves.as_mut().filter(|_| config.worker_count > 1 && !is_overloaded) {
             plan.max_load = plan.max_load.min(load - load / (viewer_count + self.sibling_viewer_count).max(1) as u32);
         }
+        // Each worker rounds its moves up, so those with few viewers take turns. Together they would overfill the target.
+        let move_period = (1.0 / (viewer_count as f64 * MAX_MOVED_SHARE)).clamp(1.0, config.worker_count.into()) as u64;
+        moves.take_if(|_| !(self.update_count + u64::from(config.worker_index)).is_multiple_of(move_period));
         Actions { moves, shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count) }
     }
 

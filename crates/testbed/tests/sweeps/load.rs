@@ -189,6 +189,41 @@ fn egress_limit_covers_all_threads_together() {
     }
 }
 
+/// Simulates seeds 1 to 8 of `relay_count` relays with 8 threads and a limit of 10 Mbit/s each.
+fn simulate_limited_relays(relay_count: u32, viewer_count: u32, video_kbps: u32) -> impl Iterator<Item = Report> {
+    let text = format!(
+        "name = 'egress'\nseed = 1\nduration_s = 14
+        cluster = {{ relay_count = {relay_count}, roster_count = 1, relay_thread_count = 8, max_egress_mbps_per_relay = 10 }}
+        media.m = {{ audio_kbps = 32, video_kbps = {video_kbps} }}\nlink.l = {{ rtt_ms = 10 }}\nlink.c = {{ rtt_ms = 2 }}
+        network = {{ backbone = 'c', publisher = 'c', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 3, viewer_count = {viewer_count} }}]"
+    );
+    let scenario = Scenario::parse(&text).unwrap();
+    (1..=8).map(move |seed| simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report)
+}
+
+#[test]
+fn threads_deliver_all_video_that_fits_their_egress_limit() {
+    for report in simulate_limited_relays(1, 30, 150).chain(simulate_limited_relays(1, 14, 400)) {
+        assert_eq!(report.viewers.total.deliveries.steady.delivered_percent, Some(100.0), "{report}");
+    }
+}
+
+#[test]
+fn every_thread_serves_its_joiners_within_3_s_while_the_egress_limit_withholds_video() {
+    for report in simulate_limited_relays(1, 16, 1200) {
+        assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 3000), "{report}");
+        assert_eq!(report.viewers.total.audio.steady.delivered_percent, Some(100.0), "{report}");
+    }
+}
+
+#[test]
+fn relays_with_threads_do_not_exchange_viewers_near_their_egress_limits() {
+    for report in simulate_limited_relays(2, 8, 1200) {
+        assert!(report.viewers.planned_move_count <= 3, "{} moves:\n{report}", report.viewers.planned_move_count);
+    }
+}
+
 /// The thread holds about 300 viewers.
 #[test]
 #[should_panic(expected = "viewers still wait")]

@@ -10,8 +10,8 @@ use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::REPORT_INTERVAL;
 
 use super::sample::Sample;
-use super::shared_limit::{EgressDemands, SharedLimit};
-use super::{Controller, MIN_SHARED_QUEUE_DELAY_S, Pacer, TARGET_DELAY_S};
+use super::shared_limit::{Demand, EgressDemands, SharedLimit};
+use super::{Controller, MIN_SHARED_QUEUE_DELAY_S, TARGET_DELAY_S};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Votes lose this share of their weight in each update.
@@ -48,8 +48,6 @@ const GROWTH_S: f64 = 6.0;
 const MAX_SPARE_RATIO: f64 = 1.5;
 /// Keeps rounding from taking the last protected layer.
 const ROUNDING_MARGIN: f64 = 1.001;
-/// The bucket of a configured limit holds this much of its rate.
-const LIMIT_BURST_S: f64 = 0.02;
 
 /// One link's evidence of a shared bottleneck.
 #[derive(Clone, Copy, Debug)]
@@ -121,12 +119,9 @@ struct Tally {
 }
 
 pub struct EgressBudget {
-    /// The configured limit, or the current part of `shared_limit`, which `pacer` enforces.
-    max_rate: Option<f64>,
-    shared_limit: Option<SharedLimit>,
-    /// The bytes that have counted towards `max_rate`.
-    limited_length: u64,
-    pacer: Pacer,
+    /// The configured limit.
+    limit: Option<SharedLimit>,
+    release_time: Instant,
     /// What the votes have shown; infinite without a shared bottleneck.
     learned_rate: f64,
     tally: Tally,
@@ -136,17 +131,15 @@ pub struct EgressBudget {
     overload_end: Instant,
     recovery_end: Instant,
     is_congested: bool,
-    /// The share of the granted rate that the links need without video.
+    /// The share of the granted rate that the links of all endpoints of `limit` need without video.
     base_share: f64,
 }
 
 impl EgressBudget {
     pub fn new(max_rate: Option<f64>) -> Self {
         Self {
-            max_rate,
-            shared_limit: None,
-            limited_length: 0,
-            pacer: Pacer::default(),
+            limit: max_rate.map(|total_rate| SharedLimit { total_rate, demands: EgressDemands::new(1), index: 0 }),
+            release_time: Instant::ZERO,
             learned_rate: f64::INFINITY,
             tally: Tally::default(),
             has_overload_votes: false,
@@ -161,25 +154,25 @@ impl EgressBudget {
 
     /// Makes the configured limit that of all endpoints of `demands`, among which this one has `index`.
     pub fn share_limit(&mut self, demands: EgressDemands, index: usize) {
-        self.shared_limit = self.max_rate.map(|total_rate| SharedLimit { total_rate, demands, index });
-        self.update_max_rate();
-    }
-
-    fn update_max_rate(&mut self) {
-        self.max_rate = self.shared_limit.as_ref().map(SharedLimit::get_rate).or(self.max_rate);
+        self.limit = self.limit.take().map(|limit| SharedLimit { demands, index, ..limit });
     }
 
     pub fn max_rate(&self) -> Option<f64> {
-        self.max_rate
+        self.limit.as_ref().map(|limit| limit.total_rate)
     }
 
     pub fn limited_length(&self) -> u64 {
-        self.limited_length
+        self.limit.as_ref().map_or(0, SharedLimit::get_sent_length)
     }
 
     /// Returns whether the budget keeps a link from a layer that it seeks.
     pub fn is_congested(&self) -> bool {
         self.is_congested
+    }
+
+    /// Returns whether a new feed must wait for a grant, because this endpoint or one that shares its limit is congested.
+    pub fn withholds_new_feeds(&self) -> bool {
+        self.is_congested || self.limit.as_ref().is_some_and(SharedLimit::is_congested)
     }
 
     /// Returns whether every link should send as few datagrams and as little redundancy as it can.
@@ -219,22 +212,18 @@ impl EgressBudget {
     }
 
     pub fn record_send(&mut self, now: Instant, length: usize) {
-        if let Some(max_rate) = self.max_rate {
-            self.pacer.refill_tokens(now, max_rate, f64::INFINITY);
-            self.pacer.consume_tokens(length);
-            self.limited_length += length as u64;
+        if let Some(limit) = self.limit.as_ref().filter(|_| length > 0) {
+            self.release_time = limit.record_send(now, length);
         }
     }
 
     /// Returns when the configured limit permits the next send.
     pub fn get_release_time(&self) -> Instant {
-        self.max_rate.map_or(Instant::ZERO, |rate| self.pacer.get_release_time(0.0, rate, rate * LIMIT_BURST_S))
+        self.release_time
     }
 
     /// Returns whether `update_links` is due and has something to decide.
     pub fn needs_update(&mut self, now: Instant) -> bool {
-        // Another endpoint may already use a larger part.
-        self.update_max_rate();
         if now < self.next_update {
             return false;
         }
@@ -243,7 +232,7 @@ impl EgressBudget {
         self.has_overload_votes = sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt());
         let weight = if self.has_overload_votes { 0.0 } else { 1.0 - VOTE_DECAY };
         self.tally = Tally { count: count * weight, sum: sum * weight, variance: variance * weight * weight };
-        self.max_rate.is_some() || self.learned_rate.is_finite() || self.has_overload_votes
+        self.limit.is_some() || self.learned_rate.is_finite() || self.has_overload_votes
     }
 
     /// Adjusts the budget and divides it. The controllers that come first in `links` keep their layers, and
@@ -260,14 +249,9 @@ impl EgressBudget {
         let get_demand = |link: &&mut Controller| link.layers.get_sought_rate(next_update) / link.media_share;
         let get_base_demand = |link: &&mut Controller| link.layers.get_base_rate() / link.media_share;
         let demand: f64 = links.iter().map(get_demand).sum();
-        if let Some(limit) = &self.shared_limit {
-            let get_video_demand = |link| get_demand(link) - get_base_demand(link);
-            let video_demand: f64 = links[unbatched_count..].iter().map(get_video_demand).sum();
-            // Audio counts twice, because an endpoint whose audio nearly fills its limit counts as overloaded.
-            let first_demand = demand - video_demand + links.iter().map(get_base_demand).sum::<f64>();
-            limit.set_demand([first_demand, video_demand].map(|rate| rate / BOTTLENECK_SHARE));
-            self.update_max_rate();
-        }
+        let base_demand: f64 = links.iter().map(get_base_demand).sum();
+        let priority_demand: f64 =
+            links[..unbatched_count].iter().map(|link| get_demand(link) - get_base_demand(link)).sum();
         let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
         if links.len() >= MIN_LINK_COUNT && self.has_overload_votes {
             let delay_s = links.iter().map(|link| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
@@ -293,20 +277,34 @@ impl EgressBudget {
         let (protected_links, other_links) = links.split_at(protected_count);
         let min_rate: f64 = protected_links.iter().map(get_demand).chain(other_links.iter().map(get_base_demand)).sum();
         self.learned_rate = self.learned_rate.max(min_rate * ROUNDING_MARGIN);
-        let rate = self.max_rate.map_or(self.learned_rate, |rate| self.learned_rate.min(rate * BOTTLENECK_SHARE));
-        let base_demand: f64 = links.iter().map(get_base_demand).sum();
-        self.base_share = (base_demand / demand.min(rate).max(1.0)).min(1.0);
+        let first_rate = (base_demand + priority_demand) / BOTTLENECK_SHARE;
+        let available_rate = self.limit.as_ref().map_or(f64::INFINITY, |limit| limit.get_available_rate(first_rate));
+        let rate = self.learned_rate.min(available_rate * BOTTLENECK_SHARE);
+        let siblings = self.limit.as_ref().map(SharedLimit::get_sibling_demand).unwrap_or_default();
+        let sibling_rate = (siblings.base_rate + siblings.priority_rate + siblings.granted_rate) * BOTTLENECK_SHARE;
+        let total_base_demand = base_demand + siblings.base_rate * BOTTLENECK_SHARE;
+        self.base_share = (total_base_demand / (demand.min(rate) + sibling_rate).max(1.0)).min(1.0);
         self.is_congested = demand > rate;
-        if !self.is_congested {
+        let mut granted_rate = demand;
+        if self.is_congested {
+            let mut spare_rate = rate - base_demand;
+            for link in links {
+                let base_rate = link.layers.get_base_rate();
+                let layer_rate = link.layers.apply_budget(now, next_update, base_rate + spare_rate * link.media_share);
+                spare_rate -= (layer_rate - base_rate) / link.media_share;
+                link.update_policy(now);
+            }
+            granted_rate = rate - spare_rate;
+        } else {
             links.iter_mut().for_each(|link| link.layers.remove_budget());
-            return;
         }
-        let mut spare_rate = rate - base_demand;
-        for link in links {
-            let base_rate = link.layers.get_base_rate();
-            let layer_rate = link.layers.apply_budget(now, next_update, base_rate + spare_rate * link.media_share);
-            spare_rate -= (layer_rate - base_rate) / link.media_share;
-            link.update_policy(now);
+        if let Some(limit) = &self.limit {
+            limit.set_congested(demand > available_rate * BOTTLENECK_SHARE);
+            limit.set_demand(Demand {
+                base_rate: base_demand / BOTTLENECK_SHARE,
+                priority_rate: priority_demand / BOTTLENECK_SHARE,
+                granted_rate: (granted_rate - base_demand - priority_demand).max(0.0) / BOTTLENECK_SHARE,
+            });
         }
     }
 }

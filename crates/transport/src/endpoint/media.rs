@@ -11,11 +11,11 @@ use crate::{Batch, EgressDemands, Flow, MediaDemand, MediaStatus};
 
 impl Endpoint {
     /// Starts a feed on `link`, with `layer` as its highest until the controller changes that. While the endpoint's
-    /// budget is congested, that of a batched link is lowered to layer 0 at once.
+    /// budget or a shared limit is congested, that of a batched link is lowered to layer 0 at once.
     pub fn start_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand, layer: usize) {
         if let Some(link) = find_link_mut(&mut self.slots, link) {
             link.start_media(now, demand, layer);
-            if self.budget.is_congested() && link.config.is_batched {
+            if self.budget.withholds_new_feeds() && link.config.is_batched {
                 link.controller.withhold_layers(now);
             }
         }
@@ -93,12 +93,12 @@ impl Endpoint {
         self.sibling_address = self.config.max_egress_rate.map(|_| sibling_address);
     }
 
-    /// Returns this endpoint's current part of `max_egress_rate`.
+    /// Returns `max_egress_rate`.
     pub fn get_egress_limit(&self) -> Option<f64> {
         self.budget.max_rate()
     }
 
-    /// Returns the bytes that have counted towards that limit so far.
+    /// Returns the bytes of all endpoints that have counted towards that limit so far.
     pub fn get_limited_length(&self) -> u64 {
         self.budget.limited_length()
     }
