@@ -176,6 +176,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-state-outlives-call](bug-state-outlives-call.md) | The output format, gaps and the memory of an end crossed calls |
 | [bug-status-ignores-timeout](bug-status-ignores-timeout.md) | `status` and `manifest push` ignored a long `--timeout` |
 | [bug-ticket-lists-unpushed-relays](bug-ticket-lists-unpushed-relays.md) | A ticket listed only relays that were not in service yet |
+| [bug-tunnel-hides-path-rate](bug-tunnel-hides-path-rate.md) | Over TCP, a narrow link lost most of its audio (partly open) |
 | [bug-unlisted-link-blocks-relay](bug-unlisted-link-blocks-relay.md) | A manifest change left the publisher without a usable relay |
 | [bug-unregistered-incarnation](bug-unregistered-incarnation.md) | An incarnation that the roster lacked blocked all later ones |
 | [bug-unstored-reads](bug-unstored-reads.md) | A repeated `sync` confirmed removals that no majority had stored |

@@ -1,4 +1,4 @@
-//! Sessions over WebSocket: each binary message holds several datagrams.
+//! Sessions over WebSocket: each binary message holds one or more datagrams.
 
 use std::io;
 use std::pin::pin;
@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use blindrelay_net::clock::get_instant;
 use blindrelay_net::tcp::configure_tunnel_socket;
-use blindrelay_proto::gateway_message::{MAX_MESSAGE_LENGTH, append_datagram, split_message};
+use blindrelay_proto::gateway_message::{MAX_MESSAGE_LENGTH, MAX_SENT_LENGTH, append_datagram, split_message};
+use futures_util::stream::poll_fn;
 use futures_util::{SinkExt, StreamExt};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest};
@@ -24,12 +25,15 @@ use crate::{Certificate, HANDSHAKE_TIMEOUT, Shared};
 
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// The most messages that wait for a client whose TCP connection is stalled. The link treats further ones as lost.
-const MAX_QUEUED_MESSAGE_COUNT: usize = 32;
+const MAX_QUEUED_MESSAGE_COUNT: usize = 256;
 /// Viewers send little, and every session holds this much.
 const READ_BUFFER_LENGTH: usize = 4096;
 
 pub fn create_acceptor(certificate: &Arc<Certificate>) -> TlsAcceptor {
-    Arc::new(certificate.create_tls_config(b"http/1.1")).into()
+    let mut config = certificate.create_tls_config(b"http/1.1");
+    // A client decrypts only whole records, so a record of several messages would deliver them together.
+    config.max_fragment_size = Some(MAX_SENT_LENGTH);
+    Arc::new(config).into()
 }
 
 pub async fn accept_sessions(listener: TcpListener, acceptor: Option<TlsAcceptor>, shared: Arc<Shared>) {
@@ -70,7 +74,7 @@ async fn serve_session(
 ) {
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_LENGTH)
-        .write_buffer_size(0)
+        .write_buffer_size(MAX_MESSAGE_LENGTH)
         .max_write_buffer_size(4 * MAX_MESSAGE_LENGTH)
         .max_message_size(Some(MAX_MESSAGE_LENGTH))
         .max_frame_size(Some(MAX_MESSAGE_LENGTH));
@@ -85,17 +89,16 @@ async fn serve_session(
     let (mut sink, mut stream) = web_socket.split();
     let (queue, mut queued_messages) = mpsc::channel(MAX_QUEUED_MESSAGE_COUNT);
     let mut writer = pin!(async {
-        while let Some(message) = queued_messages.recv().await {
-            if sink.send(Message::binary(message)).await.is_err() {
-                break;
-            }
-        }
+        // This flushes whenever the queue is empty, so the messages of one batch share a write.
+        let mut queue =
+            poll_fn(|context| queued_messages.poll_recv(context)).map(|message| Ok(Message::binary(message)));
+        sink.send_all(&mut queue).await
     });
     let mut idle_timer = pin!(tokio::time::sleep_until(node.get_ref().get_idle_deadline().into()));
     let mut messages: Vec<Vec<u8>> = Vec::new();
     loop {
         tokio::select! {
-            () = &mut writer => return,
+            _ = &mut writer => return,
             result = node.readable_mut() => {
                 let Ok(mut guard) = result else { return };
                 if !guard.get_inner_mut().receive_datagrams(|datagram| append_datagram(&mut messages, datagram)) {

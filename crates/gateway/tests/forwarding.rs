@@ -10,6 +10,7 @@ use futures_util::{SinkExt, StreamExt};
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, RootCertStore};
 use tempfile::TempDir;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -130,6 +131,27 @@ async fn web_socket_carries_only_the_datagrams_of_the_node() {
     client.send(Message::binary(&b"\0\x09short"[..])).await.unwrap();
     fixture.wait_for_event("malformed_message").await;
     assert!(!matches!(client.next().await, Some(Ok(_))));
+}
+
+#[tokio::test]
+async fn web_socket_delivers_a_burst_one_datagram_at_a_time() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut client = fixture.connect_web_socket(1).await.unwrap();
+    client.send(Message::binary(&b"\0\x03one"[..])).await.unwrap();
+    let (_, session_address) = fixture.receive_at_node().await;
+    for _ in 0..40 {
+        fixture.node.send_to(&[7; 1200], session_address).await.unwrap();
+    }
+    // The header of a TLS record ends with its big-endian length.
+    let (socket, _) = client.get_mut().get_mut();
+    let mut received_length = 0;
+    while received_length < 40 * 1200 {
+        let mut header = [0; 5];
+        socket.read_exact(&mut header).await.unwrap();
+        let mut record = vec![0; u16::from_be_bytes([header[3], header[4]]).into()];
+        assert!(record.len() < 2 * 1200, "a record has {} bytes", record.len());
+        received_length += socket.read_exact(&mut record).await.unwrap();
+    }
 }
 
 #[tokio::test]

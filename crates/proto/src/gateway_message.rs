@@ -2,8 +2,11 @@
 
 use crate::node::MAX_DATAGRAM_LENGTH;
 
-/// The longest message that either side sends or accepts.
+/// The longest message that either side accepts.
 pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;
+/// The longest message that either side sends. A message's datagrams arrive together, so a longer one would hide the
+/// rate of the path from the link's congestion controller.
+pub const MAX_SENT_LENGTH: usize = PREFIX_LENGTH + MAX_DATAGRAM_LENGTH;
 const PREFIX_LENGTH: usize = 2;
 
 /// A message ends inside a datagram, or a length is not between 1 and [`MAX_DATAGRAM_LENGTH`].
@@ -11,11 +14,11 @@ const PREFIX_LENGTH: usize = 2;
 #[error("the gateway message is malformed")]
 pub struct MalformedMessage;
 
-/// Appends `datagram` to the last of `messages`, or to a new message if that one would exceed [`MAX_MESSAGE_LENGTH`].
+/// Appends `datagram` to the last of `messages`, or to a new message if that one would exceed [`MAX_SENT_LENGTH`].
 pub fn append_datagram(messages: &mut Vec<Vec<u8>>, datagram: &[u8]) {
     let entry_length = PREFIX_LENGTH + datagram.len();
     let message = match messages.last_mut() {
-        Some(message) if message.len() + entry_length <= MAX_MESSAGE_LENGTH => message,
+        Some(message) if message.len() + entry_length <= MAX_SENT_LENGTH => message,
         _ => messages.push_mut(Vec::new()),
     };
     message.extend((datagram.len() as u16).to_be_bytes());
@@ -48,7 +51,7 @@ mod tests {
         expected.iter().for_each(|datagram| append_datagram(&mut messages, datagram));
         let mut datagrams = Vec::new();
         for message in &messages {
-            assert!(message.len() <= MAX_MESSAGE_LENGTH);
+            assert!(message.len() <= PREFIX_LENGTH + MAX_DATAGRAM_LENGTH);
             split_message(message, |datagram| datagrams.push(datagram.to_vec())).unwrap();
         }
         assert_eq!(datagrams, expected);

@@ -24,9 +24,9 @@ use self::connector::Connector;
 use crate::node::tunnel::{Carrier, CarrierEvent, TunnelAction, TunnelFault, TunnelId, TunnelRouter};
 
 /// The most messages that wait for a stalled TCP connection. The link treats further ones as lost.
-const MAX_QUEUED_MESSAGE_COUNT: usize = 64;
+const MAX_QUEUED_MESSAGE_COUNT: usize = 512;
 /// The most reports that wait for the node's thread. Beyond it, TCP's flow control holds the gateways back.
-const MAX_REPORT_COUNT: usize = 256;
+const MAX_REPORT_COUNT: usize = 2048;
 /// How long an ending client waits for its last messages to reach the kernel.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(200);
 
