@@ -8,7 +8,16 @@ Only viewers at those two relays played. The standby took a copy, but the publis
 invalid data. Now a standby that takes a copy and has no healthy parent sends `SourceLost` too, every 200 ms.
 
 The test is `publisher_leaves_two_isolated_relays`. The cost is that two more relays learn the publisher's address during such a fault,
-and may each take a copy. By reading, two relays that still reach each other report nothing, so that case remains.
+and may each take a copy.
+
+## The publisher's two relays reach only each other, or withhold the stream together: fixed
+
+Neither reports anything, and the publisher had no other witness. The other relays try their parents in rank order, so the best relay
+that the publisher does not use is stalled too. The publisher now asks that relay for its greeting once a second, unless its own uplink
+is short of room. After `Stalled` it links to two more relays, and keeps them while one of them takes a copy.
+
+The test is `publisher_leaves_two_relays_that_reach_only_each_other`. The cost is a handshake a second, about 300 bytes of the uplink,
+and that a third relay always sees the publisher's address. A fixed number of witnesses cannot outlast as many hostile relays: three still stop a broadcast.
 
 ## Both relays of a call alter bundles: fixed
 

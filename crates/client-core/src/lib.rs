@@ -9,6 +9,7 @@ mod publisher;
 mod relay_connection;
 mod relay_subset;
 mod sending;
+mod supply_probe;
 mod suspension;
 pub mod tunnel;
 mod viewer;

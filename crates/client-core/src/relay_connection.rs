@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 use crate::manifest_download::ManifestDownload;
 use crate::relay_subset::select_relay_subset;
+use crate::supply_probe::SupplyProbe;
 
 /// A client reports a fault once no relay has served it for this long, which no failover takes.
 const FAULT_DELAY: Duration = MAX_RESUME_DURATION.saturating_sub(Duration::from_secs(1));
@@ -76,6 +77,7 @@ pub struct RelayConnection {
     /// A publisher's relays in rank order, each with its addresses, and the index of the best one that it uses.
     ranking: Vec<Vec<Candidate>>,
     leading_index: Option<usize>,
+    supply_probe: SupplyProbe,
     has_merged_trust: bool,
     manifest_download: ManifestDownload,
     membership: Membership,
@@ -101,6 +103,7 @@ impl RelayConnection {
             first_zone: None,
             ranking: Vec::new(),
             leading_index: None,
+            supply_probe: SupplyProbe::default(),
             has_merged_trust: false,
             manifest_download: ManifestDownload::default(),
             membership,
@@ -163,6 +166,17 @@ impl RelayConnection {
             relays.splice(index + 1..index + 1, others);
             self.selector.set_candidates(relays.concat());
         }
+    }
+
+    /// Advances a publisher's probe while `is_enabled`. Returns whether an unused relay has just stated a stall.
+    pub fn probe_supply(&mut self, now: Instant, is_enabled: bool) -> bool {
+        if !is_enabled {
+            self.supply_probe.postpone(now, &mut self.endpoint);
+        }
+        let used_contacts = || self.selector.active_links().filter_map(|link| self.selector.get_contact(link));
+        let is_unused = |candidate: &Candidate| used_contacts().all(|contact| contact.key != candidate.contact.key);
+        let candidates = self.ranking.iter().flatten().copied().filter(is_unused);
+        self.supply_probe.advance(now, &self.membership.stream, candidates, &mut self.endpoint)
     }
 
     pub fn get_address(&self, link: Option<LinkId>) -> Option<SocketAddr> {
@@ -259,6 +273,7 @@ impl RelayConnection {
             }
             let connection_event = match self.endpoint.poll_event()? {
                 event if !self.selector.links().any(|link| link == event.link()) => {
+                    self.supply_probe.handle_event(&event);
                     Some(ConnectionEvent::Foreign(event))
                 }
                 event @ Event::Datagram { link, .. } if self.selector.get_contact(link).is_some() => {

@@ -36,6 +36,12 @@ fn publisher_leaves_two_isolated_relays() {
 }
 
 #[test]
+fn publisher_leaves_two_relays_that_reach_only_each_other() {
+    let text = include_str!("known-issues/isolated-ingest-relays.toml").replace("relay:all", "relay:others");
+    assert_p5_holds(simulate_seeds(&text));
+}
+
+#[test]
 fn viewers_find_the_last_relay() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/most-relays-down.toml")));
 }

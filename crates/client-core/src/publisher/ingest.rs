@@ -28,6 +28,8 @@ pub struct Ingest {
     last_served_at: Option<Instant>,
     /// Until when the last `SourceLost` report counts.
     report_expiry: Instant,
+    /// Until when the last stall at an unused relay counts.
+    stall_expiry: Instant,
     has_extra_links: bool,
     /// When the ingest relay may next be replaced because the uplink cannot carry two copies.
     next_choice: Instant,
@@ -60,9 +62,11 @@ impl Ingest {
             connection.selector.pin(Some(link));
             self.link = Some(link);
             self.obligation = None;
+            connection.probe_supply(now.instant, false);
         }
         let Some(broadcast) = broadcast else {
-            self.update_link_count(now.instant, connection, 0);
+            connection.probe_supply(now.instant, false);
+            self.update_link_count(now.instant, connection, 0, false);
             self.last_served_at = Some(now.instant);
             self.obligation = None;
             return;
@@ -79,13 +83,15 @@ impl Ingest {
             // A standby's copy shows that the ingest relay does not supply the others, and the uplink must choose.
             let is_fed_standby = |other: &LinkId| *other != link && fanout.is_subscribed(*other);
             let extra_copy_count = connection.selector.active_links().filter(is_fed_standby).count();
-            self.update_link_count(now.instant, connection, extra_copy_count);
-            if extra_copy_count > 0
-                && now.instant >= self.next_choice
-                && (!is_complete
-                    || fanout.lacks_room_for_copy(link, &connection.endpoint)
-                    || is_late(now.instant, link, fanout, &connection.endpoint))
-            {
+            let lacks_room = !is_complete
+                || fanout.lacks_room_for_copy(link, &connection.endpoint)
+                || is_late(now.instant, link, fanout, &connection.endpoint);
+            if connection.probe_supply(now.instant, !lacks_room && !self.has_extra_links) {
+                self.stall_expiry = now.instant + REPORT_LIFETIME;
+            }
+            let is_extra_link_fed = healthy_links.iter().skip(RANKED_POLICY.link_count).any(is_fed_standby);
+            self.update_link_count(now.instant, connection, extra_copy_count, is_extra_link_fed);
+            if extra_copy_count > 0 && now.instant >= self.next_choice && lacks_room {
                 self.next_choice = now.instant + MIN_CHOICE_INTERVAL;
                 broadcast.unsubscribe(link);
                 return connection.reject(now.instant, link, FailoverReason::WithheldFrames);
@@ -99,10 +105,18 @@ impl Ingest {
         self.report_expiry = now + REPORT_LIFETIME;
     }
 
-    /// Keeps extra links while a standby takes the stream after such a report, and while a second one takes it too.
-    fn update_link_count(&mut self, now: Instant, connection: &mut RelayConnection, extra_copy_count: usize) {
-        let is_enabled =
-            (extra_copy_count > 0 && now < self.report_expiry) || (extra_copy_count > 1 && self.has_extra_links);
+    /// Opens extra links while a standby takes the stream after such a report, and after a stall at an unused relay.
+    /// They stay while one of them takes the stream.
+    fn update_link_count(
+        &mut self,
+        now: Instant,
+        connection: &mut RelayConnection,
+        extra_copy_count: usize,
+        is_extra_link_fed: bool,
+    ) {
+        let is_enabled = (extra_copy_count > 0 && now < self.report_expiry)
+            || now < self.stall_expiry
+            || (self.has_extra_links && (extra_copy_count > 1 || is_extra_link_fed));
         if std::mem::replace(&mut self.has_extra_links, is_enabled) != is_enabled {
             connection.selector.set_link_count(if is_enabled { EXTENDED_LINK_COUNT } else { RANKED_POLICY.link_count });
         }

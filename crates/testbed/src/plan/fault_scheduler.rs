@@ -268,7 +268,7 @@ impl Resolver<'_> {
         let relay_count = self.plan.scenario.cluster.relay_count;
         let mut relays = self.shuffle_members((0..relay_count).map(Member::Relay));
         match selector {
-            Selector::Random | Selector::All => {}
+            Selector::Random | Selector::All | Selector::Others => {}
             Selector::Busiest => relays.sort_by_key(|relay| match relay {
                 Member::Relay(index) => Reverse(self.viewer_counts.get(*index as usize)),
                 _ => Reverse(None),
@@ -323,6 +323,7 @@ impl Resolver<'_> {
             }
         };
         let is_exhaustive = matches!(target, Target::Relay(Selector::All) | Target::AllRosters | Target::Publisher(_));
+        let count = if *target == Target::Relay(Selector::Others) { u32::MAX } else { count };
         let mut members = std::collections::BTreeSet::new();
         for member in candidates {
             if is_exhaustive

@@ -125,6 +125,8 @@ pub enum Selector {
     Zone,
     /// Every relay.
     All,
+    /// Every running relay but the event's targets.
+    Others,
 }
 
 /// The `target` or `peer` of an event.
@@ -161,7 +163,7 @@ impl TryFrom<String> for Target {
         target.ok_or_else(|| {
             format!(
                 "unknown target `{text}`, expected relay:random, relay:busiest, relay:ingest, relay:interior, relay:zone, \
-                 relay:all, roster:random, roster:all, publisher:NAME, viewer:random or caller:random"
+                 relay:all, relay:others, roster:random, roster:all, publisher:NAME, viewer:random or caller:random"
             )
         })
     }
