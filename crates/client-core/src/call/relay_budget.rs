@@ -108,7 +108,13 @@ impl RelayBudget {
             self.has_refused_address = false;
         }
         self.extra_addresses.retain(|address| !ranking.iter().any(|relay| has_address(relay, *address)));
-        let max_count = self.get_unreserved_count().saturating_sub(self.extra_addresses.len());
+        let has_gateway = |relay: &&BootstrapRelay| relay.list_gateways().any(Gateway::is_web_socket);
+        // An invite of 0.2.0 may list only one gateway, and a party without UDP needs a second one from the manifest.
+        let awaits_gateway = trust.manifest().is_none()
+            && ranking.iter().filter(has_gateway).count() == 1
+            && self.get_unreserved_count() > RANKED_POLICY.link_count + 1;
+        let max_count =
+            self.get_unreserved_count().saturating_sub(self.extra_addresses.len().max(usize::from(awaits_gateway)));
         self.family_samples = [false, true].map(|is_ipv6| {
             let addresses = ranking.iter().flat_map(Reachable::list_contacts).map(|contact| contact.address);
             addresses.filter(|address| address.is_ipv6() == is_ipv6).take(FAMILY_SAMPLE_COUNT).collect()
@@ -119,7 +125,6 @@ impl RelayBudget {
                 || relay.list_contacts().any(|contact| self.usable_families[usize::from(contact.address.is_ipv6())])
         };
         // A proxy or a gateway's name can lead to a relay of either family.
-        let has_gateway = |relay: &&BootstrapRelay| relay.list_gateways().any(Gateway::is_web_socket);
         let gateway_count = ranking.iter().filter(is_usable).filter(has_gateway).count();
         let other_gateways = ranking.iter().filter(|relay| !is_usable(relay)).filter(has_gateway);
         let missing_count = RANKED_POLICY.link_count.saturating_sub(gateway_count);
@@ -189,7 +194,7 @@ fn has_address(relay: &BootstrapRelay, address: SocketAddr) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use blindrelay_proto::VerifyingKey;
+    use blindrelay_proto::{Entropy, Identity, Manifest, NodeEndpoint, RelayEntry, Signed, UnixTime, VerifyingKey};
 
     use super::*;
     use crate::relay_subset::tests::{create_relay, list_indexes};
@@ -209,6 +214,36 @@ mod tests {
         budget.take_relays(6);
         assert_eq!(select_indexes(&mut budget, 0..12, &[]), [0, 1, 8, 9, 10, 11]);
         assert_eq!(select_indexes(&mut budget, 0..11, &[]), [0, 1, 2, 8, 9, 10]);
+    }
+
+    #[test]
+    fn invite_with_one_gateway_leaves_room_for_a_second_one() {
+        let (organization, line) = (Identity::generate(&mut Entropy::from_seed(1)), StreamId([0; 16]));
+        let create_entry = |index| {
+            let BootstrapRelay { contact, alternatives, zone } = create_relay(index);
+            RelayEntry { contact, alternatives, zone, signing_key: VerifyingKey([0; 32]) }
+        };
+        let relays = (0..30).map(create_entry).collect();
+        let mut manifest = Manifest { version: 1, expiry: UnixTime(u64::MAX), relays, ..Manifest::default() };
+        let ranked_indexes = Vec::from_iter(manifest.rank_relays(&line).iter().map(|relay| relay.contact.key.0[0]));
+        let gateway = Gateway { url: "wss://192.0.2.1/".to_owned(), certificate_hash: None };
+        for rank in [11, 20] {
+            manifest.relays[usize::from(ranked_indexes[rank])]
+                .alternatives
+                .push(NodeEndpoint::Gateway(gateway.clone()));
+        }
+        let relays = manifest.rank_relays(&line).into_iter().take(12).map(Into::into).collect();
+        let invite = Bootstrap { relays, names: Vec::new() };
+        let (mut trust, mut budget) = (Trust::new(organization.public().signing), RelayBudget::default());
+        budget.select_relays(&trust, &invite, &line, None);
+        // The party has sent UDP to every permitted relay by the time that it uses TCP.
+        budget.take_relays(6);
+        let sixth_address = invite.relays[4].contact.address;
+        assert!(budget.clone().admit_invite_address(sixth_address), "a manifest search must get the sixth relay");
+
+        trust.update_manifest(Signed::new(manifest, &organization), UnixTime(0)).unwrap();
+        budget.select_relays(&trust, &invite, &line, None);
+        assert_eq!(list_indexes(budget.list_relays()), [0, 1, 2, 3, 11, 20].map(|rank| ranked_indexes[rank]));
     }
 
     #[test]
