@@ -138,6 +138,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-node-reverts-copied-manifest](bug-node-reverts-copied-manifest.md) | A node overwrote a manifest that was being copied to it |
 | [bug-old-answer-cancels-challenge](bug-old-answer-cancels-challenge.md) | A viewer that was paused with a challenge in flight rejected every frame |
 | [bug-old-relay-holds-viewers](bug-old-relay-holds-viewers.md) | Earlier tickets did not follow a move of all relays |
+| [bug-omitted-video-blocks-audio](bug-omitted-video-blocks-audio.md) | Video that was never sent made audio late |
 | [bug-orphaned-call-handshake](bug-orphaned-call-handshake.md) | A call changed relays for 60 s after a short outage |
 | [bug-outdated-position](bug-outdated-position.md) | An outdated position file repeated frames |
 | [bug-overload-collapse](bug-overload-collapse.md) | An overloaded cluster collapsed and stayed down |

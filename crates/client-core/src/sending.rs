@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::{Bundle, Instant, StreamId};
+use blindrelay_proto::{Bundle, Instant, StreamId, Track};
 use blindrelay_session::Fanout;
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
@@ -25,6 +25,8 @@ pub struct Outgoing {
     last_bundle: Instant,
     /// The payload bytes of the open bundle, or `None` if it has no frames.
     open_length: Option<usize>,
+    /// The part of `open_length` that is video.
+    open_video_length: usize,
     reported_rate: f64,
     next_rate_report: Instant,
 }
@@ -37,13 +39,15 @@ impl Outgoing {
             bundle_interval,
             last_bundle: Instant::ZERO,
             open_length: None,
+            open_video_length: 0,
             reported_rate: 0.0,
             next_rate_report: Instant::ZERO,
         }
     }
 
     /// Notes that the open bundle has another frame of `payload_length` bytes.
-    pub fn record_frame(&mut self, payload_length: usize) {
+    pub fn record_frame(&mut self, track: Track, payload_length: usize) {
+        self.open_video_length += if track == Track::Video { payload_length } else { 0 };
         *self.open_length.get_or_insert(0) += payload_length;
     }
 
@@ -56,22 +60,25 @@ impl Outgoing {
         self.open_length.map(|_| self.last_bundle + self.bundle_interval)
     }
 
-    /// Discards the open bundle, whose session has ended.
+    /// Forgets the open bundle, which has been appended or whose session has ended.
     pub fn discard_open_bundle(&mut self) {
-        self.open_length = None;
+        (self.open_length, self.open_video_length) = (None, 0);
     }
 
     pub fn append_bundle(&mut self, now: Instant, bytes: Bytes) {
         let bundle = Bundle::decode(&bytes).expect("the sender encodes valid bundles");
         self.fanout.append(now, bytes.clone(), &bundle, None);
         self.last_bundle = now;
-        self.open_length = None;
+        self.discard_open_bundle();
     }
 
     /// Returns how long `link` needs for the unsent bundles. It is zero once the relay has been silent for 2 s, and
     /// not before, because an unpaced source would overflow the cache in any moment without backpressure.
     pub fn get_backlog(&self, now: Instant, link: Option<LinkId>, connection: &RelayConnection) -> Duration {
-        let extra_length = self.open_length.unwrap_or(0) * OPEN_BUNDLE_WEIGHT;
+        // Video that the link will not get must not delay the audio behind it.
+        let omits_video = link.is_some_and(|link| self.fanout.sends_only_base_layer(link));
+        let omitted_length = if omits_video { self.open_video_length } else { 0 };
+        let extra_length = (self.open_length.unwrap_or(0) - omitted_length) * OPEN_BUNDLE_WEIGHT;
         link.and_then(|link| self.fanout.get_backlog(now, link, extra_length, &connection.endpoint)).unwrap_or_default()
     }
 

@@ -78,7 +78,7 @@ impl MediaSender {
 
     /// Notes that `session` has sealed a frame of `payload_length` bytes.
     pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
-        self.outgoing.record_frame(payload_length);
+        self.outgoing.record_frame(track, payload_length);
         self.data_pacing.record_frame(now, track, payload_length);
         let is_due = track == Track::Audio && self.outgoing.get_bundle_time() <= Some(now + AUDIO_MARGIN);
         if is_due || session.is_bundle_full() {

@@ -105,3 +105,20 @@ fn unpaced_source_loses_no_frame_at_the_start_of_a_narrow_link() {
         assert_eq!(frames.count(), 60, "seed {seed}");
     }
 }
+
+#[test]
+fn video_that_a_narrow_link_omits_does_not_block_the_audio() {
+    let mut network = Network::new(1, 0);
+    let source = network.add_caller(LinkProfile { bandwidth_kbps: 200.0, ..Default::default() });
+    network.run_for(2000);
+    let mut blocked_count = 0;
+    for index in 0..1000 {
+        let (now, node) = (network.now, network.parties[source].node.node_mut());
+        let picture = Frame { track: Track::Video, is_keyframe: index % 100 == 0, payload: vec![0; 4500].into() };
+        node.send_frame(now, picture).unwrap();
+        blocked_count += usize::from(index >= 250 && node.get_backlog(now.instant) > MAX_BACKLOG);
+        node.send_frame(now, Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() }).unwrap();
+        network.run_for(20);
+    }
+    assert!(blocked_count <= 7, "{blocked_count} of 750 audio frames had to wait");
+}

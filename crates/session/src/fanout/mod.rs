@@ -169,6 +169,12 @@ impl Fanout {
         self.feeds.get(&link).is_some_and(|feed| feed.is_complete(&self.cache))
     }
 
+    /// Returns whether the stream has audio or data, and `link` is being fed nothing else.
+    pub fn sends_only_base_layer(&self, link: LinkId) -> bool {
+        let has_base_layer = self.cache.cumulative_rates()[0] > 0.0;
+        has_base_layer && !self.cache.holds_video() && self.feeds.get(&link).is_some_and(Feed::omits_video)
+    }
+
     /// Returns whether `link` is being fed.
     pub fn is_subscribed(&self, link: LinkId) -> bool {
         self.feeds.contains_key(&link)

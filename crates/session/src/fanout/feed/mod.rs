@@ -182,6 +182,10 @@ impl Feed {
         newest_index - index
     }
 
+    pub fn omits_video(&self) -> bool {
+        self.layer == 0
+    }
+
     pub fn set_max_rendition(&mut self, rendition: u8) {
         if self.is_selective {
             self.requested_layer = rendition.min(TOP_LAYER);
