@@ -232,5 +232,8 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-verdict-hides-misses](bug-verdict-hides-misses.md) | The P5 verdict said "held" after misses |
 | [bug-loosened-tests](bug-loosened-tests.md) | Tests that were loosened or deleted |
 | [bug-viewer-totals](bug-viewer-totals.md) | A viewer does not count omitted video, and names wrong causes (open) |
+| [bug-viewer-totals](bug-viewer-totals.md) | A viewer did not count omitted video or a missed end |
+| [bug-viewer-states](bug-viewer-states.md) | A viewer named wrong causes |
+| [bug-slide-show-join](bug-slide-show-join.md) | A joiner got no key for the current slide |
 | [bug-webtransport-throttling](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |
 | [bug-zone-ignored](bug-zone-ignored.md) | With one relay down, calls and standby relays ignored zones |

@@ -30,5 +30,5 @@ pub use call::{
     AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, SafetyCode,
 };
 pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};
-pub use gap_counter::Gap;
+pub use gap_counter::{Gap, MAX_KEYFRAME_WAIT};
 pub use layer_table::LayerTable;

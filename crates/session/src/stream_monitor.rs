@@ -44,6 +44,8 @@ pub enum VideoNeed {
 struct LinkPosition {
     link: LinkId,
     frame_counts: [u64; MAX_LAYER_COUNT],
+    /// The rendition of its last picture, or 0.
+    rendition: u8,
     /// `None` for its first bundle, which shows no omission yet.
     delivery: Option<Delivery>,
 }
@@ -140,19 +142,24 @@ impl StreamMonitor {
         first_arrival: Option<Instant>,
     ) -> (Option<FailoverReason>, bool) {
         let counts = bundle.get_frame_counts();
+        let rendition = bundle.frames.iter().map(|frame| frame.header.layer).rfind(|layer| *layer > 0);
         let Some(position) = self.links.iter_mut().find(|position| position.link == link) else {
-            self.links.push(LinkPosition { link, frame_counts: counts, delivery: None });
+            self.links.push(LinkPosition {
+                link,
+                frame_counts: counts,
+                rendition: rendition.unwrap_or(0),
+                delivery: None,
+            });
             return (None, true);
         };
         let preceding_counts = bundle.get_preceding_counts();
         let lacks_frames = |layer: usize| preceding_counts[layer] > position.frame_counts[layer];
         let has_video = bundle.has_video();
-        let has_enough_video = match self.video_need {
-            VideoNeed::None => true,
-            VideoNeed::OneRendition => has_video,
-            VideoNeed::AllRenditions => false,
+        let lacks_video = match self.video_need {
+            VideoNeed::None => false,
+            VideoNeed::OneRendition => !has_video && lacks_frames(bundle.find_expected_rendition(position.rendition)),
+            VideoNeed::AllRenditions => (1..MAX_LAYER_COUNT).any(lacks_frames),
         };
-        let lacks_video = !has_enough_video && (1..MAX_LAYER_COUNT).any(lacks_frames);
         let lacks_base = lacks_frames(0);
         let omission = if lacks_base {
             Some(FailoverReason::WithheldFrames)
@@ -163,6 +170,7 @@ impl StreamMonitor {
         let was_complete = position.delivery.is_none_or(|delivery| delivery.is_complete || delivery.has_gap);
         let is_complete = omission.is_none() && (has_video || was_complete || !bundle.offers_video());
         position.frame_counts = counts;
+        position.rendition = rendition.unwrap_or(position.rendition);
         position.delivery =
             first_arrival.map(|first_arrival| Delivery { first_arrival, is_complete, has_gap: lacks_base });
         (omission, is_complete)

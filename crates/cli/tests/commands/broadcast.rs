@@ -1,4 +1,5 @@
 mod delivery;
+mod reception;
 
 use blindrelay_net::process::Signal;
 

@@ -10,6 +10,10 @@ use bytes::Bytes;
 use super::ViewerNode;
 use super::reorder_buffer::MAX_HELD_BUNDLE_COUNT;
 
+fn is_final_bundle(bytes: &[u8]) -> bool {
+    Bundle::decode(bytes).is_ok_and(|bundle| bundle.is_final())
+}
+
 impl ViewerNode {
     /// Holds the bundles that `link` delivered behind an invalid one. Those that continue `last_sequence` of
     /// `incarnation` are used immediately, because no gap precedes them.
@@ -32,10 +36,13 @@ impl ViewerNode {
 
     /// Passes the bundle `bytes` to the receiver, which counts it if it is invalid.
     pub(super) fn use_held_bundle(&mut self, now: Now, bytes: Bytes) {
-        if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes)
+        if let Ok((incarnation, sequence)) = self.receiver.handle_bundle(now, bytes.clone())
             && self.receiver.get_incarnation() == Some(incarnation)
         {
             self.relay_monitor.record_held_bundle(now.instant, sequence);
+            if is_final_bundle(&bytes) {
+                self.ended_incarnation = Some(incarnation);
+            }
         }
     }
 
@@ -59,6 +66,14 @@ impl ViewerNode {
     }
 
     pub(super) fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
+        // A broadcast that ended before the viewer saw any of it is not the one that it waits for.
+        if self.last_position.is_none()
+            && self.first_admission.is_none()
+            && self.newest_bundle.is_empty()
+            && is_final_bundle(&bytes)
+        {
+            return;
+        }
         let is_deferred = self.awaits_rendition(&bytes)
             || self.relay_monitor.defer_bundle(now.instant, link, &bytes, &mut self.connection);
         if is_deferred && self.reorder_buffer.insert(now.instant, &bytes) {
@@ -78,10 +93,12 @@ impl ViewerNode {
         }
         let Ok(bundle) = Bundle::decode(&bytes) else { return };
         if self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
-            self.renditions.record_bundle(&bundle);
+            if self.renditions.record_bundle(now.instant, &bundle) {
+                self.record_publisher_activity(now.instant);
+            }
             self.newest_bundle = bytes.clone();
         }
-        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended) {
+        if bundle.is_final() {
             self.ended_incarnation = Some(current_incarnation);
         }
     }

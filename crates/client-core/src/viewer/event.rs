@@ -45,11 +45,11 @@ impl From<TrustError> for ViewerEnd {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum ViewerState {
-    /// No frame has arrived yet.
+    /// No frame has arrived yet, or the publisher is sending and the viewer waits for a key or a keyframe.
     Connecting,
     /// Frames are arriving.
     Playing,
-    /// Frames are arriving, but the link is too slow for video.
+    /// The link is too slow for video. Any audio and data are arriving.
     AudioOnly,
     /// A relay answers, but the publisher is absent, idle or paused.
     Paused,
@@ -79,7 +79,7 @@ pub enum ViewerEvent {
         /// bound and may be 0, because nobody knows how many frames a crashed publisher had sealed.
         frame_count: u64,
     },
-    /// Only video is missing before the next frame, which is a keyframe. A decoder needs no action.
+    /// Only video is missing. The next picture is a keyframe or follows a `Gap`, so a decoder needs no action.
     VideoGap {
         /// How many video frames.
         frame_count: u64,

@@ -11,12 +11,13 @@ mod reorder_buffer;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use blindrelay_e2ee::{Announcement, BroadcastReceiver, Position, split_hello};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Bootstrap, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Trust,
-    ViewerAccess,
+    TrustError, ViewerAccess,
 };
 use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, Message, Start};
@@ -60,6 +61,8 @@ pub struct ViewerNode {
     relay: Option<SocketAddr>,
     first_admission: Option<Instant>,
     last_frame: Option<Instant>,
+    /// The newest period in which the signed frame counts rose without a pause.
+    publisher_activity: Option<Range<Instant>>,
     /// When the driver last passed a datagram or ran the timers.
     last_run: Option<Instant>,
     /// The last accepted frame, which may be that of an earlier run.
@@ -99,6 +102,7 @@ impl ViewerNode {
             relay: None,
             first_admission: None,
             last_frame: None,
+            publisher_activity: None,
             last_run: None,
             last_position: config.last_position,
             ended_incarnation: None,
@@ -154,6 +158,7 @@ impl ViewerNode {
     /// `None` removes the limit.
     pub fn set_max_rendition(&mut self, rendition: Option<u8>) {
         self.renditions.set_max_rendition(rendition);
+        self.receiver.set_video_declined(rendition == Some(0));
         self.relay_monitor.set_video_needed(rendition != Some(0));
         self.update_max_rendition();
     }
@@ -301,6 +306,10 @@ impl ViewerNode {
                     .take_if(|(_, other)| other.get_unverified().incarnation < header.get_unverified().incarnation);
                 self.deferred_header.get_or_insert_with(|| (time, Box::new(header.clone())));
                 return;
+            }
+            // A relay keeps the header of the last publisher, whose credential may expire.
+            Err(TrustError::Expired) => {
+                return self.connection.endpoint.counters_mut().increment("invalid_stream_header");
             }
             Err(_) => {
                 self.connection.endpoint.counters_mut().increment("invalid_stream_header");

@@ -43,7 +43,7 @@ impl ViewerNode {
                     }
                     self.record_position(frame.position);
                     self.last_frame = Some(now.instant);
-                    self.set_state(if self.renditions.is_video_omitted() {
+                    self.set_state(if self.renditions.is_video_omitted(now.instant) {
                         ViewerState::AudioOnly
                     } else {
                         ViewerState::Playing
@@ -74,20 +74,38 @@ impl ViewerNode {
         }
     }
 
+    /// Returns since when the publisher has been sealing frames, if it still is.
+    fn get_activity_start(&self, now: Instant) -> Option<Instant> {
+        self.publisher_activity.as_ref().filter(|period| now < period.end + PLAYING_TIMEOUT).map(|period| period.start)
+    }
+
+    pub(super) fn record_publisher_activity(&mut self, now: Instant) {
+        self.publisher_activity = Some(self.get_activity_start(now).unwrap_or(now)..now);
+    }
+
     pub(super) fn get_playing_deadline(&self) -> Option<Instant> {
-        let is_playing = matches!(self.state, ViewerState::Playing | ViewerState::AudioOnly);
-        self.last_frame.filter(|_| is_playing).map(|last_frame| last_frame + PLAYING_TIMEOUT)
+        let last_progress = match self.state {
+            ViewerState::Playing => self.last_frame,
+            ViewerState::AudioOnly => self.last_frame.max(self.publisher_activity.as_ref().map(|period| period.end)),
+            _ => None,
+        };
+        last_progress.map(|time| time + PLAYING_TIMEOUT)
     }
 
     /// Chooses among the states without frames.
     pub(super) fn update_idle_state(&mut self, now: Instant) {
-        if self.ended_incarnation.is_some() && self.ended_incarnation == self.receiver.get_incarnation() {
+        let relay_fault = self.connection.get_relay_fault(now);
+        // Without a relay, the viewer would not learn of the next broadcast.
+        if self.ended_incarnation.is_some()
+            && self.ended_incarnation == self.receiver.get_incarnation()
+            && relay_fault.is_none()
+        {
             return self.set_state(ViewerState::BroadcastEnded);
         }
         if self.get_playing_deadline().is_some_and(|deadline| now < deadline) {
             return;
         }
-        match self.connection.get_relay_fault(now) {
+        match relay_fault {
             Some(RelayFault::Unreachable) if self.last_frame.is_some() => {
                 return self.set_state(ViewerState::Reconnecting);
             }
@@ -98,7 +116,10 @@ impl ViewerNode {
             self.connection.endpoint.get_status(link).is_some_and(|status| now - status.last_received < PLAYING_TIMEOUT)
         };
         let has_relay = self.connection.selector.active_links().any(is_responsive);
+        let is_publisher_sending = self.get_activity_start(now).is_some_and(|start| now >= start + PLAYING_TIMEOUT);
         self.set_state(match (self.last_frame, has_relay) {
+            (_, true) if is_publisher_sending && self.renditions.is_video_omitted(now) => ViewerState::AudioOnly,
+            (_, true) if is_publisher_sending => ViewerState::Connecting,
             (Some(_), true) => ViewerState::Paused,
             (Some(_), false) => ViewerState::Reconnecting,
             (None, true)

@@ -1,6 +1,8 @@
 //! What the publisher's video consists of, and whether any of it arrives.
 
-use blindrelay_proto::Bundle;
+use blindrelay_e2ee::MAX_KEYFRAME_WAIT;
+use blindrelay_proto::bundle::MAX_LAYER_COUNT;
+use blindrelay_proto::{Bundle, Instant};
 use blindrelay_session::RenditionRequest;
 
 /// One encoding of a broadcast's video.
@@ -18,22 +20,38 @@ pub struct Rendition {
 pub struct RenditionTracker {
     renditions: Vec<Rendition>,
     sequence: u64,
-    /// The frames of all renditions that the publisher had sealed at `sequence`.
-    video_frame_count: u64,
+    incarnation: u64,
+    /// The frames of each layer that the publisher had sealed at `sequence`.
+    frame_counts: [u64; MAX_LAYER_COUNT],
+    /// Until when omitted video may be the wait for a first keyframe. The first omission starts that wait.
+    keyframe_deadline: Option<Instant>,
     is_video_omitted: bool,
     request: RenditionRequest,
     application_max: Option<u8>,
 }
 
 impl RenditionTracker {
-    pub fn record_bundle(&mut self, bundle: &Bundle<'_>) {
+    /// Returns whether the publisher has sealed a frame since the previous bundle.
+    pub fn record_bundle(&mut self, now: Instant, bundle: &Bundle<'_>) -> bool {
         let video_layers = bundle.layers.iter().skip(1);
-        let video_frame_count = video_layers.clone().fold(0u64, |sum, layer| sum.saturating_add(layer.frame_count));
-        if bundle.has_video() || video_frame_count == 0 {
+        let frame_counts = bundle.get_frame_counts();
+        if std::mem::replace(&mut self.incarnation, bundle.incarnation) != bundle.incarnation {
+            (self.sequence, self.frame_counts) = (0, [0; MAX_LAYER_COUNT]);
+            self.keyframe_deadline.take_if(|_| !self.is_video_omitted);
+        }
+        let rendition = bundle.find_expected_rendition(self.request.current);
+        if bundle.has_video() || frame_counts[rendition] == 0 {
             self.is_video_omitted = false;
         } else if bundle.get_first_sequence().saturating_sub(1) <= self.sequence {
             // After a lost bundle, a higher count would not show that this one lacks anything.
-            self.is_video_omitted |= video_frame_count > self.video_frame_count;
+            self.is_video_omitted |= frame_counts[rendition] > self.frame_counts[rendition];
+        }
+        if self.application_max == Some(0) {
+            self.keyframe_deadline = None;
+        } else if bundle.has_video() {
+            self.keyframe_deadline = Some(now);
+        } else if self.is_video_omitted {
+            self.keyframe_deadline.get_or_insert(now + MAX_KEYFRAME_WAIT);
         }
         if let Some(frame) = bundle.frames.iter().rfind(|frame| frame.header.layer > 0) {
             self.request.current = frame.header.layer;
@@ -41,10 +59,10 @@ impl RenditionTracker {
             self.request.current = 0;
         }
         self.sequence = bundle.sequence;
-        self.video_frame_count = video_frame_count;
         self.renditions.clear();
         let renditions = (1..).zip(video_layers).map(|(number, layer)| Rendition { number, kbps: layer.kbps });
         self.renditions.extend(renditions.filter(|rendition| rendition.kbps > 0));
+        std::mem::replace(&mut self.frame_counts, frame_counts) != frame_counts
     }
 
     /// Returns whether `bundle` is new, and continues another rendition than the one that is playing.
@@ -81,8 +99,8 @@ impl RenditionTracker {
         (std::mem::replace(&mut self.request.max, max) != max).then_some(max)
     }
 
-    /// Returns whether the relay left out the publisher's newest video.
-    pub fn is_video_omitted(&self) -> bool {
-        self.is_video_omitted
+    /// Returns whether the relay left out the publisher's newest video, although the viewer wants it and could decode it.
+    pub fn is_video_omitted(&self, now: Instant) -> bool {
+        self.is_video_omitted && self.keyframe_deadline.is_some_and(|deadline| deadline <= now)
     }
 }

@@ -163,3 +163,30 @@ fn change_of_publisher_is_a_gap_unless_the_previous_one_signed_its_end() {
         assert_eq!(network.gap_sizes, expected_gap_sizes);
     }
 }
+
+#[test]
+fn expired_header_is_no_fault_of_the_relay() {
+    use blindrelay_proto::{Entropy, Identity, Role, Signer};
+
+    let mut network = Network::start();
+    let (publisher, role) = (Identity::generate(&mut Entropy::from_seed(2)), Role::Publisher(crate::network::CHANNEL));
+    let signer = Signer::issue(&network.organization, publisher, role, network.now.wall);
+    *network.header = signer.sign(network.sender.header());
+    network.send_to_viewer(&blindrelay_session::message::Message::Announce(network.header.clone()));
+    network.run_for(8);
+    assert_eq!((network.viewer.counters().get("invalid_stream_header"), network.used_relays.len()), (1, 1));
+}
+
+#[test]
+fn broadcast_that_never_admitted_the_viewer_is_missing_as_a_whole() {
+    let mut network = Network::start();
+    (network.has_roster, network.has_frames) = (true, true);
+    network.run_for(3);
+    network.relays.iter_mut().for_each(|relay| relay.forwards_signals = false);
+    network.has_frames = false;
+    network.restart_publisher(2);
+    let bundles = [(); 5].map(|()| network.seal_bundle());
+    network.viewer.receiver_mut().handle_bundle(network.now, bundles[4].clone()).unwrap();
+    network.restart_publisher(3);
+    assert_eq!(network.gap_sizes, [5]);
+}

@@ -214,3 +214,32 @@ async fn standby_that_refused_a_picture_requests_a_keyframe_when_it_takes_over()
     active.close().await;
     wait_for_event!(standby, PublisherEvent::KeyframeRequested);
 }
+
+#[tokio::test]
+async fn close_reports_the_video_that_a_relay_is_still_omitting() {
+    let cluster = Cluster::start();
+    let publisher = start_publisher(&cluster).await;
+    for options in [get_loopback_options(), get_lossy_options()] {
+        let viewer = Viewer::start(cluster.issue_ticket(), &options).unwrap();
+        let (mut counters, mut missing_count) = (Vec::new(), 0);
+        let body = async {
+            while let Some(event) = viewer.next_event().await {
+                match event {
+                    ViewerEvent::Frame(received) => counters.push(received.position.counter),
+                    ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => {
+                        missing_count += frame_count
+                    }
+                    _ => {}
+                }
+                if counters.len() == 50 {
+                    viewer.close().await;
+                }
+            }
+        };
+        // A relay sends no picture before a keyframe.
+        let send_frame =
+            async |frame| publisher.send_frame(blindrelay_client::Frame { is_keyframe: false, ..frame }).await;
+        run_while_sending(send_frame, FRAME_INTERVAL, body).await;
+        assert_eq!(counters.len() as u64 + missing_count, counters.last().unwrap() - counters[0] + 1);
+    }
+}

@@ -45,7 +45,7 @@ pub fn release_frames(
         is_stale = matches!(result, Err(OpenError::Stale));
         match result {
             Ok(frame) => {
-                if let Some(gap) = opener.gaps.record_frame(bundle, frame_index) {
+                if let Some(gap) = opener.gaps.record_frame(bundle, frame_index, frame.position.counter) {
                     output.push_event(ReceiverEvent::Gap(gap));
                 }
                 output.push_event(ReceiverEvent::Frame(frame));

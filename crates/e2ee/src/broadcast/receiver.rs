@@ -16,7 +16,7 @@ use super::signal::{Refusal, ViewerMessage};
 use super::subscription::{Context, FRESHNESS_WINDOW, Subscription};
 use crate::audit::{KeyLog, SignatureCache};
 use crate::frame::{BundleError, Position, ReceivedFrame};
-use crate::gap_counter::Gap;
+use crate::gap_counter::{Gap, GapCounter};
 use crate::output::{Output, SignalError, decode_signal};
 
 /// Exceeds the rate at which a viewer starts handshakes.
@@ -94,6 +94,7 @@ impl BroadcastReceiver {
             earlier_run_expiry: now.instant + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE),
             resumed_at: None,
             clock_request: None,
+            is_video_declined: false,
             entropy,
             signature_cache: None,
             key_log: None,
@@ -131,6 +132,39 @@ impl BroadcastReceiver {
     /// Reports every secret that this viewer learns to `key_log`. Call it before the first header.
     pub fn set_key_log(&mut self, key_log: Arc<dyn KeyLog>) {
         self.context.key_log = Some(key_log);
+    }
+
+    /// States whether the application has asked for no video, which then does not count as missing.
+    pub fn set_video_declined(&mut self, is_declined: bool) {
+        self.report_gaps(GapCounter::take_passed_gap);
+        self.context.is_video_declined = is_declined;
+    }
+
+    /// Reports the result of `take_gap` for each incarnation, oldest first.
+    fn report_gaps(&mut self, take_gap: fn(&mut GapCounter) -> Option<Gap>) {
+        let superseded = self.superseded.as_mut().map(|superseded| &mut superseded.subscription);
+        for subscription in superseded.into_iter().chain(&mut self.adopted).chain(&mut self.announced) {
+            if let Some(gap) = take_gap(subscription.get_gap_counter()) {
+                self.context.output.push_event(ReceiverEvent::Gap(gap));
+            }
+        }
+    }
+
+    /// Erases `subscription`, and reports its missing frames before any frame of a later incarnation.
+    fn finish_subscription(&mut self, mut subscription: Option<Box<Subscription>>) {
+        if let Some(subscription) = &mut subscription
+            && let Some(gap) = subscription.get_gap_counter().take_final_gap()
+        {
+            let incarnation = subscription.header.incarnation;
+            let is_later =
+                |event: &_| matches!(event, ReceiverEvent::Frame(frame) if frame.position.incarnation > incarnation);
+            self.context.output.push_event(ReceiverEvent::Gap(gap));
+            let events = self.context.output.events.make_contiguous();
+            if let Some(index) = events.iter().position(is_later) {
+                events[index..].rotate_right(1);
+            }
+        }
+        self.context.erase_subscription(subscription);
     }
 
     fn get_newest(&mut self) -> Option<(&mut Subscription, &mut Context)> {
@@ -173,7 +207,8 @@ impl BroadcastReceiver {
         }
         // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
         self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
-        self.context.erase_subscription(self.announced.take());
+        let replaced = self.announced.take();
+        self.finish_subscription(replaced);
         let is_successor = self.highest_adopted.is_some()
             || self.context.initial_position.is_some_and(|position| position.incarnation < header.incarnation);
         self.announced = Some(Box::new(Subscription::new(signed.clone(), is_successor, &self.context)));
@@ -211,7 +246,8 @@ impl BroadcastReceiver {
 
     /// Erases the keys that are kept for late frames of the incarnation before the adopted one.
     fn erase_superseded_incarnation(&mut self) {
-        self.context.erase_subscription(self.superseded.take().map(|superseded| superseded.subscription));
+        let subscription = self.superseded.take().map(|superseded| superseded.subscription);
+        self.finish_subscription(subscription);
     }
 
     /// Erases the superseded incarnation at its expiry, or once a frame of the adopted one was accepted (I6).
@@ -241,6 +277,7 @@ impl BroadcastReceiver {
                 self.advance(now);
             }
             Ok(Some(refusal)) => {
+                self.report_gaps(GapCounter::take_passed_gap);
                 self.context.output.push_event(ReceiverEvent::Refused(refusal));
                 self.erase_subscriptions();
             }
@@ -251,7 +288,7 @@ impl BroadcastReceiver {
     fn erase_subscriptions(&mut self) {
         self.context.erase_subscription(self.adopted.take());
         self.context.erase_subscription(self.announced.take());
-        self.erase_superseded_incarnation();
+        self.context.erase_subscription(self.superseded.take().map(|superseded| superseded.subscription));
         self.has_ended = true;
     }
 
@@ -332,8 +369,9 @@ impl BroadcastReceiver {
         Err(error)
     }
 
-    /// Queues the leave signal, which evicts this viewer's leaf, and erases the keys.
+    /// Reports the missing frames, queues the leave signal, which evicts this viewer's leaf, and erases the keys.
     pub fn leave(&mut self, now: Now) {
+        self.report_gaps(GapCounter::take_exit_gap);
         if let Some(subscription) = &mut self.adopted {
             subscription.send_message(now.instant, &ViewerMessage::Leave, &mut self.context);
         }
@@ -342,6 +380,9 @@ impl BroadcastReceiver {
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<ReceiverEvent> {
+        if self.superseded.is_some() && self.adopted.as_ref().is_some_and(|adopted| adopted.has_accepted_frame()) {
+            self.erase_superseded_incarnation();
+        }
         self.context.output.events.pop_front()
     }
 

@@ -194,7 +194,7 @@ impl KeySchedule {
     /// A device that is a member since `member_since` may read back to that instant, within `MEMBER_HISTORY`.
     pub fn collect_epochs(&mut self, now: Instant, member_since: Option<Instant>) -> Vec<(u64, Zeroizing<Vec<u8>>)> {
         self.refresh(now);
-        let keyframe_time = self.keyframe_times.iter().flatten().min().copied().filter(|_| self.has_video(now));
+        let keyframe_time = self.keyframe_times.iter().flatten().min().copied();
         let member_start = member_since.map(|member_since| member_since.max(now - MEMBER_HISTORY));
         let start = [keyframe_time, member_start].into_iter().flatten().fold(now - MIN_HISTORY, Instant::min);
         let mut epochs: Vec<_> = (self.retired.iter())

@@ -75,6 +75,8 @@ pub struct Context {
     pub resumed_at: Option<Instant>,
     /// The nonce of a clock request that has not been polled.
     pub clock_request: Option<ClockNonce>,
+    /// Whether the application has asked for no video.
+    pub is_video_declined: bool,
     pub entropy: Entropy,
     pub signature_cache: Option<Arc<dyn SignatureCache>>,
     pub key_log: Option<Arc<dyn KeyLog>>,
@@ -147,14 +149,17 @@ pub struct Subscription {
     has_new_bundle: bool,
     membership: Option<Membership>,
     was_confirmed: bool,
-    /// Whether the viewer followed an earlier incarnation, so that frames before its first one count as missing.
-    is_successor: bool,
+    /// The gap counter until the admission moves it to the opener.
+    initial_gaps: GapCounter,
+    /// Whether the publisher has signed the end of the broadcast.
+    has_ended: bool,
     slice_deadline: Option<Instant>,
     backlog: Backlog,
 }
 
 impl Subscription {
-    /// `signed_header` must have been verified.
+    /// `signed_header` must have been verified. `is_successor` states that the viewer followed an earlier incarnation,
+    /// so that frames before its first one count as missing.
     pub fn new(signed_header: Delegated<StreamHeader>, is_successor: bool, context: &Context) -> Self {
         let header = signed_header.get_unverified().clone();
         let scope = Scope { stream: header.channel, incarnation: header.incarnation.number };
@@ -169,7 +174,8 @@ impl Subscription {
             has_new_bundle: false,
             membership: None,
             was_confirmed: false,
-            is_successor,
+            initial_gaps: if is_successor { GapCounter::from_start() } else { GapCounter::default() },
+            has_ended: false,
             slice_deadline: None,
             backlog: Backlog::default(),
         }
@@ -177,6 +183,20 @@ impl Subscription {
 
     pub fn get_cursor(&self) -> Option<KeyCursor> {
         self.membership.as_ref().map(|membership| membership.path.cursor)
+    }
+
+    pub fn get_gap_counter(&mut self) -> &mut GapCounter {
+        self.membership.as_mut().map_or(&mut self.initial_gaps, |membership| &mut membership.opener.gaps)
+    }
+
+    /// Reports the frames that an ended broadcast lacks, once none waits for a key.
+    fn report_final_gap(&mut self, context: &mut Context) {
+        if self.has_ended
+            && self.backlog.get_first_arrival().is_none()
+            && let Some(gap) = self.get_gap_counter().take_final_gap()
+        {
+            context.output.push_event(ReceiverEvent::Gap(gap));
+        }
     }
 
     pub fn has_accepted_frame(&self) -> bool {
@@ -274,6 +294,7 @@ impl Subscription {
         if let Some(keys) = self.membership.as_mut().and_then(Membership::get_keys) {
             self.backlog.release(now, keys, &mut context.output);
         }
+        self.report_final_gap(context);
     }
 
     fn handle_reply(
@@ -304,9 +325,7 @@ impl Subscription {
             if let Some(resumed_at) = context.resumed_at {
                 opener.record_suspension(resumed_at);
             }
-            if self.is_successor {
-                opener.gaps = GapCounter::from_start();
-            }
+            opener.gaps = std::mem::take(&mut self.initial_gaps);
             opener
         });
         opener.record_answer(now, hello.first_sent_at, timestamp_ms);
@@ -383,7 +402,10 @@ impl Subscription {
         context: &mut Context,
     ) -> Result<(), BundleError> {
         self.clock_requests.record_bundle();
+        self.get_gap_counter().record_bundle(now, bundle, context.is_video_declined);
+        // The end of a broadcast is true at any age.
         if let (Some(heartbeat), Some(membership)) = (bundle.heartbeat, &mut self.membership)
+            && !heartbeat.has_ended
             && !membership.opener.anchor.check_freshness(now, heartbeat.timestamp_ms)
         {
             // A challenge is answered sooner than requests that the publisher ignores.
@@ -415,8 +437,8 @@ impl Subscription {
         match keys {
             Some(keys) if self.backlog.get_first_arrival().is_none() => {
                 match release_frames(now, bundle, 0, keys, &mut context.output) {
-                    Progress::Finished { is_stale: true } => return Err(BundleError::Stale),
-                    Progress::Finished { is_stale: false } => {}
+                    Progress::Finished { is_stale: true } if !bundle.is_final() => return Err(BundleError::Stale),
+                    Progress::Finished { .. } => {}
                     Progress::Blocked { frame_index } => self.backlog.insert(now, bundle, bytes.clone(), frame_index),
                 }
             }
@@ -428,12 +450,8 @@ impl Subscription {
             }
         }
         self.backlog.enforce_limits(now, &mut context.output.counters);
-        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended)
-            && self.backlog.get_first_arrival().is_none()
-            && let Some(gap) = self.membership.as_mut().and_then(|member| member.opener.gaps.record_end(bundle))
-        {
-            context.output.push_event(ReceiverEvent::Gap(gap));
-        }
+        self.has_ended |= bundle.is_final();
+        self.report_final_gap(context);
         // A relay that withholds the answer must not seem to make progress.
         if self.get_anchor_deadline().is_some() { Err(BundleError::Stale) } else { Ok(()) }
     }
@@ -515,6 +533,7 @@ impl Subscription {
             self.release_backlog(now, context);
         }
         self.backlog.enforce_limits(now, &mut context.output.counters);
+        self.report_final_gap(context);
         if self.get_rejoin_deadline().is_some_and(|deadline| deadline <= now) {
             context.output.counters.increment("handshake_repeated");
             self.hello_schedule = Some(HelloSchedule::default());

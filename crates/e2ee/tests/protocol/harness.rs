@@ -79,6 +79,7 @@ pub struct Broadcast {
     pub has_roster: bool,
     pub stores_updates: bool,
     pub keyframe_interval_ms: u64,
+    pub has_delta_frames: bool,
     pub signal_delay_ms: u64,
     pub signal_loss_percent: u64,
     pub paused_frame_count: usize,
@@ -117,6 +118,7 @@ impl Broadcast {
             has_roster: true,
             stores_updates: true,
             keyframe_interval_ms: 2000,
+            has_delta_frames: true,
             signal_delay_ms: 40,
             signal_loss_percent: 0,
             paused_frame_count: 0,
@@ -291,7 +293,9 @@ impl Broadcast {
                 create_frame(Track::Video, time_ms.is_multiple_of(self.keyframe_interval_ms), time_ms),
                 create_frame(Track::Audio, false, time_ms),
             ] {
-                self.paused_frame_count += usize::from(self.sender.seal_frame(now, &frame).is_err());
+                if self.has_delta_frames || frame.is_keyframe || frame.track != Track::Video {
+                    self.paused_frame_count += usize::from(self.sender.seal_frame(now, &frame).is_err());
+                }
             }
             self.bundles.push(self.sender.finish_bundle(now));
         }

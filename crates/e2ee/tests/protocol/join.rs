@@ -365,3 +365,13 @@ fn wait_that_a_relay_reports_is_signed_only_while_many_subscribers_join() {
     broadcast.run(200);
     assert!(!is_wait_signed(&mut broadcast), "all signals are replays");
 }
+
+#[test]
+fn joiner_of_a_slide_show_starts_at_the_current_slide() {
+    let mut broadcast = Broadcast::with_viewers(0);
+    (broadcast.keyframe_interval_ms, broadcast.has_delta_frames) = (9200, false);
+    broadcast.run_rotating(18_400);
+    let index = broadcast.add_viewer(0);
+    broadcast.run_rotating(100);
+    assert_eq!(get_send_time_ms(&broadcast.viewers[index].frames[0].frame.payload), 110_400);
+}

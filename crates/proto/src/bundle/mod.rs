@@ -115,6 +115,19 @@ impl<'a> Bundle<'a> {
         self.layers.iter().skip(1).any(|layer| layer.kbps > 0)
     }
 
+    /// Returns whether the bundle ends its broadcast.
+    pub fn is_final(&self) -> bool {
+        self.heartbeat.is_some_and(|heartbeat| heartbeat.has_ended)
+    }
+
+    /// Returns the rendition whose frames a viewer of `current_rendition` expects: that one while the sender sends it,
+    /// and otherwise the lowest on offer. `current_rendition` is 0 for a viewer without video.
+    pub fn find_expected_rendition(&self, current_rendition: u8) -> usize {
+        let is_offered = |index: &usize| self.layers.get(*index).is_some_and(|layer| layer.kbps > 0);
+        let current_index = usize::from(current_rendition.max(1));
+        std::iter::once(current_index).chain(1..MAX_LAYER_COUNT).find(is_offered).unwrap_or(current_index)
+    }
+
     /// Returns whether a frame of any rendition is present.
     pub fn has_video(&self) -> bool {
         self.frames.iter().any(|frame| frame.header.layer > 0)

@@ -43,6 +43,8 @@ pub struct Content {
     gaps: GapLog,
     pub last_bundle: Option<Instant>,
     pub last_frame: Option<Instant>,
+    /// The first arrival of a bundle that ends the broadcast.
+    pub final_arrival: Option<Instant>,
 }
 
 impl Content {
@@ -62,6 +64,7 @@ impl Content {
             gaps: GapLog::default(),
             last_bundle: None,
             last_frame: None,
+            final_arrival: None,
         }
     }
 
@@ -137,6 +140,7 @@ impl Content {
         self.frame_counts = bundle.get_frame_counts();
         self.last_bundle = Some(now);
         self.last_frame = self.last_frame.max((!bundle.frames.is_empty()).then_some(now));
+        self.final_arrival = self.final_arrival.or(bundle.is_final().then_some(now));
         true
     }
 

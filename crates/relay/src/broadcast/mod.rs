@@ -38,6 +38,8 @@ const PARENT_POLICY: SelectorPolicy =
 const LINGER_DURATION: Duration = Duration::from_secs(2);
 /// One that arrives incomplete is kept longer, so that the greeting goes on warning joiners.
 const INCOMPLETE_LINGER_DURATION: Duration = Duration::from_secs(30);
+/// An ended stream is kept this long after its final bundle, for viewers that were offline at the end.
+const ENDED_LINGER_DURATION: Duration = Duration::from_secs(600);
 
 pub struct Broadcast {
     stream: StreamId,
@@ -93,7 +95,9 @@ impl Broadcast {
     /// Returns when the stream is dropped unless somebody needs it.
     fn get_linger_end(&self) -> Option<Instant> {
         let since = self.unused_since?;
-        Some((since.max(self.last_incomplete) + LINGER_DURATION).min(since + INCOMPLETE_LINGER_DURATION))
+        let end = (since.max(self.last_incomplete) + LINGER_DURATION).min(since + INCOMPLETE_LINGER_DURATION);
+        let final_arrival = self.content.as_ref().and_then(|content| content.final_arrival);
+        Some(end).max(final_arrival.map(|arrival| arrival + ENDED_LINGER_DURATION))
     }
 
     /// A draining relay admits no next viewer, so its streams do not linger.

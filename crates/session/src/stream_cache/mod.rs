@@ -84,6 +84,8 @@ pub struct Cache {
     keyframe_indexes: [Option<u64>; MAX_LAYER_COUNT],
     /// When the newest bundle with a frame of the data track arrived.
     pub last_data_arrival: Option<Instant>,
+    /// Whether the newest bundle ends the broadcast.
+    has_ended: bool,
     rates: RateTable,
     pub batches: SharedBatches,
 }
@@ -100,6 +102,7 @@ impl Cache {
             end_offsets: [0; MAX_LAYER_COUNT],
             keyframe_indexes: [None; MAX_LAYER_COUNT],
             last_data_arrival: None,
+            has_ended: false,
             rates: RateTable::default(),
             batches: SharedBatches::default(),
         }
@@ -118,6 +121,7 @@ impl Cache {
         }
         lengths[0] = (bytes.len() as u32).saturating_sub(lengths.iter().sum());
         self.rates.record_bundle(now, bundle, &lengths);
+        self.has_ended = bundle.is_final();
         self.cached_length += bytes.len();
         self.bundles.push_back(CachedBundle {
             sequence: bundle.sequence,
@@ -205,9 +209,10 @@ impl Cache {
             .sum()
     }
 
-    /// Returns the index of the first bundle that arrived at most `age` ago.
+    /// Returns the index of the first bundle that arrived at most `age` ago. The end of a broadcast never expires.
     pub fn find_since(&self, now: Instant, age: Duration) -> u64 {
-        self.first_index + self.bundles.partition_point(|bundle| bundle.arrival + age < now) as u64
+        let expired_count = self.bundles.partition_point(|bundle| bundle.arrival + age < now);
+        self.first_index + expired_count.min(self.bundles.len().saturating_sub(self.has_ended.into())) as u64
     }
 
     /// Returns the index from which bundles are held, or `u64::MAX` without a hold.

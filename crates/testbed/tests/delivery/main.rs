@@ -2,6 +2,7 @@
 
 mod network;
 mod outages;
+mod viewer;
 
 use std::ops::Range;
 use std::time::Duration;

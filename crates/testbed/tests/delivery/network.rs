@@ -1,11 +1,11 @@
-//! A publisher behind an impaired uplink, relays and a roster node, on virtual time.
+//! A publisher behind an impaired uplink, relays, a roster node and optionally a viewer, on virtual time.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use blindrelay_client::node::{PublisherConfig, PublisherNode};
+use blindrelay_client::node::{PublisherConfig, PublisherNode, ViewerConfig, ViewerNode};
 use blindrelay_net::{Direction, Impaired, LinkProfile};
 use blindrelay_proto::{Bundle, Entropy, Instant, Node, Now, Outbox, UnixTime};
 use blindrelay_relay::{RelayConfig, RelayNode};
@@ -40,6 +40,9 @@ pub enum Fault {
     UplinkOutage,
     /// Those between the publisher and the relay that was its ingest relay before the fault.
     IngestOutage,
+    ViewerStall,
+    /// All datagrams from and to the viewer are lost.
+    ViewerOutage,
 }
 
 struct Datagram {
@@ -51,6 +54,8 @@ struct Datagram {
 pub struct Network {
     pub now: Now,
     pub publisher: Impaired<PublisherNode>,
+    pub viewer: Option<Impaired<ViewerNode>>,
+    deployment: Deployment,
     relays: Vec<RelayNode>,
     roster: (RosterNode, MemoryStorage),
     ingest_address: Option<SocketAddr>,
@@ -60,6 +65,7 @@ pub struct Network {
 
 const PUBLISHER_PORT: u16 = 100;
 const ROSTER_PORT: u16 = 101;
+const VIEWER_PORT: u16 = 102;
 
 fn get_address(port: u16) -> SocketAddr {
     ([127, 0, 0, 1], port).into()
@@ -94,7 +100,23 @@ impl Network {
         let config = PublisherConfig { signer: deployment.issue_publisher(0), trust: trust.clone(), audit: None };
         let mut publisher = Impaired::new(PublisherNode::new(config, now, entropy), seed);
         Direction::BOTH.into_iter().for_each(|direction| publisher.set_default(direction, uplink));
-        Self { now, publisher, relays, roster, ingest_address: None, in_flight: Vec::new(), arrivals }
+        Self {
+            now,
+            publisher,
+            viewer: None,
+            deployment,
+            relays,
+            roster,
+            ingest_address: None,
+            in_flight: Vec::new(),
+            arrivals,
+        }
+    }
+
+    pub fn start_viewer(&mut self, seed: u64) {
+        let config =
+            ViewerConfig { access: self.deployment.issue_ticket(0, 0), trust: None, zone: None, last_position: None };
+        self.viewer = Some(Impaired::new(ViewerNode::new(config, self.now, Entropy::from_seed(!seed)), seed));
     }
 
     /// Returns how many distinct frames have reached a relay.
@@ -118,6 +140,9 @@ impl Network {
             let addresses = [datagram.source, datagram.destination];
             !(addresses.contains(&get_address(PUBLISHER_PORT)) && addresses.into_iter().any(is_blocked))
         });
+        if fault == Some(Fault::ViewerOutage) {
+            arrivals.retain(|datagram| ![datagram.source, datagram.destination].contains(&get_address(VIEWER_PORT)));
+        }
         let (roster, storage) = &mut self.roster;
         if storage.start_write(self.now, roster) {
             storage.finish_write(self.now, roster);
@@ -139,7 +164,13 @@ impl Network {
         };
         run_turn(ROSTER_PORT, roster);
         if fault != Some(Fault::PublisherStall) {
+            while let Some(job) = self.publisher.node_mut().poll_job() {
+                self.publisher.node_mut().handle_job_result(self.now, job.run());
+            }
             run_turn(PUBLISHER_PORT, &mut self.publisher);
+        }
+        if let Some(viewer) = self.viewer.as_mut().filter(|_| fault != Some(Fault::ViewerStall)) {
+            run_turn(VIEWER_PORT, viewer);
         }
         if fault != Some(Fault::RelayStall) {
             (1..).zip(&mut self.relays).for_each(|(port, relay)| run_turn(port, relay));
