@@ -190,9 +190,13 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-copied-manifest-not-durable](bug-copied-manifest-not-durable.md) | A push confirmed a manifest that was not on the node's disk |
 | [bug-crash-loop-hides-listener](bug-crash-loop-hides-listener.md) | A device in a crash loop made a live listener unreachable |
 | [bug-dead-candidates](bug-dead-candidates.md) | Dead relays hid the running ones |
+| [bug-crashed-device-costs-keyframe](bug-crashed-device-costs-keyframe.md) | A crashed device costs another one the cached keyframe (open) |
 | [bug-dead-neighbors](bug-dead-neighbors.md) | Dead hosts on a node's subnet blocked all its sends |
 | [bug-dead-sessions-fill-device-limit](bug-dead-sessions-fill-device-limit.md) | Dead sessions counted against a ticket's three devices |
 | [bug-false-alerts](bug-false-alerts.md) | Alerts, metrics and the channel's state were wrong |
+| [bug-finds-in-new-fixes](bug-finds-in-new-fixes.md) | Three open finds in the fixes to removals, devices and calls |
+| [bug-h264-order-count](bug-h264-order-count.md) | After a loss in open GOPs of H.264, players skipped pictures |
+| [bug-mpeg-ts-input](bug-mpeg-ts-input.md) | MPEG-TS was taken for other data, grouped wrongly, or ignored |
 | [bug-mpeg-ts-pictures](bug-mpeg-ts-pictures.md) | Ordinary MPEG-TS gave wrong pictures |
 | [bug-mpeg-ts-streams-dropped](bug-mpeg-ts-streams-dropped.md) | Ordinary MPEG-TS stopped, or lost a stream without a word |
 | [bug-overload-capacity](bug-overload-capacity.md) | A full cluster holds too few viewers |

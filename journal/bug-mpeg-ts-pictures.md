@@ -12,9 +12,8 @@
 | A duplicate packet counted as damage | Its clock reference may differ | Only counter and payload are compared | `duplicate_packet_may_have_another_clock_reference` |
 
 **Failed attempt.** Omitting the leading pictures was not enough for H.265: ffmpeg reported a duplicate picture order count after some losses.
-The keyframe is now marked as a broken link, as a splicer does. H.264 has no such picture type. With its open GOPs every picture is now intact,
-but after a loss ffmpeg can still skip about ten and show one out of order. A fix would rewrite the order count in every later slice header, which
-was not attempted. `every_written_picture_of_open_h264_gops_is_shown` is expected to fail.
+The keyframe is now marked as a broken link, as a splicer does. H.264 has no such picture type, and needed
+[its own fix](bug-h264-order-count.md).
 
 **Limit.** A loss of whole packets that removes a multiple of 16 from a stream leaves no trace in that stream.
 

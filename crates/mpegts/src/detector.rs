@@ -1,5 +1,6 @@
 //! Tells a transport stream from other input.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
@@ -10,6 +11,9 @@ use crate::{PACKET_LENGTH, SYNC_BYTE};
 const TABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A datagram that does not start with a packet needs this many packet headers to count as packets.
 const MIN_UNALIGNED_PACKET_COUNT: usize = 4;
+/// The first datagrams wait at most this long, and for at most this many more, until they show their format.
+const DETECTION_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_UNDETECTED_COUNT: usize = 64;
 const RTP_HEADER_LENGTH: usize = 12;
 /// RTP's payload type for a transport stream.
 const RTP_PAYLOAD_TYPE: u8 = 33;
@@ -26,6 +30,20 @@ enum Evidence {
     ProgramTable,
 }
 
+/// Returns whether `packet`, which is not empty and may be incomplete, has a valid header.
+fn is_packet(packet: &[u8]) -> bool {
+    // An adaptation field control of 0 is reserved.
+    packet[0] == SYNC_BYTE && packet.get(3).is_none_or(|flags| flags & 0x30 != 0)
+}
+
+/// Returns whether `bytes` could be a part of a transport stream, but are too few to show it.
+fn is_inconclusive(bytes: &[u8]) -> bool {
+    let fits_offset = |offset: usize| bytes[offset.min(bytes.len())..].chunks(PACKET_LENGTH).all(is_packet);
+    bytes.len() < MIN_UNALIGNED_PACKET_COUNT * PACKET_LENGTH
+        && examine_datagram(bytes) == Evidence::None
+        && (0..PACKET_LENGTH).any(fits_offset)
+}
+
 fn examine_datagram(datagram: &[u8]) -> Evidence {
     let is_rtp = matches!(datagram, [first, second, ..] if first >> 6 == 2 && second & 0x7f == RTP_PAYLOAD_TYPE);
     if is_rtp && datagram.len() % PACKET_LENGTH == RTP_HEADER_LENGTH {
@@ -34,8 +52,6 @@ fn examine_datagram(datagram: &[u8]) -> Evidence {
     let has_packets_at = |offset: &usize| {
         let packets = datagram[*offset..].chunks(PACKET_LENGTH);
         let is_aligned = *offset == 0 && datagram.len().is_multiple_of(PACKET_LENGTH);
-        // An adaptation field control of 0 is reserved.
-        let is_packet = |packet: &[u8]| packet[0] == SYNC_BYTE && packet.get(3).is_none_or(|flags| flags & 0x30 != 0);
         (is_aligned || packets.len() >= MIN_UNALIGNED_PACKET_COUNT) && packets.into_iter().all(is_packet)
     };
     let Some(offset) = (0..datagram.len().min(PACKET_LENGTH)).find(has_packets_at) else { return Evidence::None };
@@ -65,11 +81,47 @@ pub struct DatagramDetector {
     has_seen_table: bool,
     /// Until this time every datagram belongs to the stream.
     stream_end: Option<Instant>,
+    /// The first datagrams with their arrival times, while they are too short to show their format.
+    undetected: Vec<(Instant, Vec<u8>)>,
+    detected: VecDeque<(Vec<u8>, bool)>,
 }
 
 impl DatagramDetector {
+    /// Takes `datagram`, which arrived at `now`. A source that is already running can start with a packet's last bytes,
+    /// so the first datagrams are judged together.
+    pub fn push_datagram(&mut self, now: Instant, datagram: Vec<u8>) {
+        if self.has_started {
+            let is_transport_stream = self.is_transport_stream(now, &datagram);
+            return self.detected.push_back((datagram, is_transport_stream));
+        }
+        self.undetected.push((now, datagram));
+        let may_wait = now < self.undetected[0].0 + DETECTION_TIMEOUT && self.undetected.len() <= MAX_UNDETECTED_COUNT;
+        if !may_wait || !is_inconclusive(&self.join_undetected()) {
+            self.flush();
+        }
+    }
+
+    /// Judges the datagrams that wait for later ones. Call it when the input pauses.
+    pub fn flush(&mut self) {
+        let Some(&(now, _)) = self.undetected.last() else { return };
+        let is_stream = self.is_transport_stream(now, &self.join_undetected());
+        for (arrival, datagram) in std::mem::take(&mut self.undetected) {
+            let is_transport_stream = is_stream || self.is_transport_stream(arrival, &datagram);
+            self.detected.push_back((datagram, is_transport_stream));
+        }
+    }
+
+    /// Returns the next datagram, and whether it belongs to a transport stream.
+    pub fn poll_datagram(&mut self) -> Option<(Vec<u8>, bool)> {
+        self.detected.pop_front()
+    }
+
+    fn join_undetected(&self) -> Vec<u8> {
+        self.undetected.iter().flat_map(|(_, datagram)| datagram).copied().collect()
+    }
+
     /// Returns whether `datagram`, which arrived at `now`, belongs to a transport stream.
-    pub fn is_transport_stream(&mut self, now: Instant, datagram: &[u8]) -> bool {
+    fn is_transport_stream(&mut self, now: Instant, datagram: &[u8]) -> bool {
         let evidence = examine_datagram(datagram);
         let is_first = !std::mem::replace(&mut self.has_started, true);
         let is_resuming = self.has_seen_table && self.stream_end.is_some();
@@ -92,10 +144,24 @@ mod tests {
 
     fn classify_datagrams(datagrams: &[(u64, &[u8])]) -> Vec<bool> {
         let mut detector = DatagramDetector::default();
-        let classify = |&(second, datagram): &(u64, &[u8])| {
-            detector.is_transport_stream(Instant::ZERO + Duration::from_secs(second), datagram)
-        };
-        datagrams.iter().map(classify).collect()
+        for &(second, datagram) in datagrams {
+            detector.push_datagram(Instant::ZERO + Duration::from_secs(second), datagram.to_vec());
+        }
+        detector.flush();
+        std::iter::from_fn(|| detector.poll_datagram()).map(|(_, is_transport_stream)| is_transport_stream).collect()
+    }
+
+    #[test]
+    fn stream_is_detected_from_any_byte_in_datagrams_of_any_length() {
+        let media = create_packets([0x47, 1, 0, 0x10], 20);
+        for length in [50, 188, 500, 1472] {
+            for first_end in 1..5 * PACKET_LENGTH {
+                let (first, remainder) = media[100..].split_at(first_end);
+                let datagrams =
+                    Vec::from_iter([first].into_iter().chain(remainder.chunks(length)).map(|bytes| (0, bytes)));
+                assert_eq!(classify_datagrams(&datagrams), vec![true; datagrams.len()], "{length}, {first_end}");
+            }
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod audio;
 mod demultiplexer;
 mod detector;
 mod multiplexer;
+mod order_count;
 mod unit;
 mod video;
 

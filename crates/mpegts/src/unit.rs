@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::SYNC_BYTE;
+use crate::order_count::OrderCountShifter;
 use crate::video::mark_broken_link;
 
 /// A video codec. Its value is the stream type in a program map table.
@@ -138,19 +139,21 @@ pub struct PictureFilter {
     expected: Option<(u8, u16)>,
     /// The presentation time of the keyframe at which decoding resumed, until a picture is presented after it.
     resume_time_us: Option<u64>,
+    order_counts: OrderCountShifter,
 }
 
 impl PictureFilter {
     /// Like [`accept_unit`](Self::accept_unit), but returns the payload for the decoder, in which an H.265 keyframe
-    /// that follows a loss is marked as a broken link.
+    /// that follows a loss is marked as a broken link, and H.264 continues its picture order count.
     pub fn prepare_payload(&mut self, unit: &AccessUnit) -> Option<Bytes> {
         self.accept_unit(unit).then(|| {
             let is_resuming = unit.is_keyframe && self.resume_time_us.is_some();
-            if is_resuming && unit.parameters.program.video == Some(VideoCodec::H265) {
-                mark_broken_link(&unit.payload).into()
-            } else {
-                unit.payload.clone()
-            }
+            let replacement = match unit.parameters.picture.and(unit.parameters.program.video) {
+                Some(VideoCodec::H264) => self.order_counts.shift_picture(&unit.payload, unit.is_keyframe, is_resuming),
+                Some(VideoCodec::H265) if is_resuming => Some(mark_broken_link(&unit.payload)),
+                _ => None,
+            };
+            replacement.map_or_else(|| unit.payload.clone(), Bytes::from)
         })
     }
 

@@ -4,7 +4,7 @@ use memchr::memmem;
 
 use crate::VideoCodec;
 
-const START_CODE: [u8; 3] = [0, 0, 1];
+pub const START_CODE: [u8; 3] = [0, 0, 1];
 /// Longer parameter sets are not kept.
 const MAX_PARAMETER_SETS_LENGTH: usize = 4096;
 
@@ -65,7 +65,7 @@ fn is_suffix(codec: VideoCodec, header: &[u8]) -> bool {
 }
 
 /// Iterates over the index of each start code in `bytes`, with the bytes after it.
-fn iter_start_codes(bytes: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+pub fn iter_start_codes(bytes: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     memmem::find_iter(bytes, &START_CODE).map(|index| (index, &bytes[index + START_CODE.len()..]))
 }
 

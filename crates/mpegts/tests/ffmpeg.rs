@@ -260,10 +260,28 @@ fn every_written_picture_of_open_gops_is_shown() {
     }
 }
 
-/// A known issue: H.264 has no picture type that restarts the picture order count and keeps the slice headers.
 #[test]
-#[should_panic(expected = "the decoder skipped or reordered pictures")]
 fn every_written_picture_of_open_h264_gops_is_shown() {
-    let options = "-c:v libx264 -preset veryfast -x264-params open-gop=1:b-adapt=0 -g 30";
-    assert!(!is_ffmpeg_missing() && decode_after_losses(options), "the decoder skipped or reordered pictures");
+    for parameters in ["", ":interlaced=1:slices=3:cqm=jvt -pix_fmt yuv444p", ":cabac=0:b-pyramid=none"] {
+        let options = format!("-c:v libx264 -preset veryfast -x264-params open-gop=1:b-adapt=0{parameters} -g 30");
+        assert!(is_ffmpeg_missing() || decode_after_losses(&options), "{options}");
+    }
+}
+
+#[test]
+fn renditions_with_different_b_frame_counts_are_grouped_by_picture() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    for counts in ["-bf:v:0 0 -bf:v:1 3", "-bf:v:0 3 -bf:v:1 0"] {
+        let source = encode_stream(3, &format!("-map 0 -map 0 -map 1 {H264_AAC} -sc_threshold 0 {counts}"));
+        let (groups, _) = demultiplex(source.chunks(7 * PACKET_LENGTH));
+        let pictures: Vec<_> = groups.iter().filter(|group| group[0].rendition > 0).collect();
+        assert_eq!(pictures.len(), 90, "{counts}");
+        assert!(pictures.iter().all(|group| group[0].is_keyframe == group[1].is_keyframe), "{counts}");
+        let renditions = ["v:0", "v:1"].map(|selector| decode_stream(&source, selector));
+        let copy = multiplex(pictures.iter().enumerate().map(|(index, group)| &group[index / 30 % 2]));
+        let expected = Vec::from_iter((0..90).map(|index| renditions[index / 30 % 2][index].clone()));
+        assert_eq!(decode_stream(&copy, "v"), expected, "{counts}");
+    }
 }

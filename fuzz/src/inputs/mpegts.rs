@@ -7,7 +7,8 @@ use blindrelay_proto::{Instant, codec};
 
 /// Demultiplexes `input`, and multiplexes its units again.
 pub fn parse_stream(input: &[u8]) -> bool {
-    DatagramDetector::default().is_transport_stream(Instant::ZERO, input);
+    let mut detector = DatagramDetector::default();
+    input.chunks(500).for_each(|chunk| detector.push_datagram(Instant::ZERO, chunk.to_vec()));
     let mut demultiplexer = Demultiplexer::default();
     input.chunks(1472).for_each(|chunk| demultiplexer.push_bytes(chunk));
     demultiplexer.finish();

@@ -21,6 +21,8 @@ use crate::{
 
 /// A picture waits for its other renditions until this many later ones of its own have arrived.
 const MAX_WAITING_PICTURE_COUNT: usize = 2;
+/// B-frames put a rendition ahead of one without them by at most this many pictures, the limit of H.264 and HEVC.
+const MAX_REORDERED_PICTURE_COUNT: usize = 16;
 
 /// What a [`Demultiplexer`] has left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,8 +67,11 @@ struct VideoStream {
     keyframes: KeyframeDetector,
     needs_keyframe: bool,
     next_index: u16,
-    /// Pictures that wait for their other renditions.
-    pictures: VecDeque<AccessUnit>,
+    /// The time from the decoding to the presentation of the newest keyframe.
+    keyframe_delay_us: u64,
+    /// Pictures that wait for their other renditions, each with its decoding time plus `keyframe_delay_us`. That sum is
+    /// equal for the keyframes of one picture, however many B-frames each rendition has.
+    pictures: VecDeque<(u64, AccessUnit)>,
 }
 
 impl VideoStream {
@@ -87,6 +92,7 @@ pub struct Demultiplexer {
     tables: TableReader,
     layout: Layout,
     streams: Vec<Stream>,
+    has_found_stream: bool,
     /// The newest timestamp, with the wraps of its 33 bits added.
     newest_ticks: u64,
     groups: VecDeque<Vec<AccessUnit>>,
@@ -146,6 +152,11 @@ impl Demultiplexer {
     /// Returns the next audio unit, or the renditions of the next picture, lowest first.
     pub fn poll_units(&mut self) -> Option<Vec<AccessUnit>> {
         self.groups.pop_front()
+    }
+
+    /// Returns whether any table so far has listed a stream that is carried.
+    pub fn has_found_stream(&self) -> bool {
+        self.has_found_stream
     }
 
     /// Returns what was left out.
@@ -208,11 +219,13 @@ impl Demultiplexer {
                 keyframes: KeyframeDetector::default(),
                 needs_keyframe: true,
                 next_index: 0,
+                keyframe_delay_us: 0,
                 pictures: VecDeque::new(),
             };
             self.streams.push(create_stream(pid, Some(video)));
         }
         self.layout = layout;
+        self.has_found_stream |= !self.streams.is_empty();
     }
 
     fn get_program(&self) -> Program {
@@ -328,7 +341,10 @@ impl Demultiplexer {
         let decode_delay_us = u32::try_from(convert_to_microseconds(delay_ticks)).unwrap_or(0);
         let picture = Picture { index: video.next_index, decode_delay_us };
         video.next_index = video.next_index.wrapping_add(1);
-        video.pictures.push_back(AccessUnit {
+        if is_keyframe {
+            video.keyframe_delay_us = decode_delay_us.into();
+        }
+        let unit = AccessUnit {
             rendition: video.rendition,
             is_keyframe,
             presentation_time_us,
@@ -337,7 +353,8 @@ impl Demultiplexer {
                 picture: Some(picture),
             },
             payload: packet.payload.into(),
-        });
+        };
+        video.pictures.push_back((unit.get_decode_time_us() + video.keyframe_delay_us, unit));
         while self.is_picture_due() {
             self.release_picture();
         }
@@ -349,19 +366,25 @@ impl Demultiplexer {
     }
 
     fn is_picture_due(&self) -> bool {
-        let count_pictures = || self.iter_video().map(|video| video.pictures.len());
-        count_pictures().min() > Some(0) || count_pictures().max() > Some(MAX_WAITING_PICTURE_COUNT)
+        let Some(min_delay_us) = self.iter_video().map(|video| video.keyframe_delay_us).min() else { return false };
+        let is_overdue = |video: &VideoStream| {
+            let Some((first_time_us, _)) = video.pictures.front() else { return false };
+            let due_time_us = first_time_us + (video.keyframe_delay_us - min_delay_us);
+            let early_count = video.pictures.iter().take_while(|(time_us, _)| *time_us < due_time_us).count();
+            video.pictures.len() > MAX_WAITING_PICTURE_COUNT + early_count.min(MAX_REORDERED_PICTURE_COUNT)
+        };
+        self.iter_video().all(|video| !video.pictures.is_empty()) || self.iter_video().any(is_overdue)
     }
 
-    /// Makes a group of the waiting pictures with the earliest decoding time. Returns false if none waits.
+    /// Makes a group of the waiting pictures with the earliest time. Returns false if none waits.
     fn release_picture(&mut self) -> bool {
-        // Renditions with different delays can round the same decoding time differently.
-        const ROUNDING_US: u64 = 2;
-        let times_us = self.iter_video().filter_map(|video| video.pictures.front().map(AccessUnit::get_decode_time_us));
+        // Renditions with different delays can round the same time differently, by two ticks of 90 kHz.
+        const ROUNDING_US: u64 = 25;
+        let times_us = self.iter_video().filter_map(|video| video.pictures.front().map(|(time_us, _)| *time_us));
         let Some(time_us) = times_us.min() else { return false };
         let videos = self.streams.iter_mut().filter_map(|stream| stream.video.as_mut());
         let take_picture = |video: &mut VideoStream| {
-            video.pictures.pop_front_if(|unit| unit.get_decode_time_us() <= time_us + ROUNDING_US)
+            video.pictures.pop_front_if(|(own_time_us, _)| *own_time_us <= time_us + ROUNDING_US).map(|(_, unit)| unit)
         };
         self.groups.push_back(videos.filter_map(take_picture).collect());
         true

@@ -51,7 +51,8 @@ enum Destination {
 pub struct Sink {
     destination: Destination,
     requested_format: MediaFormat,
-    /// On standard output, the first frame of each `incarnation` (a publisher, or a session of a call) replaces `Auto`.
+    /// On standard output, the first frame of each `incarnation` (a publisher, or a session of a call) replaces `Auto`,
+    /// and its first unit of a transport stream replaces a detected `Frames`.
     format: MediaFormat,
     incarnation: Option<Incarnation>,
     multiplexer: Multiplexer,
@@ -91,8 +92,9 @@ impl Sink {
         {
             self.multiplexer = Multiplexer::default();
         }
-        let unit = convert_to_unit(received).filter(|_| self.format != MediaFormat::Frames);
-        if self.format == MediaFormat::Auto && matches!(self.destination, Destination::Stdout(_)) {
+        let unit = convert_to_unit(received).filter(|_| self.requested_format != MediaFormat::Frames);
+        // Stray datagrams can precede the transport stream at the sender's input.
+        if (self.format == MediaFormat::Auto || unit.is_some()) && matches!(self.destination, Destination::Stdout(_)) {
             self.format = if unit.is_some() { MediaFormat::Mpegts } else { MediaFormat::Frames };
         }
         if let Some(unit) = unit {

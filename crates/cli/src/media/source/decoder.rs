@@ -1,9 +1,12 @@
 //! Turns the bytes or datagrams of an input into frames.
 
+use std::collections::VecDeque;
+
 use anyhow::Result;
 use blindrelay_client::{Frame, OutgoingFrame, Track, get_now};
-use blindrelay_mpegts::{DatagramDetector, Demultiplexer, is_stream_start};
+use blindrelay_mpegts::{DatagramDetector, Demultiplexer, PACKET_LENGTH, is_stream_start};
 
+use crate::failure::failure;
 use crate::media::endpoint::MediaFormat;
 use crate::media::framing::FrameParser;
 use crate::media::totals::Totals;
@@ -16,8 +19,10 @@ pub struct InputDecoder {
     undetected_bytes: Vec<u8>,
     detector: DatagramDetector,
     parser: FrameParser,
-    opaque_datagram: Option<Vec<u8>>,
+    opaque_datagrams: VecDeque<Vec<u8>>,
     demultiplexer: Demultiplexer,
+    /// Whether a byte stream has passed anything to `demultiplexer`.
+    has_stream_bytes: bool,
     /// A bit for each rendition of the transport stream of which a picture since the last keyframe was not sent.
     broken_renditions: u8,
     /// Pictures that depended on one that was not sent.
@@ -31,8 +36,9 @@ impl InputDecoder {
             undetected_bytes: Vec::new(),
             detector: DatagramDetector::default(),
             parser: FrameParser::default(),
-            opaque_datagram: None,
+            opaque_datagrams: VecDeque::new(),
             demultiplexer: Demultiplexer::default(),
+            has_stream_bytes: false,
             broken_renditions: 0,
             orphan_count: 0,
         }
@@ -42,7 +48,10 @@ impl InputDecoder {
     pub fn push_bytes(&mut self, bytes: &[u8]) {
         match self.format {
             MediaFormat::Frames => self.parser.push_bytes(bytes),
-            MediaFormat::Mpegts => self.demultiplexer.push_bytes(bytes),
+            MediaFormat::Mpegts => {
+                self.has_stream_bytes |= !bytes.is_empty();
+                self.demultiplexer.push_bytes(bytes);
+            }
             MediaFormat::Auto => {
                 self.undetected_bytes.extend_from_slice(bytes);
                 if let Some(is_transport_stream) = is_stream_start(&self.undetected_bytes) {
@@ -54,19 +63,32 @@ impl InputDecoder {
 
     /// Takes a datagram. [`take_frames`](Self::take_frames) must have returned `None` since the previous one.
     pub fn push_datagram(&mut self, datagram: Vec<u8>) {
-        let is_transport_stream = match self.format {
-            MediaFormat::Auto => self.detector.is_transport_stream(get_now().instant, &datagram),
-            format => format == MediaFormat::Mpegts,
-        };
-        if is_transport_stream {
-            self.demultiplexer.push_bytes(&datagram);
+        if self.format == MediaFormat::Auto {
+            self.detector.push_datagram(get_now().instant, datagram);
+            self.dispatch_detected_datagrams();
         } else {
-            self.opaque_datagram = Some(datagram);
+            self.dispatch_datagram(datagram, self.format == MediaFormat::Mpegts);
         }
     }
 
-    /// Releases the pictures that wait only for later input.
+    fn dispatch_detected_datagrams(&mut self) {
+        while let Some((datagram, is_transport_stream)) = self.detector.poll_datagram() {
+            self.dispatch_datagram(datagram, is_transport_stream);
+        }
+    }
+
+    fn dispatch_datagram(&mut self, datagram: Vec<u8>, is_transport_stream: bool) {
+        if is_transport_stream {
+            self.demultiplexer.push_bytes(&datagram);
+        } else {
+            self.opaque_datagrams.push_back(datagram);
+        }
+    }
+
+    /// Releases the datagrams and pictures that wait only for later input.
     pub fn handle_pause(&mut self) {
+        self.detector.flush();
+        self.dispatch_detected_datagrams();
         self.demultiplexer.flush();
     }
 
@@ -77,7 +99,10 @@ impl InputDecoder {
         if !self.undetected_bytes.is_empty() {
             self.set_format(MediaFormat::Mpegts);
         }
-        self.demultiplexer.discard_input() + u64::from(self.parser.discard_partial_frame())
+        self.detector.flush();
+        self.dispatch_detected_datagrams();
+        let datagram_count = std::mem::take(&mut self.opaque_datagrams).len() as u64;
+        datagram_count + self.demultiplexer.discard_input() + u64::from(self.parser.discard_partial_frame())
     }
 
     /// Releases everything at the end of a byte stream.
@@ -88,8 +113,15 @@ impl InputDecoder {
         self.demultiplexer.finish();
     }
 
-    /// Fails if the byte stream has ended inside a length-prefixed frame.
+    /// Fails if the byte stream has ended inside a length-prefixed frame, or was MPEG-TS of which nothing is carried.
     pub fn check_end(&self) -> Result<()> {
+        if self.has_stream_bytes && !self.demultiplexer.has_found_stream() {
+            return Err(failure!(
+                InvalidInput,
+                "standard input had no MPEG-TS program with a supported codec in packets of {PACKET_LENGTH} bytes; \
+                 convert other containers, such as M2TS, with `ffmpeg -i FILE -c copy -f mpegts -`"
+            ));
+        }
         self.parser.check_end()
     }
 
@@ -112,7 +144,7 @@ impl InputDecoder {
                 return Ok(Some(units.into_iter().map(convert_to_frame).collect()));
             }
         }
-        let frame = match self.opaque_datagram.take() {
+        let frame = match self.opaque_datagrams.pop_front() {
             Some(payload) => Some(Frame { track: Track::Data, is_keyframe: false, payload: payload.into() }),
             None => self.parser.take_frame()?,
         };
@@ -130,5 +162,33 @@ impl InputDecoder {
         self.format = format;
         let bytes = std::mem::take(&mut self.undetected_bytes);
         self.push_bytes(&bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn m2ts_input_is_an_error() {
+        let mut decoder = InputDecoder::new(MediaFormat::Mpegts);
+        assert!(decoder.check_end().is_ok());
+        decoder.push_bytes(&[&[0, 0, 0, 0, 0x47, 0x40, 0, 0x10][..], &[0; PACKET_LENGTH - 4]].concat().repeat(20));
+        decoder.handle_end();
+        assert!(decoder.check_end().unwrap_err().to_string().contains("M2TS"));
+    }
+
+    #[test]
+    fn first_datagram_is_released_by_a_pause_or_discarded_and_counted() {
+        let [mut paused, mut discarded] = [(); 2].map(|()| InputDecoder::new(MediaFormat::Auto));
+        for decoder in [&mut paused, &mut discarded] {
+            decoder.push_datagram(b"text".to_vec());
+        }
+        assert_eq!(discarded.discard_partial_input(), 1);
+        let has_frame = [paused, discarded].map(|mut decoder| {
+            decoder.handle_pause();
+            decoder.take_frames().unwrap().is_some()
+        });
+        assert_eq!(has_frame, [true, false]);
     }
 }
