@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::{Bundle, LayerSet, MAX_LAYER_COUNT, PendingRenditions};
 
-/// While only audio or data arrives, the missing video is reported at this interval.
+/// While only audio or data arrives, the missing video is reported at this interval, directly after a missing picture.
 const REPORT_INTERVAL_MS: u64 = 1000;
 /// For this long after a viewer asks for video, its absence may be the wait for a keyframe.
 pub const MAX_KEYFRAME_WAIT: Duration = Duration::from_secs(10);
@@ -107,7 +107,8 @@ impl GapCounter {
     pub fn record_frame(&mut self, bundle: &Bundle<'_>, frame_index: usize, counter: u64) -> Option<Gap> {
         let header = bundle.frames[frame_index].header;
         let layer = usize::from(header.layer);
-        self.passed_counts = count_passed_frames(bundle, frame_index, counter);
+        let previous_counts =
+            std::mem::replace(&mut self.passed_counts, count_passed_frames(bundle, frame_index, counter));
         self.accepted_sequence = bundle.sequence;
         let mut end_indexes = self.passed_counts;
         end_indexes[layer] = end_indexes[layer].saturating_sub(1);
@@ -115,7 +116,8 @@ impl GapCounter {
         let base_count = self.take_layer_count(0, end_indexes[0]);
         let report_ms = self.video_timestamp_ms.get_or_insert(header.timestamp_ms).saturating_add(REPORT_INTERVAL_MS);
         let mut frame_count = base_count;
-        if layer > 0 || header.timestamp_ms >= report_ms {
+        let follows_omission = end_indexes[self.expected_rendition] > previous_counts[self.expected_rendition];
+        if layer > 0 || (follows_omission && header.timestamp_ms >= report_ms) {
             self.video_timestamp_ms = Some(header.timestamp_ms);
             let rendition = if layer > 0 { layer } else { self.expected_rendition };
             frame_count = frame_count.saturating_add(self.take_video_count(end_indexes, rendition));
