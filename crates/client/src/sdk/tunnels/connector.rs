@@ -176,14 +176,13 @@ async fn race_connections<S, T, U: Future<Output = Result<T, TunnelFault>>>(
     by_address: impl Future<Output = Result<S, TunnelFault>>,
     upgrade: impl Fn(S) -> U,
 ) -> Result<T, TunnelFault> {
-    let mut by_name = std::pin::pin!(by_name);
+    let mut by_name = std::pin::pin!(async { upgrade(by_name.await?).await });
+    let by_address = std::pin::pin!(async { upgrade(by_address.await?).await });
     match timeout(NAME_TIMEOUT, &mut by_name).await {
-        Ok(Ok(stream)) => upgrade(stream).await,
-        Ok(Err(_)) => upgrade(by_address.await?).await,
-        Err(_) => {
-            let attempts = [Either::Left(by_name), Either::Right(by_address)];
-            Ok(select_ok(attempts.map(|attempt| Box::pin(async { upgrade(attempt.await?).await }))).await?.0)
-        }
+        Ok(Ok(connection)) => Ok(connection),
+        Ok(Err(TunnelFault::Connect)) => by_address.await,
+        Ok(Err(fault)) => by_address.await.or(Err(fault)),
+        Err(_) => Ok(select_ok([Either::Left(by_name), Either::Right(by_address)]).await?.0),
     }
 }
 
@@ -229,4 +228,19 @@ async fn address_replaces_a_silent_name_but_not_a_slow_one_that_alone_works() {
         Ok(Ok("name"))
     };
     assert_eq!(race_connections(slow_name, async { Ok(Err(TunnelFault::Certificate)) }, upgrade).await, Ok("name"));
+}
+
+#[tokio::test]
+async fn address_replaces_a_name_that_leads_to_another_server() {
+    for is_silent in [false, true] {
+        let upgrade = |server| async move {
+            match server {
+                "gateway" => Ok(server),
+                _ if is_silent => std::future::pending().await,
+                _ => Err(TunnelFault::Certificate),
+            }
+        };
+        let race = race_connections(async { Ok("other") }, async { Ok("gateway") }, upgrade);
+        assert_eq!(timeout(ATTEMPT_TIMEOUT, race).await, Ok(Ok("gateway")));
+    }
 }
