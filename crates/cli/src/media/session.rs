@@ -256,7 +256,7 @@ pub async fn run_session(
     result = result.and(client.check_end());
     standard_error::set_status(String::new());
     let totals = session.totals.borrow();
-    if output.is_json || session.is_established.get() {
+    if output.is_json || session.is_established.get() || totals.list_losses().iter().any(|(count, _)| *count > 0) {
         output.print_notice(Event { event: "summary", fields: &*totals }, format_args!("summary: {totals}"));
     }
     result
@@ -270,6 +270,9 @@ impl<C: Client> Session<'_, C> {
 
     /// Fails if frames of standard input were lost. A listener and a standby drop `unsent_count` frames by design.
     fn check_input_delivery(&self, unsent_count: u64) -> Result<()> {
+        if self.totals.borrow().input_byte_count == 0 && self.totals.borrow().ignored_stream_count > 0 {
+            return Err(failure!(InvalidInput, "standard input had no MPEG-TS stream of a supported codec"));
+        }
         let unsent_count = if self.client.has_fixed_recipients() { unsent_count } else { 0 };
         let losses = [
             (unsent_count, "were not sent because the session was paused or had ended"),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use blindrelay_net::process::Signal;
 use blindrelay_proto::Entropy;
 
-use crate::support::{BINARY, Cluster, Process, wait_until};
+use crate::support::{BINARY, Cluster, Process, is_tool_missing, wait_until};
 
 const FRAME_LENGTH: usize = 2000;
 
@@ -183,4 +183,18 @@ fn hang_up_of_the_reporter_fails_only_a_caller_whose_input_was_waiting() {
         listener.terminate();
         caller.assert_exit(expected_code);
     }
+}
+
+#[test]
+fn input_without_a_supported_stream_is_a_failure() {
+    if is_tool_missing("ffmpeg") {
+        return;
+    }
+    let cluster = Cluster::create(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    cluster.spawn_ffmpeg("-f lavfi -i sine=sample_rate=48000 -ac 2 -t 1 -c:a s302m -strict -2 input.ts").assert_exit(0);
+    let script = format!("exec {BINARY} call dial source.invite --input - < input.ts");
+    let mut caller = Process::spawn(cluster.create_command("sh", "-c").arg(script));
+    caller.assert_exit(2);
+    caller.wait_for_stderr("supported codec");
 }
