@@ -30,4 +30,4 @@ pub use interface::Interface;
 pub use job_pool::JobPool;
 pub use route::{has_route, has_route_from};
 pub use socket::{ReceiveBuffer, Socket};
-pub use system::read_file_handle;
+pub use system::{is_on_fuse, read_file_handle};

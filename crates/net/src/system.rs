@@ -52,6 +52,14 @@ pub fn read_file_handle(_file: BorrowedFd<'_>) -> io::Result<Vec<u8>> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
+/// Returns whether `path` is on a FUSE file system, whose file handles last for at most one mount.
+pub fn is_on_fuse(path: &std::path::Path) -> io::Result<bool> {
+    #[cfg(target_os = "linux")]
+    return Ok(nix::sys::statfs::statfs(path)?.filesystem_type() == nix::sys::statfs::FUSE_SUPER_MAGIC);
+    #[cfg(not(target_os = "linux"))]
+    path.try_exists().map(|_| false)
+}
+
 /// Blocks until a descriptor has one of `events`, `timeout` passes or a signal arrives. Returns which are ready.
 ///
 /// Unlike an epoll registration, this leaves no entry in a socket's wait queue between calls, so the kernel runs no

@@ -5,6 +5,7 @@ mod call_totals;
 mod calls;
 mod environment;
 mod firewall;
+mod fuse;
 mod input;
 mod invites;
 mod lists;

@@ -30,15 +30,17 @@ pub struct StagedFile {
     file: File,
     /// The destination, with symbolic links resolved.
     path: PathBuf,
+    /// Present only on a file system that cannot change a file without a name, such as gocryptfs.
+    temporary_name: Option<TempPath>,
 }
 
 impl StagedFile {
     /// Stages an empty file for `path`.
     pub fn new(path: &Path) -> Result<Self, FileError> {
         let path = resolve_link(path);
-        let file =
-            tempfile::tempfile_in(get_parent(&path)).map_err(|cause| FileError::write(&path, cause.kind().into()))?;
-        let staged = Self { file, path };
+        let (file, temporary_name) =
+            create_temporary_file(get_parent(&path)).map_err(|cause| FileError::write(&path, cause.kind().into()))?;
+        let staged = Self { file, path, temporary_name };
         staged.set_mode(OWNER_MODE)?;
         Ok(staged)
     }
@@ -125,6 +127,9 @@ impl StagedFile {
         let mut builder = tempfile::Builder::new();
         builder.prefix(TEMPORARY_PREFIX);
         self.file.sync_all()?;
+        if let Some(name) = self.temporary_name.take() {
+            return Ok(name);
+        }
         let descriptor_path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
         let link_file = |name: &Path| Ok(linkat(CWD, &descriptor_path, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
         if let Ok(linked) = builder.make_in(&directory, link_file) {
@@ -139,6 +144,18 @@ impl StagedFile {
         self.file.sync_all()?;
         Ok(name)
     }
+}
+
+fn create_temporary_file(directory: &Path) -> io::Result<(File, Option<TempPath>)> {
+    let file = tempfile::tempfile_in(directory)?;
+    if file
+        .set_permissions(Permissions::from_mode(OWNER_MODE))
+        .is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound)
+    {
+        let (file, name) = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(directory)?.into_parts();
+        return Ok((file, Some(name)));
+    }
+    Ok((file, None))
 }
 
 /// An exclusive advisory lock on a directory, held until it is dropped. It creates no file.

@@ -11,7 +11,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindrelay_net::read_file_handle;
+use blindrelay_net::{is_on_fuse, read_file_handle};
 use blindrelay_proto::identity::derive_secret;
 use serde::{Deserialize, Serialize};
 
@@ -35,10 +35,13 @@ impl FileIdentity {
     }
 
     fn from_metadata(metadata: &Metadata, hash_handle: impl FnOnce() -> io::Result<Duration>) -> io::Result<Self> {
-        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let creation_time = birth_time.filter(|time| !time.is_zero()).map_or_else(hash_handle, Ok)?;
+        let creation_time = get_birth_time(metadata).map_or_else(hash_handle, Ok)?;
         Ok(Self { inode: metadata.ino(), creation_time })
     }
+}
+
+fn get_birth_time(metadata: &Metadata) -> Option<Duration> {
+    metadata.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|time| !time.is_zero())
 }
 
 fn hash_file_handle(file: &File) -> io::Result<Duration> {
@@ -77,6 +80,12 @@ impl MarkerFiles {
         let mut name_prefix = directory.file_name().unwrap_or_default().to_owned();
         name_prefix.push(".commit-");
         directory.pop();
+        if get_birth_time(&directory.metadata()?).is_none() && is_on_fuse(&directory)? {
+            return Err(io::Error::other(
+                "the FUSE file system has no birth times, so every remount would count as a data loss; \
+                 use a directory on ext4, XFS or Btrfs",
+            ));
+        }
         Ok(Self { directory, name_prefix })
     }
 
