@@ -116,10 +116,14 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
 | [bug-close-loses-last-events](bug-close-loses-last-events.md) | A stall during `Call::close` suppressed the last events |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
+| [bug-confirmation-shows-void-ticket](bug-confirmation-shows-void-ticket.md) | After `sync --yes`, a void ticket of 0.1.0 was shown as active |
 | [bug-distant-devices](bug-distant-devices.md) | Distant devices exceeded a ticket's limit |
 | [bug-drain-loses-distant-frames](bug-drain-loses-distant-frames.md) | A drained relay lost a distant call party's frames |
 | [bug-expired-manifest-alerts](bug-expired-manifest-alerts.md) | An expired manifest was reported as an outage of the nodes |
 | [bug-fork-replaces-manifest](bug-fork-replaces-manifest.md) | A fork replaced a confirmed manifest |
+| [bug-fuse-directories](bug-fuse-directories.md) | On FUSE, a remount was a data loss, and gocryptfs took no file |
+| [bug-gap-issues-in-recovery](bug-gap-issues-in-recovery.md) | The recovery kept a removed member after two losses, and voided a readmission |
+| [bug-gateway-name-at-wrong-server](bug-gateway-name-at-wrong-server.md) | A gateway's name that led to another server prevented the TCP fallback |
 | [bug-hang-up-ends-as-timeout](bug-hang-up-ends-as-timeout.md) | A hang-up ended as a timeout, and the source connected again |
 | [bug-hidden-tab-old-slide](bug-hidden-tab-old-slide.md) | The player showed an old slide after its tab was hidden |
 | [bug-incomplete-takeover](bug-incomplete-takeover.md) | A takeover that never completed ended the live publisher |
@@ -181,6 +185,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-unlisted-link-blocks-relay](bug-unlisted-link-blocks-relay.md) | A manifest change left the publisher without a usable relay |
 | [bug-unregistered-incarnation](bug-unregistered-incarnation.md) | An incarnation that the roster lacked blocked all later ones |
 | [bug-unstored-reads](bug-unstored-reads.md) | A repeated `sync` confirmed removals that no majority had stored |
+| [bug-unsupported-input-succeeds](bug-unsupported-input-succeeds.md) | Input without a supported stream exited with 0 and no message |
 | [bug-upgraded-removals](bug-upgraded-removals.md) | Removals missed tickets of the release 0.1.0 |
 | [bug-backoff-outlasts-cause](bug-backoff-outlasts-cause.md) | Retry delays outlasted their cause |
 | [bug-call-confirms-lost-frames](bug-call-confirms-lost-frames.md) | A call took lost frames as delivered, and delivered ones as lost |

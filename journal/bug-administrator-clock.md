@@ -10,6 +10,8 @@ that host's list, a confirmed removal left the new ticket valid. A removal from 
 **Fix.** Roster nodes send their time with their registers. A host whose clock is outside the range of all answers uses the nearest of them.
 A removal takes the later of its own and that time, and a readmission is refused while its serial is too far ahead to wait for.
 
+The refusal first had exit code 2, which says that nothing was changed, although a `sync` had made its removals. It is 3.
+
 **Option that lost.** A removal that uses only the roster's time would miss serials when a restored roster has an old clock too.
 
 **Cost.** 5 bytes in a reply, and up to two more reads in a readmission. After a removal from a fast host, a readmission is refused for

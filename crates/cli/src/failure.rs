@@ -58,9 +58,8 @@ pub fn classify_error(error: &anyhow::Error) -> FailureKind {
             Some(match error {
                 AdminError::Untrusted(error) => classify_trust_error(*error),
                 AdminError::Unconfirmed(_) => FailureKind::Unavailable,
-                AdminError::Removed(_) | AdminError::ExpiryTooLate { .. } | AdminError::RemovedInFuture { .. } => {
-                    FailureKind::InvalidInput
-                }
+                AdminError::Removed(_) | AdminError::ExpiryTooLate { .. } => FailureKind::InvalidInput,
+                AdminError::RemovedInFuture { .. } => FailureKind::Unavailable,
                 _ => FailureKind::Other,
             })
         } else {

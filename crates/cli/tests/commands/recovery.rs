@@ -134,6 +134,39 @@ fn lost_removal_voids_a_ticket_that_was_issued_since_the_loss() {
 }
 
 #[test]
+fn lost_removal_voids_a_ticket_from_between_two_losses() {
+    for is_reversed in [false, true] {
+        let mut cluster = Cluster::start(1, 1);
+        let [remover, importer] = [(); 2].map(|()| cluster.copy_files());
+        issue_ticket(&remover, "add", "ada");
+        remove_subscriber(&remover, "ada");
+        lose_database(&mut cluster, None);
+        issue_ticket(&importer, "add", "ada-2");
+        issue_ticket(&importer, "add", "ben");
+        lose_database(&mut cluster, None);
+        for workspace in if is_reversed { [&importer, &remover] } else { [&remover, &importer] } {
+            record_local_list(workspace, "ada ben");
+        }
+        let _publisher = cluster.start_publisher("");
+        assert_eq!(["ada-2", "ben"].map(|name| is_ticket_admitted(&importer, name)), [false, true]);
+    }
+}
+
+#[test]
+fn readmission_since_the_loss_survives_the_later_of_two_lost_removals() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    let [first, second] = [(); 2].map(|()| cluster.copy_files());
+    [&first, &second].iter().for_each(|workspace| remove_subscriber(workspace, "ada"));
+    lose_database(&mut cluster, None);
+    record_local_list(&first, "ada");
+    issue_ticket(&first, "readmit", "ada-2");
+    [&second, &first, &second].iter().for_each(|workspace| _ = record_local_list(workspace, "ada"));
+    let _publisher = cluster.start_publisher("");
+    assert_eq!(["ada", "ada-2"].map(|name| is_ticket_admitted(&first, name)), [false, true]);
+}
+
+#[test]
 fn refused_sync_changes_nothing() {
     let mut cluster = Cluster::start(1, 1);
     ["ada", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add", name));

@@ -115,10 +115,10 @@ fn removal_with_a_fast_clock_yields_no_ticket_with_a_future_serial() {
     issue_ticket(&cluster, "add", "ada");
     assert_eq!(run_with_clock_offset(&cluster, 600, "remove"), 0);
     let (exit_code, process) = cluster.run_to_exit("subscriber readmit ada@example.org --channel news -o new.ticket");
-    assert_eq!(exit_code, 2);
+    assert_eq!(exit_code, 3);
     assert!(process.get_stderr().contains("ahead of the roster's time"), "{}", process.get_stderr());
-    for command in ["readmit -o new.ticket", "add -o new.ticket"] {
-        assert_eq!(run_with_clock_offset(&cluster, 600, command), 2, "{command}");
+    for (command, expected_code) in [("readmit -o new.ticket", 3), ("add -o new.ticket", 2)] {
+        assert_eq!(run_with_clock_offset(&cluster, 600, command), expected_code, "{command}");
     }
     assert!(!cluster.get_path("new.ticket").exists());
 }

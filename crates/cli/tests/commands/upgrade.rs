@@ -308,3 +308,23 @@ fn recovery_restores_a_suspension() {
     run_sync("--yes");
     assert!(is_ticket_admitted(workspace, "imported"));
 }
+
+#[test]
+fn confirmed_member_whose_ticket_may_precede_the_removal_is_not_shown_as_active() {
+    let deployment = start_deployment();
+    let workspace = &copy_with_active_entry(&deployment.workspace, "removed@example.org");
+    workspace.run_command(&prepare_sync(workspace, "ada ben removed", "--record-local-list --yes"));
+    let states = workspace.list_states();
+    assert!(states.contains(&"removed@example.org unverified".to_owned()), "{states:?}");
+}
+
+#[test]
+fn sync_confirms_no_suspension_that_would_void_the_ticket_of_another_spelling() {
+    const SPELLING: &str = "\u{fb01}n@example.org";
+    let deployment =
+        start_changed_deployment(|workspace| append_release_removal(workspace, "fin@example.org", Serial(1)));
+    let workspace = &copy_with_active_entry(&deployment.workspace, SPELLING);
+    write_unrecorded_ticket(workspace, "spelled", SPELLING, Serial(1));
+    let result = workspace.run_json(&prepare_sync(workspace, "ada fin", "--record-local-list --yes"));
+    assert_eq!((&result["suspended"], &result["returning"]), (&json!([]), &json!(["fin@example.org"])));
+}

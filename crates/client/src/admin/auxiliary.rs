@@ -60,15 +60,14 @@ impl RosterClient {
         Ok(self.list_candidates(timeout, table).await?.into_iter().filter(|id| *id != SENTINEL).collect())
     }
 
-    /// Records that the subscribers `ids` get tickets with `gap_serial`.
+    /// Records that each subscriber of `tickets` gets a ticket with that gap serial.
     pub async fn record_gap_issues(
         &self,
         timeout: Duration,
         channel: StreamId,
-        ids: Vec<SubscriberId>,
-        gap_serial: Serial,
+        tickets: Vec<(SubscriberId, Serial)>,
     ) -> Result<(), AdminError> {
-        let entries = ids.into_iter().map(|id| (id, create_value(gap_serial.0))).collect();
+        let entries = tickets.into_iter().map(|(id, serial)| (id, create_value(serial.0))).collect();
         self.merge_registers(timeout, get_table_id(GAP_ISSUES, &[&channel.0]), entries).await
     }
 

@@ -43,6 +43,15 @@ impl Admin {
         self.roster.read_gap_issues(self.timeout, channel, ids).await
     }
 
+    /// Raises the values of [`read_gap_issues`](Self::read_gap_issues) to the serials of `tickets`.
+    pub async fn restore_gap_issues(
+        &self,
+        channel: StreamId,
+        tickets: Vec<(SubscriberId, Serial)>,
+    ) -> Result<(), AdminError> {
+        self.roster.record_gap_issues(self.timeout, channel, tickets).await
+    }
+
     /// Returns the latest expiry among the renewals and the readmission of each of `subscribers`, given with its current
     /// register, since its last removal. Tickets of revoked administrators do not count.
     pub async fn read_renewals(

@@ -202,16 +202,18 @@ impl RosterClient {
     /// Returns the lowest serial that a new ticket may have, for `subscribers` with their next serials.
     ///
     /// That is the gap serial: a running publisher or another administrator may know a lower serial as revoked.
+    /// The `readmitted_ids` are not recorded as gap issues, since their readmission follows every lost removal.
     pub async fn reserve_min_serial(
         &self,
         timeout: Duration,
         channel: StreamId,
         subscribers: &[(SubscriberId, Serial)],
+        readmitted_ids: &BTreeSet<SubscriberId>,
     ) -> Result<Serial, AdminError> {
         let Some(max_serial) = subscribers.iter().map(|(_, serial)| *serial).max() else { return Ok(Serial(0)) };
         let gap_serial = self.read_gap_serial(timeout).await?;
-        let raised_ids = subscribers.iter().filter(|(_, serial)| *serial < gap_serial).map(|(id, _)| *id).collect();
-        self.record_gap_issues(timeout, channel, raised_ids, gap_serial).await?;
+        let raised = subscribers.iter().filter(|(id, serial)| *serial < gap_serial && !readmitted_ids.contains(id));
+        self.record_gap_issues(timeout, channel, raised.map(|(id, _)| (*id, gap_serial)).collect()).await?;
         // Removals and accepted losses take their serials from the Unix time, so no ticket's serial may be ahead of that.
         self.wait_for_serial(max_serial.max(gap_serial), MAX_SERIAL_LEAD).await?;
         Ok(gap_serial)

@@ -1,7 +1,7 @@
 //! The operations of an [`Admin`] on subscribers. Every spelling of a name means the same subscriber; see
 //! [`names`](crate::names).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
 
@@ -172,16 +172,17 @@ impl Admin {
         } else {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?
         };
-        let (mut issued, mut renewed) = (Vec::new(), Vec::new());
+        let (mut issued, mut renewed, mut readmitted_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (id, issuance) in ids.iter().zip(&issuances) {
             let subscriber = issuance.serial.map(|serial| (id.canonical, serial));
             issued.extend(subscriber);
             renewed.extend(subscriber.filter(|_| issuance.previous_state != SubscriberState::Absent));
+            readmitted_ids.extend(issuance.previous_state.requires_readmission().then_some(id.canonical));
         }
         if is_readmission {
             self.lift_suspensions(channel, &issued).await?;
         }
-        let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued).await?;
+        let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued, &readmitted_ids).await?;
         let issuer = &self.signer.credential.get_unverified().identity.signing;
         self.roster.record_renewals(self.timeout, channel, issuer, &renewed, expiry).await?;
         let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {

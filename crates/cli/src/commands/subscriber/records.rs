@@ -104,6 +104,13 @@ impl SubscriberRecord {
     }
 }
 
+/// Returns the serial of a ticket of `entry` that took a gap serial, unless it may be a readmission since the latest loss.
+fn find_gap_issue(entry: Option<&SubscriberEntry>, listed: Register, stored_gap_serial: Serial) -> Option<Serial> {
+    let serial = entry.filter(|entry| !entry.is_removed)?.tickets.iter().map(|ticket| ticket.serial).max()?;
+    let may_be_readmission = listed.revoked_serial > Serial(0) && serial == stored_gap_serial;
+    (serial > listed.get_next_serial() && !may_be_readmission).then_some(serial)
+}
+
 /// The records of some names.
 pub struct Comparison {
     /// In the order of the names.
@@ -111,25 +118,37 @@ pub struct Comparison {
     /// The higher of the roster's and the list's gap serial.
     pub gap_serial: Serial,
     pub suspensions: Suspensions,
+    /// The list's tickets that took the gap serial, and that a restored removal therefore does not void.
+    gap_issues: Vec<(SubscriberId, Serial)>,
 }
 
 impl Comparison {
     /// Reads the roster's registers of `names`.
     pub async fn read_records(admin: &Admin, list: &SubscriberList, names: &[impl AsRef<str>]) -> Result<Self> {
         let channel = list.get_channel();
-        let gap_serial = admin.read_gap_serial().await?.max(list.gap_serial);
+        let stored_gap_serial = admin.read_gap_serial().await?;
+        let gap_serial = stored_gap_serial.max(list.gap_serial);
         let id_groups = names.iter().map(|name| admin.list_pseudonyms(name.as_ref())).collect::<Result<Vec<_>, _>>()?;
         let registers = admin.read_subscriber_registers(channel, id_groups.concat()).await?;
         let mut records = Vec::with_capacity(names.len());
         let mut offset = 0;
         let mut suspensions = Suspensions::default();
+        let mut gap_issues = Vec::new();
         for (name, ids) in names.iter().zip(id_groups) {
             let entry = list.find_entry(name.as_ref());
             let stored = &registers[offset..][..ids.len()];
             if gap_serial > Serial(0) {
                 suspensions.add_candidates(records.len(), entry, &ids, stored);
             }
-            records.push(SubscriberRecord::new(list, entry, &ids, stored, gap_serial));
+            let mut record = SubscriberRecord::new(list, entry, &ids, stored, gap_serial);
+            if let Some(serial) = find_gap_issue(entry, list.get_register(&record.id), stored_gap_serial) {
+                gap_issues.push((record.id, serial));
+                // Another directory has restored a removal, and the roster may have lost this ticket's gap issue.
+                if record.register.state == SubscriberState::Unknown && serial > record.register.revoked_serial {
+                    record.repair = Repair::Removal;
+                }
+            }
+            records.push(record);
             offset += ids.len();
         }
         suspensions.read_states(admin, list, &mut records).await?;
@@ -146,7 +165,7 @@ impl Comparison {
                 record.repair = Repair::Removal;
             }
         }
-        Ok(Self { records, gap_serial, suspensions })
+        Ok(Self { records, gap_serial, suspensions, gap_issues })
     }
 
     /// Applies every [`Repair::Merge`], restores the aliases, and writes what is decided about suspended tickets.
@@ -154,6 +173,7 @@ impl Comparison {
         let merged = self.records.iter().filter(|record| record.repair == Repair::Merge);
         let aliases = self.records.iter().filter(|record| record.has_lost_alias).flat_map(|record| &record.aliases);
         let registers = merged.map(|record| (record.id, record.register)).chain(aliases.copied()).collect();
+        admin.restore_gap_issues(list.get_channel(), self.gap_issues.clone()).await?;
         self.suspensions.write_decisions(admin, list.get_channel()).await?;
         Ok(admin.restore_registers(list.get_channel(), self.gap_serial, registers).await?)
     }

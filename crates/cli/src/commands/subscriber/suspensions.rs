@@ -19,13 +19,15 @@ struct Suspension {
     stored_register: Register,
     /// Whether the list shows the subscriber as removed, if it has the name.
     is_removed: Option<bool>,
+    /// Whether the list's ticket may be one for another spelling, which a confirmation would void.
+    has_spelling: bool,
     stored_state: SuspensionState,
     state: SuspensionState,
 }
 
 impl Suspension {
     fn is_confirmable(&self) -> bool {
-        self.is_removed == Some(false) && matches!(self.state, Undecided | Disputed)
+        self.is_removed == Some(false) && !self.has_spelling && matches!(self.state, Undecided | Disputed)
     }
 
     fn get_key(&self) -> SubscriberId {
@@ -85,6 +87,7 @@ impl Suspensions {
                     id,
                     stored_register,
                     is_removed,
+                    has_spelling: id == ids[0] && entry.is_some_and(|entry| !entry.spellings.is_empty()),
                     stored_state: state,
                     state,
                 });

@@ -44,11 +44,15 @@ impl TicketChecker<'_> {
         let tickets = || entry.tickets.iter().filter(|ticket| ticket.serial > revoked_serial);
         let expiries = tickets().filter(|ticket| !is_revoked(ticket.issuer_index)).map(|ticket| ticket.expiry);
         let migrated_expiry = get_migrated_expiry(entry);
-        let expiry = expiries.chain(migrated_expiry).chain(renewal_expiry).max();
+        let recorded_expiry = expiries.chain(renewal_expiry).max();
+        let expiry = recorded_expiry.max(migrated_expiry);
+        // A ticket without a recorded serial may be from before a removal that another directory made.
+        let may_be_void = revoked_serial > Serial(0) && recorded_expiry.is_none_or(is_expired);
         // The roster records every ticket but a subscriber's first, unless it has lost data since that one.
         let min_serial = tickets().map(|ticket| ticket.serial).chain(migrated_expiry.map(|_| UPGRADE_GAP_SERIAL)).min();
         let knows_all_tickets = !entry.has_unlisted_ticket && min_serial >= Some(self.gap_serial);
         match expiry {
+            Some(time) if !is_expired(time) && may_be_void => EntryState { label: UNVERIFIED, expiry },
             Some(time) if !is_expired(time) => EntryState { label: standing.get_label(), expiry },
             _ if !knows_all_tickets => EntryState { label: UNVERIFIED, expiry: None },
             Some(_) => EntryState { label: EXPIRED, expiry },
