@@ -150,6 +150,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-passphrase-flags](bug-passphrase-flags.md) | A passphrase consumed the media, or encrypted nothing |
 | [bug-piped-listener-answers](bug-piped-listener-answers.md) | A listener with piped input accepted calls without asking |
 | [bug-plain-subscriber-list](bug-plain-subscriber-list.md) | A plain subscriber list was accepted for an encrypted one |
+| [bug-positions-across-memberships](bug-positions-across-memberships.md) | Snapshots from before a roster change or an accepted loss went unnoticed |
 | [bug-probe-without-trains](bug-probe-without-trains.md) | Redundancy left a probe no room for a train |
 | [bug-racing-recovery-test](bug-racing-recovery-test.md) | A recovery test raced with the publisher |
 | [bug-readmitted-public-key](bug-readmitted-public-key.md) | A readmission bound the new ticket to the stolen key |

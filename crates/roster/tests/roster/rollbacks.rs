@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use blindrelay_net::{Direction, Impairment};
-use blindrelay_roster::NodeState;
+use blindrelay_proto::Identity;
+use blindrelay_roster::{MemoryStorage, NodeState, Provenance, Records};
 
-use crate::cluster::{Cluster, get_lossy_link};
+use crate::cluster::{Cluster, get_address, get_lossy_link};
 use crate::data_loss::accept_data_loss;
+use crate::fixture::create_entry;
 
 /// Node 0 is set aside with a copy of its disk, and another instance of it confirms the removal with node 1.
 #[test]
@@ -98,4 +100,62 @@ fn rollbacks_of_one_disk_at_a_time_and_power_losses_are_no_data_loss() {
             });
         }
     }
+}
+
+fn lose_all_databases(cluster: &mut Cluster) {
+    (0..3).for_each(|slot| cluster.cut_power(slot));
+    cluster.machines.iter_mut().for_each(|machine| machine.disk = Records::from_provenance(Provenance::Lost).into());
+    (0..3).for_each(|slot| accept_data_loss(cluster, slot));
+    cluster.wait_until_serving();
+}
+
+fn replace_third_node(cluster: &mut Cluster) {
+    let organization = &mut cluster.organization;
+    organization.nodes[2] = Identity::generate(&mut organization.entropy);
+    organization.manifest.roster[2] = create_entry(&organization.nodes[2], get_address(2));
+    organization.manifest.roster_generation += 1;
+    cluster.machines[2].disk = MemoryStorage::default();
+    cluster.push_manifest();
+    cluster.start_all_nodes();
+}
+
+fn assert_rollback_is_detected_after(change_roster: fn(&mut Cluster)) {
+    let mut cluster = Cluster::start(3);
+    (0..3).for_each(|_| cluster.start_all_nodes());
+    let snapshots = [0, 1].map(|slot| cluster.machines[slot].disk.clone());
+    change_roster(&mut cluster);
+    cluster.run_for(1_000);
+    cluster.cut_power(2);
+    [cluster.machines[0].disk, cluster.machines[1].disk] = snapshots;
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    for is_blocked in [true, false] {
+        cluster.set_blocked(1, 2, is_blocked);
+        cluster.run_for(3_000);
+        assert!((0..3).all(|slot| !cluster.is_serving(slot)));
+    }
+    assert!((0..3).all(|slot| cluster.get_state(slot) == NodeState::DataLoss));
+}
+
+#[test]
+fn peer_detects_snapshots_from_before_a_change_of_the_roster() {
+    assert_rollback_is_detected_after(replace_third_node);
+}
+
+#[test]
+fn peer_detects_snapshots_from_before_an_accepted_loss() {
+    assert_rollback_is_detected_after(lose_all_databases);
+}
+
+#[test]
+fn one_disk_from_before_an_accepted_loss_is_no_data_loss() {
+    let mut cluster = Cluster::start(3);
+    (0..3).for_each(|_| cluster.start_all_nodes());
+    cluster.run_for(1_000);
+    let original = cluster.machines[0].disk.clone();
+    lose_all_databases(&mut cluster);
+    (0..3).for_each(|slot| cluster.cut_power(slot));
+    cluster.machines[0].disk = original;
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    cluster.run_for(3_000);
+    assert_eq!([0, 1, 2].map(|slot| cluster.get_state(slot)), [NodeState::Serving; 3]);
 }

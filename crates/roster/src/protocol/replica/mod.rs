@@ -17,7 +17,7 @@ use blindrelay_proto::{Incarnation, Instant, StreamId, SubscriberId};
 use self::commit::GroupCommit;
 use self::feed::Feeds;
 pub use self::feed::HistoryLimits;
-use self::positions::{Positions, is_behind};
+use self::positions::{Positions, is_behind, lacks_recovery};
 use self::progress::Progress;
 use self::schedule::SyncSchedule;
 use self::table::Table;
@@ -384,13 +384,17 @@ impl<T> Replica<T> {
     fn is_roster_intact(&self, is_strict: bool) -> Option<bool> {
         let assignment = self.assignment?;
         let get_provenance = |(slot, peer): (usize, &Peer)| {
-            let own_positions = self.get_recovered_slot().map(|_| &self.positions.latest);
-            let mut witnesses = self.peers.iter().map(|other| &other.positions).chain(own_positions);
+            let own_witness = self.get_recovered_slot().map(|_| (self.provenance, &self.positions.latest));
+            let peer_witnesses = self.peers.iter().filter_map(|other| Some((other.provenance?, &other.positions)));
+            let proves_rollback = |(witness, witnessed): (_, &Vec<_>)| {
+                is_behind(slot, &peer.positions, witnessed)
+                    || peer.provenance.is_some_and(|own| lacks_recovery(slot, own, witness, witnessed))
+            };
             if slot == usize::from(assignment.slot) {
                 Some(self.provenance)
             } else if is_strict
                 && !self.serving_peers.contains(slot)
-                && witnesses.any(|witnessed| is_behind(slot, &peer.positions, witnessed))
+                && peer_witnesses.chain(own_witness).any(proves_rollback)
             {
                 Some(Provenance::Lost)
             } else {
@@ -424,7 +428,10 @@ impl<T> Replica<T> {
             let slot = usize::from(assignment.slot);
             self.positions.latest.resize(self.peers.len(), StoredPosition::default());
             self.peers.iter().for_each(|peer| _ = self.positions.merge_positions(slot, &peer.positions));
-            self.positions.latest[slot].recovery_count = self.positions.latest[slot].recovery_count.saturating_add(1);
+            // An accepted loss clears the positions, and its gap serial exceeds the counts of all earlier databases.
+            let recovery_count = &mut self.positions.latest[slot].recovery_count;
+            *recovery_count =
+                recovery_count.saturating_add(1).max(u64::from(self.table.get_gap_serial().0) << u32::BITS);
             self.provenance = Provenance::Recovered(assignment);
             self.store_header();
             self.commit.add_waiter(Completion::Recovery);
@@ -473,7 +480,7 @@ impl<T> Replica<T> {
             self.progress.checkpoints[slot] = Some(cursor);
             self.peers[slot].provenance = Some(provenance);
             self.serving_peers.set(slot, is_serving);
-            self.handle_positions(&positions);
+            self.handle_positions(provenance, &positions);
             self.peers[slot].positions = positions;
             if had_backlog {
                 // The stored checkpoint would make the next instance fetch the backlog again.
@@ -484,12 +491,15 @@ impl<T> Replica<T> {
         self.update_pending_header();
     }
 
-    fn handle_positions(&mut self, witnessed: &[StoredPosition]) {
-        let Some(slot) = self.get_recovered_slot() else { return };
-        if self.phase == Phase::Merging && is_behind(slot, &self.positions.latest, witnessed) {
+    fn handle_positions(&mut self, witness: Provenance, witnessed: &[StoredPosition]) {
+        let Some(slot) = self.assignment.map(|assignment| usize::from(assignment.slot)) else { return };
+        let has_recovered = self.get_recovered_slot().is_some();
+        let is_rolled_back = (has_recovered && is_behind(slot, &self.positions.latest, witnessed))
+            || lacks_recovery(slot, self.provenance, witness, witnessed);
+        if self.phase == Phase::Merging && is_rolled_back {
             self.provenance = Provenance::Lost;
             self.store_header();
-        } else if self.positions.merge_positions(slot, witnessed) {
+        } else if has_recovered && self.positions.merge_positions(slot, witnessed) {
             self.store_header();
         }
     }

@@ -1,10 +1,22 @@
 //! How far each node is known to have written its database, by which peers detect the rollback of a whole disk.
 
-use crate::message::StoredPosition;
+use crate::message::{Provenance, StoredPosition};
 
 /// Returns whether the node in `slot`, whose positions are `own`, has stored less than another's `witnessed` show.
 pub fn is_behind(slot: usize, own: &[StoredPosition], witnessed: &[StoredPosition]) -> bool {
     own.get(slot).zip(witnessed.get(slot)).is_some_and(|(own, witnessed)| own < witnessed)
+}
+
+/// Returns whether the database in `slot`, which has the provenance `own`, is from before a recovery in a later membership.
+/// `witnessed` are the positions of a database with the provenance `witness`.
+pub fn lacks_recovery(slot: usize, own: Provenance, witness: Provenance, witnessed: &[StoredPosition]) -> bool {
+    let is_earlier = match (own, witness) {
+        (Provenance::Recovered(own), Provenance::Recovered(witness)) => {
+            own.membership != witness.membership && own.generation < witness.generation
+        }
+        _ => false,
+    };
+    is_earlier && witnessed.get(slot).is_some_and(|position| position.recovery_count > 0)
 }
 
 /// The positions by slot of the membership in which the database last recovered. They are empty before its first

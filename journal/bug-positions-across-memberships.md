@@ -1,0 +1,13 @@
+# Snapshots from before a roster change or an accepted loss went unnoticed
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** Two of three disks returned to snapshots, and the third node had seen later writes. All served, and a removed ticket played.
+Conversely, one original disk that returned after an accepted loss made all three report `data-loss`.
+
+**Cause.** Positions were compared only within one membership, and an accepted loss restarted the recovery counts below those of older disks.
+
+**Fix.** A position in a later membership proves that the node had recovered there. The gap serial is the upper half of a recovery count. No attempt failed.
+The cost is up to 8 bytes for each position in a Sync after an upgrade or a loss (computed). If a majority of the original disks returns beside a current one, the loss must be accepted again.
+
+**Test.** `peer_detects_snapshots_from_before_a_change_of_the_roster`, `peer_detects_snapshots_from_before_an_accepted_loss` and `one_disk_from_before_an_accepted_loss_is_no_data_loss`.
