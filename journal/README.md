@@ -129,9 +129,11 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-incomplete-takeover](bug-incomplete-takeover.md) | A takeover that never completed ended the live publisher |
 | [bug-input-reaches-next-caller](bug-input-reaches-next-caller.md) | A reporter's input for one source reached the next |
 | [bug-interrupted-removal](bug-interrupted-removal.md) | An unconfirmed removal voided a later ticket |
+| [bug-kernel-answers-outside-interface](bug-kernel-answers-outside-interface.md) | With `--interface`, the kernel answered relays through another interface |
 | [bug-list-lacks-serial-of-readmission](bug-list-lacks-serial-of-readmission.md) | A removal missed a readmitted ticket after the roster's databases went back |
 | [bug-list-limit-after-issue](bug-list-limit-after-issue.md) | An import exceeded the list's limit after it had issued everything |
 | [bug-listed-states](bug-listed-states.md) | Lists showed void tickets and revoked credentials as active |
+| [bug-listener-error-discards-output](bug-listener-error-discards-output.md) | A listener that stopped for an error discarded confirmed frames |
 | [bug-listener-outage-frees-line](bug-listener-outage-frees-line.md) | A reporter's outage gave a live source's line to a second holder |
 | [bug-listening-reporter-absent](bug-listening-reporter-absent.md) | A listening reporter was reported as absent |
 | [bug-lossy-slow-ingest-relay](bug-lossy-slow-ingest-relay.md) | A publisher was slow to leave a lossy and slow ingest relay |
@@ -178,6 +180,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-snapshot-repeats-nonces](bug-snapshot-repeats-nonces.md) | A restored memory snapshot repeated keys and nonces |
 | [bug-spreadsheet-rows-skipped](bug-spreadsheet-rows-skipped.md) | Subscriber files and filters named the wrong people |
 | [bug-stale-signal-routes](bug-stale-signal-routes.md) | A live device counted as silent after a failover |
+| [bug-standby-hides-dropped-input](bug-standby-hides-dropped-input.md) | A live standby dropped standard input and exited with 0 |
 | [bug-standby-misjudges-silence](bug-standby-misjudges-silence.md) | A standby replaced a healthy publisher, and waited behind a useless one |
 | [bug-state-outlives-call](bug-state-outlives-call.md) | The output format, gaps and the memory of an end crossed calls |
 | [bug-status-ignores-timeout](bug-status-ignores-timeout.md) | `status` and `manifest push` ignored a long `--timeout` |

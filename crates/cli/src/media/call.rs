@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::future::pending;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -155,10 +156,17 @@ impl CallCommand {
                 let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
                 let party = Party::new(call, context.output, Some(invites));
                 let session = run_session(context.output, &media.session, &party, Some(source), sink);
+                let mut session = pin!(context.run_storing_manifests(&manifest, || party.call.get_trust(), session));
+                let guard = async {
+                    tokio::select! {
+                        result = party.follow_invites(context, &store, warning) => result,
+                        result = party.follow_answers(answers) => result,
+                    }
+                };
                 tokio::select! {
-                    result = context.run_storing_manifests(&manifest, || party.call.get_trust(), session) => result,
-                    result = party.follow_invites(context, &store, warning) => result,
-                    result = party.follow_answers(answers) => result,
+                    result = &mut session => result,
+                    // The session still writes the frames that it has confirmed, and its summary.
+                    result = guard => result.and(tokio::join!(party.call.close(), session).1),
                 }?;
                 party.check_delivery(&options)
             }
@@ -242,7 +250,6 @@ impl Party {
                 let _ = if is_accepted { handle.accept().await } else { handle.hang_up().await };
             }
         }
-        self.call.close().await;
         Err(failure!(InvalidInput, "the terminal's input has ended, so no call can be accepted"))
     }
 

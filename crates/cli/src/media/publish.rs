@@ -111,6 +111,10 @@ impl Client for PublishClient {
         }
     }
 
+    fn is_standby(&self) -> bool {
+        self.is_standby
+    }
+
     /// A standby discards its input, so that it takes over with live frames.
     fn has_fixed_recipients(&self) -> bool {
         !self.is_standby

@@ -139,6 +139,11 @@ pub trait Client {
     /// Is called twice a second if the session has a source.
     async fn handle_progress(&self, _totals: &Totals) {}
 
+    /// Returns whether the client is a publisher that sends only while the channel has no other.
+    fn is_standby(&self) -> bool {
+        false
+    }
+
     /// Returns whether the recipients of the input are known before the session is established.
     fn has_fixed_recipients(&self) -> bool {
         true
@@ -169,6 +174,8 @@ struct Session<'a, C> {
     is_closed: Cell<bool>,
     /// The unsent frames that precede a sent one.
     skipped_count: Cell<u64>,
+    /// The unsent frames that a standby dropped because it was not the channel's publisher.
+    standby_count: Cell<u64>,
 }
 
 /// Returns the output of `future` if it is ready.
@@ -198,6 +205,7 @@ pub async fn run_session(
         is_sending: Cell::new(false),
         is_closed: Cell::new(false),
         skipped_count: Cell::new(0),
+        standby_count: Cell::new(0),
     };
     let has_source = source.is_some();
     let is_lossless = source.as_ref().is_some_and(Source::supports_backpressure);
@@ -268,12 +276,16 @@ impl<C: Client> Session<'_, C> {
         message.map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}: {}", self.state.borrow().message)))
     }
 
-    /// Fails if frames of standard input were lost. A listener and a standby drop `unsent_count` frames by design.
+    /// Fails if frames of standard input were lost. A listener drops `unsent_count` frames by design, and a standby some of them.
     fn check_input_delivery(&self, unsent_count: u64) -> Result<()> {
         if self.totals.borrow().input_byte_count == 0 && self.totals.borrow().ignored_stream_count > 0 {
             return Err(failure!(InvalidInput, "standard input had no MPEG-TS stream of a supported codec"));
         }
-        let unsent_count = if self.client.has_fixed_recipients() { unsent_count } else { 0 };
+        let unsent_count = match self.client {
+            client if client.has_fixed_recipients() => unsent_count,
+            client if client.is_standby() => unsent_count.saturating_sub(self.standby_count.get()),
+            _ => 0,
+        };
         let losses = [
             (unsent_count, "were not sent because the session was paused or had ended"),
             (self.totals.borrow().undelivered_frame_count, "were not confirmed by any relay; check the uplink"),
@@ -337,6 +349,7 @@ impl<C: Client> Session<'_, C> {
         // Input waits only for the start of a session. A backlog from a later pause would be sealed as fresh, and a
         // listener's backlog would reach the next caller.
         let mut may_wait = source.supports_backpressure() && self.client.has_fixed_recipients();
+        let (mut has_sent, mut paused_count) = (false, 0);
         loop {
             // Without `unconstrained`, an exhausted task budget would hide a request, but not a decoded frame.
             let input = tokio::select! {
@@ -358,10 +371,16 @@ impl<C: Client> Session<'_, C> {
                 Ok(()) => {
                     self.totals.borrow_mut().sent_frame_count += frame_count;
                     self.skipped_count.set(self.totals.borrow().unsent_frame_count);
-                    may_wait = false;
+                    paused_count = self.skipped_count.get() - self.standby_count.get();
+                    (may_wait, has_sent) = (false, true);
                 }
                 Err(Error::Seal(SealError::Paused)) => {
                     self.totals.borrow_mut().unsent_frame_count += frame_count;
+                    if !has_sent || self.state.borrow().name == "standby" {
+                        // A publisher that yields refuses frames before it reports the state.
+                        let unsent_count = self.totals.borrow().unsent_frame_count;
+                        self.standby_count.set(unsent_count - paused_count);
+                    }
                     source.handle_unsent_input(&input);
                     source.request_keyframe();
                 }

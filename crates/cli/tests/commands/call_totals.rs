@@ -54,6 +54,37 @@ fn command_waits_for_a_reader_that_is_behind_at_its_end() {
 }
 
 #[test]
+fn listener_with_an_unreadable_invite_list_writes_its_confirmed_frames() {
+    let cluster = Cluster::start(1, 1);
+    let (mut listener, mut reader) = start_blocked_listener(&cluster);
+    cluster.write_file("reporter.invites", "damaged");
+    sleep(Duration::from_secs(4));
+    assert_eq!(reader.read_to_end(&mut Vec::new()).unwrap(), 100 * FRAME_LENGTH);
+    listener.assert_exit(2);
+}
+
+#[test]
+fn standby_fails_only_for_the_input_that_it_drops_after_its_takeover() {
+    for (is_paused, expected_code) in [(false, 0), (true, 3)] {
+        let mut cluster = Cluster::start(1, 1);
+        let mut active = cluster.start_publisher("");
+        let mut standby = cluster.spawn_process("publish --standby --input -");
+        standby.wait_for_state("standby");
+        write_frames(&mut standby, 0..10);
+        wait_until(|| standby.get_progress("unsent_frame_count") == 10, || standby.get_stderr());
+        active.terminate();
+        standby.wait_for_state("live");
+        write_frames(&mut standby, 10..20);
+        if is_paused {
+            cluster.roster[0].kill_process();
+            standby.wait_for_state("paused");
+            write_frames(&mut standby, 20..30);
+        }
+        standby.assert_exit(expected_code);
+    }
+}
+
+#[test]
 fn signal_that_truncates_the_output_counts_its_frames_and_is_a_failure() {
     let cluster = Cluster::start(1, 1);
     let (mut listener, mut reader) = start_blocked_listener(&cluster);

@@ -3,7 +3,7 @@
 //! Stale state in a NAT or firewall can drop every reply to one port, while any other port works. A port mapping
 //! in front of a node does the same to the flows of that node alone, and retries keep its stale entries alive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -18,6 +18,9 @@ const MIN_SILENCE: Duration = Duration::from_millis(MAX_RESUME_DURATION.as_milli
 const MAX_SILENCE: Duration = Duration::from_secs(12);
 /// A client repeats an unanswered handshake at least once a second. After a longer gap it no longer waits for an answer.
 const MAX_SEND_GAP: Duration = Duration::from_millis(1250);
+
+/// At one change in `MIN_SILENCE`, the oldest of these has outlasted the relays' links to it.
+const MAX_RETIRED_SOCKET_COUNT: usize = 32;
 
 /// The index of all relays in `PortRotation::unanswered_sends`, since any of them can serve. Each roster node follows.
 const RELAYS_INDEX: usize = 0;
@@ -37,6 +40,9 @@ pub(super) struct PortRotation {
     max_silence: Duration,
     /// Those of the earlier sockets.
     counters: Counters,
+    /// Earlier sockets that stay open if there is an `interface`, oldest first. The kernel answers a datagram for a
+    /// closed port through any interface.
+    retired_sockets: VecDeque<Socket>,
 }
 
 impl PortRotation {
@@ -48,6 +54,7 @@ impl PortRotation {
             bound_at: now,
             max_silence: MIN_SILENCE,
             counters: Counters::default(),
+            retired_sockets: VecDeque::new(),
         }
     }
 
@@ -97,7 +104,14 @@ impl PortRotation {
         self.max_silence = (self.max_silence * 2).min(MAX_SILENCE);
         match self.bind_socket() {
             Ok(socket) => {
-                self.counters.merge(&event_loop.replace_socket(socket).get_counters());
+                let retired_socket = event_loop.replace_socket(socket);
+                self.counters.merge(&retired_socket.get_counters());
+                if self.interface.is_some() {
+                    self.retired_sockets.push_back(retired_socket);
+                }
+                if self.retired_sockets.len() > MAX_RETIRED_SOCKET_COUNT {
+                    self.retired_sockets.pop_front();
+                }
                 self.counters.increment("port_changed");
             }
             Err(_) => self.counters.increment("port_change_failed"),
@@ -146,6 +160,17 @@ impl<N: Node> Node for ObservedNode<'_, N> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn confined_client_keeps_its_earlier_port_open() {
+        let mut event_loop = EventLoop::new(Socket::bind_ephemeral().unwrap()).unwrap();
+        let mut rotation = PortRotation::new(Instant::ZERO, Some(Interface::find("lo").unwrap()));
+        let previous_address = event_loop.socket().local_address();
+        rotation.advance(Instant::ZERO + MIN_SILENCE, &mut event_loop);
+        assert_ne!(event_loop.socket().local_address(), previous_address);
+        assert_eq!(std::net::UdpSocket::bind(previous_address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+    }
 
     #[test]
     fn silent_port_is_replaced_at_growing_intervals() {
