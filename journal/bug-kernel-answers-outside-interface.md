@@ -6,7 +6,7 @@
 
 **Cause.** The client closed sockets to which the relay still sent. The kernel's answers for a closed port follow the host's routes.
 
-**Fix.** A confined client keeps its last 32 UDP sockets open, which costs as many descriptors.
-A process that was killed holds no socket, so only a routing rule on the host covers every case, and the threat model names it. Keeping abandoned TCP connections open was not tried.
+**Fix.** A confined client keeps its last 32 UDP sockets and 32 TCP connections open. That costs as many descriptors, and a gateway holds an abandoned session for 15 s.
+A process that was killed holds no socket, so only a routing rule on the host covers every case, and the threat model names it. No attempt failed.
 
-**Test.** `confined_client_keeps_its_earlier_port_open`.
+**Test.** `confined_client_keeps_its_earlier_port_open` and `confined_client_keeps_an_abandoned_connection_open`.

@@ -1,7 +1,9 @@
 //! Opens the WebSocket to a gateway: directly or through the proxy in `HTTPS_PROXY`, with TLS unless its URL has none.
 
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, OnceLock};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::tcp::configure_tunnel_socket;
@@ -29,6 +31,8 @@ use crate::node::tunnel::{CONNECT_TIMEOUT, TunnelFault};
 const NAME_TIMEOUT: Duration = Duration::from_millis(500);
 /// An attempt ends with its fault before the router abandons it.
 const ATTEMPT_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_sub(Duration::from_millis(500));
+
+const MAX_RETAINED_SOCKET_COUNT: usize = 32;
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -61,13 +65,16 @@ pub struct Connector {
     proxies: Option<Matcher>,
     /// Reading the system's certificates is slow, and a pinned certificate needs none.
     system_tls: OnceLock<TlsConnector>,
+    /// The latest connections through an interface, which stay open until their gateways close them. The kernel answers
+    /// a segment for a closed socket through any interface.
+    retained_sockets: Mutex<VecDeque<OwnedFd>>,
 }
 
 impl Connector {
     pub fn new(confinement: Confinement) -> Arc<Self> {
         let proxies =
             Matcher::builder().https(read_variable("HTTPS_PROXY")).no(read_variable("NO_PROXY")).build_strict().ok();
-        Arc::new(Self { confinement, proxies, system_tls: OnceLock::new() })
+        Arc::new(Self { confinement, proxies, system_tls: OnceLock::new(), retained_sockets: Mutex::default() })
     }
 
     /// Connects to `gateway`, which is beside the node at `node_address`.
@@ -119,6 +126,13 @@ impl Connector {
     ) -> Result<WebSocketStream<Box<dyn Stream>>, TunnelFault> {
         let (host, has_tls) = (url.host().unwrap_or_default(), url.scheme_str() != Some("ws"));
         configure_tunnel_socket(&stream);
+        if self.confinement.interface.is_some() {
+            let mut sockets = self.retained_sockets.lock().unwrap_or_else(PoisonError::into_inner);
+            sockets.extend(stream.as_fd().try_clone_to_owned().ok());
+            if sockets.len() > MAX_RETAINED_SOCKET_COUNT {
+                sockets.pop_front();
+            }
+        }
         let stream: Box<dyn Stream> = if has_tls {
             let name = ServerName::try_from(strip_brackets(host).to_owned()).map_err(|_| TunnelFault::Certificate)?;
             let connector = match gateway.certificate_hash {
@@ -243,4 +257,26 @@ async fn address_replaces_a_name_that_leads_to_another_server() {
         let race = race_connections(async { Ok("other") }, async { Ok("gateway") }, upgrade);
         assert_eq!(timeout(ATTEMPT_TIMEOUT, race).await, Ok(Ok("gateway")));
     }
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn confined_client_keeps_an_abandoned_connection_open() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let connector =
+        Connector::new(Confinement { interface: Some(Interface::find("lo").unwrap()), local_address: None });
+    let gateway = Gateway { url: format!("ws://{address}/"), certificate_hash: None };
+    let accept_connection = async {
+        let (stream, _) = listener.accept().await.unwrap();
+        stream.readable().await.unwrap();
+        stream
+    };
+    let mut stream = tokio::select! {
+        _ = connector.connect_gateway(&gateway, address) => panic!("the handshake has no answer"),
+        stream = accept_connection => stream,
+    };
+    let mut request = Vec::new();
+    let read_to_end = tokio::io::AsyncReadExt::read_to_end(&mut stream, &mut request);
+    assert!(timeout(NAME_TIMEOUT, read_to_end).await.is_err(), "the connection was closed");
 }
