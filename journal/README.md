@@ -168,6 +168,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-restored-receiver-repeats-frames](bug-restored-receiver-repeats-frames.md) | A restored receiver accepted its original's frames again |
 | [bug-restored-roster-database](bug-restored-roster-database.md) | Restored, foreign and overwritten roster databases served |
 | [bug-resubscription-skips-abandoned-blocks](bug-resubscription-skips-abandoned-blocks.md) | A short outage lost frames of standard input |
+| [bug-returning-node-keeps-manifest](bug-returning-node-keeps-manifest.md) | A node that was down while all others moved kept its old manifest |
 | [bug-revoked-invite-returns](bug-revoked-invite-returns.md) | Revoked invites connected again |
 | [bug-roster-disk-snapshots](bug-roster-disk-snapshots.md) | Disk snapshots undid removals that publishers and lists had seen |
 | [bug-roster-false-states](bug-roster-false-states.md) | Roster nodes reported a false `data-loss`, and a false `serving` |

@@ -145,6 +145,11 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
         total
     }
 
+    /// Returns the address of a node that has offered a newer manifest since the last call.
+    pub fn take_manifest_source(&self) -> Option<SocketAddr> {
+        self.run_command(|node, _, _| node.as_mut().take_manifest_source()).into_iter().flatten().next()
+    }
+
     /// Returns the manifests that any worker has learned.
     pub fn get_trust(&self) -> Trust {
         lock_exchange(&self.exchange).trust.clone()

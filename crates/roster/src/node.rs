@@ -596,7 +596,14 @@ impl Node for RosterNode {
         self.check_clock_gap(now.instant);
         if ManifestResponder::is_request(datagram) {
             let counters = self.endpoint.counters_mut();
-            return self.manifest_responder.handle_request(self.peers.trust(), source, datagram, counters);
+            self.manifest_responder.handle_request(self.peers.trust(), source, datagram, counters);
+            if let Some(address) =
+                self.manifest_responder.take_newer_source().filter(|_| self.manifest_fetcher.is_idle())
+            {
+                self.manifest_fetcher.merge_applied_trust(self.peers.trust());
+                self.manifest_fetcher.add_source(now.instant, address);
+            }
+            return;
         }
         if ManifestFetcher::is_response(datagram) && !self.manifest_fetcher.is_idle() {
             let old_id = self.manifest_fetcher.trust().manifest_id();

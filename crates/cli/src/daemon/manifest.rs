@@ -18,8 +18,10 @@ use anyhow::Result;
 use blindrelay_client::discovery::{ManifestSources, fetch_trust};
 use blindrelay_client::store::{FileError, ManifestFile, Record, StagedFile, save_applied_trust};
 use blindrelay_net::{EventLoop, Socket, get_now};
-use blindrelay_proto::manifest_fetch::ManifestFetcher;
-use blindrelay_proto::{Entropy, HostName, Instant, Manifest, ManifestId, Reachable, Trust};
+use blindrelay_proto::manifest_fetch::{ManifestFetcher, ManifestResponder};
+use blindrelay_proto::{
+    Counters, Entropy, HostName, Instant, Manifest, ManifestId, Node, Now, Outbox, Reachable, Trust,
+};
 use signal_hook::consts::SIGHUP;
 use tracing::{error, info, warn};
 
@@ -96,6 +98,41 @@ fn store_durably(trust: &Trust, path: &Path, has_failed: bool) -> Result<(bool, 
     }
 }
 
+/// Polls other nodes, and serves the manifests to those that know no current address to poll.
+struct ManifestPoller<'a> {
+    fetcher: &'a mut ManifestFetcher,
+    responder: ManifestResponder,
+}
+
+impl Node for ManifestPoller<'_> {
+    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        if ManifestResponder::is_request(datagram) {
+            self.responder.handle_request(self.fetcher.trust(), source, datagram, &mut Counters::default());
+        } else {
+            self.fetcher.handle_datagram(now, source, datagram);
+        }
+    }
+
+    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.fetcher.advance(now, outbox);
+        self.responder.flush_responses(outbox);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.responder.has_responses().then_some(Instant::ZERO).or_else(|| self.fetcher.poll_timeout())
+    }
+}
+
+/// Fetches from `sources` on a thread. A fetch that fails, or whose thread cannot start, yields nothing.
+fn spawn_fetch(trust: Trust, sources: ManifestSources) -> Option<JoinHandle<Option<Trust>>> {
+    let run_fetch = move || fetch_trust(&trust, &sources).ok().flatten();
+    thread::Builder::new().name("blindrelay-search".into()).spawn(run_fetch).ok()
+}
+
+fn take_fetched_trust(fetch: &mut Option<JoinHandle<Option<Trust>>>) -> Option<Trust> {
+    fetch.take_if(|fetch| fetch.is_finished())?.join().ok()?
+}
+
 pub struct ManifestKeeper {
     path: PathBuf,
     /// The state of the file when it was last read.
@@ -120,6 +157,8 @@ pub struct ManifestKeeper {
     /// Has a thread, since the resolver blocks.
     bootstrap_fetch: Option<JoinHandle<Option<Trust>>>,
     last_bootstrap_fetch: Instant,
+    /// From a node that has offered a newer manifest.
+    offer_fetch: Option<JoinHandle<Option<Trust>>>,
 }
 
 impl ManifestKeeper {
@@ -128,6 +167,8 @@ impl ManifestKeeper {
         let is_reload_requested = Arc::new(AtomicBool::new(true));
         signal_hook::flag::register(SIGHUP, is_reload_requested.clone())?;
         let mut entropy = Entropy::from_system();
+        let mut fetcher = ManifestFetcher::new(trust, entropy.fork());
+        fetcher.offer_manifests();
         Ok(Self {
             path,
             stamp: None,
@@ -139,11 +180,12 @@ impl ManifestKeeper {
             replaced_files: VecDeque::new(),
             pending_write: None,
             is_reload_requested,
-            fetcher: ManifestFetcher::new(trust, entropy.fork()),
+            fetcher,
             event_loop: EventLoop::new(Socket::bind_ephemeral()?)?,
             entropy,
             bootstrap_fetch: None,
             last_bootstrap_fetch: get_now().instant,
+            offer_fetch: None,
         })
     }
 
@@ -176,26 +218,23 @@ impl ManifestKeeper {
             self.poll_bootstrap_names(now, &manifest.bootstrap_names, interval);
         }
         let deadline = now + duration;
-        while self.trust().manifest_id() == trust.manifest_id() && get_now().instant < deadline {
-            self.event_loop.run_once(&mut self.fetcher, Some(deadline));
+        let mut poller =
+            ManifestPoller { fetcher: &mut self.fetcher, responder: ManifestResponder::new(trust.organization()) };
+        while poller.fetcher.trust().manifest_id() == trust.manifest_id() && get_now().instant < deadline {
+            self.event_loop.run_once(&mut poller, Some(deadline));
         }
     }
 
     /// Asks the relays of `names` once in each `interval`. All other nodes of the manifest may have moved, and clients
     /// do not search for them while this one answers.
     fn poll_bootstrap_names(&mut self, now: Instant, names: &[HostName], interval: Duration) {
-        if let Some(fetch) = self.bootstrap_fetch.take_if(|fetch| fetch.is_finished())
-            && let Ok(Some(trust)) = fetch.join()
-        {
+        if let Some(trust) = take_fetched_trust(&mut self.bootstrap_fetch) {
             self.fetcher.merge_trust(&trust);
         }
         if self.bootstrap_fetch.is_none() && !names.is_empty() && now >= self.last_bootstrap_fetch + interval {
             self.last_bootstrap_fetch = now;
             let sources = ManifestSources { names: names.to_vec(), ..ManifestSources::default() };
-            let trust = self.trust().clone();
-            // A fetch that fails, or whose thread cannot start, is repeated after `interval`.
-            let run_fetch = move || fetch_trust(&trust, &sources).ok().flatten();
-            self.bootstrap_fetch = thread::Builder::new().name("blindrelay-search".into()).spawn(run_fetch).ok();
+            self.bootstrap_fetch = spawn_fetch(self.trust().clone(), sources);
         }
     }
 
@@ -203,6 +242,13 @@ impl ManifestKeeper {
     pub fn synchronize(&mut self, service: &impl Service) {
         let previous_stored_id = self.stamp.map(|_| self.stored_id());
         self.fetcher.merge_applied_trust(&service.get_trust());
+        if let Some(trust) = take_fetched_trust(&mut self.offer_fetch) {
+            self.fetcher.merge_trust(&trust);
+        }
+        if let Some(address) = service.take_manifest_source().filter(|_| self.offer_fetch.is_none()) {
+            let sources = ManifestSources { addresses: vec![address], ..ManifestSources::default() };
+            self.offer_fetch = spawn_fetch(self.trust().clone(), sources);
+        }
         // During a write, the file can have contents that are not yet durable.
         if self.pending_write.is_none() {
             self.read_changed_file();

@@ -60,6 +60,11 @@ pub trait Service {
     /// Returns the manifests that the node applies.
     fn get_trust(&self) -> Trust;
 
+    /// Returns the address of a node that has offered a newer manifest, unless the service fetches that itself.
+    fn take_manifest_source(&self) -> Option<SocketAddr> {
+        None
+    }
+
     /// Makes the node apply what is new in `trust`.
     fn merge_trust(&self, trust: &Trust);
 

@@ -78,6 +78,10 @@ impl Service for RelayService {
         Ok(sample)
     }
 
+    fn take_manifest_source(&self) -> Option<std::net::SocketAddr> {
+        self.server.take_manifest_source()
+    }
+
     fn get_trust(&self) -> Trust {
         self.server.get_trust()
     }

@@ -186,3 +186,24 @@ fn status_with_an_old_manifest_follows_a_moved_roster_and_reports_a_revocation()
     cluster.run_command("manifest push");
     monitor.assert_failure("status --credential monitor.key", 4, "revoked");
 }
+
+#[test]
+fn returning_node_gets_the_manifest_from_nodes_that_have_all_moved() {
+    for is_relay_returning in [true, false] {
+        let mut cluster = Cluster::start(1, 1);
+        let port = Port::reserve();
+        fn get_node(cluster: &mut Cluster, is_relay: bool) -> &mut Node {
+            if is_relay { &mut cluster.relays[0] } else { &mut cluster.roster[0] }
+        }
+        get_node(&mut cluster, is_relay_returning).kill_process();
+        get_node(&mut cluster, !is_relay_returning).kill_process();
+        get_node(&mut cluster, !is_relay_returning).address.set_port(port.number);
+        cluster.write_hosts();
+        cluster.run_command("manifest sign hosts.txt");
+        let manifest = cluster.read_file("manifest");
+        get_node(&mut cluster, !is_relay_returning).workspace.write_file("manifest", &manifest);
+        [true, false].into_iter().for_each(|is_relay| get_node(&mut cluster, is_relay).start_process(""));
+        let workspace = &get_node(&mut cluster, is_relay_returning).workspace;
+        wait_until(|| workspace.read_file("manifest") == manifest, || "the manifest is outdated".to_owned());
+    }
+}

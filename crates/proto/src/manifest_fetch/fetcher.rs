@@ -31,6 +31,7 @@ pub struct ManifestFetcher {
     entropy: Entropy,
     sources: BTreeMap<Token, Source>,
     source_timeout: Duration,
+    offers_manifests: bool,
     answer_count: usize,
     /// What the first `MAX_SOURCE_COUNT` sources that answered have.
     answers: BTreeMap<SocketAddr, ManifestId>,
@@ -94,6 +95,7 @@ impl ManifestFetcher {
             entropy,
             sources: BTreeMap::new(),
             source_timeout: SOURCE_TIMEOUT,
+            offers_manifests: false,
             answer_count: 0,
             answers: BTreeMap::new(),
             counters: Counters::default(),
@@ -108,6 +110,11 @@ impl ManifestFetcher {
     /// Sets how long a source may give no useful response. The default is 1.5 s.
     pub fn set_source_timeout(&mut self, timeout: Duration) {
         self.source_timeout = timeout;
+    }
+
+    /// Makes each request state the version of [`trust`](Self::trust), which the owner must serve on the same socket.
+    pub fn offer_manifests(&mut self) {
+        self.offers_manifests = true;
     }
 
     /// Starts to ask the relay at `address`, unless that is under way.
@@ -255,9 +262,10 @@ impl Node for ManifestFetcher {
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         self.update_sources(now.instant);
+        let offered_version = if self.offers_manifests { self.trust.manifest_version() } else { 0 };
         for (token, source) in &mut self.sources {
             let mut send_request = |chunk_index, length| {
-                let request = Request { token: *token, chunk_index };
+                let request = Request { token: *token, chunk_index, offered_version };
                 outbox.push(source.address, &self.cipher.seal(REQUEST_TYPE, &request, length));
             };
             match &mut source.state {

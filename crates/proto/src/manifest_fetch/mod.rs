@@ -42,6 +42,8 @@ struct Request {
     token: Token,
     /// The part of the encoded manifests to return, or `None` for no part.
     chunk_index: Option<u16>,
+    /// The version of the manifest that the sender serves at its source address, or 0.
+    offered_version: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +82,7 @@ impl Cipher {
 
 /// Returns the shortest request that a relay of `organization` answers. The answer shows that UDP works.
 pub fn create_probe(organization: &VerifyingKey, entropy: &mut Entropy) -> Vec<u8> {
-    let request = Request { token: entropy.generate_array(), chunk_index: None };
+    let request = Request { token: entropy.generate_array(), chunk_index: None, offered_version: 0 };
     Cipher::new(organization).seal(REQUEST_TYPE, &request, PROBE_LENGTH)
 }
 
@@ -93,12 +95,13 @@ pub fn is_response(datagram: &[u8]) -> bool {
 pub struct ManifestResponder {
     cipher: Cipher,
     responses: Vec<(SocketAddr, Vec<u8>)>,
+    newer_source: Option<SocketAddr>,
 }
 
 impl ManifestResponder {
     /// Returns a responder for the members of `organization`.
     pub fn new(organization: &VerifyingKey) -> Self {
-        Self { cipher: Cipher::new(organization), responses: Vec::new() }
+        Self { cipher: Cipher::new(organization), responses: Vec::new(), newer_source: None }
     }
 
     /// Returns whether `datagram` is for [`handle_request`](Self::handle_request) and not for a link.
@@ -111,14 +114,23 @@ impl ManifestResponder {
         if self.responses.len() == MAX_QUEUED_RESPONSE_COUNT {
             return counters.increment("manifest_response_queue_full");
         }
-        match self.create_response(trust, datagram) {
+        match self.create_response(trust, source, datagram) {
             Some(response) => self.responses.push((source, response)),
             None => counters.increment("invalid_manifest_request"),
         }
     }
 
-    fn create_response(&self, trust: &Trust, datagram: &mut [u8]) -> Option<Vec<u8>> {
-        let Request { token, chunk_index } = self.cipher.open(REQUEST_TYPE, datagram)?;
+    /// Returns the latest requester that has offered a higher version. The offer is not authenticated, so the owner
+    /// must fetch from one such source at a time, and apart from its other sources.
+    pub fn take_newer_source(&mut self) -> Option<SocketAddr> {
+        self.newer_source.take()
+    }
+
+    fn create_response(&mut self, trust: &Trust, source: SocketAddr, datagram: &mut [u8]) -> Option<Vec<u8>> {
+        let Request { token, chunk_index, offered_version } = self.cipher.open(REQUEST_TYPE, datagram)?;
+        if offered_version > trust.manifest_version() {
+            self.newer_source = Some(source);
+        }
         let mut chunks = trust.encoded_manifests().chunks(CHUNK_LENGTH);
         let chunk_count = chunks.len().try_into().ok()?;
         let chunk = chunk_index.and_then(|index| chunks.nth(index.into())).unwrap_or_default();

@@ -41,8 +41,12 @@ fn run_fetch(
             let trust = &relays[usize::from(port)];
             for request in transmit.datagrams() {
                 assert!(ManifestResponder::is_request(request));
-                let responder = ManifestResponder::new(trust.organization());
-                let Some(mut response) = responder.create_response(trust, &mut request.to_vec()) else { continue };
+                let mut responder = ManifestResponder::new(trust.organization());
+                let Some(mut response) =
+                    responder.create_response(trust, ([127, 0, 0, 1], 1).into(), &mut request.to_vec())
+                else {
+                    continue;
+                };
                 assert!(response.len() <= request.len() && !response.windows(32).any(|window| window == [7; 32]));
                 if transform(port, &mut response) {
                     response_count += 1;
@@ -97,7 +101,8 @@ fn short_request_for_a_chunk_gets_no_response() {
     for (chunk_index, length, is_answered) in
         [(Some(0), PROBE_LENGTH, false), (None, 0, false), (None, PROBE_LENGTH, true)]
     {
-        let mut request = responder.cipher.seal(REQUEST_TYPE, &Request { token: [1; 8], chunk_index }, length);
+        let mut request =
+            responder.cipher.seal(REQUEST_TYPE, &Request { token: [1; 8], chunk_index, offered_version: 0 }, length);
         responder.handle_request(&trust, get_address(1), &mut request, &mut counters);
         assert_eq!(responder.has_responses(), is_answered);
     }

@@ -10,6 +10,11 @@ use crate::admission::PeerRole;
 use crate::stats::LinkQuality;
 
 impl RelayNode {
+    /// Returns the address of a node that has offered a newer manifest since the last call.
+    pub fn take_manifest_source(&mut self) -> Option<std::net::SocketAddr> {
+        self.manifest_responder.take_newer_source()
+    }
+
     /// Returns the current gauges and totals. Its cost is linear in the number of links.
     pub fn get_stats(&self) -> RelayStats {
         let count_peers = |role| self.peers.values().filter(|peer| peer.grant.role == role).count();
