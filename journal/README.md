@@ -117,6 +117,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-close-loses-last-events](bug-close-loses-last-events.md) | A stall during `Call::close` suppressed the last events |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
 | [bug-confirmation-shows-void-ticket](bug-confirmation-shows-void-ticket.md) | After `sync --yes`, a void ticket of 0.1.0 was shown as active |
+| [bug-corrected-roster-change](bug-corrected-roster-change.md) | Correcting a roster change counts as a data loss (open) |
 | [bug-distant-devices](bug-distant-devices.md) | Distant devices exceeded a ticket's limit |
 | [bug-drain-loses-distant-frames](bug-drain-loses-distant-frames.md) | A drained relay lost a distant call party's frames |
 | [bug-expired-manifest-alerts](bug-expired-manifest-alerts.md) | An expired manifest was reported as an outage of the nodes |

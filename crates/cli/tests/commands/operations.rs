@@ -89,6 +89,38 @@ fn removal_survives_the_replacement_of_every_roster_node() {
     assert!(process.get_stderr().contains("no majority of the previous roster nodes remains"));
 }
 
+/// Replaces a dead roster node, first with a wrong key that no node ever applies.
+fn correct_roster_change(restores_manifest: bool) {
+    let mut cluster = Cluster::start(1, 3);
+    let original = cluster.read_file("manifest");
+    for _ in 0..2 {
+        if restores_manifest {
+            cluster.write_file("manifest", &original);
+        }
+        cluster.roster[2] = Node::new("roster", Ipv4Addr::LOCALHOST.into());
+        cluster.write_hosts();
+        cluster.run_command("manifest sign hosts.txt --change-roster");
+    }
+    cluster.copy_manifest(&cluster.roster[2]);
+    cluster.roster[2].start_process("");
+    cluster.run_to_exit("manifest push");
+    cluster.wait_for_status(|status| {
+        assert!(!status.to_string().contains("data-loss"), "the roster reports a data loss");
+        status["healthy"] == true
+    });
+}
+
+#[test]
+fn roster_change_is_corrected_from_the_manifest_in_service() {
+    correct_roster_change(true);
+}
+
+#[test]
+#[should_panic(expected = "the roster reports a data loss")]
+fn roster_change_is_corrected_by_a_second_signature() {
+    correct_roster_change(false);
+}
+
 #[test]
 fn pushed_manifest_adds_and_drops_relays_and_is_stored() {
     let mut cluster = Cluster::start(1, 1);
