@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL, PathProposal};
-use blindrelay_proto::timeouts::{FAST_PING_DELAY, PING_INTERVAL};
+use blindrelay_proto::timeouts::{FAST_PING_DELAY, MAX_SEND_INTERVAL, PING_INTERVAL};
 use blindrelay_proto::{ExchangeKey, Instant, ManifestHash, Route};
 use blindrelay_session::FailoverReason;
 use blindrelay_session::message::Presence;
@@ -162,15 +162,18 @@ impl PathSet {
     }
 
     /// Returns a bridged path in the reporter's zone for a call that has begun outside it, because the zone's best relay
-    /// is down. If that relay has only answered late, its path may be bad, so the call does not move to it.
+    /// is down or has answered late. In the second case its path may be slow, and the call then does not move to it.
     pub fn find_zone_path(&mut self, now: Instant, connection: &RelayConnection) -> Option<LinkId> {
         let selector = &connection.selector;
         self.has_used_zone = self.has_used_zone || selector.is_in_first_zone(self.current?);
-        if self.has_used_zone {
+        // Only the manifest states the relays' zones.
+        if self.has_used_zone || connection.trust.manifest().is_none() {
             return None;
         }
+        let max_rtt = get_round_trip(self.current?, connection) + MAX_SEND_INTERVAL;
         self.find_bridged(now, connection, |path| {
-            selector.is_in_first_zone(path.link) && selector.get_rank(path.link) > Some(0)
+            selector.is_in_first_zone(path.link)
+                && (selector.get_rank(path.link) > Some(0) || get_round_trip(path.link, connection) <= max_rtt)
         })
     }
 
