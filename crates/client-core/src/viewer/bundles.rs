@@ -92,7 +92,7 @@ impl ViewerNode {
             _ => return,
         }
         let Ok(bundle) = Bundle::decode(&bytes) else { return };
-        if self.relay_monitor.record_bundle(now.instant, link, &bundle, &self.receiver, &mut self.connection) {
+        if self.relay_monitor.record_bundle(now, link, &bundle, &self.receiver, &mut self.connection) {
             if self.renditions.record_bundle(now.instant, &bundle) {
                 self.record_publisher_activity(now.instant);
             }

@@ -7,7 +7,7 @@ use blindrelay_e2ee::BroadcastReceiver;
 use blindrelay_proto::timeouts::{
     MAX_SEND_INTERVAL, VIEWER_KEY_TIMEOUT, VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT,
 };
-use blindrelay_proto::{Bundle, Instant};
+use blindrelay_proto::{Bundle, Instant, Now};
 use blindrelay_session::{FailoverReason, RelaySelector, SelectorPolicy, StreamMonitor, VideoNeed};
 use blindrelay_transport::LinkId;
 
@@ -21,6 +21,8 @@ pub const VIEWER_POLICY: SelectorPolicy =
 const CROWD_FACTOR: u32 = 3;
 /// The timeout doubles after every second relay that brought no admission or key, this many times at most.
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
+/// A report of a pause that is older by the wall clocks may be a replay. They count whole seconds.
+const MAX_PAUSE_REPORT_AGE: Duration = Duration::from_secs(2);
 
 /// Repair, headers and the copy from the suspect link need this much beside a trial's audio and lowest rendition.
 const TRIAL_HEADROOM: f64 = 1.3;
@@ -174,7 +176,7 @@ impl RelayMonitor {
     /// Returns whether no link had delivered it before.
     pub fn record_bundle(
         &mut self,
-        now: Instant,
+        Now { instant: now, wall }: Now,
         link: LinkId,
         bundle: &Bundle<'_>,
         receiver: &BroadcastReceiver,
@@ -199,7 +201,7 @@ impl RelayMonitor {
             // A link that lagged has caught up.
             self.oldest_deferred.take_if(|(_, time)| now >= *time + MAX_SEND_INTERVAL * 2);
         }
-        match self.find_shortage(now, bundle, receiver) {
+        match self.find_shortage(Now { instant: now, wall }, bundle, receiver) {
             Some(reason) => {
                 // An admission is due from the hello on, and a key from the first bundle that needs it.
                 let hello_time =
@@ -217,12 +219,8 @@ impl RelayMonitor {
     }
 
     /// Returns what a relay owes the viewer, so that `receiver` can open `bundle` and those that follow.
-    fn find_shortage(
-        &mut self,
-        now: Instant,
-        bundle: &Bundle<'_>,
-        receiver: &BroadcastReceiver,
-    ) -> Option<FailoverReason> {
+    fn find_shortage(&mut self, now: Now, bundle: &Bundle<'_>, receiver: &BroadcastReceiver) -> Option<FailoverReason> {
+        let pause_time = bundle.heartbeat.and_then(|heartbeat| heartbeat.pause_time);
         match receiver.key_cursor().filter(|cursor| cursor.incarnation == bundle.incarnation) {
             Some(cursor) if cursor.next_generation <= bundle.generation => Some(FailoverReason::WithheldKeys),
             Some(_) if !receiver.lacks_answer() => {
@@ -230,12 +228,13 @@ impl RelayMonitor {
                 self.is_in_crowd = false;
                 None
             }
-            _ if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.is_paused) => {
+            // A wrong wall clock also makes a report seem old, so the joiner tries only one more relay.
+            _ if pause_time.is_some_and(|time| now.wall <= time + MAX_PAUSE_REPORT_AGE || self.suspicion_count > 0) => {
                 self.is_in_crowd = true;
                 None
             }
             // A joiner cannot check the age of the heartbeat that reports the queue, so it tries one more relay.
-            _ if receiver.is_waiting_in_queue(now) && (self.is_in_crowd || self.suspicion_count > 0) => None,
+            _ if receiver.is_waiting_in_queue(now.instant) && (self.is_in_crowd || self.suspicion_count > 0) => None,
             _ => Some(FailoverReason::WithheldSignals),
         }
     }

@@ -15,7 +15,7 @@ use blindrelay_proto::{
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Message, Refusal, Start};
-use blindrelay_session::{Fanout, LinkRole};
+use blindrelay_session::{Fanout, LinkRole, send_train};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 use bytes::Bytes;
 
@@ -52,6 +52,8 @@ pub struct Network {
     pub has_frames: bool,
     pub relays: Vec<Relay>,
     pub viewer: ViewerNode,
+    /// How far the viewer's wall clock is ahead when it receives a datagram.
+    pub viewer_wall_offset: Duration,
     /// The index of the relay of each `RelayChanged` event.
     pub used_relays: Vec<usize>,
     pub state: ViewerState,
@@ -73,6 +75,11 @@ impl Network {
 
     /// Like `start`, with relays that send at most `max_egress_rate` bytes per second.
     pub fn start_with_egress_limit(max_egress_rate: Option<f64>) -> Self {
+        Self::start_after_pause(max_egress_rate, 0)
+    }
+
+    /// Like `start_with_egress_limit`, after a pause of `pause_ms`, whose heartbeats the first relay replays at their pace.
+    pub fn start_after_pause(max_egress_rate: Option<f64>, pause_ms: u64) -> Self {
         let (mut entropy, now) = (Entropy::from_seed(1), Now::default());
         let [organization, administrator, publisher, identity] = [(); 4].map(|()| Identity::generate(&mut entropy));
         let sender = BroadcastSender::new(now, CHANNEL, 1, publisher.clone(), entropy.fork());
@@ -111,6 +118,7 @@ impl Network {
             has_frames: false,
             relays,
             viewer: ViewerNode::new(config, now, entropy),
+            viewer_wall_offset: Duration::ZERO,
             used_relays: Vec::new(),
             state: ViewerState::Connecting,
             accepted_link_count: 0,
@@ -118,8 +126,15 @@ impl Network {
             gap_sizes: Vec::new(),
             last_start: None,
         };
+        for _ in 0..pause_ms / HEARTBEAT_INTERVAL_MS {
+            network.now.instant += Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+            network.advance_publisher();
+            network.relays.iter_mut().for_each(|relay| relay.forwarding_interval_ms = HEARTBEAT_INTERVAL_MS);
+        }
+        network.now.wall = network.now.wall + Duration::from_millis(pause_ms);
         network.run_for(1);
         assert_eq!(network.used_relays.len(), 1);
+        network.relays[1 - network.used_relays[0]].forwarding_interval_ms = STEP_MS;
         network.relays.iter_mut().for_each(|relay| relay.forwards_signals = true);
         network
     }
@@ -260,6 +275,7 @@ impl Network {
                     relay.endpoint.send(link, &Message::Announce(self.header.clone()));
                 }
                 _ if relay.refusal.is_some() => {}
+                Message::TrainRequest => send_train(&mut relay.endpoint, link),
                 Message::Subscribe { start, .. } if !relay.fanout.is_subscribed(link) => {
                     self.last_start = Some(start);
                     relay.fanout.subscribe(now.instant, link, Start::Recent(0));
@@ -287,7 +303,11 @@ impl Network {
         let mut outbox = Outbox::default();
         relay.endpoint.advance(now, &mut outbox);
         for datagram in outbox.iter().flat_map(|transmit| transmit.datagrams()) {
-            self.viewer.handle_datagram(now, relay.address, &mut datagram.to_vec());
+            self.viewer.handle_datagram(
+                Now { wall: now.wall + self.viewer_wall_offset, ..now },
+                relay.address,
+                &mut datagram.to_vec(),
+            );
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What a viewer counts as progress.
 
+use std::time::Duration;
+
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::Message;
 
@@ -91,4 +93,40 @@ fn assert_resumption_after_stall(max_egress_rate: Option<f64>) {
         }
         assert!(max_gap_ms < 3000, "report_time_ms = {report_time_ms}, max_gap_ms = {max_gap_ms}");
     }
+}
+
+#[test]
+fn joiner_leaves_a_relay_that_replays_a_pause_within_3_s() {
+    let mut network = Network::start_after_pause(None, 20_000);
+    network.get_first_relay().forwards_signals = false;
+    network.has_roster = true;
+    // The join began a second ago.
+    network.run_for(2);
+    assert_eq!(network.sender.get_stats().session_count, 1);
+}
+
+#[test]
+fn joiner_whose_wall_clock_is_ahead_tries_one_more_relay_during_a_pause() {
+    let mut network = Network::start();
+    network.viewer_wall_offset = Duration::from_secs(3600);
+    network.run_for(5);
+    let link_count = network.accepted_link_count;
+    network.run_for(30);
+    assert!(network.used_relays.len() <= 2 && network.accepted_link_count == link_count, "{:?}", network.used_relays);
+    network.has_roster = true;
+    network.run_for(3);
+    assert_eq!(network.sender.get_stats().session_count, 1);
+}
+
+#[test]
+#[should_panic(expected = "the viewer kept its relay")]
+fn viewer_leaves_a_relay_that_skips_one_bundle_a_second() {
+    let mut network = Network::start();
+    (network.has_roster, network.has_frames) = (true, true);
+    for _ in 0..20 {
+        network.run_for(1);
+        let bundle = network.seal_bundle();
+        network.relays[1 - network.used_relays[0]].bundles.push_back(bundle);
+    }
+    assert!(network.used_relays.len() == 2, "the viewer kept its relay, with {} gaps", network.gap_sizes.len());
 }

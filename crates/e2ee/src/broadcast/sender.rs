@@ -295,7 +295,7 @@ impl BroadcastSender {
     pub fn finish_partial_bundle(&mut self, now: Now, pending_frames: &[OutgoingFrame]) -> Bytes {
         let heartbeat = Heartbeat {
             timestamp_ms: self.schedule.sealer.get_timestamp_ms(now.instant),
-            is_paused: !self.schedule.is_view_fresh(now.instant),
+            pause_time: (!self.schedule.is_view_fresh(now.instant)).then_some(now.wall),
             admission_delay_ms: self.get_admission_delay(now).as_millis().try_into().unwrap_or(u32::MAX),
             has_ended: self.has_ended,
         };

@@ -15,6 +15,7 @@ pub use self::layer::{Layer, LayerSet, MAX_LAYER_COUNT, PendingRenditions};
 use crate::codec::{self, DecodeError};
 use crate::id::{StreamId, hash_parts};
 use crate::identity::{Identity, Signature, UnverifiedSignature, VerifyingKey};
+use crate::time::UnixTime;
 
 /// The largest frame payload that a sender accepts.
 pub const MAX_FRAME_LENGTH: usize = 1024 * 1024;
@@ -33,8 +34,9 @@ const SIGNATURE_CONTEXT: &str = "blindrelay bundle";
 pub struct Heartbeat {
     /// When the bundle was signed, on the clock of [`FrameHeader::timestamp_ms`].
     pub timestamp_ms: u64,
-    /// Whether the publisher lacks a fresh roster view, and so admits no viewer.
-    pub is_paused: bool,
+    /// The publisher's wall clock, if it lacks a fresh roster view and so admits no viewer. A joiner has no other
+    /// evidence of the heartbeat's age.
+    pub pause_time: Option<UnixTime>,
     /// Whether the publisher has ended the broadcast. The bundle's layers then hold the final frame counts.
     pub has_ended: bool,
     /// How long the oldest unanswered hellos have waited, or 0 without a queue.

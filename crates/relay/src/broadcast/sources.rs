@@ -146,7 +146,8 @@ impl Neighbor {
     fn find_withholding(&mut self, now: Instant, bundle: &Bundle<'_>, rtt: Duration) -> Option<FailoverReason> {
         let has_keys = bundle.generation < self.next_generation.max(FIRST_GENERATION + 1);
         self.lacks_keys_since = if has_keys { None } else { self.lacks_keys_since.or(Some(now)) };
-        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.is_paused || heartbeat.admission_delay_ms > 0) {
+        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.pause_time.is_some() || heartbeat.admission_delay_ms > 0)
+        {
             self.unanswered_since = None;
         }
         let is_overdue = |since: Option<Instant>, timeout| since.is_some_and(|since| now >= since + timeout + rtt);
