@@ -252,3 +252,5 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-slide-show-join](bug-slide-show-join.md) | A joiner got no key for the current slide |
 | [bug-webtransport-throttling](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |
 | [bug-zone-ignored](bug-zone-ignored.md) | With one relay down, calls and standby relays ignored zones |
+| [bug-replayed-pause](bug-replayed-pause.md) | A relay held joiners with the heartbeats of an earlier pause |
+| [bug-invite-outlives-relay-limit](bug-invite-outlives-relay-limit.md) | A source does not ask its invite's last relay (open) |

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
+use blindrelay_client::RelayBudget;
 use blindrelay_proto::{HostName, Manifest, NodeEndpoint, Reachable, RelayEntry};
 
 use crate::context::Context;
@@ -102,6 +103,10 @@ fn describe_lost_addresses(previous: &Manifest, next: &Manifest) -> Option<Strin
              remaining addresses and names, or if its holder cannot reach them"
         )
     };
+    if lost_count > 0 && lost_count < relay_count {
+        let max_count = RelayBudget::DEFAULT_MAX_COUNT;
+        consequence += &format!("; without --max-relays, a source asks only up to {max_count} of its invite's relays");
+    }
     for name in stale_names {
         consequence += &format!("; no relay has the port of the bootstrap name {name}");
     }

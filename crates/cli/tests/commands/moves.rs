@@ -106,6 +106,14 @@ fn sign_warns_about_moved_relays_unless_every_version_had_the_bootstrap_name() {
 }
 
 #[test]
+fn sign_warns_that_a_source_may_not_ask_the_remaining_relay() {
+    let hosts = create_hosts();
+    let added_relay = create_hosts().lines().find(|line| line.starts_with("relay")).unwrap().replace(":7400", ":7600");
+    let [_, warning] = sign_versions([&format!("{hosts}{added_relay}\n"), &hosts]);
+    assert!(warning.contains("a source asks only up to 6 of its invite's relays"), "{warning}");
+}
+
+#[test]
 fn sign_warns_if_the_relays_leave_the_port_of_the_bootstrap_name() {
     let named = create_hosts() + "bootstrap localhost:7400\n";
     let [_, warning] = sign_versions([&named, &named.replace("127.0.0.1:7400", "127.0.0.1:7500")]);

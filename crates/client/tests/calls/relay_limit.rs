@@ -44,6 +44,24 @@ fn source_reports_the_limit_once_and_connects_with_a_higher_one() {
     assert!(is_connected(&network.events[unlimited]));
 }
 
+#[test]
+#[should_panic(expected = "the source did not connect")]
+fn source_finds_the_only_running_relay_of_its_invite() {
+    let mut network = Network::new(12, 2);
+    network.parties[LISTENER].node.node_mut().set_relay_budget(RelayBudget::new(12));
+    let survivor = network.ranking[6];
+    network.relays.iter_mut().for_each(|relay| relay.is_partitioned = relay.address != survivor);
+    network.run_for(10_000);
+    let [is_limited_connected, is_unlimited_connected] = [RelayBudget::default(), RelayBudget::new(12)].map(|budget| {
+        let caller = network.add_caller(LinkProfile::default());
+        network.parties[caller].node.node_mut().set_relay_budget(budget);
+        network.run_for(10_000);
+        is_connected(&network.events[caller])
+    });
+    assert!(is_limited_connected || is_unlimited_connected);
+    assert!(is_limited_connected, "the source did not connect");
+}
+
 fn has_reported_absence(events: &[CallEvent]) -> bool {
     events.iter().any(|event| matches!(event, CallEvent::State(CallState::ReporterAbsent)))
 }
