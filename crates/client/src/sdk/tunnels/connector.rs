@@ -269,7 +269,7 @@ async fn confined_client_keeps_an_abandoned_connection_open() {
     let gateway = Gateway { url: format!("ws://{address}/"), certificate_hash: None };
     let accept_connection = async {
         let (stream, _) = listener.accept().await.unwrap();
-        stream.readable().await.unwrap();
+        stream.peek(&mut [0]).await.unwrap();
         stream
     };
     let mut stream = tokio::select! {
