@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use blindrelay_client::admin::{Register, SubscriberState};
 use blindrelay_client::store::{
-    CredentialFile, CredentialList, Envelope, FormatError, InviteList, Kind, ManifestFile, OrganizationKey, PrivateKey,
-    Record, SubscriberList, TicketFile, read_text,
+    CredentialFile, CredentialList, Envelope, FormatError, InviteList, InviteRevocations, Kind, ManifestFile,
+    OrganizationKey, PrivateKey, Record, SubscriberList, TicketFile, read_text,
 };
 use blindrelay_client::{Invite, PublicIdentity, Role, Serial, SubscriberId, Trust, UnixTime, ViewerAccess};
 use strum::IntoEnumIterator;
@@ -141,4 +141,19 @@ fn reporter_samples_open() {
     let (invite, list) = (load_sample::<Invite>(), load_sample::<InviteList>());
     assert_eq!(load_trust().verify(&invite.pass, WALL).unwrap().invite, list.entries["source"].id);
     assert_eq!(invite.psk, list.entries["source"].psk);
+}
+
+#[test]
+fn restored_invite_list_loads_without_its_revoked_invites() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, link_path) = (directory.path().join("reporter.invites"), directory.path().join("link"));
+    let list = load_sample::<InviteList>();
+    list.save(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &link_path).unwrap();
+    let (name, entry) = list.entries.first_key_value().unwrap();
+    assert!(InviteList::load(&path).unwrap().entries.contains_key(name));
+    InviteRevocations::new(&path, &[0; 32]).insert(entry, &path).unwrap();
+    for path in [path, link_path] {
+        assert!(!InviteList::load(path).unwrap().entries.contains_key(name));
+    }
 }

@@ -50,6 +50,11 @@ impl OutgoingFrame {
         if self.frame.track == Track::Video { self.rendition } else { 0 }
     }
 
+    /// Returns the length of the payload and the codec parameters, or `padded_length` if that is greater.
+    pub fn get_content_length(&self) -> usize {
+        (self.frame.payload.len() + self.description.codec_parameters.len()).max(self.padded_length)
+    }
+
     /// Fails with [`SealError::TooLarge`] or [`SealError::InvalidRendition`] if no sender accepts the frame.
     pub fn check_limits(&self) -> Result<(), SealError> {
         if self.frame.payload.len().max(self.padded_length) > MAX_FRAME_LENGTH

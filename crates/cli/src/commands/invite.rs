@@ -4,14 +4,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::store::{self, CredentialFile, Record};
+use blindrelay_client::store::{self, CredentialFile, InviteStatus, Record};
 use blindrelay_proto::{Entropy, Trust, UnixTime};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
 use super::companion::find_companion_list;
 use super::delivery::SecretDestination;
-use super::invite_revocations::InviteStatus;
 use super::invite_store::InviteStore;
 use crate::context::{Context, MANIFEST_PATH};
 use crate::expiry::{describe_state, format_time, parse_duration};

@@ -11,14 +11,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::store::{
-    CredentialFile, DirectoryLock, Envelope, FileError, FormatError, InviteEntry, InviteList, ListKey, Record,
-    StagedFile, resolve_link,
+    CredentialFile, DirectoryLock, Envelope, FileError, FormatError, InviteEntry, InviteList, InviteRevocations,
+    InviteStatus, ListKey, Record, StagedFile, resolve_link,
 };
-use blindrelay_proto::codec;
-use blindrelay_proto::identity::derive_secret;
 use zeroize::Zeroizing;
 
-use super::invite_revocations::{InviteRevocations, InviteStatus};
 use crate::failure::failure;
 use crate::output::format_count;
 
@@ -39,9 +36,8 @@ pub struct InviteStore {
 impl InviteStore {
     /// Returns the store at `path` of the reporter `credential`, which was read from `credential_path`.
     pub fn new(path: &Path, credential: &CredentialFile, credential_path: &Path) -> Result<Self> {
-        let identity = Zeroizing::new(codec::encode(&credential.signer.identity));
         let store = Self {
-            confirmation_key: derive_secret(&identity, "blindrelay invite confirmations"),
+            confirmation_key: InviteRevocations::derive_key(credential),
             path: std::path::absolute(path)?,
             credential_path: std::path::absolute(credential_path)?,
             key: credential.derive_list_key(),

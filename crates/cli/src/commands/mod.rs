@@ -9,7 +9,6 @@ pub mod dev;
 mod dev_player;
 mod discarded_forks;
 pub mod invite;
-mod invite_revocations;
 pub mod invite_store;
 pub mod key;
 pub mod manifest;

@@ -207,7 +207,7 @@ impl CallNode {
         self.check_sending()?;
         let frame = frame.into();
         let track = frame.frame.track;
-        let payload_length = frame.frame.payload.len();
+        let payload_length = frame.get_content_length();
         if track != Track::Video {
             self.sender.renditions.record_other_frame(now.instant, payload_length);
         }

@@ -92,8 +92,7 @@ impl DeliveryTracker {
     /// Records a sealed frame of the open bundle.
     pub fn record_frame(&mut self, now: Instant, frame: &OutgoingFrame, mode: InputMode) {
         self.sealed_counts[usize::from(frame.get_layer())] += 1;
-        let plaintext_length = frame.frame.payload.len() + frame.description.codec_parameters.len();
-        self.open_length += plaintext_length.max(frame.padded_length) + FRAME_OVERHEAD;
+        self.open_length += frame.get_content_length() + FRAME_OVERHEAD;
         self.hold.record_frame(now, mode);
         if frame.get_layer() > 0 {
             self.video_hold.record_frame(now, mode);

@@ -235,6 +235,13 @@ impl Call {
     }
 }
 
+/// A [`CallHandle`] that waits to send holds the driver, so the driver's own drop may never come.
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.driver.request_stop();
+    }
+}
+
 /// One call of a reporter. Once that call has ended, frames fail with [`SealError::Paused`] and the other methods do
 /// nothing. Dropping the handle does not end the call, and holding it does not keep the [`Call`] running.
 #[derive(Clone)]

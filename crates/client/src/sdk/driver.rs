@@ -318,7 +318,8 @@ impl<N: Driven> Driver<N> {
         }
     }
 
-    fn request_stop(&self) {
+    /// Starts a graceful shutdown, without waiting for it.
+    pub fn request_stop(&self) {
         self.shared.is_stop_requested.store(true, Ordering::Release);
         self.waker.wake();
     }
@@ -336,6 +337,7 @@ struct Runner<N: Driven> {
     event_loop: EventLoop,
     /// `None` if the application has chosen the address.
     port_rotation: Option<PortRotation>,
+    /// [`Driver::close`] returns when this is dropped, so it follows the fields that hold sockets.
     requests: mpsc::Receiver<Request<N>>,
     send_requests: mpsc::Receiver<Request<N>>,
     jobs: JobPool<Command<N>>,
@@ -449,7 +451,6 @@ impl<N: Driven> Runner<N> {
 impl<N: Driven> Drop for Runner<N> {
     fn drop(&mut self) {
         self.send_requests.close();
-        self.requests.close();
         self.shared.events.close();
     }
 }

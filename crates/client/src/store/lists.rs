@@ -1,6 +1,7 @@
 //! The private lists that an organization, an administrator and a reporter keep. They contain names.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use blindrelay_proto::id::normalize_name;
 use blindrelay_proto::{
@@ -10,7 +11,8 @@ use blindrelay_roster::{Register, SubscriberState};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{FormatError, Kind, Record};
+use super::invite_revocations::has_revocation;
+use super::{FileError, FormatError, Kind, Record, load_record, resolve_link};
 use crate::names::{normalize_channel_name, normalize_subscriber_name};
 
 /// The credentials that an organization has issued, so that one can be revoked after its file is lost.
@@ -225,6 +227,18 @@ pub struct InviteList {
 
 impl Record for InviteList {
     const KIND: Kind = Kind::InviteList;
+
+    /// Leaves out the invites whose revocation is recorded beside the list, which may be an older copy.
+    fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let (path, target_path) = (path.as_ref(), resolve_link(path.as_ref()));
+        let mut entries = BTreeMap::new();
+        for (name, entry) in load_record::<Self>(path)?.entries {
+            if !has_revocation(path, &entry)? && !has_revocation(&target_path, &entry)? {
+                entries.insert(name, entry);
+            }
+        }
+        Ok(Self { entries })
+    }
 }
 
 /// What a listener needs to accept calls under one invite.

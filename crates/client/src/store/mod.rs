@@ -16,6 +16,7 @@
 mod access;
 mod envelope;
 mod file;
+mod invite_revocations;
 mod keys;
 mod lists;
 mod manifest;
@@ -33,6 +34,7 @@ pub use blindrelay_proto::TicketFile;
 pub use blindrelay_proto::text::{FormatError, Kind};
 pub use envelope::{Envelope, ListKey};
 pub use file::{FileError, read_text};
+pub use invite_revocations::{InviteRevocations, InviteStatus};
 pub use keys::{CredentialFile, OrganizationKey, PrivateKey};
 pub use lists::{
     CredentialEntry, CredentialList, InviteEntry, InviteList, ListedTicket, SubscriberEntry, SubscriberList,
@@ -75,11 +77,15 @@ pub trait Record: Serialize + DeserializeOwned {
 
     /// Reads an unencrypted record from the file at `path`.
     fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
-        Envelope::load(path.as_ref())?.open(None).map_err(|cause| FileError::format(path.as_ref(), cause))
+        load_record(path.as_ref())
     }
 
     /// Atomically replaces the file at `path`, or creates it with mode 0600.
     fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
         StagedFile::with_line(path.as_ref(), &self.to_text())?.replace()
     }
+}
+
+fn load_record<R: Record>(path: &Path) -> Result<R, FileError> {
+    Envelope::load(path)?.open(None).map_err(|cause| FileError::format(path, cause))
 }

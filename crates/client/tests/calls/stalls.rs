@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_client::{CallEvent, Frame, LinkProfile, Track};
+use blindrelay_client::{CallEvent, Frame, LinkProfile, OutgoingFrame, Track};
 use blindrelay_proto::Entropy;
 
 use crate::network::{LISTENER, Network};
@@ -104,6 +104,23 @@ fn unpaced_source_loses_no_frame_at_the_start_of_a_narrow_link() {
         let frames = network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_)));
         assert_eq!(frames.count(), 60, "seed {seed}");
     }
+}
+
+#[test]
+fn padding_counts_in_the_backlog() {
+    let mut network = Network::new(1, 0);
+    let source = network.add_caller(LinkProfile { bandwidth_kbps: 500.0, ..Default::default() });
+    network.run_for(2000);
+    let mut frame = OutgoingFrame::from(Frame { track: Track::Data, is_keyframe: false, payload: vec![0; 20].into() });
+    frame.padded_length = 2000;
+    for _ in 0..200 {
+        while network.parties[source].node.node().get_backlog(network.now.instant) > MAX_BACKLOG {
+            network.run_for(1);
+        }
+        network.parties[source].node.node_mut().send_frame(network.now, frame.clone()).unwrap();
+    }
+    network.run_for(3000);
+    assert_eq!(network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count(), 200);
 }
 
 #[test]

@@ -2,13 +2,15 @@
 
 use std::time::{Duration, Instant};
 
+use blindrelay_client::store::create_invite;
 use blindrelay_client::{
-    Call, CallEvent, Error, Frame, LinkProfile, NetworkOptions, Publisher, Track, Viewer, ViewerEvent,
+    Call, CallEvent, CallState, Error, Frame, LinkProfile, NetworkOptions, Publisher, Track, Viewer, ViewerEvent,
 };
+use blindrelay_proto::{Entropy, Role};
 
 use crate::broadcast::{FRAME_INTERVAL, start_publisher_with};
-use crate::call::start_reporter;
-use crate::cluster::{Cluster, get_loopback_options};
+use crate::call::{start_reporter, wait_for_safety_code};
+use crate::cluster::{Cluster, get_expiry, get_loopback_options};
 use crate::{TIMEOUT, run_while_sending, wait_for_event};
 
 /// These frames take 5 s at the rate of [`get_slow_options`], which is longer than the sender's cache retains them.
@@ -110,4 +112,24 @@ async fn live_frames_at_twice_the_link_rate_are_dropped_instead_of_delayed() {
     assert!(ages.len() > LIVE_FRAME_COUNT as usize / 5, "{} frames arrived", ages.len());
     assert!(late_count > 0);
     assert_eq!(counters.get("late_frame_dropped"), late_count);
+}
+
+#[tokio::test]
+async fn dropping_a_call_hangs_up_while_its_handles_wait_to_send() {
+    let cluster = Cluster::start_with(&[1], 100);
+    let signer = cluster.issue_signer(Role::Reporter);
+    let (invite, entry) = create_invite(&signer, &cluster.trust, get_expiry(), &mut Entropy::from_system());
+    let reporter = Call::listen(signer, cluster.trust.clone(), [entry], &get_slow_options()).unwrap();
+    let source = Call::dial(invite, &get_loopback_options()).unwrap();
+    let handle = reporter.get_handle(wait_for_event!(reporter, CallEvent::Incoming { call, .. } => call));
+    wait_for_safety_code(&reporter).await;
+    let frame = Frame { track: Track::Data, is_keyframe: false, payload: vec![0; FRAME_LENGTH].into() };
+    let tasks =
+        Vec::from_iter(std::iter::repeat_n((handle, frame), 32).map(|(handle, frame)| {
+            tokio::spawn(async move { while handle.send_frame(frame.clone()).await.is_ok() {} })
+        }));
+    wait_for_event!(source, CallEvent::Frame(_));
+    drop(reporter);
+    tokio::time::timeout(TIMEOUT, futures_util::future::join_all(tasks)).await.expect("the handles still send");
+    wait_for_event!(source, CallEvent::State(CallState::Ended(_)));
 }

@@ -17,6 +17,15 @@ struct IdleNode {
     event_time: Option<Instant>,
     /// Whether to report the event when the shutdown times out.
     has_last_event: bool,
+    slow_drop: Option<SlowDrop>,
+}
+
+struct SlowDrop;
+
+impl Drop for SlowDrop {
+    fn drop(&mut self) {
+        std::thread::sleep(Duration::from_millis(300));
+    }
 }
 
 struct JobsCompleted;
@@ -137,4 +146,15 @@ async fn shutdown_that_times_out_delivers_the_last_events() {
     driver.call(|node, _| node.has_last_event = true).await.unwrap();
     driver.close().await;
     assert!(driver.next_event().await.is_some());
+}
+
+/// The node is dropped before the socket, so a slow drop shows an early return.
+#[tokio::test]
+async fn close_returns_after_the_socket_is_closed() {
+    let bind_address = Some(std::net::UdpSocket::bind("127.0.77.1:0").unwrap().local_addr().unwrap());
+    let options = NetworkOptions { bind_address, ..get_loopback_options() };
+    let driver = spawn_driver(&options).unwrap();
+    driver.call(|node, _| node.slow_drop = Some(SlowDrop)).await.unwrap();
+    driver.close().await;
+    spawn_driver(&options).unwrap();
 }

@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use blindrelay_client::store::{FileError, InviteEntry};
+use blindrelay_proto::codec;
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_roster::storage::FileIdentity;
 use data_encoding::HEXLOWER;
@@ -17,19 +17,25 @@ use nix::sys::stat::Mode;
 use nix::unistd::{UnlinkatFlags, unlinkat};
 use zeroize::Zeroizing;
 
+use super::{CredentialFile, FileError, InviteEntry};
+
 const TAG_LENGTH: usize = 16;
 
 /// What the records say about an invite. Of two directories, the one with the greater value decides.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[expect(clippy::exhaustive_enums, reason = "a listener must decide each status")]
 pub enum InviteStatus {
     /// The confirmation is missing or is a copy, so a revocation may be missing too.
     Unconfirmed,
     /// Another credential has issued the invite, so its source dials another line.
     Foreign,
+    /// A listener accepts the invite.
     Confirmed,
+    /// The reporter has revoked it.
     Revoked,
 }
 
+/// The records of one list.
 pub struct InviteRevocations<'a> {
     directory: PathBuf,
     key: &'a [u8; 32],
@@ -44,10 +50,33 @@ fn get_confirmation_name(entry: &InviteEntry) -> String {
     get_revocation_name(entry) + ".confirmed"
 }
 
+/// Returns whether the records of the list at `list_path` hold a revocation of `entry`.
+pub(super) fn has_revocation(list_path: &Path, entry: &InviteEntry) -> Result<bool, FileError> {
+    let directory = get_directory(list_path);
+    find_revocation(&directory, entry).map_err(|cause| FileError::Read { path: directory, cause })
+}
+
+fn get_directory(list_path: &Path) -> PathBuf {
+    list_path.with_added_extension("revoked")
+}
+
+fn find_revocation(directory: &Path, entry: &InviteEntry) -> io::Result<bool> {
+    match directory.join(get_revocation_name(entry)).symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
 impl<'a> InviteRevocations<'a> {
-    /// Returns the records of the list at `list_path`. `key` is a secret of the reporter's credential.
+    /// Returns the key of the records of the reporter `credential`.
+    pub fn derive_key(credential: &CredentialFile) -> Zeroizing<[u8; 32]> {
+        let identity = Zeroizing::new(codec::encode(&credential.signer.identity));
+        derive_secret(&identity, "blindrelay invite confirmations")
+    }
+
+    /// Returns the records of the list at `list_path`. `key` is from [`derive_key`](Self::derive_key).
     pub fn new(list_path: &Path, key: &'a [u8; 32]) -> Self {
-        Self { directory: list_path.with_added_extension("revoked"), key }
+        Self { directory: get_directory(list_path), key }
     }
 
     /// Returns the contents of the confirmation `file`: a tag of the credential, and one of the entry and the file.
@@ -60,11 +89,11 @@ impl<'a> InviteRevocations<'a> {
             .concat())
     }
 
+    /// Returns the status of `entry`, which the list holds under `name`.
     pub fn get_status(&self, name: &str, entry: &InviteEntry) -> Result<InviteStatus, FileError> {
-        let read_status = || {
-            match self.directory.join(get_revocation_name(entry)).symlink_metadata() {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                result => return result.map(|_| InviteStatus::Revoked),
+        let read_status = || -> io::Result<_> {
+            if find_revocation(&self.directory, entry)? {
+                return Ok(InviteStatus::Revoked);
             }
             let (file, mut tags) = (File::open(self.directory.join(get_confirmation_name(entry)))?, Vec::new());
             let expected_tags = self.compute_tags(name, entry, &file)?;

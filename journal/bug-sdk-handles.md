@@ -1,0 +1,10 @@
+# A dropped call kept sending, and three other faults of the SDK
+
+**Found by** a model tester of the SDK, with programs of their own. No attempt failed, and no cost was measured.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A source still heard the reporter 20 s after the reporter's `Call` was dropped | Each `CallHandle` that waited for backpressure held the driver, whose drop requests the stop | `Call` requests the stop when it is dropped | `dropping_a_call_hangs_up_while_its_handles_wait_to_send` |
+| A listener that read its list with `InviteList::load` connected a revoked invite after a restore of the list | Only the commands read the records of revocations | The records are part of `store`, and `load` applies the revocations. Confirmations need the credential, so a program checks those itself | `restored_invite_list_loads_without_its_revoked_invites` |
+| 160 of 200 padded data frames were lost on a lossless link | The backlog counted payloads without their padding | Calls and publishers count both | `padding_counts_in_the_backlog` |
+| After `close`, 5 to 22% of the starts on the same address failed | `close` returned before the socket was dropped | It returns after that | `close_returns_after_the_socket_is_closed` |
