@@ -285,3 +285,22 @@ fn renditions_with_different_b_frame_counts_are_grouped_by_picture() {
         assert_eq!(decode_stream(&copy, "v"), expected, "{counts}");
     }
 }
+
+/// A call sends every rendition as the first.
+#[test]
+fn change_of_rendition_in_a_call_omits_the_leading_pictures() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let source = encode_stream(3, "-map 0 -map 0 -c:v mpeg2video -bf 2 -g 15 -q:v:0 4 -q:v:1 20");
+    let expected = ["v:0", "v:1"].map(|selector| decode_stream(&source, selector)).concat();
+    let mut keyframe_count = 0;
+    let select_unit = |group: &Vec<AccessUnit>| {
+        keyframe_count += usize::from(group[0].is_keyframe);
+        AccessUnit { rendition: 1, ..group[keyframe_count % 2].clone() }
+    };
+    let units = Vec::from_iter(demultiplex([&source[..]]).0.iter().map(select_unit));
+    let hashes = decode_stream(&multiplex(&units), "v");
+    let wrong_count = hashes.iter().filter(|hash| !expected.contains(hash)).count();
+    assert!(hashes.len() > 70 && wrong_count == 0, "{wrong_count} of {} pictures are wrong", hashes.len());
+}

@@ -23,6 +23,8 @@ use crate::{
 const MAX_WAITING_PICTURE_COUNT: usize = 2;
 /// B-frames put a rendition ahead of one without them by at most this many pictures, the limit of H.264 and HEVC.
 const MAX_REORDERED_PICTURE_COUNT: usize = 16;
+/// Separates the picture indexes of the renditions. A call sends each as rendition 1, so only the index shows a change.
+const RENDITION_INDEX_OFFSET: u16 = 1 << 13;
 
 /// What a [`Demultiplexer`] has left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -218,7 +220,7 @@ impl Demultiplexer {
                 assembler: PictureAssembler::default(),
                 keyframes: KeyframeDetector::default(),
                 needs_keyframe: true,
-                next_index: 0,
+                next_index: u16::from(rendition - 1) * RENDITION_INDEX_OFFSET,
                 keyframe_delay_us: 0,
                 pictures: VecDeque::new(),
             };
