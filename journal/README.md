@@ -114,6 +114,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-audio-padding-doubles](bug-audio-padding-doubles.md) | Audio of exactly the stated maximum was padded to twice that |
 | [bug-call-data-lost-at-move](bug-call-data-lost-at-move.md) | A change of path right after an outage lost data frames |
 | [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
+| [bug-call-rendition-change](bug-call-rendition-change.md) | A call's change of rendition wrote wrong pictures |
 | [bug-close-loses-last-events](bug-close-loses-last-events.md) | A stall during `Call::close` suppressed the last events |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
 | [bug-confirmation-shows-void-ticket](bug-confirmation-shows-void-ticket.md) | After `sync --yes`, a void ticket of 0.1.0 was shown as active |
@@ -151,6 +152,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-overload-collapse](bug-overload-collapse.md) | An overloaded cluster collapsed and stayed down |
 | [bug-padding-outlives-call](bug-padding-outlives-call.md) | One audio frame enlarged the padding of all later calls |
 | [bug-passphrase-flags](bug-passphrase-flags.md) | A passphrase consumed the media, or encrypted nothing |
+| [bug-paused-receiver-skips-frames](bug-paused-receiver-skips-frames.md) | A paused receiver skipped fresh frames |
 | [bug-piped-listener-answers](bug-piped-listener-answers.md) | A listener with piped input accepted calls without asking |
 | [bug-plain-subscriber-list](bug-plain-subscriber-list.md) | A plain subscriber list was accepted for an encrypted one |
 | [bug-positions-across-memberships](bug-positions-across-memberships.md) | Snapshots from before a roster change or an accepted loss went unnoticed |

@@ -10,7 +10,7 @@ resumed. That trusts no relay, and needs no handshake. A viewer does the same wh
 With an honest relay, that covered a resumed clock at an age of 2 s, but not at 1 s.
 
 **Cost.** A plain pause of 1 s or more loses its frames and those of a one-way delay, as a reported gap. Video returns at the next
-keyframe. No message changes.
+keyframe. No message changes. [A later fix](bug-paused-receiver-skips-frames.md) limits this cost, and most of what follows, to whole machines.
 
 ## What remains
 

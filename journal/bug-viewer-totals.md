@@ -14,6 +14,8 @@ ways of stopping. The other tests there cover long outages, `reception.rs` cover
 
 **Failed attempt.** Without the relay's longer retention the scripts passed, because another viewer or a link that had not yet timed out kept the stream.
 A simulated lone viewer with an outage of 11 s still missed the end.
+A first version reported omitted video at any audio frame, also between two consecutive ones. The testbed counted that as a false gap,
+so the report now waits for an audio frame that directly follows a missing picture.
 
 **Cost.** A relay keeps an ended stream's cache and its link to a parent for 10 minutes. Omitted video yields a gap event each second instead of one.
 

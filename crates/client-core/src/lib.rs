@@ -21,6 +21,7 @@ pub use publisher::{
     PublisherStatus, UplinkStatus,
 };
 pub use relay_connection::RelayFault;
+pub use suspension::RestoreCheck;
 pub use viewer::{Rendition, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 
 /// A client whose driver stores its manifests, or finds newer ones when none of its relays answers.

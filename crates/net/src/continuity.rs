@@ -13,6 +13,8 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use socket2::{SockRef, TcpKeepalive};
 
+use crate::clock::get_instant;
+
 /// The shortest interval that the kernel accepts.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The timer wheel rounds [`KEEPALIVE_INTERVAL`] up by at most 80 ms, and a tick takes at most 10 ms.
@@ -35,6 +37,14 @@ impl KeepaliveSample {
         let count = self.segment_count.wrapping_sub(earlier.segment_count);
         self.idle_duration <= MAX_KEEPALIVE_INTERVAL && elapsed <= (MAX_KEEPALIVE_INTERVAL * count).max(SAMPLE_INTERVAL)
     }
+
+    /// Returns whether the time since `step_time` may be a clock jump of 1 s that fits into one keepalive interval.
+    fn may_hide_clock_jump(&self, step_time: Instant) -> bool {
+        let gap = self.time - step_time;
+        let duration_without_keepalive = self.idle_duration.max(gap.saturating_sub(self.idle_duration));
+        gap <= MAX_KEEPALIVE_INTERVAL + SAMPLE_INTERVAL
+            && duration_without_keepalive + SAMPLE_INTERVAL >= KEEPALIVE_INTERVAL
+    }
 }
 
 /// Tells a pause of this process from the restore of a snapshot. A pause of the whole machine counts as a restore.
@@ -46,6 +56,10 @@ pub struct ContinuityMonitor {
     counter_inode: u64,
     step_count: u64,
     was_rolled_back: bool,
+    /// When `detect_restore` noticed a restore, until its caller's clock reading follows that time.
+    restore_time: Option<Instant>,
+    /// The time of the previous call of `detect_restore`.
+    step_time: Instant,
     /// Both ends of an idle loopback connection. The first sends keepalive probes.
     streams: [TcpStream; 2],
     next_connection_check: Instant,
@@ -75,6 +89,8 @@ impl ContinuityMonitor {
             counter_file,
             step_count: 0,
             was_rolled_back: false,
+            restore_time: None,
+            step_time: Instant::ZERO,
             samples: [kernel::read_sample(&streams[0])?; 2],
             streams,
             next_connection_check: Instant::ZERO,
@@ -102,6 +118,20 @@ impl ContinuityMonitor {
         {
             self.samples = [self.samples[1], sample];
         }
+    }
+
+    /// Records a step at `now`, and returns whether a restore may precede it. `has_clock_gap` states that the owner has not
+    /// run for a while, which only the restore of a whole machine needs.
+    pub fn detect_restore(&mut self, now: Instant, has_clock_gap: bool) -> bool {
+        let step_time = std::mem::replace(&mut self.step_time, now);
+        let is_discontinuous =
+            has_clock_gap && (!self.verify_continuity() || self.samples[1].may_hide_clock_jump(step_time));
+        self.record_step(now);
+        if std::mem::take(&mut self.was_rolled_back) || is_discontinuous {
+            self.restore_time = Some(get_instant());
+        }
+        // `now` may have been read before the snapshot, so the restore is reported again with a later reading.
+        self.restore_time.take_if(|time| *time <= now).or(self.restore_time).is_some()
     }
 
     fn increment_counter(&mut self) {
@@ -175,7 +205,11 @@ mod kernel {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
-    use crate::clock::get_instant;
+
+    fn create_sample(time_ms: u64, segment_count: u32, idle_ms: u64) -> KeepaliveSample {
+        let time = Instant::ZERO + Duration::from_millis(time_ms);
+        KeepaliveSample { time, segment_count, idle_duration: Duration::from_millis(idle_ms) }
+    }
 
     #[test]
     fn pause_of_the_process_is_continuous() {
@@ -194,6 +228,18 @@ mod tests {
         monitor.record_step(get_instant());
         assert!(!monitor.verify_continuity());
         assert!(monitor.verify_continuity());
+    }
+
+    #[test]
+    fn restore_is_reported_without_a_clock_gap_until_the_clock_reading_follows_it() {
+        let (mut monitor, snapshot_time) = (ContinuityMonitor::new().unwrap(), get_instant());
+        let saved_count = monitor.step_count;
+        assert!(!monitor.detect_restore(snapshot_time, false));
+        std::thread::sleep(Duration::from_millis(1));
+        monitor.step_count = saved_count;
+        assert!((0..2).all(|_| monitor.detect_restore(snapshot_time, false)));
+        assert!(monitor.detect_restore(get_instant(), false));
+        assert!(!monitor.detect_restore(get_instant(), false));
     }
 
     #[test]
@@ -216,11 +262,6 @@ mod tests {
     /// An overdue timer fires once. A suspended kernel does not count the idle time either.
     #[test]
     fn clock_jump_without_keepalives_is_detected() {
-        let create_sample = |time_ms, segment_count, idle_ms| KeepaliveSample {
-            time: Instant::ZERO + Duration::from_millis(time_ms),
-            segment_count,
-            idle_duration: Duration::from_millis(idle_ms),
-        };
         for (time_ms, count, idle_ms, expected) in [
             (2_500, 2, 452, true),
             (1_010, 0, 1_010, true),
@@ -232,5 +273,19 @@ mod tests {
             let sample = create_sample(time_ms, count, idle_ms);
             assert_eq!(sample.is_continuous_with(&create_sample(0, 0, 0)), expected, "{sample:?}");
         }
+    }
+
+    /// The snapshot is taken `phase_ms` after a keepalive, whose timer has a period of 1,024 ms.
+    #[test]
+    fn every_clock_jump_of_a_second_is_detected() {
+        for (phase_ms, jump_ms) in (0..1024).flat_map(|phase_ms| (1000..1300).map(move |jump_ms| (phase_ms, jump_ms))) {
+            let earlier = create_sample(0, 0, phase_ms);
+            for sample in [create_sample(jump_ms, 0, phase_ms + jump_ms), create_sample(jump_ms + 20, 1, 20)] {
+                let is_detected = !sample.is_continuous_with(&earlier) || sample.may_hide_clock_jump(earlier.time);
+                assert!(is_detected, "{earlier:?} {sample:?}");
+            }
+        }
+        assert!(!create_sample(1050, 1, 500).may_hide_clock_jump(Instant::ZERO));
+        assert!(!create_sample(1200, 1, 100).may_hide_clock_jump(Instant::ZERO));
     }
 }

@@ -40,7 +40,7 @@ pub use self::relay_budget::RelayBudget;
 use self::sender::MediaSender;
 use crate::TrustHolder;
 use crate::relay_connection::{Membership, RANKED_POLICY, RelayConnection};
-use crate::suspension::was_suspended;
+use crate::suspension::{RestoreCheck, detect_restore, was_suspended};
 
 /// The call counts as reconnecting after this much silence.
 const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -90,6 +90,7 @@ pub struct CallNode {
     last_packet: Instant,
     /// When the driver last passed a datagram or a frame, or ran the timers.
     last_run: Option<Instant>,
+    restore_check: Option<RestoreCheck>,
     next_check: Instant,
     /// Since when no frame could reach the peer, while this process ran.
     interrupted_since: Option<Instant>,
@@ -161,6 +162,7 @@ impl CallNode {
             last_frame: Instant::ZERO,
             last_packet: now.instant,
             last_run: None,
+            restore_check: None,
             next_check: now.instant,
             interrupted_since: None,
             state: CallState::Connecting,
@@ -351,12 +353,22 @@ impl CallNode {
         Some(event)
     }
 
+    /// Lets the node accept the frames of a pause that `check` shows to be no restore.
+    pub fn set_restore_check(&mut self, check: RestoreCheck) {
+        self.restore_check = Some(check);
+    }
+
     fn detect_suspension(&mut self, now: Instant) {
-        if self.last_run.is_some_and(|time| now - time >= MIN_STALL) {
+        let last_run = self.last_run.replace(now);
+        let is_suspension = was_suspended(now, last_run, || self.poll_timeout());
+        let is_restore = detect_restore(&mut self.restore_check, now, is_suspension);
+        if is_restore || last_run.is_some_and(|time| now - time >= MIN_STALL) {
             self.session.record_stall(now);
         }
-        if was_suspended(now, self.last_run.replace(now), || self.poll_timeout()) {
+        if is_restore {
             self.session.record_suspension(now);
+        }
+        if is_suspension {
             self.interrupted_since = None;
         }
     }

@@ -32,7 +32,7 @@ pub use self::renditions::Rendition;
 use self::renditions::RenditionTracker;
 use self::reorder_buffer::ReorderBuffer;
 use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection};
-use crate::suspension::was_suspended;
+use crate::suspension::{RestoreCheck, detect_restore, was_suspended};
 
 /// The settings of a [`ViewerNode`].
 #[derive(Clone, Debug)]
@@ -65,6 +65,7 @@ pub struct ViewerNode {
     publisher_activity: Option<Range<Instant>>,
     /// When the driver last passed a datagram or ran the timers.
     last_run: Option<Instant>,
+    restore_check: Option<RestoreCheck>,
     /// The last accepted frame, which may be that of an earlier run.
     last_position: Option<Position>,
     /// The newest incarnation that has signed its end.
@@ -104,6 +105,7 @@ impl ViewerNode {
             last_frame: None,
             publisher_activity: None,
             last_run: None,
+            restore_check: None,
             last_position: config.last_position,
             ended_incarnation: None,
             deferred_header: None,
@@ -212,8 +214,14 @@ impl ViewerNode {
         self.connection.close();
     }
 
+    /// Lets the node accept the frames of a pause that `check` shows to be no restore.
+    pub fn set_restore_check(&mut self, check: RestoreCheck) {
+        self.restore_check = Some(check);
+    }
+
     fn detect_suspension(&mut self, now: Instant) {
-        if was_suspended(now, self.last_run.replace(now), || self.poll_timeout()) {
+        let is_suspension = was_suspended(now, self.last_run.replace(now), || self.poll_timeout());
+        if detect_restore(&mut self.restore_check, now, is_suspension) {
             self.receiver.record_suspension(now);
         }
     }

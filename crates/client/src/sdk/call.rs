@@ -16,7 +16,7 @@ use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
 use crate::node::tunnel::CarrierEvent;
-use crate::node::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, RelayBudget, TrustHolder};
+use crate::node::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, RelayBudget, RestoreCheck, TrustHolder};
 use crate::store::InviteEntry;
 
 /// How often a bound party checks its interface. The kernel confines the traffic in between too.
@@ -385,6 +385,8 @@ impl Driven for Party {
     const CARRIER_EVENT: Option<fn(CarrierEvent) -> CallEvent> = Some(CallEvent::Carrier);
     const SET_OUTPUT_CHECK: Option<fn(&mut Self, OutputCheck)> =
         Some(|party, is_output_full| party.node.session_mut().set_output_check(is_output_full));
+    const SET_RESTORE_CHECK: Option<fn(&mut Self, RestoreCheck)> =
+        Some(|party, check| party.node.set_restore_check(check));
 
     fn take_event(&mut self) -> Option<CallEvent> {
         self.node.poll_event()

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use blindrelay_e2ee::OutputCheck;
-use blindrelay_net::{EventLoop, Interface, JobPool, Socket, Waker, get_now};
+use blindrelay_net::{ContinuityMonitor, EventLoop, Interface, JobPool, Socket, Waker, get_now};
 use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Now, Trust};
 use tokio::sync::{mpsc, oneshot};
 
@@ -20,8 +20,8 @@ use super::shared_node::{DirectAccess, SharedNode};
 use super::tunnels::{Confinement, Tunnels};
 use super::{Error, NetworkOptions};
 use crate::discovery::fallback::DiscoveryFallback;
-use crate::node::RelayBudget;
 use crate::node::tunnel::CarrierEvent;
+use crate::node::{RelayBudget, RestoreCheck};
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
 const MAX_COMMAND_COUNT: usize = 64;
@@ -50,6 +50,8 @@ pub trait Driven: Node + Send + 'static {
     const CARRIER_EVENT: Option<fn(CarrierEvent) -> Self::Event> = None;
     /// Lets a node that confirms frames refuse them while the event queue is full. The queue then evicts none.
     const SET_OUTPUT_CHECK: Option<fn(&mut Self, OutputCheck)> = None;
+    /// Lets a node that receives frames tell a pause of the process from a restore.
+    const SET_RESTORE_CHECK: Option<fn(&mut Self, RestoreCheck)> = None;
 
     /// Returns the next event.
     fn take_event(&mut self) -> Option<Self::Event>;
@@ -155,6 +157,15 @@ impl<N: Driven> Driver<N> {
         if let Some(set_output_check) = N::SET_OUTPUT_CHECK {
             let events = events.clone();
             set_output_check(&mut node, Box::new(move || events.is_full()));
+        }
+        // Without a monitor, the node takes every pause for a restore.
+        if let Some(set_restore_check) = N::SET_RESTORE_CHECK
+            && let Ok(mut monitor) = ContinuityMonitor::new()
+        {
+            set_restore_check(
+                &mut node,
+                Box::new(move |now, has_clock_gap| monitor.detect_restore(now, has_clock_gap)),
+            );
         }
         let trust = node.get_trust().cloned();
         let local_address =

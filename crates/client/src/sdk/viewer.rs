@@ -6,7 +6,7 @@ use super::driver::{Driven, Driver};
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
 use crate::node::tunnel::CarrierEvent;
-use crate::node::{Rendition, TrustHolder, ViewerConfig, ViewerEvent, ViewerNode, ViewerState};
+use crate::node::{Rendition, RestoreCheck, TrustHolder, ViewerConfig, ViewerEvent, ViewerNode, ViewerState};
 
 /// Watches one channel. Dropping it leaves the broadcast in the background; [`close`](Self::close) also waits.
 ///
@@ -80,6 +80,7 @@ implement_media_event!(ViewerEvent, ViewerEvent::State(ViewerState::BroadcastEnd
 impl Driven for ViewerNode {
     type Event = ViewerEvent;
     const CARRIER_EVENT: Option<fn(CarrierEvent) -> ViewerEvent> = Some(ViewerEvent::Carrier);
+    const SET_RESTORE_CHECK: Option<fn(&mut Self, RestoreCheck)> = Some(Self::set_restore_check);
 
     fn take_event(&mut self) -> Option<ViewerEvent> {
         self.poll_event()

@@ -215,16 +215,30 @@ fn picture_is_sent_or_counted_when_its_rendition_ends() {
     }
 }
 
-/// The listener cannot tell the pause from a restore, after which it would output its original's frames again.
-#[test]
-#[should_panic(expected = "fresh data frames were skipped")]
-fn paused_listener_accepts_the_data_frames_that_are_still_fresh() {
-    let mut call = Call::connect(0, LinkProfile::default());
-    for (is_suspended, duration_ms) in [(false, 1000), (true, 1100), (false, 1000)] {
+fn assert_no_loss_in_pause(mut call: Call, pause_ms: u64) {
+    for (is_suspended, duration_ms) in [(false, 1000), (true, pause_ms), (false, 1000)] {
         call.network.parties[LISTENER].is_suspended = is_suspended;
         call.send_for(duration_ms, &[Track::Data]);
     }
     call.stop_parties(CALLER);
     call.assert_exact_totals(0, false);
     assert_eq!(call.get_totals(CALLER).lost_count, 0, "fresh data frames were skipped");
+}
+
+/// The listener cannot tell a pause of its whole machine from a restore, after which it would output its original's
+/// frames again.
+#[test]
+#[should_panic(expected = "fresh data frames were skipped")]
+fn paused_listener_accepts_the_data_frames_that_are_still_fresh() {
+    assert_no_loss_in_pause(Call::connect(0, LinkProfile::default()), 1100);
+}
+
+#[test]
+fn listener_accepts_the_data_frames_of_a_pause_that_is_no_restore() {
+    // A call's freshness window is 2 s, less the uncertainty about the sender's clock.
+    for pause_ms in [1100, 1300, 1500] {
+        let mut call = Call::connect(0, LinkProfile::default());
+        call.network.parties[LISTENER].node.node_mut().set_restore_check(Box::new(|_, _| false));
+        assert_no_loss_in_pause(call, pause_ms);
+    }
 }

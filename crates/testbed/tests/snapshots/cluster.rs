@@ -244,6 +244,16 @@ impl Cluster {
         }
     }
 
+    /// Gives the receiver at `port` a driver that reports a restore once if `is_restored`, and otherwise never.
+    pub fn set_restore_check(&mut self, port: u16, mut is_restored: bool) {
+        let check = Box::new(move |_, _| std::mem::take(&mut is_restored));
+        match &mut self.processes.get_mut(&port).unwrap().role {
+            Role::Viewer(node) => node.set_restore_check(check),
+            Role::Party(node) => node.set_restore_check(check),
+            _ => panic!("port {port} has no receiver"),
+        }
+    }
+
     /// Ends the recording, and delivers its datagrams again.
     pub fn replay_datagrams(&mut self) {
         self.recorded_port = None;

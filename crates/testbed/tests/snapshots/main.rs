@@ -84,6 +84,33 @@ fn viewer_that_is_restored_within_a_second_repeats_no_frame() {
     assert_ordered_output(&cluster, VIEWER, restore);
 }
 
+#[test]
+fn receiver_whose_driver_detects_a_restore_within_a_second_repeats_no_frame() {
+    for (port, age_ms) in [VIEWER, CALLER, LISTENER].into_iter().flat_map(|port| [(port, 50), (port, 300)]) {
+        let (mut cluster, restore) = (Cluster::start(), Restore { age_ms, downtime_ms: 200, resumes_clock: false });
+        cluster.restore_processes(&[port], restore);
+        cluster.set_restore_check(port, true);
+        cluster.run_for(5000);
+        assert_ordered_output(&cluster, port, restore);
+    }
+}
+
+#[test]
+fn viewer_whose_driver_rules_out_a_restore_accepts_the_frames_of_a_pause() {
+    for downtime_ms in [1100, 1500, 2500, 4000] {
+        let mut cluster = Cluster::start();
+        let period_ms = cluster.time_ms..cluster.time_ms + 4000;
+        // The socket keeps the datagrams of the pause.
+        cluster.recorded_port = Some(VIEWER);
+        cluster.restore_processes(&[VIEWER], Restore { age_ms: 0, downtime_ms, resumes_clock: false });
+        cluster.set_restore_check(VIEWER, false);
+        cluster.replay_datagrams();
+        cluster.run_for(5000);
+        let frame_count = cluster.send_times_ms[&VIEWER].iter().filter(|time_ms| period_ms.contains(time_ms)).count();
+        assert_eq!(frame_count, 200, "the pause lasted {downtime_ms} ms");
+    }
+}
+
 /// The original's datagrams are lost, so only the copy's clock shows the restore.
 #[test]
 fn restored_receiver_rejects_a_replay_of_its_originals_datagrams() {

@@ -1,8 +1,10 @@
 //! `watch` writes each frame in the sender's format, or counts it once.
 
 use std::net::{Ipv4Addr, UdpSocket};
+use std::time::Duration;
 
 use blindrelay_mpegts::{AccessUnit, AudioCodec, CodecParameters, Demultiplexer, Multiplexer, Program};
+use blindrelay_net::process::Signal;
 use blindrelay_proto::Entropy;
 
 use crate::support::{Cluster, Port, wait_until};
@@ -55,4 +57,23 @@ fn transport_stream_keeps_its_format_after_a_stray_datagram() {
         demultiplexer.poll_units().is_some()
     };
     wait_until(has_transport_stream, || viewer.get_stderr());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn stopped_process_writes_the_frames_of_its_pause() {
+    let cluster = Cluster::start(1, 1);
+    let mut publisher = cluster.start_publisher("--input -");
+    let mut viewer = cluster.start_viewer("ada", "--output -");
+    let has_joined = || {
+        publisher.write_stdin(&[0; 4]);
+        !viewer.get_stdout().is_empty()
+    };
+    wait_until(has_joined, || viewer.get_stderr());
+    viewer.send_signal(Signal::Stop);
+    std::thread::sleep(Duration::from_millis(800));
+    publisher.write_stdin(b"\0\0\0\x06paused");
+    std::thread::sleep(Duration::from_millis(800));
+    viewer.send_signal(Signal::Continue);
+    wait_until(|| viewer.get_stdout().ends_with(b"paused"), || viewer.get_stderr());
 }
