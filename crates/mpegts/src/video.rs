@@ -110,7 +110,7 @@ pub fn mark_broken_link(keyframe: &[u8]) -> Vec<u8> {
 /// The newest parameter sets of one video stream.
 #[derive(Debug, Default)]
 pub struct KeyframeDetector {
-    /// By kind, in the order in which a decoder needs them.
+    /// By kind, in the order in which a decoder needs them. MPEG-1, 2 and 4 have one kind, the sequence header.
     parameter_sets: [Vec<u8>; 3],
 }
 
@@ -118,6 +118,9 @@ impl KeyframeDetector {
     /// Returns whether `picture` is a keyframe. If it is, inserts the newest parameter sets of each kind that it lacks.
     /// `is_random_access` is the transport stream's flag, which also marks the recovery points of intra refresh.
     pub fn prepare_picture(&mut self, codec: VideoCodec, picture: &mut Vec<u8>, is_random_access: bool) -> bool {
+        if matches!(codec, VideoCodec::Mpeg1 | VideoCodec::Mpeg2 | VideoCodec::Mpeg4) {
+            return self.prepare_mpeg_picture(codec, picture, is_random_access);
+        }
         let mut is_keyframe = is_random_access;
         let mut parameter_sets: [Vec<u8>; 3] = Default::default();
         let mut insert_indices = [0; 3];
@@ -146,6 +149,46 @@ impl KeyframeDetector {
         }
         is_keyframe
     }
+
+    /// The sequence header of MPEG-4 is everything up to the end of the video object layer's header.
+    fn prepare_mpeg_picture(&mut self, codec: VideoCodec, picture: &mut Vec<u8>, is_random_access: bool) -> bool {
+        let (mut has_header, mut header_end, mut is_intra, mut has_matrices) = (false, None, false, false);
+        for (index, code) in iter_start_codes(picture) {
+            match (codec == VideoCodec::Mpeg4, code) {
+                (false, [0xb3, ..]) | (true, [0x20..=0x2f, ..]) => has_header |= header_end.is_none(),
+                (false, [0xb8, ..]) | (true, [0xb3, ..]) => header_end = header_end.or(Some(index)),
+                (false, [0x00, _, flags, ..]) => {
+                    (header_end, is_intra) = (header_end.or(Some(index)), flags >> 3 & 7 == 1);
+                }
+                (false, [0xb5, identifier, ..]) => has_matrices |= identifier >> 4 == 3,
+                (false, [0x01..=0xaf, ..]) => break,
+                (true, [0xb6, flags, ..]) => {
+                    (header_end, is_intra) = (header_end.or(Some(index)), flags >> 6 == 0);
+                    break;
+                }
+                _ => {}
+            }
+        }
+        let (header, header_end) = (&mut self.parameter_sets[0], header_end.unwrap_or(0));
+        let is_keyframe = is_random_access
+            || match codec {
+                VideoCodec::Mpeg4 => is_intra,
+                _ => has_header || (is_intra && !header.is_empty()),
+            };
+        if has_header {
+            header.clear();
+            if header_end <= MAX_PARAMETER_SETS_LENGTH {
+                header.extend_from_slice(&picture[..header_end]);
+            }
+        } else if is_keyframe {
+            picture.splice(header_end..header_end, header.iter().copied());
+        }
+        // An inserted sequence header would reset the quantization matrices that this picture loads.
+        if has_matrices {
+            header.clear();
+        }
+        is_keyframe
+    }
 }
 
 #[cfg(test)]
@@ -165,5 +208,20 @@ mod tests {
         assert_eq!(prepare(&[delimiter, slice]), (false, [delimiter, slice].concat()));
         let expected = [delimiter, b"\0\0\0\x01\x67S\0\0\0\x01\x68P", key_slice].concat();
         assert_eq!(prepare(&[delimiter, key_slice]), (true, expected));
+    }
+
+    #[test]
+    fn sequence_header_is_not_inserted_after_a_picture_loads_quantization_matrices() {
+        let [header, intra, matrices, slice]: [&[u8]; 4] =
+            [b"\0\0\x01\xb3S", b"\0\0\x01\0\0\x08", b"\0\0\x01\xb5\x38", b"\0\0\x01\x01D"];
+        let mut detector = KeyframeDetector::default();
+        let mut prepare = |parts: &[&[u8]]| {
+            let mut picture = parts.concat();
+            (detector.prepare_picture(VideoCodec::Mpeg2, &mut picture, false), picture)
+        };
+        assert_eq!(prepare(&[intra, slice]), (false, [intra, slice].concat()));
+        assert_eq!(prepare(&[header, intra, slice]), (true, [header, intra, slice].concat()));
+        assert_eq!(prepare(&[intra, matrices, slice]), (true, [header, intra, matrices, slice].concat()));
+        assert_eq!(prepare(&[intra, slice]), (false, [intra, slice].concat()));
     }
 }

@@ -304,3 +304,32 @@ fn change_of_rendition_in_a_call_omits_the_leading_pictures() {
     let wrong_count = hashes.iter().filter(|hash| !expected.contains(hash)).count();
     assert!(hashes.len() > 70 && wrong_count == 0, "{wrong_count} of {} pictures are wrong", hashes.len());
 }
+
+#[test]
+fn joiner_gets_the_sequence_header_that_the_encoder_sent_once() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    for (codec, gop_code) in [("mpeg1video", 0xb8), ("mpeg2video", 0xb8), ("mpeg4", 0xb3)] {
+        let source = encode_stream(3, &format!("-an -c:v {codec} -g 15"));
+        let expected = decode_stream(&source, "v");
+        for has_random_access_flag in [true, false] {
+            let mut units: Vec<_> = demultiplex([&source[..]]).0.into_iter().flatten().collect();
+            for unit in units.iter_mut().skip(1).filter(|unit| unit.is_keyframe) {
+                let header_length = unit.payload.windows(4).position(|code| code == [0, 0, 1, gop_code]).unwrap();
+                assert!(header_length > 0);
+                unit.payload = unit.payload[header_length..].to_vec().into();
+            }
+            let mut input = multiplex(&units);
+            for packet in input.chunks_mut(PACKET_LENGTH).filter(|packet| packet[3] & 0x20 != 0 && packet[4] > 0) {
+                packet[5] &= if has_random_access_flag { 0xff } else { !0x40 };
+            }
+            let (groups, _) = demultiplex([&input[..]]);
+            assert!(groups[30][0].is_keyframe, "{codec}, has_random_access_flag = {has_random_access_flag}");
+            for first_index in [0, 30] {
+                let copy = multiplex(groups[first_index..].iter().flatten());
+                assert_eq!(decode_stream(&copy, "v"), expected[first_index..], "{codec}");
+            }
+        }
+    }
+}
