@@ -17,7 +17,7 @@ sockets is not enough, because an earlier datagram can arrive in a socket that w
 released only after a further whole pass. The timestamps also replaced a 20 ms poll that estimated a datagram's age after a
 suspension.
 
-**Limits.** Every socket of a group gets a copy of a multicast or broadcast datagram. Multicast therefore uses one socket,
+**Limits.** Every socket of a group gets a copy of a multicast or broadcast datagram. Multicast therefore [needs filters](bug-multicast-input-loses-bursts.md),
 and broadcast copies are dropped by their equal timestamps. The kernel enables timestamps asynchronously, so the order is
 not guaranteed in the first moments after binding, when the publisher is not yet live. A step back of the wall clock can
 reorder the datagrams of one pass.

@@ -171,12 +171,13 @@ impl Source {
 
     /// Counts the input that was read and not yet returned as unsent in `totals`, at the end of the session.
     pub async fn count_remaining_input(&mut self, totals: &RefCell<Totals>) -> Result<()> {
-        match &mut self.producer {
-            Producer::Udp { input, .. } => totals.borrow_mut().overflow_datagram_count = input.get_drop_count(),
-            Producer::Stdin { has_ended, .. } => *has_ended = true,
-            Producer::Synthetic(_) => {}
+        if let Producer::Stdin { has_ended, .. } = &mut self.producer {
+            *has_ended = true;
         }
         let result = self.discard_backlog(totals).await;
+        if let Producer::Udp { input, .. } = &self.producer {
+            totals.borrow_mut().overflow_datagram_count = input.get_drop_count();
+        }
         self.decoder.update_totals(&mut totals.borrow_mut());
         result
     }
