@@ -203,6 +203,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-keeps-departing-relay](bug-call-keeps-departing-relay.md) | A call through two relays stayed on a draining or failed one |
 | [bug-call-rendition-ends](bug-call-rendition-ends.md) | A call dropped pictures when its rendition ended |
 | [bug-challenges-fill-uplink](bug-challenges-fill-uplink.md) | Challenges and handshakes collapsed a narrow uplink |
+| [bug-chromium-rejects-recovery-points](bug-chromium-rejects-recovery-points.md) | Chromium could not start H.264 at most keyframes that are no IDR picture |
 | [bug-copied-manifest-not-durable](bug-copied-manifest-not-durable.md) | A push confirmed a manifest that was not on the node's disk |
 | [bug-crash-loop-hides-listener](bug-crash-loop-hides-listener.md) | A device in a crash loop made a live listener unreachable |
 | [bug-dead-candidates](bug-dead-candidates.md) | Dead relays hid the running ones |

@@ -32,6 +32,7 @@ export const statistics = {
 
 const canvas = getElement("picture", HTMLCanvasElement);
 const playback = new Playback(canvas, statistics);
+playback.video.onDecoderError = () => sendCommand({ type: "requireKeyframe" });
 const controls = new Controls(playback.audio, (rendition) => {
   playback.video.setEnabled(rendition !== 0);
   sendCommand({ type: "setMaxRendition", rendition });

@@ -24,7 +24,10 @@ export type PageEvent =
   | { type: "unsupported"; track: "audio" | "video" | "stream"; format: string };
 
 export type Command =
-  { type: "start"; ticket: string } | { type: "setMaxRendition"; rendition: number | undefined } | { type: "leave" };
+  | { type: "start"; ticket: string }
+  | { type: "setMaxRendition"; rendition: number | undefined }
+  | { type: "requireKeyframe" }
+  | { type: "leave" };
 
 /** Totals since the page was loaded. */
 export type Statistics = {

@@ -30,6 +30,8 @@ export class VideoTrack {
   /** The rendition that is being decoded. */
   rendition = 0;
   hasPicture = false;
+  /** Lets the viewer prepare the next keyframe for a new decoder, which an open GOP needs. */
+  onDecoderError = () => {};
   /** @type {VideoEvent[]} */
   #queue = [];
   /** @type {VideoFrame[]} */
@@ -218,6 +220,7 @@ export class VideoTrack {
   #handleError() {
     this.#statistics.decoderErrorCount += 1;
     this.#failedStartCount += 1;
+    this.onDecoderError();
     this.#closeDecoder();
   }
 

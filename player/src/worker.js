@@ -166,6 +166,8 @@ addEventListener("message", (/** @type {MessageEvent<Command>} */ { data: comman
   } else if (command.type === "setMaxRendition") {
     maxRendition = command.rendition;
     viewer?.setMaxRendition(maxRendition);
+  } else if (command.type === "requireKeyframe") {
+    viewer?.requireKeyframe();
   } else {
     viewer?.leave();
     runTurn();

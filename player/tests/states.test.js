@@ -74,6 +74,28 @@ testPage("Audio only on a broadcast without audio does not blame the publisher",
   await player.waitForState("video-off", "Audio only");
 });
 
+testPage("a joiner of a broadcast without video is not told that it is paused", async (cluster, player) => {
+  cluster.startEncoder(`${AUDIO_INPUT} ${CODECS}`);
+  await player.waitForState("no-video", "Live");
+  await player.page.reload();
+  await waitUntil(
+    () => player.getStatistics(),
+    ({ receivedAudioCount }) => receivedAudioCount > 25,
+  );
+  assert.equal(await player.page.getAttribute("body", "data-state"), "no-video");
+});
+
+testPage("the pictures that Audio only declines do not count as missing", async (cluster, player) => {
+  await startPlayback(cluster, player);
+  const { missingFrameCount } = await player.waitForProgress();
+  await player.page.selectOption("#quality", "0");
+  await player.page.waitForTimeout(8000);
+  await player.page.selectOption("#quality", "");
+  // Of 120 pictures, only those before the next keyframe are missing.
+  const newCount = (await player.waitForProgress()).missingFrameCount - missingFrameCount;
+  assert.ok(newCount <= 45, `${newCount} frames are missing`);
+});
+
 testPage("turning the video on shows neither a slow connection nor the old picture", async (cluster, player) => {
   cluster.startEncoder(`${VIDEO_INPUT} ${AUDIO_INPUT} ${CODECS} -g 9000`);
   await player.waitForState("playing", "Live");
@@ -92,14 +114,34 @@ testPage("a joiner plays H.264 with intra refresh", async (cluster, player) => {
   await player.waitForProgress();
 });
 
-testPage("a joiner plays intra refresh with B-frames, or names the format", async (cluster, player) => {
-  cluster.startEncoder(`-re -f lavfi -i testsrc=s=160x90:r=30 ${AUDIO_INPUT}
-    -c:v libx264 -pix_fmt yuv420p -g 30 -intra-refresh 1 -c:a libopus`);
-  for (let index = 0; index < 3; index++) {
-    await player.waitForProgress();
-  }
-  await player.page.reload();
-  await player.page.waitForSelector("[data-state=playing], [data-state=unsupported-video]");
+for (const [format, options] of [
+  ["intra refresh with B-frames", "-intra-refresh 1"],
+  ["open GOPs", "-x264-params open-gop=1"],
+]) {
+  testPage(`every joiner plays ${format} from its first keyframe`, async (cluster, player) => {
+    cluster.startEncoder(`-re -f lavfi -i testsrc2=s=160x90:r=30 ${AUDIO_INPUT}
+      -c:v libx264 -pix_fmt yuv420p -g 30 ${options} -c:a libopus`);
+    for (let index = 0; index < 4; index++) {
+      await player.waitForProgress();
+      assert.equal((await player.waitForProgress()).decoderErrorCount, 0);
+      await player.page.reload();
+    }
+  });
+}
+
+testPage("open GOPs resume after one failure of the decoder", async (cluster, player) => {
+  cluster.startEncoder(`-re -f lavfi -i testsrc2=s=160x90:r=30 ${AUDIO_INPUT}
+    -c:v libx264 -pix_fmt yuv420p -g 60 -x264-params open-gop=1:b-adapt=0 -c:a libopus`);
+  await player.waitForProgress();
+  await player.page.evaluate(() => {
+    const decode = VideoDecoder.prototype.decode;
+    VideoDecoder.prototype.decode = () => {
+      VideoDecoder.prototype.decode = decode;
+      throw new Error("injected failure");
+    };
+  });
+  await player.waitForProgress();
+  await player.waitForProgress();
 });
 
 testPage("the pictures after a long pause within a GOP are decoded", async (cluster, player) => {

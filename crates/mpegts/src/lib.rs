@@ -11,6 +11,7 @@ mod demultiplexer;
 mod detector;
 mod multiplexer;
 mod order_count;
+mod references;
 mod unit;
 mod video;
 

@@ -8,50 +8,51 @@ use std::ops::Range;
 
 use crate::video::{START_CODE, iter_start_codes};
 
-const SLICE_TYPE: u8 = 1;
+pub const SLICE_TYPE: u8 = 1;
 const PARTITION_A_TYPE: u8 = 2;
-const IDR_SLICE_TYPE: u8 = 5;
+pub const IDR_SLICE_TYPE: u8 = 5;
 const SEQUENCE_SET_TYPE: u8 = 7;
 /// The profiles whose sequence parameter set states the chroma format.
 const HIGH_PROFILES: [u32; 13] = [44, 83, 86, 100, 110, 118, 122, 128, 134, 135, 138, 139, 244];
 /// A slice's count is within this many bytes of its start.
 const MAX_HEADER_LENGTH: usize = 32;
 /// The bits of a NAL unit's first byte that are not all 0 in a reference picture.
-const REFERENCE_MASK: u8 = 0x60;
+pub const REFERENCE_MASK: u8 = 0x60;
+const MAX_REFERENCE_COUNT: u32 = 16;
 const ESCAPE_BYTE: u8 = 3;
 
 /// A counter of `length` bits in a slice header, which wraps.
-struct Field {
-    bit_index: usize,
-    length: u32,
-    value: u32,
+pub struct Field {
+    pub bit_index: usize,
+    pub length: u32,
+    pub value: u32,
 }
 
 impl Field {
-    fn wrap_value(&self, value: u32) -> u32 {
+    pub fn wrap_value(&self, value: u32) -> u32 {
         value % (1 << self.length)
     }
 
     /// Returns the offset that turns the field's value into `value`.
-    fn get_offset_to(&self, value: u32) -> u32 {
+    pub fn get_offset_to(&self, value: u32) -> u32 {
         self.wrap_value(value.wrapping_sub(self.value))
     }
 
     /// Replaces the field in the `bytes` from which it was read with the low bits of `value`.
-    fn write_value(&self, bytes: &mut [u8], value: u32) {
+    pub fn write_value(&self, bytes: &mut [u8], value: u32) {
         for (index, shift) in (self.bit_index..).zip((0..self.length).rev()) {
             bytes[index / 8] ^= (((self.value ^ value) >> shift & 1) as u8) << (7 - index % 8);
         }
     }
 }
 
-struct BitReader<'a> {
-    bytes: &'a [u8],
-    bit_index: usize,
+pub struct BitReader<'a> {
+    pub bytes: &'a [u8],
+    pub bit_index: usize,
 }
 
 impl BitReader<'_> {
-    fn read_bits(&mut self, count: u32) -> Option<u32> {
+    pub fn read_bits(&mut self, count: u32) -> Option<u32> {
         (0..count).try_fold(0, |value, _| {
             let bit = self.bytes.get(self.bit_index / 8)? >> (7 - self.bit_index % 8) & 1;
             self.bit_index += 1;
@@ -59,18 +60,23 @@ impl BitReader<'_> {
         })
     }
 
-    fn read_field(&mut self, length: u32) -> Option<Field> {
+    pub fn read_field(&mut self, length: u32) -> Option<Field> {
         Some(Field { bit_index: self.bit_index, length, value: self.read_bits(length)? })
     }
 
-    fn read_flag(&mut self) -> Option<bool> {
+    pub fn read_flag(&mut self) -> Option<bool> {
         Some(self.read_bits(1)? == 1)
     }
 
     /// Reads an unsigned exponential Golomb code.
-    fn read_code(&mut self) -> Option<u32> {
-        let zero_count = (0..u32::BITS).find(|_| self.read_flag() != Some(false))?;
+    pub fn read_code(&mut self) -> Option<u32> {
+        let zero_count = (0..u32::BITS).find(|_| self.read_flag() == Some(true))?;
         Some((1 << zero_count) - 1 + self.read_bits(zero_count)?)
+    }
+
+    /// Skips `count` exponential Golomb codes, signed or not.
+    pub fn skip_codes(&mut self, count: u32) -> Option<()> {
+        (0..count).try_for_each(|_| self.read_code().map(drop))
     }
 
     /// Reads the length of a field of 4 to 16 bits.
@@ -94,23 +100,41 @@ impl BitReader<'_> {
 
 /// What a sequence parameter set states about the fields up to a slice's `pic_order_cnt_lsb`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct SliceLayout {
+pub struct SliceLayout {
     has_color_plane: bool,
     frame_number_length: u32,
     has_field_flag: bool,
-    count_length: u32,
+    /// It is 0 if the count follows from the frame number.
+    pub count_length: u32,
 }
 
-impl SliceLayout {
-    /// Returns `None` if the unescaped sequence parameter set `bytes` is malformed, or its slices have no count.
+/// What a sequence parameter set states about slice headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SequenceSet {
+    pub layout: SliceLayout,
+    pub has_chroma: bool,
+    pub max_reference_count: usize,
+}
+
+impl SequenceSet {
+    /// Returns the result of `select_part` on which all sets of `keyframe` agree.
+    pub fn read_common<T: PartialEq>(keyframe: &[u8], select_part: impl Fn(Self) -> Option<T>) -> Option<T> {
+        let sets = iter_nal_units(keyframe).filter(|(kind, _)| *kind == SEQUENCE_SET_TYPE);
+        let mut parts = sets.map(|(_, range)| select_part(Self::decode(&unescape_bytes(&keyframe[range]))?));
+        parts.next().flatten().filter(|first| parts.all(|other| other.as_ref() == Some(first)))
+    }
+
+    /// Returns `None` if the unescaped `bytes` are malformed, or the counts follow a cycle.
     fn decode(bytes: &[u8]) -> Option<Self> {
         let reader = &mut BitReader { bytes, bit_index: 8 };
         let profile = reader.read_bits(24)? >> 16;
         let _set_id = reader.read_code()?;
-        let mut has_color_plane = false;
+        let (mut has_color_plane, mut has_chroma) = (false, true);
         if HIGH_PROFILES.contains(&profile) {
-            let has_full_chroma = reader.read_code()? == 3;
+            let chroma_format = reader.read_code()?;
+            let has_full_chroma = chroma_format == 3;
             has_color_plane = has_full_chroma && reader.read_flag()?;
+            has_chroma = chroma_format > 0 && !has_color_plane;
             let _depths_and_bypass = (reader.read_code()?, reader.read_code()?, reader.read_flag()?);
             if reader.read_flag()? {
                 for index in 0..if has_full_chroma { 12 } else { 8 } {
@@ -121,21 +145,31 @@ impl SliceLayout {
             }
         }
         let frame_number_length = reader.read_field_length()?;
-        reader.read_code().filter(|count_type| *count_type == 0)?;
-        let count_length = reader.read_field_length()?;
-        let _references_and_size = (reader.read_code()?, reader.read_flag()?, reader.read_code()?, reader.read_code()?);
-        Some(Self { has_color_plane, frame_number_length, has_field_flag: !reader.read_flag()?, count_length })
+        let count_type = reader.read_code().filter(|count_type| *count_type != 1)?;
+        let count_length = if count_type == 0 { reader.read_field_length()? } else { 0 };
+        let max_reference_count = reader.read_code()?.min(MAX_REFERENCE_COUNT) as usize;
+        let _gaps_and_size = (reader.read_flag()?, reader.read_code()?, reader.read_code()?);
+        let layout =
+            SliceLayout { has_color_plane, frame_number_length, has_field_flag: !reader.read_flag()?, count_length };
+        Some(Self { layout, has_chroma, max_reference_count })
+    }
+}
+
+impl SliceLayout {
+    /// Reads what follows a slice's `pic_parameter_set_id`: its frame number, and whether it belongs to a field.
+    pub fn read_frame_number(&self, reader: &mut BitReader<'_>) -> Option<(Field, bool)> {
+        reader.read_bits(2 * u32::from(self.has_color_plane))?;
+        let frame_number = reader.read_field(self.frame_number_length)?;
+        let is_field = self.has_field_flag && reader.read_flag()?;
+        reader.read_bits(is_field.into())?;
+        Some((frame_number, is_field))
     }
 
     /// Returns whether the unescaped slice `bytes` is an intra slice, its frame number and its count.
     fn read_fields(&self, bytes: &[u8]) -> Option<(bool, Field, Field)> {
         let reader = &mut BitReader { bytes, bit_index: 8 };
         let (_position, slice_type, _set_id) = (reader.read_code()?, reader.read_code()?, reader.read_code()?);
-        reader.read_bits(2 * u32::from(self.has_color_plane))?;
-        let frame_number = reader.read_field(self.frame_number_length)?;
-        if self.has_field_flag && reader.read_flag()? {
-            reader.read_flag()?;
-        }
+        let (frame_number, _) = self.read_frame_number(reader)?;
         if bytes[0] & 0x1f == IDR_SLICE_TYPE {
             reader.read_code()?;
         }
@@ -144,7 +178,7 @@ impl SliceLayout {
 }
 
 /// Iterates over the type and the range of each NAL unit of `picture`, without the zeros that follow it.
-fn iter_nal_units(picture: &[u8]) -> impl Iterator<Item = (u8, Range<usize>)> {
+pub fn iter_nal_units(picture: &[u8]) -> impl Iterator<Item = (u8, Range<usize>)> {
     let ends = iter_start_codes(picture).skip(1).map(|(index, _)| index).chain([picture.len()]);
     iter_start_codes(picture).zip(ends).filter_map(|((index, _), end)| {
         let start = index + START_CODE.len();
@@ -153,13 +187,13 @@ fn iter_nal_units(picture: &[u8]) -> impl Iterator<Item = (u8, Range<usize>)> {
     })
 }
 
-fn unescape_bytes(bytes: &[u8]) -> Vec<u8> {
+pub fn unescape_bytes(bytes: &[u8]) -> Vec<u8> {
     let is_escape = |index: usize| bytes[..=index].ends_with(&[0, 0, ESCAPE_BYTE]);
     (0..bytes.len()).filter(|index| !is_escape(*index)).map(|index| bytes[index]).collect()
 }
 
 /// Appends `bytes` to `output`, which does not end with a zero.
-fn append_escaped_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+pub fn append_escaped_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
     for &byte in bytes {
         if byte <= ESCAPE_BYTE && output.ends_with(&[0, 0]) {
             output.push(ESCAPE_BYTE);
@@ -228,9 +262,7 @@ impl OrderCountShifter {
     }
 
     fn update_layout(&mut self, keyframe: &[u8]) {
-        let sets = iter_nal_units(keyframe).filter(|(kind, _)| *kind == SEQUENCE_SET_TYPE);
-        let mut layouts = sets.map(|(_, range)| SliceLayout::decode(&unescape_bytes(&keyframe[range])));
-        let layout = layouts.next().flatten().filter(|first| layouts.all(|other| other == Some(*first)));
+        let layout = SequenceSet::read_common(keyframe, |set| (set.layout.count_length > 0).then_some(set.layout));
         if layout != self.layout {
             *self = Self { layout, ..Self::default() };
         }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use crate::SYNC_BYTE;
 use crate::order_count::OrderCountShifter;
+use crate::references::ReferenceRepairer;
 use crate::video::mark_broken_link;
 
 /// A video codec. Its value is the stream type in a program map table.
@@ -140,16 +141,35 @@ pub struct PictureFilter {
     /// The presentation time of the keyframe at which decoding resumed, until a picture is presented after it.
     resume_time_us: Option<u64>,
     order_counts: OrderCountShifter,
+    references: Option<ReferenceRepairer>,
 }
 
 impl PictureFilter {
+    /// Returns a filter for a decoder that fails at any error, as Chromium's does. Where H.264 resumes at a keyframe that
+    /// is no IDR picture, its payloads release no reference that the decoder lacks.
+    pub fn for_strict_decoder() -> Self {
+        Self { references: Some(ReferenceRepairer::default()), ..Self::default() }
+    }
+
+    /// Omits the pictures before the next keyframe, at which a new decoder can then start.
+    pub fn require_keyframe(&mut self) {
+        self.expected = None;
+    }
+
     /// Like [`accept_unit`](Self::accept_unit), but returns the payload for the decoder, in which an H.265 keyframe
     /// that follows a loss is marked as a broken link, and H.264 continues its picture order count.
     pub fn prepare_payload(&mut self, unit: &AccessUnit) -> Option<Bytes> {
         self.accept_unit(unit).then(|| {
             let is_resuming = unit.is_keyframe && self.resume_time_us.is_some();
             let replacement = match unit.parameters.picture.and(unit.parameters.program.video) {
-                Some(VideoCodec::H264) => self.order_counts.shift_picture(&unit.payload, unit.is_keyframe, is_resuming),
+                Some(VideoCodec::H264) => {
+                    let shifted = self.order_counts.shift_picture(&unit.payload, unit.is_keyframe, is_resuming);
+                    let picture = shifted.as_deref().unwrap_or(&unit.payload);
+                    let repairer = self.references.as_mut();
+                    repairer
+                        .and_then(|repairer| repairer.repair_picture(picture, unit.is_keyframe, is_resuming))
+                        .or(shifted)
+                }
                 Some(VideoCodec::H265) if is_resuming => Some(mark_broken_link(&unit.payload)),
                 _ => None,
             };

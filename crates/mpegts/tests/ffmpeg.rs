@@ -3,7 +3,9 @@
 use std::io::Write;
 use std::process::{Command, Stdio};
 
-use blindrelay_mpegts::{AccessUnit, CodecParameters, Demultiplexer, DemultiplexerStats, Multiplexer, PACKET_LENGTH};
+use blindrelay_mpegts::{
+    AccessUnit, CodecParameters, Demultiplexer, DemultiplexerStats, Multiplexer, PACKET_LENGTH, PictureFilter,
+};
 
 const SOURCES: &str = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i sine=sample_rate=48000";
 /// As OBS sends it: B-frames, AAC, and ffmpeg's defaults for the container.
@@ -39,7 +41,11 @@ fn encode_stream(duration_s: u32, options: &str) -> Vec<u8> {
 #[track_caller]
 fn decode_stream(stream: &[u8], selector: &str) -> Vec<String> {
     let arguments = format!("-f mpegts -i - -map 0:{selector} -vsync passthrough -autoscale 0 -f framemd5 -");
-    let text = String::from_utf8(run_ffmpeg(&arguments, stream)).unwrap();
+    parse_hashes(run_ffmpeg(&arguments, stream))
+}
+
+fn parse_hashes(output: Vec<u8>) -> Vec<String> {
+    let text = String::from_utf8(output).unwrap();
     text.lines().filter(|line| !line.starts_with('#')).map(|line| line.rsplit(' ').next().unwrap().into()).collect()
 }
 
@@ -331,5 +337,55 @@ fn joiner_gets_the_sequence_header_that_the_encoder_sent_once() {
                 assert_eq!(decode_stream(&copy, "v"), expected[first_index..], "{codec}");
             }
         }
+    }
+}
+
+/// Decodes H.264 that resumes at each keyframe, as a join and after a loss, with a decoder that fails at any error.
+/// Every picture must be intact from `refresh_count` pictures after that keyframe on.
+fn decode_strictly_from_each_keyframe(options: &str, refresh_count: usize) {
+    let source = encode_stream(8, &format!("-an -s 160x90 -c:v libx264 -g 20 {options}"));
+    let expected = decode_stream(&source, "v");
+    let units = demultiplex([&source[..]]).0.concat();
+    let mut times_us = Vec::from_iter(units.iter().map(|unit| unit.presentation_time_us));
+    times_us.sort_unstable();
+    let starts = Vec::from_iter((30..units.len() - 60).filter(|index| units[*index].is_keyframe));
+    assert!(starts.len() >= 6, "{options}");
+    for (start, earlier_count) in starts.into_iter().flat_map(|start| [(start, 0), (start, start % 4 + 4)]) {
+        let mut filter = PictureFilter::for_strict_decoder();
+        let received = units[..earlier_count].iter().chain(&units[start..start + 60]);
+        let (mut stream, mut indices) = (Vec::new(), Vec::new());
+        for (unit, payload) in received.filter_map(|unit| Some((unit, filter.prepare_payload(unit)?))) {
+            stream.extend_from_slice(&payload);
+            indices.push(times_us.binary_search(&unit.presentation_time_us).unwrap());
+        }
+        indices.sort_unstable();
+        // During a refresh, the decoder logs that its invented references have no motion vectors, and continues.
+        let level = if refresh_count == 0 { "error" } else { "fatal" };
+        let arguments =
+            format!("-loglevel {level} -xerror -err_detect explode -f h264 -i - -vsync passthrough -f framemd5 -");
+        let hashes = parse_hashes(run_ffmpeg(&arguments, &stream));
+        let intact_indices = &indices[if refresh_count == 0 { 0 } else { earlier_count + refresh_count }..];
+        let intact_hashes = Vec::from_iter(intact_indices.iter().map(|index| expected[*index].clone()));
+        assert!(hashes.ends_with(&intact_hashes), "{options}, from {start} after {earlier_count} pictures");
+    }
+}
+
+#[test]
+fn strict_decoder_starts_at_each_keyframe_of_open_h264_gops() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    for parameters in ["", ":interlaced=1:slices=3:cqm=jvt -pix_fmt yuv444p", ":cabac=0:ref=6:b-pyramid=strict"] {
+        decode_strictly_from_each_keyframe(&format!("-x264-params open-gop=1{parameters}"), 0);
+    }
+}
+
+#[test]
+fn strict_decoder_starts_at_each_recovery_point_of_intra_refresh() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    for options in ["-intra-refresh 1", "-intra-refresh 1 -tune zerolatency -profile:v baseline"] {
+        decode_strictly_from_each_keyframe(options, 40);
     }
 }

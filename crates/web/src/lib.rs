@@ -114,6 +114,12 @@ impl Viewer {
         self.node.set_max_rendition(rendition);
     }
 
+    /// Resumes the video at the next keyframe, which a new decoder then accepts.
+    #[wasm_bindgen(js_name = requireKeyframe)]
+    pub fn require_keyframe(&mut self) {
+        self.converter.require_keyframe();
+    }
+
     /// Ends the session, which frees one of the ticket's devices.
     pub fn leave(&mut self) {
         self.node.leave(read_clock(&mut self.clock));

@@ -11,12 +11,22 @@ use crate::event::{AudioConfig, Event};
 const START_CODE: [u8; 3] = [0, 0, 1];
 const OPUS_SAMPLE_RATE: u32 = 48_000;
 
-#[derive(Default)]
 pub struct MediaConverter {
     filter: PictureFilter,
 }
 
+impl Default for MediaConverter {
+    fn default() -> Self {
+        Self { filter: PictureFilter::for_strict_decoder() }
+    }
+}
+
 impl MediaConverter {
+    /// Resumes the video at the next keyframe, which a new decoder then accepts.
+    pub fn require_keyframe(&mut self) {
+        self.filter.require_keyframe();
+    }
+
     /// Returns `None` for a picture that depends on a missing one.
     pub fn convert_frame(&mut self, received: ReceivedFrame) -> Option<Event> {
         let is_video = received.frame.track == Track::Video;
@@ -49,7 +59,7 @@ impl MediaConverter {
         Some(event.unwrap_or_else(|format| {
             // The following pictures depend on this one.
             if is_video {
-                self.filter = PictureFilter::default();
+                self.require_keyframe();
             }
             Event::Unsupported { track, format: format.to_owned() }
         }))
