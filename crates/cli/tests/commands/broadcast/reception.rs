@@ -1,5 +1,7 @@
 //! `watch` writes each frame in the sender's format, or counts it once.
 
+use std::fs::File;
+use std::io::Read;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use blindrelay_mpegts::{AccessUnit, AudioCodec, CodecParameters, Demultiplexer, 
 use blindrelay_net::process::Signal;
 use blindrelay_proto::Entropy;
 
-use crate::support::{Cluster, Port, wait_until};
+use crate::support::{BINARY, Cluster, Port, Process, wait_until};
 
 #[test]
 fn summary_counts_the_video_that_a_relay_is_still_omitting() {
@@ -76,4 +78,71 @@ fn stopped_process_writes_the_frames_of_its_pause() {
     std::thread::sleep(Duration::from_millis(800));
     viewer.send_signal(Signal::Continue);
     wait_until(|| viewer.get_stdout().ends_with(b"paused"), || viewer.get_stderr());
+}
+
+/// The viewer is stopped for a while, and its reader resumes either before or after the signal that ends it.
+fn check_output_sum(seed: u64) {
+    let (cluster, mut entropy) = (Cluster::start(1, 1), Entropy::from_seed(seed));
+    let (frame_length, stall_ms) =
+        (2000 + entropy.generate_u64() as usize % 6000, seed * 1500 + entropy.generate_u64() % 1500);
+    let mut publisher = cluster.start_publisher("--input -");
+    cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
+    nix::unistd::mkfifo(&cluster.get_path("output"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let script = "exec \"$0\" --json watch ada.ticket --output - > output";
+    let mut viewer = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
+    let mut reader = File::open(cluster.get_path("output")).unwrap();
+    let mut input_count = 0u32;
+    let mut write_frames = |count: u64| {
+        for _ in 0..count {
+            let mut frame = [frame_length as u32 - 4, input_count].map(u32::to_be_bytes).concat();
+            frame.resize(frame_length, 0);
+            publisher.write_stdin(&frame);
+            input_count += 1;
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    let has_joined = || {
+        write_frames(1);
+        viewer.get_progress("received_frame_count") > 0
+    };
+    wait_until(has_joined, || viewer.get_stderr());
+    // This exceeds what the pipe holds.
+    write_frames(50);
+    viewer.send_signal(Signal::Stop);
+    write_frames(stall_ms / 20);
+    viewer.send_signal(Signal::Continue);
+    write_frames(entropy.generate_u64() % 50);
+    publisher.assert_exit(0);
+
+    let (mut output, is_reader_blocked) = (Vec::new(), seed.is_multiple_of(2));
+    if is_reader_blocked {
+        // The end is reported only after the frames before it.
+        std::thread::sleep(Duration::from_secs(5));
+        viewer.send_signal(Signal::Terminate);
+        viewer.wait_for_exit();
+    }
+    let reader_thread = std::thread::spawn(move || reader.read_to_end(&mut output).map(|_| output));
+    if !is_reader_blocked {
+        viewer.wait_for_state("broadcast-ended");
+        viewer.send_signal(Signal::Terminate);
+    }
+    let output = reader_thread.join().unwrap().unwrap();
+    let (exit_code, logs) = (viewer.wait_for_exit(), format!("seed {seed}:\n{}", viewer.get_stderr()));
+    let [missing_count, unwritten_count] = ["missing_frame_count", "unwritten_frame_count"]
+        .map(|field| viewer.get_events("summary")[0][field].as_u64().unwrap() as u32);
+    let indices = Vec::from_iter(
+        output.chunks_exact(frame_length).map(|frame| u32::from_be_bytes(*frame[4..].first_chunk().unwrap())),
+    );
+    assert!(indices.is_sorted_by(|first, second| first < second), "{logs}");
+    assert_eq!(indices.len() as u32 + missing_count + unwritten_count, input_count - indices[0], "{logs}");
+    assert_eq!((exit_code, unwritten_count > 0), (is_reader_blocked.into(), is_reader_blocked), "{logs}");
+}
+
+#[test]
+fn each_frame_is_written_whole_or_is_in_one_counter() {
+    std::thread::scope(|scope| {
+        for seed in 0..6 {
+            scope.spawn(move || check_output_sum(seed));
+        }
+    });
 }
