@@ -77,7 +77,7 @@ function getShownState() {
   }
   const isVideoStarting = now < videoOffTime + VIDEO_START_TIMEOUT_MS;
   // Without audio, no frame arrives while the video is off.
-  if (state.name === "paused" && !tracks.hasAudio && isVideoStarting) {
+  if (["paused", "connecting"].includes(state.name) && !tracks.hasAudio && isVideoStarting) {
     return controls.maxRendition === 0 ? "video-off" : "video-starting";
   }
   if (state.name !== "playing" && state.name !== "audio-only") {
