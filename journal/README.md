@@ -184,6 +184,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-sign-trusts-unusable-bootstrap-name](bug-sign-trusts-unusable-bootstrap-name.md) | `manifest sign` did not warn when tickets lost their bootstrap name |
 | [bug-silent-alerts](bug-silent-alerts.md) | Two alerts missed the drops that they describe |
 | [bug-slow-reader-confirms-frames](bug-slow-reader-confirms-frames.md) | A call party confirmed frames that it then dropped for a slow reader |
+| [bug-slow-viewer-misses-end](bug-slow-viewer-misses-end.md) | A viewer on a thin link never learned of the end |
 | [bug-snapshot-repeats-nonces](bug-snapshot-repeats-nonces.md) | A restored memory snapshot repeated keys and nonces |
 | [bug-spreadsheet-rows-skipped](bug-spreadsheet-rows-skipped.md) | Subscriber files and filters named the wrong people |
 | [bug-stale-signal-routes](bug-stale-signal-routes.md) | A live device counted as silent after a failover |

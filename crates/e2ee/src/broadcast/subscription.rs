@@ -153,6 +153,8 @@ pub struct Subscription {
     initial_gaps: GapCounter,
     /// Whether the publisher has signed the end of the broadcast.
     has_ended: bool,
+    /// Whether the frames before that end were reported as missing, so that none may follow from a slower relay.
+    has_final_gap: bool,
     slice_deadline: Option<Instant>,
     backlog: Backlog,
 }
@@ -176,6 +178,7 @@ impl Subscription {
             was_confirmed: false,
             initial_gaps: if is_successor { GapCounter::from_start() } else { GapCounter::default() },
             has_ended: false,
+            has_final_gap: false,
             slice_deadline: None,
             backlog: Backlog::default(),
         }
@@ -195,6 +198,7 @@ impl Subscription {
             && self.backlog.get_first_arrival().is_none()
             && let Some(gap) = self.get_gap_counter().take_final_gap()
         {
+            self.has_final_gap = true;
             context.output.push_event(ReceiverEvent::Gap(gap));
         }
     }
@@ -401,6 +405,9 @@ impl Subscription {
         bytes: &Bytes,
         context: &mut Context,
     ) -> Result<(), BundleError> {
+        if self.has_final_gap && !bundle.frames.is_empty() {
+            return Err(BundleError::Stale);
+        }
         self.clock_requests.record_bundle();
         self.get_gap_counter().record_bundle(now, bundle, context.is_video_declined);
         // The end of a broadcast is true at any age.

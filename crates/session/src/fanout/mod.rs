@@ -33,6 +33,10 @@ const RESEND_DURATION: Duration = Duration::from_secs(1);
 const UNSUBSCRIBED_BACKLOG_MS: u16 = 500;
 /// Two copies of a stream need this multiple of its mean rate.
 const COPY_HEADROOM: f64 = 2.5;
+/// A forwarded final bundle is repeated after the first of these times, and then at the second. A link gives up on a
+/// batch that it cannot repair in time, and no later bundle would show that loss.
+const FIRST_END_REPEAT_DELAY: Duration = Duration::from_secs(2);
+const END_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 struct DueFeed {
@@ -55,6 +59,8 @@ pub struct Fanout {
     next_scan: Instant,
     /// The feeds that the latest scan found due and that have not had their turn, the next one last.
     due_feeds: Vec<DueFeed>,
+    /// When the final bundle is repeated next, or `Instant::MAX`.
+    next_end_repeat: Instant,
 }
 
 impl Fanout {
@@ -66,12 +72,15 @@ impl Fanout {
             due_times: Vec::new(),
             next_scan: Instant::MAX,
             due_feeds: Vec::new(),
+            next_end_repeat: Instant::MAX,
         }
     }
 
     /// Appends `bytes`, which decode to `bundle`. It is never sent back to the link of its `origin`.
     pub fn append(&mut self, now: Instant, bytes: Bytes, bundle: &Bundle<'_>, origin: Option<LinkId>) {
         self.cache.append(now, bytes, bundle, origin);
+        let is_forwarded_end = bundle.is_final() && origin.is_some();
+        self.next_end_repeat = if is_forwarded_end { now + FIRST_END_REPEAT_DELAY } else { Instant::MAX };
         self.next_scan = now;
     }
 
@@ -226,6 +235,11 @@ impl Fanout {
     /// When the owner falls behind, the remaining feeds get larger batches instead of more, which costs less.
     pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) -> SmallVec<[LinkId; MAX_READY_COUNT]> {
         let mut served_links = SmallVec::new();
+        if self.next_end_repeat <= now {
+            let final_index = self.cache.get_end_index() - 1;
+            self.feeds.values_mut().for_each(|feed| feed.next_index = feed.next_index.min(final_index));
+            (self.next_scan, self.next_end_repeat) = (now, now + END_REPEAT_INTERVAL);
+        }
         if self.due_feeds.is_empty() && self.next_scan <= now {
             self.scan_feeds(now);
         }
@@ -270,7 +284,7 @@ impl Fanout {
 
     /// Returns when [`advance`](Self::advance) has work.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let time = if self.due_feeds.is_empty() { self.next_scan } else { Instant::ZERO };
+        let time = if self.due_feeds.is_empty() { self.next_scan.min(self.next_end_repeat) } else { Instant::ZERO };
         Some(time).filter(|time| *time != Instant::MAX)
     }
 

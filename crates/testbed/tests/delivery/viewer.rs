@@ -37,6 +37,8 @@ struct Case {
     link: LinkProfile,
     /// When the link is too slow for video.
     slow_period_ms: Range<u64>,
+    /// The link's rate in that period, if it is not 250 kbit/s.
+    slow_kbps: Option<f64>,
     outage_ms: Range<u64>,
     stall_ms: Range<u64>,
     declined_period_ms: Range<u64>,
@@ -118,7 +120,8 @@ impl Case {
             let viewer = network.viewer.as_mut().unwrap();
             if [0, self.slow_period_ms.start, self.slow_period_ms.end].contains(&time_ms) {
                 let is_slow = self.slow_period_ms.contains(&time_ms);
-                let link = if is_slow { LinkProfile { bandwidth_kbps: 250.0, ..self.link } } else { self.link };
+                let bandwidth_kbps = self.slow_kbps.unwrap_or(250.0);
+                let link = if is_slow { LinkProfile { bandwidth_kbps, ..self.link } } else { self.link };
                 Direction::BOTH.into_iter().for_each(|direction| viewer.set_default(direction, link));
             }
             let viewer = viewer.node_mut();
@@ -180,6 +183,15 @@ fn each_frame_is_accepted_or_is_in_one_gap() {
 fn end_is_reported_after_an_outage_longer_than_the_freshness_window() {
     Case { outage_ms: 11_500..22_500, ..Case::default() }.check_sum();
     Case { outage_ms: 11_500..100_000, extra_wait_ms: 80_000, ..Case::default() }.check_sum();
+}
+
+#[test]
+fn end_is_reported_on_a_link_that_is_too_slow_for_the_audio() {
+    check_seeds(|seed| {
+        let link = LinkProfile { queue_ms: 100.0, ..LinkProfile::default() };
+        let slow_kbps = Some(20.0 + (seed % 40) as f64);
+        Case { seed, link, slow_kbps, slow_period_ms: 4000..u64::MAX, ..Case::default() }.check_sum();
+    });
 }
 
 #[test]
