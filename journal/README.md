@@ -167,6 +167,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-relay-withholds-revocation](bug-relay-withholds-revocation.md) | One relay could withhold a revocation or outlast an expiry |
 | [bug-relisted-relay-drops-bundle](bug-relisted-relay-drops-bundle.md) | Listing a running relay again lost frames |
 | [bug-rendition-change-loses-keyframe](bug-rendition-change-loses-keyframe.md) | A change of rendition lost its keyframe |
+| [bug-restart-changes-rendition](bug-restart-changes-rendition.md) | A restarted viewer changed its rendition without a keyframe or a gap |
 | [bug-restarted-viewer-repeats-frames](bug-restarted-viewer-repeats-frames.md) | A restarted viewer accepted frames again |
 | [bug-restored-caller-confirms-lost-frames](bug-restored-caller-confirms-lost-frames.md) | A restored caller took lost frames as confirmed |
 | [bug-restored-publisher-reaches-nobody](bug-restored-publisher-reaches-nobody.md) | A restored publisher said `live`, and reached nobody |

@@ -42,6 +42,8 @@ pub struct GapCounter {
     video_timestamp_ms: Option<u64>,
     /// Whether video was reported or declined since the last accepted picture.
     has_video_gap: bool,
+    /// Whether an earlier run has accepted frames, in a rendition that its position does not state.
+    pub follows_earlier_run: bool,
     /// Until when absent video is the viewer's own choice.
     declined_until: Option<Instant>,
 }
@@ -125,8 +127,9 @@ impl GapCounter {
         self.take_layer_count(layer, self.passed_counts[layer]);
         let mut lacks_reference = false;
         if layer > 0 {
+            let may_change_rendition = std::mem::take(&mut self.follows_earlier_run) && bundle.layers.len() > 2;
             (self.rendition, self.expected_rendition, self.declined_until) = (header.layer, layer, None);
-            lacks_reference = std::mem::take(&mut self.has_video_gap) && !header.is_keyframe;
+            lacks_reference = (std::mem::take(&mut self.has_video_gap) || may_change_rendition) && !header.is_keyframe;
         }
         let is_video_only = base_count == 0 && !lacks_reference;
         (frame_count > 0 || lacks_reference).then_some(Gap { frame_count, is_video_only })

@@ -141,7 +141,8 @@ impl FrameOpener {
             return Err(OpenError::Duplicate);
         }
         let picture_counter = sframe_header.counter.saturating_sub(header.picture_offset.into());
-        if self.last_picture.is_some_and(|(counter, _)| counter >= picture_counter) {
+        // The last frame of an earlier run may have been a rendition of this picture.
+        if self.last_picture.map(|(counter, _)| counter).or(self.last_counter) >= Some(picture_counter) {
             return Err(OpenError::RepeatedPicture);
         }
         Ok(sframe_header)

@@ -232,8 +232,13 @@ fn unanswered_challenges_cause_a_new_handshake_only_while_bundles_arrive() {
     }
 }
 
-/// Seals a picture in renditions 1 and 2, and delivers a copy with each of `delivered_renditions`.
-fn deliver_picture(broadcast: &mut Broadcast, is_keyframe: bool, is_split: bool, delivered_renditions: &[u8]) {
+/// Seals a picture in renditions 1 and 2, and delivers a copy with each of `delivered_renditions`. Returns its bundles.
+fn deliver_picture(
+    broadcast: &mut Broadcast,
+    is_keyframe: bool,
+    is_split: bool,
+    delivered_renditions: &[u8],
+) -> Vec<Bytes> {
     let now = broadcast.now();
     let frames = [1, 2].map(|rendition| {
         let mut frame = OutgoingFrame::from(create_frame(Track::Video, is_keyframe, 0));
@@ -252,6 +257,7 @@ fn deliver_picture(broadcast: &mut Broadcast, is_keyframe: bool, is_split: bool,
         }
     }
     broadcast.viewers[0].drain_events();
+    bundles
 }
 
 /// Each of `pictures` is `is_keyframe` with the delivered renditions. All are sealed in one millisecond.
@@ -286,4 +292,33 @@ fn picture_is_accepted_in_one_rendition_and_those_after_a_skipped_keyframe_are_a
 fn delta_frame_of_another_rendition_is_dropped_and_does_not_displace_its_copy() {
     assert_pictures(&[(true, &[2]), (false, &[1, 2]), (false, &[1]), (true, &[1])], &[2, 2, 1], &[(1, true)]);
     assert_pictures(&[(true, &[1]), (false, &[2, 1])], &[1, 1], &[]);
+}
+
+/// A viewer accepts a keyframe in `old_rendition` and restarts with its position. It then gets that keyframe and the
+/// next picture in `new_rendition`.
+#[test]
+fn restarted_viewer_repeats_no_picture_and_reports_a_gap_before_an_unknown_rendition() {
+    for (old_rendition, new_rendition) in [(2, 1), (1, 2)] {
+        let mut broadcast = Broadcast::with_viewers(1);
+        broadcast.viewers[0].receives_bundles = false;
+        let bundles = [
+            deliver_picture(&mut broadcast, true, false, &[old_rendition]),
+            deliver_picture(&mut broadcast, false, false, &[]),
+        ]
+        .concat();
+        let position = broadcast.viewers[0].frames.last().unwrap().position;
+        let ticket = broadcast.issue_ticket(0, |_| {});
+        let index = broadcast.add_restarted_device(&ticket, Some(position));
+        broadcast.viewers[index].receives_bundles = false;
+        broadcast.run(200);
+        let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[index]);
+        for bytes in &bundles {
+            let mut bundle = Bundle::decode(bytes).unwrap();
+            bundle.retain_layers(&CHANNEL, LayerSet::with_rendition(new_rendition));
+            viewer.receiver.handle_bundle(now, bundle.encode().into()).unwrap();
+        }
+        viewer.drain_events();
+        assert_eq!(Vec::from_iter(viewer.frames.iter().map(|received| received.frame.is_keyframe)), [false]);
+        assert_eq!(Vec::from_iter(viewer.gaps.iter().map(|gap| (gap.frame_count, gap.is_video_only))), [(0, false)]);
+    }
 }

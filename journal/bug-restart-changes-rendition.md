@@ -1,0 +1,15 @@
+# A restarted viewer changed its rendition without a keyframe or a gap
+
+**Found by** a model tester of the SDK.
+
+**How it showed.** With three renditions and `last_position`, 5 of 8 restarts continued with delta frames of the lowest rendition after those of another, without a `Gap`.
+
+**Cause.** A position states no rendition. The new run starts at the lowest one's cached keyframe, drops that as a duplicate, and accepted the pictures after it.
+For the same reason it could accept a second rendition of the earlier run's last picture, which the test showed.
+
+**Fix.** If a broadcast has several renditions and the first picture after a position is no keyframe, a `Gap` of 0 frames precedes it. The position also
+excludes the other renditions of its picture. No attempt failed.
+
+**Cost.** A viewer that was playing the lowest rendition gets that `Gap` too, and may wait for a keyframe that it would not need. Avoiding that takes a new stored format for positions.
+
+**Test.** `restarted_viewer_repeats_no_picture_and_reports_a_gap_before_an_unknown_rendition`.
