@@ -1,6 +1,6 @@
 // Paces WebTransport handshakes, because Chromium throttles a page whose handshakes fail.
 //
-// Chromium counts each failure, except the first at an address, for 5 minutes. It delays every handshake of the page by
+// Chromium counts each failure for 5 minutes; only some builds forgive the first at an address. It delays every handshake by
 // 10 ms × 2^(count − 1), up to 60 s. So a page can afford about 9 failures, and saves them for when it has no connection.
 
 /** @import { Bytes } from "./messages.js" */
@@ -8,6 +8,8 @@
 const PENALTY_DURATION_MS = 300_000;
 /** With fewer penalties than this, no handshake waits. */
 const FREE_PENALTY_COUNT = 2;
+/** The same for a host that has not failed, since a failover may have to pass several dead ones. */
+const NEW_HOST_PENALTY_COUNT = 6;
 /** From this count on, the browser's delay exceeds `URGENT_INTERVAL_MS`, and handshakes do not overlap. */
 const MAX_PENALTY_COUNT = 9;
 /** The interval without a working tunnel. It leaves a handshake and a join of P5's 3 s. */
@@ -20,6 +22,11 @@ const OFFLINE_INTERVAL_MS = 60_000;
 const BACKGROUND_INTERVAL_MS = PENALTY_DURATION_MS / 3;
 /** A carrier no longer works after this long without a message. */
 const SILENCE_TIMEOUT_MS = 1000;
+/** A working tunnel may lead to a relay that has lost the stream, so it does not count in this period after a frame. */
+const STALL_START_MS = 500;
+const STALL_END_MS = 10_000;
+/** It counts all the same from this many penalties on, since most stalls are pauses of the broadcast. */
+const MAX_STALL_PENALTY_COUNT = 6;
 const SITE_PROBE_INTERVAL_MS = 500;
 /** A session that no request takes is closed after this long. */
 const UNCLAIMED_TIMEOUT_MS = 5000;
@@ -49,6 +56,7 @@ export class Connector {
   /** @type {number[]} */
   #penaltyTimes = [];
   #lastMessageTimes = { webtransport: -Infinity, websocket: -Infinity };
+  #lastFrameTime = -Infinity;
   #lastStartTime = -Infinity;
   #lastUrgentStartTime = -Infinity;
   #siteProbe = { startTime: -Infinity, answerTime: -Infinity };
@@ -73,6 +81,10 @@ export class Connector {
   /** @param {"webtransport" | "websocket"} carrier */
   recordMessage(carrier) {
     this.#lastMessageTimes[carrier] = performance.now();
+  }
+
+  recordFrame() {
+    this.#lastFrameTime = performance.now();
   }
 
   /** Starts the handshakes that are due, least recently failed first. Must be called every few tens of milliseconds. */
@@ -105,7 +117,8 @@ export class Connector {
    * @param {number} now
    */
   #takePermit(url, now) {
-    if (!this.#hasHostFailed(url, now) || this.#penaltyTimes.length + this.#handshakes.size < FREE_PENALTY_COUNT) {
+    const freeCount = this.#hasHostFailed(url, now) ? FREE_PENALTY_COUNT : NEW_HOST_PENALTY_COUNT;
+    if (this.#penaltyTimes.length + this.#handshakes.size < freeCount) {
       return true;
     }
     if (this.#penaltyTimes.length >= MAX_PENALTY_COUNT && this.#handshakes.size > 0) {
@@ -114,13 +127,16 @@ export class Connector {
     const elapsedMs = now - this.#lastStartTime;
     const { webtransport, websocket } = this.#lastMessageTimes;
     const hasWebTransport = now < webtransport + SILENCE_TIMEOUT_MS;
-    if (hasWebTransport && this.#urlFailures.has(url)) {
+    const stallMs = now - this.#lastFrameTime;
+    const isStalled =
+      stallMs >= STALL_START_MS && stallMs < STALL_END_MS && this.#penaltyTimes.length < MAX_STALL_PENALTY_COUNT;
+    if (hasWebTransport && !isStalled && this.#urlFailures.has(url)) {
       return elapsedMs >= BACKGROUND_INTERVAL_MS;
     }
     if (elapsedMs >= OFFLINE_INTERVAL_MS) {
       return true;
     }
-    if (!hasWebTransport && now < websocket + SILENCE_TIMEOUT_MS) {
+    if (!hasWebTransport && !isStalled && now < websocket + SILENCE_TIMEOUT_MS) {
       return elapsedMs >= PROBE_INTERVAL_MS;
     }
     if (now < this.#lastUrgentStartTime + URGENT_INTERVAL_MS || !(hasWebTransport || this.#checkSite(now))) {
@@ -175,9 +191,7 @@ export class Connector {
   /** @param {string} url */
   #handleFailure(url) {
     const now = performance.now();
-    if (this.#hasHostFailed(url, now)) {
-      this.#penaltyTimes.push(now);
-    }
+    this.#penaltyTimes.push(now);
     this.#hostFailures.set(new URL(url).hostname, now);
     this.#urlFailures.set(url, now);
     this.#handshakes.delete(url);

@@ -60,6 +60,8 @@ function runTurn() {
       hasEnded ||= event.type === "state" && event.isFinal;
       if (event.type === "state") {
         stateName = viewerStateName = event.name;
+      } else if ("data" in event) {
+        connector.recordFrame();
       }
       pageEvents.push(event);
     }

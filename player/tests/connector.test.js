@@ -7,12 +7,13 @@ import { setImmediate } from "node:timers/promises";
 import { Connector } from "../src/connector.js";
 
 /**
- * Retries 4 gateways on one host, which fail for `outageMs`. Returns the delay that Chromium then imposes, and the time
+ * Retries 4 gateways on one host, or one on each of `hostCount`, which fail for `outageMs`. Returns the delay that Chromium then imposes, and the time
  * from the end of the outage to a session.
  * @param {import("node:test").TestContext} context
- * @param {{ outageMs: number, isSiteReachable?: boolean, hasTunnel?: boolean }} options
+ * @param {{ outageMs: number, isSiteReachable?: boolean, hasTunnel?: boolean, hostCount?: number,
+ *   hasFrames?: (timeMs: number) => boolean }} options
  */
-async function simulateOutage(context, { outageMs, isSiteReachable = true, hasTunnel = false }) {
+async function simulateOutage(context, { outageMs, isSiteReachable = true, hasTunnel = false, hostCount, hasFrames }) {
   let [now, failureCount, resumeTime] = [0, 0, Infinity];
   const clock = context.mock.method(performance, "now", () => now);
   class FakeWebTransport {
@@ -21,10 +22,15 @@ async function simulateOutage(context, { outageMs, isSiteReachable = true, hasTu
   }
   Object.assign(globalThis, { WebTransport: FakeWebTransport });
   const connector = new Connector(async () => isSiteReachable || now >= outageMs);
-  const idleUrls = [1, 2, 3, 4].map((port) => `https://gateway.invalid:${port}/`);
+  const idleUrls = hostCount
+    ? Array.from({ length: hostCount }, (_, index) => `https://gateway-${index}.invalid/`)
+    : [1, 2, 3, 4].map((port) => `https://gateway.invalid:${port}/`);
   for (; resumeTime === Infinity && now < outageMs + 100_000; now += 50) {
     if (hasTunnel) {
       connector.recordMessage("webtransport");
+    }
+    if (hasFrames?.(now)) {
+      connector.recordFrame();
     }
     for (const url of idleUrls.splice(0, 1)) {
       connector.addRequest({
@@ -48,9 +54,28 @@ test("a page connects within 3 s of a network outage of any length", async (cont
   }
 });
 
+test("a page connects within 3 s of a network outage in a cluster of 30 hosts", async (context) => {
+  for (const outageMs of [15_000, 60_000]) {
+    const { resumeMs } = await simulateOutage(context, { outageMs, isSiteReachable: false, hostCount: 30 });
+    assert.ok(resumeMs < 3000, `${resumeMs} ms after ${outageMs} ms`);
+  }
+});
+
 test("dead gateways beside a working one do not delay a later failover", async (context) => {
   const { throttleMs } = await simulateOutage(context, { outageMs: 290_000, hasTunnel: true });
   assert.ok(throttleMs < 500, `${throttleMs} ms`);
+});
+
+test("a page whose relay loses the stream retries a gateway that has failed before", async (context) => {
+  const hasFrames = (/** @type {number} */ timeMs) => timeMs < 20_000;
+  const { resumeMs } = await simulateOutage(context, { outageMs: 20_000, hasTunnel: true, hasFrames });
+  assert.ok(resumeMs < 3000, `${resumeMs} ms`);
+});
+
+test("frequent pauses beside dead gateways delay a later failover by less than 1 s", async (context) => {
+  const hasFrames = (/** @type {number} */ timeMs) => timeMs % 15_000 < 5000;
+  const { throttleMs } = await simulateOutage(context, { outageMs: 290_000, hasTunnel: true, hasFrames });
+  assert.ok(throttleMs < 1000, `${throttleMs} ms`);
 });
 
 test("expected failure: a page connects within 3 s of a long outage of only its gateways", async (context) => {
