@@ -189,6 +189,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-snapshot-repeats-nonces](bug-snapshot-repeats-nonces.md) | A restored memory snapshot repeated keys and nonces |
 | [bug-spreadsheet-rows-skipped](bug-spreadsheet-rows-skipped.md) | Subscriber files and filters named the wrong people |
 | [bug-stale-signal-routes](bug-stale-signal-routes.md) | A live device counted as silent after a failover |
+| [bug-standby-cannot-register](bug-standby-cannot-register.md) | A standby that could not register reported itself ready |
 | [bug-standby-hides-dropped-input](bug-standby-hides-dropped-input.md) | A live standby dropped standard input and exited with 0 |
 | [bug-standby-misjudges-silence](bug-standby-misjudges-silence.md) | A standby replaced a healthy publisher, and waited behind a useless one |
 | [bug-state-outlives-call](bug-state-outlives-call.md) | The output format, gaps and the memory of an end crossed calls |

@@ -9,7 +9,7 @@ pub const EXIT_CODE_HELP: &str = "\
 Exit codes:
   0  success
   1  any other failure, such as a write error or a failed benchmark
-  2  invalid flag, file, ticket or invite; nothing was changed
+  2  invalid flag, file, ticket or invite; nothing was changed. Also invalid media, at any time
   3  nodes are unreachable or unhealthy, or a change is not confirmed
   4  access was removed, revoked or refused
   5  a ticket, invite, credential or manifest has expired

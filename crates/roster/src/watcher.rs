@@ -160,9 +160,10 @@ impl RosterWatcher {
         self.view.check_subscriber(subscriber, serial)
     }
 
-    /// Returns whether a majority has answered within the last 2 s, which a registration requires.
+    /// Returns whether a majority has answered within the last 2 s, and has left no registration unstored for that long.
     pub fn has_majority(&self, now: Instant) -> bool {
-        self.registration.has_majority_since(now - Duration::from_secs(2))
+        let time = now - Duration::from_secs(2);
+        self.registration.has_majority_since(time) && !self.registration.has_pending_write_since(time)
     }
 
     /// Records that the publisher was given a frame. Roster nodes report its age to administrators.

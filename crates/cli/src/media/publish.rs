@@ -131,7 +131,7 @@ fn describe_state(state: PublisherState) -> State {
         PublisherState::Live => State::established("live", "subscribers can watch"),
         PublisherState::Paused => State::new(
             "paused",
-            "the roster does not answer, so removals cannot be checked; sending resumes when it does",
+            "the roster does not answer or cannot write, so removals cannot be checked; sending resumes when it does",
         ),
         PublisherState::Unreachable => {
             State::new("unreachable", "no relay takes the stream, so nobody can watch; trying all relays")

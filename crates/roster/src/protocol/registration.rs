@@ -56,6 +56,7 @@ struct Attempt {
     is_stored: bool,
     /// When the conditions of the takeover last held.
     eligible_time: Instant,
+    start_time: Instant,
 }
 
 pub struct Registration {
@@ -204,6 +205,11 @@ impl Registration {
         self.reply_times.iter().filter(|reply_time| **reply_time > Some(time)).count() >= get_majority(self.node_count)
     }
 
+    /// Returns whether a write that began before `time` still lacks a majority, as when their disks fail.
+    pub fn has_pending_write_since(&self, time: Instant) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| !attempt.is_stored && attempt.start_time < time)
+    }
+
     fn is_vacant(&self, now: Instant) -> bool {
         let fresh_reports = self.vacancy_times.iter().flatten().filter(|time| now < **time + VACANCY_VALIDITY);
         fresh_reports.count() >= get_majority(self.node_count)
@@ -245,7 +251,14 @@ impl Registration {
         let update = Update::Incarnation(incarnation);
         let batch = self.signer.sign(Batch { membership: self.membership, channel: self.channel, update });
         let write = QuorumWrite::new(self.node_count);
-        self.attempt = Some(Attempt { incarnation, batch, write, is_stored: false, eligible_time: now.instant });
+        self.attempt = Some(Attempt {
+            incarnation,
+            batch,
+            write,
+            is_stored: false,
+            eligible_time: now.instant,
+            start_time: now.instant,
+        });
         self.attempt_count += 1;
     }
 

@@ -133,3 +133,15 @@ fn restarted_nodes_wait_for_a_distant_publisher_but_not_for_a_dead_one() {
     let delay = cluster.wait_until(|cluster| has_view(cluster, standby));
     assert!(delay < Duration::from_millis(2_700), "took {delay:?}");
 }
+
+#[test]
+fn standby_that_full_disks_cannot_register_has_no_majority() {
+    let mut cluster = Cluster::start(3);
+    cluster.machines[..2].iter_mut().for_each(|machine| machine.disk.set_full(true));
+    let standby = add_standby(&mut cluster);
+    cluster.run_for(3_000);
+    assert!(!cluster.publishers[standby].node().watcher.has_majority(cluster.now.instant));
+    cluster.machines[0].disk.set_full(false);
+    cluster.wait_until(|cluster| has_view(cluster, standby));
+    assert!(cluster.publishers[standby].node().watcher.has_majority(cluster.now.instant));
+}
