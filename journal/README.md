@@ -179,7 +179,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-roster-disk-snapshots](bug-roster-disk-snapshots.md) | Disk snapshots undid removals that publishers and lists had seen |
 | [bug-roster-false-states](bug-roster-false-states.md) | Roster nodes reported a false `data-loss`, and a false `serving` |
 | [bug-roster-memory-snapshots](bug-roster-memory-snapshots.md) | A memory snapshot of a publisher or a roster node undid a removal |
-| [bug-sdk-handles](bug-sdk-handles.md) | A dropped call kept sending, and three other faults of the SDK |
+| [bug-sdk-handles](bug-sdk-handles.md) | A dropped call kept sending, and other faults of the SDK |
 | [bug-setup-under-overload](bug-setup-under-overload.md) | A few losses took a join or a failover on an overloaded path past 3 s |
 | [bug-shifted-rows-and-exclusions](bug-shifted-rows-and-exclusions.md) | A short row, a quoted address and a mistyped exclusion removed current members |
 | [bug-sign-trusts-unusable-bootstrap-name](bug-sign-trusts-unusable-bootstrap-name.md) | `manifest sign` did not warn when tickets lost their bootstrap name |

@@ -1,4 +1,4 @@
-# A dropped call kept sending, and three other faults of the SDK
+# A dropped call kept sending, and other faults of the SDK
 
 **Found by** a model tester of the SDK, with programs of their own. No attempt failed, and no cost was measured.
 
@@ -8,3 +8,8 @@
 | A listener that read its list with `InviteList::load` connected a revoked invite after a restore of the list | Only the commands read the records of revocations | The records are part of `store`, and `load` applies the revocations. Confirmations need the credential, so a program checks those itself | `restored_invite_list_loads_without_its_revoked_invites` |
 | 160 of 200 padded data frames were lost on a lossless link | The backlog counted payloads without their padding | Calls and publishers count both | `padding_counts_in_the_backlog` |
 | After `close`, 5 to 22% of the starts on the same address failed | `close` returned before the socket was dropped | It returns after that | `close_returns_after_the_socket_is_closed` |
+| After a cancelled removal, `read_states` said `Active`, and an issue failed with `Removed` | It did not read the removal bound | It returns `Unknown` | `no_ticket_is_issued_within_the_bound_of_an_interrupted_removal` |
+
+**Open.** A viewer with a stored manifest whose relays have all moved needs 3.4 s to join, although its new ticket lists the new relays. A ticket
+has no manifest version, so its relays could as well be revoked ones, which must not learn the viewer's address sooner than necessary. No fix was tried.
+`viewer_with_an_outdated_manifest_tries_the_relays_of_its_ticket_within_3_s` is expected to fail.

@@ -86,7 +86,15 @@ impl Admin {
         channel: StreamId,
         names: &[impl AsRef<str>],
     ) -> Result<Vec<SubscriberState>, AdminError> {
-        self.roster.read_states(self.timeout, &self.resolve_channel(channel), &self.resolve_names(names)?).await
+        let subscribers = self.resolve_names(names)?;
+        let mut states = self.roster.read_states(self.timeout, &self.resolve_channel(channel), &subscribers).await?;
+        let ids = subscribers.iter().map(|subscriber| subscriber.canonical).collect();
+        for (state, register) in states.iter_mut().zip(self.read_subscriber_registers(channel, ids).await?) {
+            if register.state == SubscriberState::Removing && *state == SubscriberState::Active {
+                *state = SubscriberState::Unknown;
+            }
+        }
+        Ok(states)
     }
 
     /// Returns whether the roster has stored a removal of each of `names` since it last lost data, whether or not a

@@ -115,6 +115,7 @@ async fn no_ticket_is_issued_within_the_bound_of_an_interrupted_removal() {
     admin.restore_registers(table, Serial(0), entries).await.unwrap();
     let ids = vec![tickets[0].ticket.get_unverified().subscriber];
     assert_eq!(admin.read_subscriber_registers(channel, ids).await.unwrap()[0].state, SubscriberState::Removing);
+    assert_eq!(admin.read_states(channel, &subscribers).await.unwrap(), [SubscriberState::Unknown]);
 
     assert!(admin.issue_or_skip(channel, &subscribers, get_expiry()).await.unwrap()[0].is_none());
     for _ in 0..2 {
