@@ -29,7 +29,7 @@ const PING_BACKOFF_DIVISOR: u32 = 8;
 /// A signal and its answer cross two links, and a full queue often costs each a repair.
 const QUEUE_DELAY_FACTOR: u32 = 4;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
-/// A path without the reporter is tried only once the others have failed this many times more.
+/// A path without the reporter, or with invalid data, is tried only once the others have failed this many times more.
 const ABSENCE_PENALTY: u32 = 2;
 /// A path that the call has left although it carried signals is suspect for this long. Its relay may alter or drop media.
 const SUSPECT_DURATION: Duration = Duration::from_secs(10);
@@ -55,11 +55,23 @@ pub struct Path {
     failure_count: u32,
     /// Until this time the path is suspect.
     suspicion_end: Instant,
+    /// When the path last delivered a bundle that the peer has not sealed.
+    last_invalid_bundle: Option<Instant>,
 }
 
 impl Path {
-    fn is_suspect(&self, now: Instant) -> bool {
-        now < self.suspicion_end
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        now < self.suspicion_end || self.has_invalid_data(now)
+    }
+
+    /// Records a bundle from the path that failed authentication.
+    pub fn record_invalid_bundle(&mut self, now: Instant) {
+        self.last_invalid_bundle = Some(now);
+    }
+
+    /// Returns whether the path has delivered an invalid bundle within `SUSPECT_DURATION`.
+    pub fn has_invalid_data(&self, now: Instant) -> bool {
+        self.last_invalid_bundle.is_some_and(|time| now < time + SUSPECT_DURATION)
     }
 
     pub fn create_proposal(&self, is_selected: bool) -> PathProposal {
@@ -96,6 +108,7 @@ impl PathSet {
             last_arrival: Instant::ZERO,
             failure_count: 0,
             suspicion_end: Instant::ZERO,
+            last_invalid_bundle: None,
         });
     }
 
@@ -129,7 +142,7 @@ impl PathSet {
     /// Forgets the choices of the previous call.
     pub fn reset_selection(&mut self, connection: &mut RelayConnection) {
         self.current = None;
-        self.paths.iter_mut().for_each(|path| path.suspicion_end = Instant::ZERO);
+        self.paths.iter_mut().for_each(|path| (path.suspicion_end, path.last_invalid_bundle) = (Instant::ZERO, None));
         self.loss_monitor = LossMonitor::default();
         self.standby_probe = StandbyProbe::default();
         connection.selector.pin(None);
@@ -158,7 +171,7 @@ impl PathSet {
     pub fn find_unsuspected(&self, now: Instant, last_frame: Instant, connection: &RelayConnection) -> Option<LinkId> {
         self.get_current().filter(|path| path.is_suspect(now) && last_frame <= self.selected_at)?;
         self.iter().filter(|path| path.is_suspect(now)).nth(1)?;
-        self.find_bridged(now, connection, |path| !path.is_suspect(now))
+        self.find_standby(now, connection)
     }
 
     /// Returns a bridged path in the reporter's zone for a call that has begun outside it, because the zone's best relay
@@ -189,9 +202,9 @@ impl PathSet {
         }
     }
 
-    /// Returns the best healthy link, other than the current one, at which the call is bridged.
+    /// Returns the best healthy link, other than the current one, at which the call is bridged without suspicion.
     pub fn find_standby(&self, now: Instant, connection: &RelayConnection) -> Option<LinkId> {
-        self.find_bridged(now, connection, |_| true)
+        self.find_bridged(now, connection, |path| !path.is_suspect(now))
     }
 
     fn find_bridged(
@@ -292,7 +305,8 @@ impl PathSet {
             healthy_links.retain(|link| self.has_outlived_current(*link, connection));
         }
         let is_usable = |path: &Path| path.presence != Presence::Absent && healthy_links.contains(&path.link);
-        let has_alternative = self.paths.iter().any(|path| Some(path.link) != self.current && is_usable(path));
+        let is_alternative = |path: &Path| Some(path.link) != self.current && !path.has_invalid_data(now);
+        let has_alternative = self.paths.iter().any(|path| is_alternative(path) && is_usable(path));
         let has_failed = self.get_failure_time(session, connection) <= Some(now);
         let reason = match self.paths.iter().find(|path| Some(path.link) == self.current) {
             None => None,
@@ -313,7 +327,8 @@ impl PathSet {
             path.failure_count += 1;
         }
         let get_cost = |path: &&Path| {
-            let penalty = if path.presence == Presence::Absent { ABSENCE_PENALTY } else { 0 };
+            let is_penalized = path.presence == Presence::Absent || path.has_invalid_data(now);
+            let penalty = if is_penalized { ABSENCE_PENALTY } else { 0 };
             (path.failure_count + penalty, path.is_suspect(now), !path.is_bridged, path.presence != Presence::Direct)
         };
         // Of equal paths, the first is at the relay with the best rank.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_e2ee::PathProposal;
+use blindrelay_e2ee::{BundleError, PathProposal};
 use blindrelay_proto::{Instant, Now, Reachable, Route};
 use blindrelay_session::message::{Message, Presence, get_home_steering};
 use blindrelay_session::{Candidate, FailoverReason, ZoneId};
@@ -26,12 +26,15 @@ impl CallNode {
                 ConnectionEvent::Activated(link) => self.add_link(now, link),
                 ConnectionEvent::Released(link) => self.paths.remove_link(link),
                 ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
-                // The session counts a bad bundle, and a relay that sends only those is left for its silence.
                 ConnectionEvent::Bundle(link, bytes) => {
+                    // The session counts a bad bundle. An honest relay can deliver one that is stale or of another session.
+                    let result = self.session.handle_bundle(now, bytes);
                     if let Some(path) = self.paths.get_mut(link) {
                         path.last_arrival = now.instant;
+                        if matches!(result, Err(BundleError::BadSignature | BundleError::Malformed)) {
+                            path.record_invalid_bundle(now.instant);
+                        }
                     }
-                    let _ = self.session.handle_bundle(now, bytes);
                 }
                 ConnectionEvent::ManifestChanged => self.handle_manifest_change(now),
                 ConnectionEvent::Refused(error) => self.abort(CallEnd::Refused(error)),
@@ -196,6 +199,10 @@ impl CallNode {
             return;
         }
         if self.paths.get_current().is_none_or(|path| path.link != link) {
+            // A relay that withholds or alters media can still forward a train.
+            if self.paths.get_mut(link).is_some_and(|path| path.is_suspect(now.instant)) {
+                return;
+            }
             record_path_change(FailoverReason::MissingLayer, &mut self.connection);
             self.select_path(now, link);
         }
@@ -210,6 +217,11 @@ impl CallNode {
             && let Some(link) = self.paths.find_replacement(now.instant, is_source, &self.session, &mut self.connection)
         {
             self.paths.record_move(now.instant, link, &self.connection);
+            self.select_path(now, link);
+        } else if self.paths.get_current().is_some_and(|path| path.has_invalid_data(now.instant))
+            && let Some(link) = self.paths.find_standby(now.instant, &self.connection)
+        {
+            record_path_change(FailoverReason::InvalidData, &mut self.connection);
             self.select_path(now, link);
         } else if let Some(link) = self.paths.find_unsuspected(now.instant, self.last_frame, &self.connection) {
             record_path_change(FailoverReason::WithheldFrames, &mut self.connection);

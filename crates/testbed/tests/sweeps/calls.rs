@@ -113,6 +113,16 @@ fn calls_leave_a_relay_that_is_narrow() {
     assert_calls_leave_relay("rtt_ms = 60, bandwidth_kbps = 400");
 }
 
+/// Forging costs a real relay so much CPU time that its links seem narrow at first. It still forwards probes afterwards.
+#[test]
+fn calls_leave_an_altering_relay_at_once_and_do_not_return() {
+    let tail = "link.sick = { rtt_ms = 20, bandwidth_kbps = 400 }
+        event = [{ at_s = 5, action = 'tamper', target = 'relay:zone', mode = 'alter', percent = 100, replace = true },
+            { at_s = 5, action = 'set_link', target = 'relay:zone', link = 'sick', duration_s = 1.5 }]";
+    let text = create_scenario(3, 12, "", tail).replace("roster_count = 1", "roster_count = 1, zone_count = 3");
+    assert_sweep_passes(&text.replace("video_share = 0.5", "video_share = 1"), &FaultConfig::default());
+}
+
 #[test]
 fn calls_resume_when_a_relay_stops_hearing_their_parties() {
     let tail = "event = [{ at_s = 6, action = 'partition', target = 'caller:random', count = 12, peer = 'relay:random', one_way = true }]";
