@@ -14,8 +14,6 @@ const BURST_DELAY_MS = 1;
 /** In these states no known relay is usable, so the site may list other relays or certificates. */
 const STATES_WITHOUT_RELAY = ["reconnecting", "unreachable", "relays-full", "relays-refuse", "incompatible"];
 const MANIFEST_REFRESH_INTERVAL_MS = 8000;
-/** After this long without a message from a relay, the next broadcast may have begun unnoticed. */
-const SILENCE_TIMEOUT_MS = 8000;
 
 /** @type {Viewer | undefined} */
 let viewer;
@@ -27,10 +25,8 @@ const tunnels = new Map();
 let timer;
 let timerDeadline = Infinity;
 let hasEnded = false;
-let viewerStateName = "";
 /** The state that the page has been told. */
 let stateName = "";
-let lastMessageTime = 0;
 
 /** @param {number} delayMs */
 function scheduleTurn(delayMs) {
@@ -59,18 +55,16 @@ function runTurn() {
     } else {
       hasEnded ||= event.type === "state" && event.isFinal;
       if (event.type === "state") {
-        stateName = viewerStateName = event.name;
+        // After the end of a broadcast there is no playback to resume.
+        if (event.name === "reconnecting" && stateName === "broadcast-ended") {
+          event.name = "unreachable";
+        }
+        stateName = event.name;
       } else if ("data" in event) {
         connector.recordFrame();
       }
       pageEvents.push(event);
     }
-  }
-  const isCutOff = viewerStateName === "broadcast-ended" && performance.now() > lastMessageTime + SILENCE_TIMEOUT_MS;
-  const name = isCutOff ? "unreachable" : viewerStateName;
-  if (name !== stateName) {
-    stateName = name;
-    pageEvents.push({ type: "state", name, isFinal: false });
   }
   const buffers = pageEvents.flatMap((event) => ("data" in event ? [event.data.buffer] : []));
   postMessage(pageEvents, { transfer: buffers });
@@ -94,7 +88,6 @@ function handleTunnelEvent(viewer, event) {
         scheduleTurn(0);
       },
       handleMessage(message) {
-        lastMessageTime = performance.now();
         viewer.handleMessage(id, message);
         scheduleTurn(BURST_DELAY_MS);
       },
