@@ -189,6 +189,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-snapshot-repeats-nonces](bug-snapshot-repeats-nonces.md) | A restored memory snapshot repeated keys and nonces |
 | [bug-spreadsheet-rows-skipped](bug-spreadsheet-rows-skipped.md) | Subscriber files and filters named the wrong people |
 | [bug-stale-signal-routes](bug-stale-signal-routes.md) | A live device counted as silent after a failover |
+| [bug-stalled-joiner-loses-video](bug-stalled-joiner-loses-video.md) | A joiner that stalls during a large keyframe waits for the next one (open) |
 | [bug-standby-cannot-register](bug-standby-cannot-register.md) | A standby that could not register reported itself ready |
 | [bug-standby-hides-dropped-input](bug-standby-hides-dropped-input.md) | A live standby dropped standard input and exited with 0 |
 | [bug-standby-misjudges-silence](bug-standby-misjudges-silence.md) | A standby replaced a healthy publisher, and waited behind a useless one |

@@ -27,4 +27,4 @@ Not restored:
   24 and 117 CPU seconds. The scenario's own seed of `degraded-relay` misses an `[expect]` line.
 - New values for the ping allowance, the load meter and the calls' load restate changed rules, and have no stricter form.
 
-No fix of the four open bugs that these tests show was attempted with this change.
+No fix of the four open bugs that these tests show was attempted with this change. [Two later attempts](bug-stalled-joiner-loses-video.md) for the stalling joiner failed.
