@@ -89,6 +89,7 @@ impl ViewerNode {
                 self.hold_later_bundles(now, link, current_incarnation.number);
                 return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
             }
+            Err(BundleError::Stale) => return self.relay_monitor.record_stale_bundle(link),
             _ => return,
         }
         let Ok(bundle) = Bundle::decode(&bytes) else { return };

@@ -1,6 +1,6 @@
 //! Judges a viewer's relays by what they deliver, and chooses the one that carries its signals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindrelay_e2ee::BroadcastReceiver;
@@ -55,6 +55,8 @@ pub struct RelayMonitor {
     /// The oldest deferred bundle that the other link has not overtaken in time, and when it arrived.
     oldest_deferred: Option<(u64, Instant)>,
     signal_link: Option<LinkId>,
+    /// The links whose last bundle was authentic, but perhaps too old. Only the publisher's answer can refute that.
+    stale_links: BTreeSet<LinkId>,
     /// Until when a joiner waits for a keyframe, or `None` after its first bundle.
     keyframe_deadline: Option<Instant>,
 }
@@ -71,6 +73,7 @@ impl RelayMonitor {
             last_supplier: None,
             oldest_deferred: None,
             signal_link: None,
+            stale_links: BTreeSet::new(),
             keyframe_deadline: Some(now + KEYFRAME_TIMEOUT),
         }
     }
@@ -108,6 +111,11 @@ impl RelayMonitor {
     pub fn handle_release(&mut self, link: LinkId) {
         self.stream.remove_link(link);
         self.shortages.remove(&link);
+        self.stale_links.remove(&link);
+    }
+
+    pub fn record_stale_bundle(&mut self, link: LinkId) {
+        self.stale_links.insert(link);
     }
 
     /// Gives the relay at `link` time to find another source.
@@ -182,6 +190,7 @@ impl RelayMonitor {
         receiver: &BroadcastReceiver,
         connection: &mut RelayConnection,
     ) -> bool {
+        self.stale_links.remove(&link);
         let is_new = Some(bundle.sequence) > self.last_sequence();
         if is_new {
             self.source_lost_since = None;
@@ -276,7 +285,7 @@ impl RelayMonitor {
     }
 
     /// Moves the signals to the best link, and returns whether they had used another. While no link is healthy, a
-    /// viewer that `awaits_admission` asks on the newest one.
+    /// viewer that `awaits_admission` asks on the newest one, and any other on the newest one with stale bundles.
     pub fn update_signal_link(&mut self, now: Instant, awaits_admission: bool, connection: &RelayConnection) -> bool {
         let selector = &connection.selector;
         let newest_link = selector.active_links().next_back();
@@ -284,7 +293,8 @@ impl RelayMonitor {
         let best_link = if selector.active_links().count() <= 1 {
             newest_link
         } else {
-            let fallback = if awaits_admission { newest_link } else { current_link.or(newest_link) };
+            let stale_link = selector.active_links().rfind(|link| self.stale_links.contains(link));
+            let fallback = if awaits_admission { newest_link } else { stale_link.or(current_link).or(newest_link) };
             connection.get_healthy_links(now).first().copied().or(fallback)
         };
         let Some(best_link) = best_link else { return false };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::message::Message;
+use blindrelay_session::message::{Message, Refusal};
 
 use crate::network::{Network, STEP_MS};
 
@@ -129,4 +129,24 @@ fn viewer_leaves_a_relay_that_skips_one_bundle_a_second() {
         network.relays[1 - network.used_relays[0]].bundles.push_back(bundle);
     }
     assert!(network.used_relays.len() == 2, "the viewer kept its relay, with {} gaps", network.gap_sizes.len());
+}
+
+#[test]
+fn viewer_resumes_at_another_relay_after_any_time_behind_a_cut_off_one() {
+    for (wait_s, has_frames) in (20..100).step_by(3).flat_map(|wait_s| [(wait_s, false), (wait_s, true)]) {
+        let mut network = Network::start();
+        (network.has_roster, network.has_frames) = (true, has_frames);
+        network.run_for(2);
+        let other_index = 1 - network.used_relays[0];
+        network.relays[other_index].refusal = Some(Refusal::Full);
+        let relay = network.get_first_relay();
+        (relay.forwards_signals, relay.forwarding_interval_ms) = (false, 1_000_000);
+        network.run_for(wait_s);
+        network.relays[other_index].refusal = None;
+        let frame_count = network.frame_counters.len();
+        network.run_for(3);
+        assert!(!has_frames || network.frame_counters.len() > frame_count, "wait_s = {wait_s}");
+        network.run_for(1);
+        assert_eq!(network.used_relays.len(), 2, "wait_s = {wait_s}, has_frames = {has_frames}");
+    }
 }

@@ -147,15 +147,16 @@ impl RelaySelector {
                     && selector.candidates.has_responded_with(contact, Response::Greeting) == has_greeted
             })
         };
-        let Some(polled_candidate) = find_candidate(self, true) else { return false };
-        let retried_candidate = find_candidate(self, false).filter(|_| now >= self.search.next_retry);
+        let polled_candidate = find_candidate(self, true);
+        let is_retry_due = polled_candidate.is_none() || now >= self.search.next_retry;
+        let retried_candidate = find_candidate(self, false).filter(|_| is_retry_due);
         if retried_candidate.is_some() {
             self.search.next_retry = now + MAX_ROUND_INTERVAL;
         }
-        for (candidate, rank) in std::iter::once(polled_candidate).chain(retried_candidate) {
+        for (candidate, rank) in polled_candidate.into_iter().chain(retried_candidate) {
             self.start_attempt(now, candidate, rank, RetryPolicy::SingleCopy, endpoint);
         }
-        true
+        polled_candidate.or(retried_candidate).is_some()
     }
 
     /// Returns the next candidate for `goal` of those for which `is_eligible` holds, with its rank.
@@ -238,11 +239,14 @@ impl RelaySelector {
             && round_interval > poll_interval
             && self.selected_links().any(|link| link.monitor.is_stalled());
         self.search.round_count += 1;
-        if is_polling && self.start_poll(now, endpoint) {
-            self.search.next_round = now + poll_interval;
-            return;
+        self.search.next_round = now + if is_polling { poll_interval } else { round_interval };
+        if is_polling {
+            if self.start_poll(now, endpoint) || now < self.search.next_retry {
+                return;
+            }
+            // Only a second link to the same relay remains.
+            self.search.next_retry = now + round_interval;
         }
-        self.search.next_round = now + round_interval;
         for _ in 0..self.get_round_size(now, goal, missing_count) {
             let (candidate, retry_policy) = if self.search.attempts.len() < MAX_ATTEMPT_COUNT {
                 (self.find_candidate(now, goal, endpoint, |_, _| true), self.get_retry_policy(now))
