@@ -11,3 +11,8 @@ Conversely, one original disk that returned after an accepted loss made all thre
 The cost is up to 8 bytes for each position in a Sync after an upgrade or a loss (computed). If a majority of the original disks returns beside a current one, the loss must be accepted again.
 
 **Test.** `peer_detects_snapshots_from_before_a_change_of_the_roster`, `peer_detects_snapshots_from_before_an_accepted_loss` and `one_disk_from_before_an_accepted_loss_is_no_data_loss`.
+
+A model tester of that fix found four more kinds of snapshot that went unnoticed: from before the first start, from 0.2.0, from directly after an accepted loss, and
+from before a change that was later reverted. The first three had no positions, and now get the lowest possible one. For the fourth, counts restarted in each membership,
+which also let one old disk stop the roster; a node now carries its count over. No attempt failed. If a loss is accepted with a clock that is behind an earlier
+acceptance, it must be accepted twice. Tests: the other `peer_detects_snapshots_*`, and `one_disk_from_before_a_reverted_change_is_no_data_loss`.

@@ -122,8 +122,16 @@ fn replace_third_node(cluster: &mut Cluster) {
 fn assert_rollback_is_detected_after(change_roster: fn(&mut Cluster)) {
     let mut cluster = Cluster::start(3);
     (0..3).for_each(|_| cluster.start_all_nodes());
-    let snapshots = [0, 1].map(|slot| cluster.machines[slot].disk.clone());
+    let snapshots = copy_two_disks(&cluster);
     change_roster(&mut cluster);
+    assert_rollback_is_detected(cluster, snapshots);
+}
+
+fn copy_two_disks(cluster: &Cluster) -> [MemoryStorage; 2] {
+    [0, 1].map(|slot| cluster.machines[slot].disk.clone())
+}
+
+fn assert_rollback_is_detected(mut cluster: Cluster, snapshots: [MemoryStorage; 2]) {
     cluster.run_for(1_000);
     cluster.cut_power(2);
     [cluster.machines[0].disk, cluster.machines[1].disk] = snapshots;
@@ -144,6 +152,53 @@ fn peer_detects_snapshots_from_before_a_change_of_the_roster() {
 #[test]
 fn peer_detects_snapshots_from_before_an_accepted_loss() {
     assert_rollback_is_detected_after(lose_all_databases);
+}
+
+#[test]
+fn one_disk_from_before_a_reverted_change_is_no_data_loss() {
+    let mut cluster = Cluster::start(3);
+    (0..10).for_each(|_| cluster.start_all_nodes());
+    cluster.run_for(1_000);
+    let [snapshot, _] = copy_two_disks(&cluster);
+    for _ in 0..2 {
+        cluster.organization.manifest.roster.swap(1, 2);
+        cluster.organization.manifest.roster_generation += 1;
+        cluster.push_manifest();
+        cluster.start_all_nodes();
+    }
+    (0..3).for_each(|slot| cluster.cut_power(slot));
+    cluster.machines[0].disk = snapshot;
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    cluster.run_for(3_000);
+    assert_eq!([0, 1, 2].map(|slot| cluster.get_state(slot)), [NodeState::Serving; 3]);
+}
+
+#[test]
+fn peer_detects_snapshots_from_before_the_first_start() {
+    assert_rollback_is_detected(Cluster::start(3), Default::default());
+}
+
+#[test]
+fn peer_detects_snapshots_of_a_format_without_positions() {
+    let cluster = Cluster::start(3);
+    let snapshots = copy_two_disks(&cluster).map(|mut disk| {
+        let mut records = disk.load();
+        records.header.as_mut().unwrap().positions.clear();
+        records.into()
+    });
+    assert_rollback_is_detected(cluster, snapshots);
+}
+
+#[test]
+fn peer_detects_snapshots_from_directly_after_an_accepted_loss() {
+    let mut cluster = Cluster::start(3);
+    (0..3).for_each(|slot| cluster.cut_power(slot));
+    let mut records = Records::from_provenance(Provenance::Lost);
+    records.append(records.create_loss_acceptance(cluster.now.wall));
+    let disk = MemoryStorage::from(records);
+    cluster.machines.iter_mut().for_each(|machine| machine.disk = disk.clone());
+    cluster.start_all_nodes();
+    assert_rollback_is_detected(cluster, [disk.clone(), disk]);
 }
 
 #[test]

@@ -119,8 +119,21 @@ impl<T> Replica<T> {
             rounds: TwoRounds::new(0, 0),
             serving_peers: SlotSet::default(),
         };
+        if let Provenance::Recovered(old) = replica.provenance
+            && replica.positions.stored.is_empty()
+        {
+            // A migration or an accepted loss leaves none. This one is below that of every recovery since.
+            let mut positions = vec![StoredPosition::default(); old.node_count.into()];
+            positions[usize::from(old.slot)].recovery_count = replica.get_min_recovery_count();
+            replica.positions = Positions::new(positions);
+        }
         replica.start_instance(boot, Some(assignment));
         replica
+    }
+
+    /// An accepted loss clears the positions, and its gap serial exceeds the counts of all earlier databases.
+    fn get_min_recovery_count(&self) -> u64 {
+        u64::from(self.table.get_gap_serial().0) << u32::BITS
     }
 
     /// Begins a new instance with the same registers. Without an `assignment` the node never serves.
@@ -422,16 +435,22 @@ impl<T> Replica<T> {
             && self.rounds.is_complete(self.get_quorum_test())
         {
             self.phase = Phase::Storing;
+            // The count also rises from one membership to the next, since an earlier membership can return.
+            let old_count = match self.provenance {
+                Provenance::Recovered(old) => {
+                    self.positions.latest.get(usize::from(old.slot)).map_or(0, |position| position.recovery_count)
+                }
+                _ => 0,
+            };
             if self.get_recovered_slot().is_none() {
                 self.positions = Positions::new(Vec::new());
             }
             let slot = usize::from(assignment.slot);
             self.positions.latest.resize(self.peers.len(), StoredPosition::default());
             self.peers.iter().for_each(|peer| _ = self.positions.merge_positions(slot, &peer.positions));
-            // An accepted loss clears the positions, and its gap serial exceeds the counts of all earlier databases.
-            let recovery_count = &mut self.positions.latest[slot].recovery_count;
-            *recovery_count =
-                recovery_count.saturating_add(1).max(u64::from(self.table.get_gap_serial().0) << u32::BITS);
+            let recovery_count = self.positions.latest[slot].recovery_count.max(old_count);
+            self.positions.latest[slot].recovery_count =
+                recovery_count.max(self.get_min_recovery_count()).saturating_add(1);
             self.provenance = Provenance::Recovered(assignment);
             self.store_header();
             self.commit.add_waiter(Completion::Recovery);

@@ -7,20 +7,21 @@ pub fn is_behind(slot: usize, own: &[StoredPosition], witnessed: &[StoredPositio
     own.get(slot).zip(witnessed.get(slot)).is_some_and(|(own, witnessed)| own < witnessed)
 }
 
-/// Returns whether the database in `slot`, which has the provenance `own`, is from before a recovery in a later membership.
+/// Returns whether the database in `slot`, which has the provenance `own`, is from before a recovery in the witness's membership.
 /// `witnessed` are the positions of a database with the provenance `witness`.
 pub fn lacks_recovery(slot: usize, own: Provenance, witness: Provenance, witnessed: &[StoredPosition]) -> bool {
     let is_earlier = match (own, witness) {
         (Provenance::Recovered(own), Provenance::Recovered(witness)) => {
             own.membership != witness.membership && own.generation < witness.generation
         }
+        (Provenance::New, Provenance::Recovered(_)) => true,
         _ => false,
     };
     is_earlier && witnessed.get(slot).is_some_and(|position| position.recovery_count > 0)
 }
 
 /// The positions by slot of the membership in which the database last recovered. They are empty before its first
-/// recovery, and after a migration or an accepted loss. The node's own position does not rise while it merges.
+/// recovery. The node's own position does not rise while it merges.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Positions {
     /// For the next header.
