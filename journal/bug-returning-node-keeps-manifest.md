@@ -11,3 +11,6 @@ The offer is not authenticated, so it gets one fetch at a time, apart from the r
 The cost: a holder of the organization's public key can make a node send a few probes a second to an address, and can occupy that one fetch.
 
 **Test.** `returning_node_gets_the_manifest_from_nodes_that_have_all_moved`.
+
+A model tester of that fix found that a host's stateful firewall dropped a relay's fetch, which came from a new socket. The offer now also names the
+node's own port. Test: `offer_names_the_port_that_a_firewall_admits`.

@@ -145,8 +145,8 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
         total
     }
 
-    /// Returns the address of a node that has offered a newer manifest since the last call.
-    pub fn take_manifest_source(&self) -> Option<SocketAddr> {
+    /// Returns the addresses of a node that has offered a newer manifest since the last call.
+    pub fn take_manifest_source(&self) -> Option<[SocketAddr; 2]> {
         self.run_command(|node, _, _| node.as_mut().take_manifest_source()).into_iter().flatten().next()
     }
 

@@ -597,7 +597,7 @@ impl Node for RosterNode {
         if ManifestResponder::is_request(datagram) {
             let counters = self.endpoint.counters_mut();
             self.manifest_responder.handle_request(self.peers.trust(), source, datagram, counters);
-            if let Some(address) =
+            if let Some([address, _]) =
                 self.manifest_responder.take_newer_source().filter(|_| self.manifest_fetcher.is_idle())
             {
                 self.manifest_fetcher.merge_applied_trust(self.peers.trust());

@@ -163,12 +163,12 @@ pub struct ManifestKeeper {
 
 impl ManifestKeeper {
     /// Starts from `trust`, and makes SIGHUP a request to read the file at `path`.
-    pub fn new(path: PathBuf, trust: Trust) -> Result<Self> {
+    pub fn new(path: PathBuf, trust: Trust, node_port: u16) -> Result<Self> {
         let is_reload_requested = Arc::new(AtomicBool::new(true));
         signal_hook::flag::register(SIGHUP, is_reload_requested.clone())?;
         let mut entropy = Entropy::from_system();
         let mut fetcher = ManifestFetcher::new(trust, entropy.fork());
-        fetcher.offer_manifests();
+        fetcher.offer_manifests(node_port);
         Ok(Self {
             path,
             stamp: None,
@@ -245,8 +245,8 @@ impl ManifestKeeper {
         if let Some(trust) = take_fetched_trust(&mut self.offer_fetch) {
             self.fetcher.merge_trust(&trust);
         }
-        if let Some(address) = service.take_manifest_source().filter(|_| self.offer_fetch.is_none()) {
-            let sources = ManifestSources { addresses: vec![address], ..ManifestSources::default() };
+        if let Some(addresses) = service.take_manifest_source().filter(|_| self.offer_fetch.is_none()) {
+            let sources = ManifestSources { addresses: addresses.into(), ..ManifestSources::default() };
             self.offer_fetch = spawn_fetch(self.trust().clone(), sources);
         }
         // During a write, the file can have contents that are not yet durable.

@@ -60,8 +60,8 @@ pub trait Service {
     /// Returns the manifests that the node applies.
     fn get_trust(&self) -> Trust;
 
-    /// Returns the address of a node that has offered a newer manifest, unless the service fetches that itself.
-    fn take_manifest_source(&self) -> Option<SocketAddr> {
+    /// Returns the addresses of a node that has offered a newer manifest, unless the service fetches that itself.
+    fn take_manifest_source(&self) -> Option<[SocketAddr; 2]> {
         None
     }
 
@@ -192,7 +192,7 @@ impl Monitor {
         Ok(Self {
             metrics: MetricsServer::start(metrics_address)?,
             metrics_address,
-            manifests: ManifestKeeper::new(options.manifest.clone(), setup.trust.clone())?,
+            manifests: ManifestKeeper::new(options.manifest.clone(), setup.trust.clone(), setup.bind_address.port())?,
             health: Health::Starting,
             next_expiry_warning: Instant::now(),
             next_version_warning: Instant::now(),

@@ -78,7 +78,7 @@ impl Service for RelayService {
         Ok(sample)
     }
 
-    fn take_manifest_source(&self) -> Option<std::net::SocketAddr> {
+    fn take_manifest_source(&self) -> Option<[std::net::SocketAddr; 2]> {
         self.server.take_manifest_source()
     }
 

@@ -31,7 +31,8 @@ pub struct ManifestFetcher {
     entropy: Entropy,
     sources: BTreeMap<Token, Source>,
     source_timeout: Duration,
-    offers_manifests: bool,
+    /// Present if the owner offers its manifests.
+    node_port: Option<u16>,
     answer_count: usize,
     /// What the first `MAX_SOURCE_COUNT` sources that answered have.
     answers: BTreeMap<SocketAddr, ManifestId>,
@@ -95,7 +96,7 @@ impl ManifestFetcher {
             entropy,
             sources: BTreeMap::new(),
             source_timeout: SOURCE_TIMEOUT,
-            offers_manifests: false,
+            node_port: None,
             answer_count: 0,
             answers: BTreeMap::new(),
             counters: Counters::default(),
@@ -112,9 +113,10 @@ impl ManifestFetcher {
         self.source_timeout = timeout;
     }
 
-    /// Makes each request state the version of [`trust`](Self::trust), which the owner must serve on the same socket.
-    pub fn offer_manifests(&mut self) {
-        self.offers_manifests = true;
+    /// Makes each request state the version of [`trust`](Self::trust), which the owner must serve on the same socket
+    /// and on `node_port`.
+    pub fn offer_manifests(&mut self, node_port: u16) {
+        self.node_port = Some(node_port);
     }
 
     /// Starts to ask the relay at `address`, unless that is under way.
@@ -262,10 +264,10 @@ impl Node for ManifestFetcher {
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         self.update_sources(now.instant);
-        let offered_version = if self.offers_manifests { self.trust.manifest_version() } else { 0 };
+        let (offered_version, node_port) = self.node_port.map_or((0, 0), |port| (self.trust.manifest_version(), port));
         for (token, source) in &mut self.sources {
             let mut send_request = |chunk_index, length| {
-                let request = Request { token: *token, chunk_index, offered_version };
+                let request = Request { token: *token, chunk_index, offered_version, node_port };
                 outbox.push(source.address, &self.cipher.seal(REQUEST_TYPE, &request, length));
             };
             match &mut source.state {

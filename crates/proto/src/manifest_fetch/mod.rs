@@ -44,6 +44,8 @@ struct Request {
     chunk_index: Option<u16>,
     /// The version of the manifest that the sender serves at its source address, or 0.
     offered_version: u64,
+    /// The port of the sender's node, which serves that manifest too, and which a firewall of its host admits.
+    node_port: u16,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,7 +84,7 @@ impl Cipher {
 
 /// Returns the shortest request that a relay of `organization` answers. The answer shows that UDP works.
 pub fn create_probe(organization: &VerifyingKey, entropy: &mut Entropy) -> Vec<u8> {
-    let request = Request { token: entropy.generate_array(), chunk_index: None, offered_version: 0 };
+    let request = Request { token: entropy.generate_array(), chunk_index: None, offered_version: 0, node_port: 0 };
     Cipher::new(organization).seal(REQUEST_TYPE, &request, PROBE_LENGTH)
 }
 
@@ -95,7 +97,7 @@ pub fn is_response(datagram: &[u8]) -> bool {
 pub struct ManifestResponder {
     cipher: Cipher,
     responses: Vec<(SocketAddr, Vec<u8>)>,
-    newer_source: Option<SocketAddr>,
+    newer_source: Option<[SocketAddr; 2]>,
 }
 
 impl ManifestResponder {
@@ -120,16 +122,18 @@ impl ManifestResponder {
         }
     }
 
-    /// Returns the latest requester that has offered a higher version. The offer is not authenticated, so the owner
+    /// Returns the latest requester that has offered a higher version, and its node. The offer is not authenticated, so the owner
     /// must fetch from one such source at a time, and apart from its other sources.
-    pub fn take_newer_source(&mut self) -> Option<SocketAddr> {
+    pub fn take_newer_source(&mut self) -> Option<[SocketAddr; 2]> {
         self.newer_source.take()
     }
 
     fn create_response(&mut self, trust: &Trust, source: SocketAddr, datagram: &mut [u8]) -> Option<Vec<u8>> {
-        let Request { token, chunk_index, offered_version } = self.cipher.open(REQUEST_TYPE, datagram)?;
+        let Request { token, chunk_index, offered_version, node_port } = self.cipher.open(REQUEST_TYPE, datagram)?;
         if offered_version > trust.manifest_version() {
-            self.newer_source = Some(source);
+            let mut node_address = source;
+            node_address.set_port(node_port);
+            self.newer_source = Some([source, node_address]);
         }
         let mut chunks = trust.encoded_manifests().chunks(CHUNK_LENGTH);
         let chunk_count = chunks.len().try_into().ok()?;

@@ -101,8 +101,11 @@ fn short_request_for_a_chunk_gets_no_response() {
     for (chunk_index, length, is_answered) in
         [(Some(0), PROBE_LENGTH, false), (None, 0, false), (None, PROBE_LENGTH, true)]
     {
-        let mut request =
-            responder.cipher.seal(REQUEST_TYPE, &Request { token: [1; 8], chunk_index, offered_version: 0 }, length);
+        let mut request = responder.cipher.seal(
+            REQUEST_TYPE,
+            &Request { token: [1; 8], chunk_index, offered_version: 0, node_port: 0 },
+            length,
+        );
         responder.handle_request(&trust, get_address(1), &mut request, &mut counters);
         assert_eq!(responder.has_responses(), is_answered);
     }
@@ -127,4 +130,17 @@ fn source_that_delivers_a_chunk_now_and_then_does_not_block_the_others() {
     };
     let (fetcher, _) = run_fetch(Trust::new(*trust.organization()), &[trust.clone(), trust.clone()], transform);
     assert_eq!(fetcher.trust().manifest_id(), trust.manifest_id());
+}
+
+#[test]
+fn offer_names_the_port_that_a_firewall_admits() {
+    let (mut fetcher, old_trust) =
+        (ManifestFetcher::new(create_trust(1, 2, 1), Entropy::from_seed(0)), create_trust(1, 1, 1));
+    let (mut responder, mut outbox) = (ManifestResponder::new(old_trust.organization()), crate::Outbox::default());
+    fetcher.offer_manifests(7400);
+    fetcher.add_source(Now::default().instant, get_address(1));
+    fetcher.advance(Now::default(), &mut outbox);
+    let mut request = outbox.iter().next().unwrap().datagrams().next().unwrap().to_vec();
+    responder.create_response(&old_trust, get_address(50_000), &mut request).unwrap();
+    assert_eq!(responder.take_newer_source(), Some([50_000, 7400].map(get_address)));
 }

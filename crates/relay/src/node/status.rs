@@ -10,8 +10,8 @@ use crate::admission::PeerRole;
 use crate::stats::LinkQuality;
 
 impl RelayNode {
-    /// Returns the address of a node that has offered a newer manifest since the last call.
-    pub fn take_manifest_source(&mut self) -> Option<std::net::SocketAddr> {
+    /// Returns the addresses of a node that has offered a newer manifest since the last call.
+    pub fn take_manifest_source(&mut self) -> Option<[std::net::SocketAddr; 2]> {
         self.manifest_responder.take_newer_source()
     }
 
