@@ -10,3 +10,6 @@
 No attempt failed. The cost: a script that runs this pipeline in a terminal must pass `--answer automatic`.
 
 **Test.** `listener_in_a_terminal_asks_although_its_input_is_a_pipe`.
+
+A model tester of that fix found that ffmpeg, in the same pipeline, puts the terminal into raw mode, where Enter is a carriage return and no call could be
+accepted. Both line ends now count. Test: `answers_end_with_a_line_feed_or_a_carriage_return`.

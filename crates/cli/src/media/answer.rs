@@ -1,7 +1,8 @@
 //! Asks the reporter at the terminal whether to accept a call.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, IsTerminal};
+use std::io::{self, BufReader, IsTerminal, Read};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
 use clap::ValueEnum;
@@ -13,6 +14,9 @@ use crate::failure::failure;
 
 const MAX_UNREAD_ANSWER_COUNT: usize = 16;
 const TERMINAL_PATH: &str = "/dev/tty";
+
+/// The unfinished line. A producer in the same pipeline, such as ffmpeg, may have turned off the terminal's line editing.
+static TYPED_LINE: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum AnswerChoice {
@@ -43,8 +47,10 @@ pub fn read_answers() -> Result<mpsc::Receiver<bool>> {
         File::open(TERMINAL_PATH).map_err(|error| failure!(InvalidInput, "--answer ask needs a terminal: {error}"))?;
     let (sender, receiver) = mpsc::channel(MAX_UNREAD_ANSWER_COUNT);
     let forward_answers = move || {
-        let lines = BufReader::new(terminal).split(b'\n').map_while(Result::ok);
-        lines.filter_map(|line| parse_answer(&line)).try_for_each(|answer| sender.blocking_send(answer))
+        let bytes = BufReader::new(terminal).bytes().map_while(Result::ok);
+        bytes
+            .filter_map(|byte| push_byte(&mut lock_typed_line(), byte))
+            .try_for_each(|answer| sender.blocking_send(answer))
     };
     std::thread::Builder::new().name("blindrelay-answer".into()).spawn(forward_answers)?;
     Ok(receiver)
@@ -56,6 +62,17 @@ pub fn discard_typed_input() {
     if let Ok(terminal) = File::open(TERMINAL_PATH) {
         let _ = tcflush(terminal, FlushArg::TCIFLUSH);
     }
+    lock_typed_line().clear();
+}
+
+fn lock_typed_line() -> MutexGuard<'static, Vec<u8>> {
+    TYPED_LINE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Appends `byte` to `line`, and returns the answer that it completes. In raw mode, Enter is a carriage return.
+fn push_byte(line: &mut Vec<u8>, byte: u8) -> Option<bool> {
+    line.push(byte);
+    if matches!(byte, b'\n' | b'\r') { parse_answer(&std::mem::take(line)) } else { None }
 }
 
 fn parse_answer(line: &[u8]) -> Option<bool> {
@@ -64,4 +81,11 @@ fn parse_answer(line: &[u8]) -> Option<bool> {
         b"n" | b"no" => Some(false),
         _ => None,
     }
+}
+
+#[test]
+fn answers_end_with_a_line_feed_or_a_carriage_return() {
+    let mut line = Vec::new();
+    let answers = Vec::from_iter(b"y\rno\r\nmaybe\nyes\ny".iter().filter_map(|byte| push_byte(&mut line, *byte)));
+    assert_eq!(answers, [true, false, true]);
 }
