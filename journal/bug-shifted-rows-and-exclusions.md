@@ -15,3 +15,5 @@ cell would refuse `status!=inactive` when all are `active`. `sync` only warns, s
 
 **Tests.** `short_row_is_invalid_if_a_missing_cell_would_change_its_selection`, `enclosed_address_is_not_another_subscriber` and
 `negated_filter_that_excludes_no_row_removes_nobody`.
+
+A model tester of that fix found that `# Ben <ben@example.org>` was still read, as were a leading apostrophe and a bracket before a final dot. All are now invalid.

@@ -127,9 +127,11 @@ pub fn parse_address_cell(cell: &str) -> Result<String, String> {
     let address =
         parse_address(cell.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_PREFIXES)).unwrap_or(cell))?;
     // A domain has no quote or bracket, unless it is an address literal.
-    let is_enclosed =
-        !address.contains("@[") && address.ends_with(['\'', '`', '‘', '’', '“', '”', '«', '»', ')', ']', '}']);
-    if is_enclosed || address.starts_with('#') {
+    let domain = address.rsplit_once('@').map_or("", |(_, domain)| domain);
+    let is_enclosed = address.starts_with('\'')
+        || (!domain.starts_with('[')
+            && domain.contains(['\'', '`', '‘', '’', '“', '”', '«', '»', ')', '）', ']', '}']));
+    if is_enclosed || address.starts_with('#') || cell.trim_start().starts_with('#') {
         return Err(format!("{} is quoted, bracketed or commented out; leave only the address", quote_excerpt(cell)));
     }
     match address.contains('|') {

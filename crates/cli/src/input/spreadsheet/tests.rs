@@ -193,7 +193,18 @@ fn short_row_is_invalid_if_a_missing_cell_would_change_its_selection() {
 
 #[test]
 fn enclosed_address_is_not_another_subscriber() {
-    for cell in ["'b@x.org'", "‘b@x.org’", "“b@x.org”", "(b@x.org)", "[b@x.org]", "#b@x.org"] {
+    for cell in [
+        "'b@x.org'",
+        "‘b@x.org’",
+        "“b@x.org”",
+        "(b@x.org)",
+        "[b@x.org]",
+        "#b@x.org",
+        "# B <b@x.org>",
+        "'b@x.org",
+        "(b@x.org).",
+        "（b@x.org）",
+    ] {
         for text in [format!("email\na@x.org\n{cell}\n"), format!("\na@x.org\n{cell}\n")] {
             let error = parse_names(&text, None).unwrap_err();
             assert!(error.starts_with("row 3:") && error.ends_with("leave only the address"), "{text:?}: {error}");
