@@ -11,3 +11,6 @@
 **Cost.** With a long `--timeout`, a dead node delays both commands by all of it.
 
 **Test.** `status_waits_for_a_timeout_above_the_default`.
+
+A model tester of that fix found that `manifest push` still gave up after 1.5 s without any answer, in its check for forks. It now repeats that check until
+the timeout. Test: `push_with_a_long_timeout_waits_for_the_first_answer`.

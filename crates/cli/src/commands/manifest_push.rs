@@ -1,12 +1,14 @@
 //! `manifest push` and `manifest pull`: the exchange of manifests between the operator's file and the nodes.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindrelay_client::admin::Admin;
 use blindrelay_client::discovery::{NodeSurvey, survey_nodes};
 use blindrelay_client::store::{DirectoryLock, ManifestFile, Record};
 use blindrelay_proto::Trust;
+use blindrelay_roster::limit_survey_timeout;
 use serde_json::json;
 
 use super::discarded_forks::save_discarded_forks;
@@ -30,7 +32,11 @@ pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<
     let local = admin.trust().clone();
     let version = local.manifest_version();
     // Each node checks the ancestry itself, but one that has missed a version cannot recognize a fork of it.
-    let survey = survey_cluster(context, &local)?;
+    let deadline = Instant::now() + limit_survey_timeout(options.timeout, Duration::ZERO);
+    let mut survey = survey_cluster(context, &local)?;
+    while survey.list_applied_ids().next().is_none() && Instant::now() < deadline {
+        survey = survey_cluster(context, &local)?;
+    }
     if survey.list_applied_ids().next().is_none() {
         return Err(failure!(
             Unavailable,

@@ -2,8 +2,11 @@
 
 use std::io::Write as _;
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
-use crate::support::{Cluster, Node, Workspace, wait_until};
+use blindrelay_net::process::Signal;
+
+use crate::support::{BINARY, Cluster, Node, Process, Workspace, wait_until};
 
 fn get_version(workspace: &Workspace) -> u64 {
     workspace.run_json("manifest show")["version"].as_u64().unwrap()
@@ -379,4 +382,17 @@ fn monitor_tells_a_dead_encoder_from_a_roster_pause_and_changes_nothing() {
     for arguments in ["subscriber remove ada@example.org --channel news", "manifest push"] {
         monitor.assert_failure(&format!("{arguments} --credential monitor.key"), 2, "has the role monitor");
     }
+}
+
+#[test]
+fn push_with_a_long_timeout_waits_for_the_first_answer() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut send_signal = |signal| {
+        cluster.relays.iter_mut().chain(&mut cluster.roster).for_each(|node| node.process().send_signal(signal));
+        cluster.create_command(BINARY, "manifest push --timeout 60s")
+    };
+    let mut push = Process::spawn(&mut send_signal(Signal::Stop));
+    std::thread::sleep(Duration::from_secs(4));
+    send_signal(Signal::Continue);
+    push.assert_exit(0);
 }
