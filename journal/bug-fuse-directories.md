@@ -7,7 +7,8 @@
 **Cause.** [Without birth times](bug-restore-without-birth-times.md), a file's identity is its handle, and a FUSE handle lasts for one mount. gocryptfs refuses `fchmod` on an unlinked file.
 
 **Fix.** Such a file system has nothing that tells a remount from a restored copy, so a roster node refuses it at its start and names the remedy.
-Invites still work there, and need `invite confirm` after a remount. A staged file gets a name where it must. No attempt failed.
+A model tester of that fix found that an eviction from the inode cache changes a handle too, so that a running listener refused its invites.
+There a confirmation is now bound to the inode and change time of an empty file. A staged file gets a name where it must. No attempt failed.
 The cost: a roster of 0.2.0 on such a file system must move, and a killed command can leave a temporary file on gocryptfs.
 
 **Test.** `crates/cli/tests/commands/fuse.rs`, which is skipped where FUSE cannot be mounted.

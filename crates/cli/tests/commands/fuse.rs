@@ -35,6 +35,19 @@ fn commands_create_and_replace_files() {
 }
 
 #[test]
+fn invite_stays_confirmed_when_its_inode_is_evicted_but_not_when_it_is_copied() {
+    let script = format!(
+        "cp ../manifest ../reporter.key .; {BINARY} invite create ada > /dev/null; mount -i -o remount .; {BINARY} invite list
+        cp -a reporter.invites.revoked copy; rm -r reporter.invites.revoked; mv copy reporter.invites.revoked; {BINARY} invite list"
+    );
+    if let Some(output) = run_on_gocryptfs(&Cluster::create(1, 1), &script) {
+        let words = String::from_utf8_lossy(&output.stdout);
+        let states = Vec::from_iter(words.split_whitespace().filter(|word| ["active", "unconfirmed"].contains(word)));
+        assert_eq!(states, ["active", "unconfirmed"], "{output:?}");
+    }
+}
+
+#[test]
 fn roster_node_refuses_a_directory_whose_remount_would_be_a_data_loss() {
     let cluster = Cluster::create(1, 1);
     let script = format!("cp {}/* .; timeout 30 {BINARY} roster", cluster.roster[0].workspace.get_path("").display());

@@ -8,9 +8,10 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use blindrelay_net::is_on_fuse;
 use blindrelay_proto::codec;
 use blindrelay_proto::identity::derive_secret;
-use blindrelay_roster::storage::FileIdentity;
+use blindrelay_roster::storage::{FileIdentity, get_birth_time};
 use data_encoding::HEXLOWER;
 use nix::fcntl::{OFlag, open, openat};
 use nix::sys::stat::Mode;
@@ -50,6 +51,11 @@ fn get_confirmation_name(entry: &InviteEntry) -> String {
     get_revocation_name(entry) + ".confirmed"
 }
 
+/// An empty file whose change time stands for the birth time of the confirmation.
+fn get_anchor_name(entry: &InviteEntry) -> String {
+    get_revocation_name(entry) + ".anchor"
+}
+
 /// Returns whether the records of the list at `list_path` hold a revocation of `entry`.
 pub(super) fn has_revocation(list_path: &Path, entry: &InviteEntry) -> Result<bool, FileError> {
     let directory = get_directory(list_path);
@@ -79,10 +85,23 @@ impl<'a> InviteRevocations<'a> {
         Self { directory: get_directory(list_path), key }
     }
 
+    /// Returns whether the file system has no birth times, and file handles that last only while the inode is cached.
+    fn needs_anchor(&self, file: &File) -> io::Result<bool> {
+        Ok(get_birth_time(&file.metadata()?).is_none() && is_on_fuse(&self.directory)?)
+    }
+
+    fn read_identity(&self, entry: &InviteEntry, file: &File) -> io::Result<String> {
+        if !self.needs_anchor(file)? {
+            return Ok(FileIdentity::from_file(file)?.to_string());
+        }
+        let metadata = self.directory.join(get_anchor_name(entry)).symlink_metadata()?;
+        Ok(format!("{}-{}.{:09}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+    }
+
     /// Returns the contents of the confirmation `file`: a tag of the credential, and one of the entry and the file.
     fn compute_tags(&self, name: &str, entry: &InviteEntry, file: &File) -> io::Result<Vec<u8>> {
         let secret = Zeroizing::new([*self.key, *entry.psk]);
-        let (id, identity) = (HEXLOWER.encode(&entry.id.0), FileIdentity::from_file(file)?);
+        let (id, identity) = (HEXLOWER.encode(&entry.id.0), self.read_identity(entry, file)?);
         let label = format!("blindrelay confirmed invite {identity} {id} {} {name}", entry.expiry.0);
         Ok(["blindrelay invite issuer", &label]
             .map(|label| *derive_secret::<TAG_LENGTH>(secret.as_flattened(), label))
@@ -125,6 +144,9 @@ impl<'a> InviteRevocations<'a> {
     pub fn insert_confirmation(&self, name: &str, entry: &InviteEntry, owner_path: &Path) -> Result<(), FileError> {
         self.update_directory(owner_path, |directory| {
             let mut file = create_record(directory, &get_confirmation_name(entry))?;
+            if self.needs_anchor(&file)? {
+                create_record(directory, &get_anchor_name(entry))?.sync_all()?;
+            }
             file.write_all(&self.compute_tags(name, entry, &file)?)?;
             file.sync_all()
         })

@@ -40,7 +40,8 @@ impl FileIdentity {
     }
 }
 
-fn get_birth_time(metadata: &Metadata) -> Option<Duration> {
+/// Returns the birth time since the Unix epoch, if the file system records one.
+pub fn get_birth_time(metadata: &Metadata) -> Option<Duration> {
     metadata.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|time| !time.is_zero())
 }
 
