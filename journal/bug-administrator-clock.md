@@ -19,3 +19,6 @@ as long as its lead, and at most a day.
 
 **Tests.** `removal_with_a_fast_clock_yields_no_ticket_with_a_future_serial` and
 `removal_with_a_slow_clock_voids_a_ticket_that_was_readmitted_before_a_rollback`.
+
+A model tester of that fix found that the limit of a day made a removal miss a lost ticket, on a rolled-back roster whose clock was three days old.
+Such a removal is stored, but exits with 3 and names the clocks. Test: `removal_is_stored_but_not_confirmed_if_the_roster_is_days_behind`.

@@ -12,3 +12,6 @@ Raising its register to the gap serial was rejected without a build: that voids 
 The cost is one more read in a `sync` after a loss. The member of the second case plays, but is `unknown` until the next `readmit`. After a further loss, that ticket is voided.
 
 **Test.** `lost_removal_voids_a_ticket_from_between_two_losses` and `readmission_since_the_loss_survives_the_later_of_two_lost_removals`.
+
+A model tester of that fix found that a renewal of the readmitted ticket was recorded as a gap issue, so the next list voided both tickets. Readmissions
+now have a table of their own, which a renewal reads. Test: `renewed_readmission_since_the_loss_survives_a_lost_removal`.

@@ -59,7 +59,7 @@ pub fn classify_error(error: &anyhow::Error) -> FailureKind {
                 AdminError::Untrusted(error) => classify_trust_error(*error),
                 AdminError::Unconfirmed(_) => FailureKind::Unavailable,
                 AdminError::Removed(_) | AdminError::ExpiryTooLate { .. } => FailureKind::InvalidInput,
-                AdminError::RemovedInFuture { .. } => FailureKind::Unavailable,
+                AdminError::RemovedInFuture { .. } | AdminError::ClockMismatch => FailureKind::Unavailable,
                 _ => FailureKind::Other,
             })
         } else {

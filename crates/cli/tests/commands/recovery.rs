@@ -167,6 +167,21 @@ fn readmission_since_the_loss_survives_the_later_of_two_lost_removals() {
 }
 
 #[test]
+fn renewed_readmission_since_the_loss_survives_a_lost_removal() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    let [first, second] = [(); 2].map(|()| cluster.copy_files());
+    [&first, &second].iter().for_each(|workspace| remove_subscriber(workspace, "ada"));
+    lose_database(&mut cluster, None);
+    record_local_list(&first, "ada");
+    issue_ticket(&first, "readmit", "ada-2");
+    issue_ticket(&first, "add --reissue", "ada-3");
+    [&second, &first, &second].iter().for_each(|workspace| _ = record_local_list(workspace, "ada"));
+    let _publisher = cluster.start_publisher("");
+    assert_eq!(["ada", "ada-2", "ada-3"].map(|name| is_ticket_admitted(&first, name)), [false, true, true]);
+}
+
+#[test]
 fn refused_sync_changes_nothing() {
     let mut cluster = Cluster::start(1, 1);
     ["ada", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add", name));

@@ -124,6 +124,18 @@ fn removal_with_a_fast_clock_yields_no_ticket_with_a_future_serial() {
 }
 
 #[test]
+fn removal_is_stored_but_not_confirmed_if_the_roster_is_days_behind() {
+    if is_tool_missing("faketime") {
+        return;
+    }
+    let cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    assert_eq!(run_with_clock_offset(&cluster, 3 * 86_400, "remove"), 3);
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_ticket_admitted(&cluster, "ada"));
+}
+
+#[test]
 fn removal_with_a_slow_clock_voids_a_ticket_that_was_readmitted_before_a_rollback() {
     if is_tool_missing("faketime") {
         return;

@@ -14,6 +14,8 @@ use super::roster::RosterClient;
 
 /// For each subscriber, the highest ticket serial that was taken from the gap serial.
 const GAP_ISSUES: &str = "blindrelay gap issues";
+/// For each subscriber, the highest gap serial that a readmission took.
+const GAP_READMISSIONS: &str = "blindrelay gap readmissions";
 /// The set of alias IDs, and of their links: the first halves of a canonical ID and of an alias.
 const ALIASES: &str = "blindrelay aliases";
 /// The set of the first 16 bytes of the signing keys that have renewed a ticket.
@@ -69,6 +71,27 @@ impl RosterClient {
     ) -> Result<(), AdminError> {
         let entries = tickets.into_iter().map(|(id, serial)| (id, create_value(serial.0))).collect();
         self.merge_registers(timeout, get_table_id(GAP_ISSUES, &[&channel.0]), entries).await
+    }
+
+    /// Records that `readmitted_ids` are readmitted with `gap_serial`. Returns those of `other_ids` that were before.
+    pub async fn update_gap_readmissions(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        gap_serial: Serial,
+        readmitted_ids: Vec<SubscriberId>,
+        other_ids: Vec<SubscriberId>,
+    ) -> Result<BTreeSet<SubscriberId>, AdminError> {
+        let table = get_table_id(GAP_READMISSIONS, &[&channel.0]);
+        let entries = readmitted_ids.into_iter().map(|id| (id, create_value(gap_serial.0))).collect();
+        self.merge_registers(timeout, table, entries).await?;
+        let values = self.read_registers(timeout, table, other_ids.clone()).await?;
+        Ok(other_ids
+            .into_iter()
+            .zip(values)
+            .filter(|(_, value)| value.revoked_serial == gap_serial)
+            .map(|(id, _)| id)
+            .collect())
     }
 
     /// Returns the highest serial of [`record_gap_issues`](Self::record_gap_issues) for each of `ids`, or 0.

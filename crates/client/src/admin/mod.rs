@@ -67,6 +67,11 @@ pub enum AdminError {
         /// The time until a readmission is possible.
         lead: Duration,
     },
+    /// A removal was stored, but may miss tickets that the roster has lost the record of.
+    #[error(
+        "this host's clock is over a day ahead of the roster's; correct the clock that is wrong, and repeat the removal"
+    )]
+    ClockMismatch,
     /// The client could not start, or has ended.
     #[error(transparent)]
     Client(#[from] Error),

@@ -202,7 +202,7 @@ impl RosterClient {
     /// Returns the lowest serial that a new ticket may have, for `subscribers` with their next serials.
     ///
     /// That is the gap serial: a running publisher or another administrator may know a lower serial as revoked.
-    /// The `readmitted_ids` are not recorded as gap issues, since their readmission follows every lost removal.
+    /// The `readmitted_ids` are not recorded as gap issues, nor are their renewals, since their readmission follows every lost removal.
     pub async fn reserve_min_serial(
         &self,
         timeout: Duration,
@@ -212,7 +212,14 @@ impl RosterClient {
     ) -> Result<Serial, AdminError> {
         let Some(max_serial) = subscribers.iter().map(|(_, serial)| *serial).max() else { return Ok(Serial(0)) };
         let gap_serial = self.read_gap_serial(timeout).await?;
-        let raised = subscribers.iter().filter(|(id, serial)| *serial < gap_serial && !readmitted_ids.contains(id));
+        let (readmitted, raised): (Vec<_>, Vec<_>) = subscribers
+            .iter()
+            .filter(|(_, serial)| *serial < gap_serial)
+            .partition(|(id, _)| readmitted_ids.contains(id));
+        let readmitted = readmitted.into_iter().map(|(id, _)| id).collect();
+        let once_removed = raised.iter().filter(|(_, serial)| *serial > Serial(1)).map(|(id, _)| *id).collect();
+        let renewed_ids = self.update_gap_readmissions(timeout, channel, gap_serial, readmitted, once_removed).await?;
+        let raised = raised.iter().filter(|(id, _)| !renewed_ids.contains(id));
         self.record_gap_issues(timeout, channel, raised.map(|(id, _)| (*id, gap_serial)).collect()).await?;
         // Removals and accepted losses take their serials from the Unix time, so no ticket's serial may be ahead of that.
         self.wait_for_serial(max_serial.max(gap_serial), MAX_SERIAL_LEAD).await?;
@@ -236,11 +243,15 @@ impl RosterClient {
         let ids = Vec::from_iter(ids);
         // The read of the aliases has supplied the nodes' times. A roster that was rolled back may have an old time too.
         let time_s = self.get_corrected_time().await?.as_secs();
-        let clock_serial = get_clock_serial(UnixTime(get_now().wall.0.clamp(time_s, time_s + MAX_CLOCK_LEAD_S)));
+        let local_time_s = get_now().wall.0;
+        let clock_serial = get_clock_serial(UnixTime(local_time_s.clamp(time_s, time_s + MAX_CLOCK_LEAD_S)));
         self.record_removal_bounds(timeout, channel.canonical, &ids, clock_serial).await?;
         let registers = self.remove_ids(timeout, channel.canonical, ids.clone(), clock_serial).await?;
         for alias in &channel.aliases {
             self.remove_ids(timeout, *alias, ids.clone(), Serial(0)).await?;
+        }
+        if local_time_s > time_s + MAX_CLOCK_LEAD_S {
+            return Err(AdminError::ClockMismatch);
         }
         // The gap serial of a later accepted loss must exceed every confirmed removal.
         let max_serial = registers.iter().map(|register| register.revoked_serial).max().unwrap_or_default();
