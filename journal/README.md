@@ -233,6 +233,9 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-regressions-of-sums-and-bounds](bug-regressions-of-sums-and-bounds.md) | Four regressions of the fixes to frame counts and removals |
 | [bug-egress-limit-starves-threads](bug-egress-limit-starves-threads.md) | Threads withheld video that fitted the relay's egress limit |
 | [bug-move-releases-other-rendition](bug-move-releases-other-rendition.md) | A planned move froze the picture |
+| [bug-new-link-overflows](bug-new-link-overflows.md) | A new link overflowed a narrow path, and video returned late |
+| [bug-bitrate-behind-shaper](bug-bitrate-behind-shaper.md) | Behind a token bucket, `Bitrate` exceeded the uplink |
+| [bug-timeout-shrinks-with-round-trip](bug-timeout-shrinks-with-round-trip.md) | A publisher left a healthy relay when its round trip fell |
 | [bug-redundancy-displaces-admissions](bug-redundancy-displaces-admissions.md) | Redundancy filled a narrow uplink during a crowd |
 | [bug-relay-limits](bug-relay-limits.md) | Limits refused viewers that fitted, or were exceeded |
 | [bug-removal-misses-lost-serial](bug-removal-misses-lost-serial.md) | A removal missed a ticket whose serial the roster had lost |

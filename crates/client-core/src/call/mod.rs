@@ -398,12 +398,20 @@ impl CallNode {
     }
 
     fn report_bitrate(&mut self, now: Instant) {
+        let had_shortfall = self.sender.get_shortfall().is_some();
         let estimate = self.sender.update_bitrate(now, &self.connection);
+        // A link that has left out the video resumes it only at a keyframe.
+        if had_shortfall && self.sender.get_shortfall().is_none() {
+            self.events.push_back(CallEvent::KeyframeRequested);
+        }
         self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
     }
 
     fn advance_call(&mut self, now: Now) {
         self.advance_paths(now);
+        if self.sender.poll_keep_alive(now.instant) {
+            self.session.send_keep_alive(now);
+        }
         self.session.advance(now);
         self.process_session_output(now);
         if self.next_check <= now.instant {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use blindrelay_e2ee::CallSession;
+use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::timeouts::MAX_CALL_BACKLOG;
+use blindrelay_proto::timeouts::{MAX_CALL_BACKLOG, MAX_RESUME_DURATION};
 use blindrelay_proto::{Instant, StreamId, Track};
 use blindrelay_session::RenditionRequest;
 use blindrelay_session::message::Start;
@@ -50,6 +50,8 @@ pub struct MediaSender {
     /// When the session first had a link.
     start_time: Option<Instant>,
     next_repeat: Option<Instant>,
+    /// When the next keep-alive of the first picture is due, once the session has video.
+    next_keep_alive: Option<Instant>,
     /// What the other party's link carries, in bytes per second.
     peer_rate: Option<f64>,
     relay_interval: Duration,
@@ -69,6 +71,7 @@ impl MediaSender {
             link: None,
             start_time: None,
             next_repeat: None,
+            next_keep_alive: None,
             peer_rate: None,
             relay_interval: Duration::ZERO,
             is_video_refused: false,
@@ -80,6 +83,9 @@ impl MediaSender {
     pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
         self.outgoing.record_frame(track, payload_length);
         self.data_pacing.record_frame(now, track, payload_length);
+        if track == Track::Video {
+            self.next_keep_alive.get_or_insert(now + KEEP_ALIVE_INTERVAL / 2);
+        }
         let is_due = track == Track::Audio && self.outgoing.get_bundle_time() <= Some(now + AUDIO_MARGIN);
         if is_due || session.is_bundle_full() {
             self.finish_bundle(now, session);
@@ -98,6 +104,20 @@ impl MediaSender {
 
     fn is_starting(&self, now: Instant) -> bool {
         self.start_time.is_none_or(|time| now < time + FIRST_PICTURE_DURATION)
+    }
+
+    /// Returns whether a keep-alive is due. A first picture can occupy a narrow hop for longer than the peer waits before
+    /// it leaves a silent path, and a signal overtakes it.
+    pub fn poll_keep_alive(&mut self, now: Instant) -> bool {
+        // A narrow hop may take the second keyframe instead. The period is bounded, because a relay states the shortfall.
+        let is_extended = self.get_shortfall().is_some() && self.is_starting(now - MAX_RESUME_DURATION);
+        let is_due = self.has_link()
+            && (self.is_starting(now) || is_extended)
+            && self.next_keep_alive.is_some_and(|time| time <= now);
+        if is_due {
+            self.next_keep_alive = Some(now + KEEP_ALIVE_INTERVAL / 2);
+        }
+        is_due
     }
 
     fn replace_link(&mut self, link: Option<LinkId>) {
@@ -170,7 +190,8 @@ impl MediaSender {
     /// a queue that it shares with the current one.
     pub fn is_too_narrow(&self, link: LinkId, connection: &RelayConnection) -> bool {
         connection.endpoint.get_status(link).is_some_and(|status| {
-            status.is_congested
+            // A feed that has started with a probe counts as congested before it has met any limit.
+            (status.is_congested && (status.is_rate_measured || self.link != Some(link)))
                 || status.queue_delay > MAX_STANDBY_QUEUE_DELAY
                 || (status.is_rate_measured && status.get_media_rate() < self.outgoing.fanout.get_offered_rate())
         })

@@ -23,6 +23,9 @@ const FULL_WINDOW_BACKLOG: Duration = Duration::from_millis(600);
 /// An uplink counts as saturated for `SATURATION_DURATION` after a receipt that leaves a bundle of this age unconfirmed.
 const SATURATED_AGE: Duration = Duration::from_secs(1);
 const SATURATION_DURATION: Duration = Duration::from_secs(4);
+/// A train that fits a shaper's bucket inflates the link's rate until the bucket is empty. So an estimate counts only
+/// once it has lasted this long.
+const RATE_HOLD_DURATION: Duration = Duration::from_secs(3);
 /// Above the bytes that sealing adds to a payload.
 const FRAME_OVERHEAD: usize = 64;
 
@@ -74,7 +77,11 @@ pub struct DeliveryTracker {
     open_length: usize,
     /// The exponentially decayed total of the confirmed bytes, as of `last_receipt`.
     confirmed_length: f64,
+    /// The time over which they were confirmed, with the same decay.
+    confirmed_duration_s: f64,
     last_receipt: Instant,
+    /// The link's rates within `RATE_HOLD_DURATION` that no later one is below, with the time when each last applied.
+    link_rates: VecDeque<(Instant, f64)>,
     sealed_counts: FrameCounts,
     settled_counts: FrameCounts,
     last_request: Instant,
@@ -134,7 +141,9 @@ impl DeliveryTracker {
             }
         }
         let elapsed_s = (now - std::mem::replace(&mut self.last_receipt, now)).as_secs_f64();
-        self.confirmed_length *= WINDOW_DURATION_S / (WINDOW_DURATION_S + elapsed_s);
+        let decay = WINDOW_DURATION_S / (WINDOW_DURATION_S + elapsed_s);
+        self.confirmed_length *= decay;
+        self.confirmed_duration_s = self.confirmed_duration_s * decay + elapsed_s.min(WINDOW_DURATION_S);
         self.confirmed_length += (previous_length - self.unconfirmed_length) as f64;
         self.end_sequence.take_if(|sequence| *sequence <= receipt.sequence);
         delivered_count
@@ -160,9 +169,14 @@ impl DeliveryTracker {
         self.sealed_counts.iter().sum::<u64>() - self.settled_counts.iter().sum::<u64>()
     }
 
-    /// Returns the confirmed bytes per second if the uplink is saturated, and otherwise infinity.
-    pub fn get_max_rate(&self, now: Instant) -> f64 {
-        if now < self.saturation_end { self.confirmed_length / WINDOW_DURATION_S } else { f64::INFINITY }
+    /// Records the link's present `link_rate`. Returns its recent minimum, or the confirmed bytes per second if those are
+    /// fewer and the uplink is saturated.
+    pub fn estimate_rate(&mut self, now: Instant, link_rate: f64) -> f64 {
+        while self.link_rates.pop_back_if(|(_, rate)| *rate >= link_rate).is_some() {}
+        self.link_rates.push_back((now, link_rate));
+        while self.link_rates.pop_front_if(|(time, _)| *time + RATE_HOLD_DURATION < now).is_some() {}
+        let rate = self.link_rates.front().map_or(link_rate, |(_, rate)| *rate);
+        if now < self.saturation_end { rate.min(self.confirmed_length / self.confirmed_duration_s) } else { rate }
     }
 
     pub fn has_unconfirmed_end(&self) -> bool {

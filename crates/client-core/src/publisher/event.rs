@@ -51,9 +51,9 @@ pub enum PublisherEvent {
     State(PublisherState),
     /// The SDK has changed between UDP and TCP, or failed to. The state machine itself never reports this.
     Carrier(crate::tunnel::CarrierEvent),
-    /// A joiner needs a keyframe.
+    /// A joiner needs a keyframe, or video that the uplink could not carry can resume at one.
     KeyframeRequested,
-    /// The link to the relay carries at least this much media.
+    /// The media that the link to the relay carries. Until the media has filled a token-bucket shaper, it can be too high.
     Bitrate {
         /// The estimate, after headers and repair.
         bits_per_second: u64,

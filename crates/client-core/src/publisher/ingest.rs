@@ -23,8 +23,8 @@ const MIN_CHOICE_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Ingest {
     link: Option<LinkId>,
-    /// What the ingest relay owes, and since when.
-    obligation: Option<(Obligation, Instant)>,
+    /// What the ingest relay owes, since when, and the longest round trip since then.
+    obligation: Option<(Obligation, Instant, Duration)>,
     last_served_at: Option<Instant>,
     /// Until when the last `SourceLost` report counts.
     report_expiry: Instant,
@@ -130,12 +130,14 @@ impl Ingest {
         link: LinkId,
         obligation: Option<Obligation>,
     ) {
-        let Some((obligation, since)) = self.obligation.filter(|(previous, _)| Some(*previous) == obligation) else {
-            self.obligation = obligation.map(|obligation| (obligation, now));
+        let rtt = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
+        let Some((obligation, since, max_rtt)) = self.obligation.as_mut().filter(|it| Some(it.0) == obligation) else {
+            self.obligation = obligation.map(|obligation| (obligation, now, rtt));
             return;
         };
-        let rtt = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
-        if now >= since + RELAY_WITHHOLDING_TIMEOUT + rtt * 4 {
+        // The end of a slow period must not expire the timeout of an answer that the period has delayed.
+        *max_rtt = rtt.max(*max_rtt);
+        if now >= *since + RELAY_WITHHOLDING_TIMEOUT + *max_rtt * 4 {
             let reason = match obligation {
                 Obligation::Subscription => FailoverReason::Stall,
                 Obligation::KeyUpdate(_) => FailoverReason::WithheldKeys,

@@ -242,11 +242,12 @@ impl ViewerNode {
             match event {
                 _ if self.has_ended() => {}
                 ConnectionEvent::Activated(link) => {
-                    if let Some(status) =
-                        self.media_link.and_then(|previous| self.connection.endpoint.get_status(previous))
+                    let endpoint = &self.connection.endpoint;
+                    let status = self.media_link.and_then(|previous| endpoint.get_status(previous));
+                    if let Some(rate) = status.map(|it| it.receive_rate).or(endpoint.find_narrow_rate(now.instant))
                         && !self.connection.selector.is_comparison(link)
                     {
-                        self.connection.endpoint.send(link, &Message::ReceiveRate(status.receive_rate as u32));
+                        self.connection.endpoint.send(link, &Message::ReceiveRate(rate as u32));
                     }
                     self.send_subscription(link);
                 }

@@ -279,6 +279,13 @@ impl CallSession {
         self.slot.send_challenge(now.instant, &mut self.context);
     }
 
+    /// Sends a keep-alive now. Otherwise sealed frames replace keep-alives, however long their delivery takes.
+    pub fn send_keep_alive(&mut self, now: Now) {
+        if let Some(session) = self.slot.get_session_mut() {
+            session.send(now.instant, Body::KeepAlive, &mut self.context);
+        }
+    }
+
     /// Seals `frame` into the open bundle and returns its counter. Without a connected call it is paused.
     pub fn seal_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
         self.expire_sessions(now);

@@ -265,7 +265,7 @@ impl Fanout {
 
     /// Drops the bundles that every feed has sent and will not resend, for an owner that expects no more subscriptions.
     pub fn discard_sent(&mut self, now: Instant) {
-        let end_index = self.feeds.values().map(|feed| feed.next_index).fold(self.cache.get_end_index(), u64::min);
+        let end_index = self.feeds.values().map(Feed::get_retained_index).fold(self.cache.get_end_index(), u64::min);
         let is_recent = |index: &u64| self.cache.get(*index).arrival + RESEND_DURATION >= now;
         self.cache.discard_before((self.cache.first_index()..end_index).find(is_recent).unwrap_or(end_index));
     }

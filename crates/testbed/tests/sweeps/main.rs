@@ -4,6 +4,7 @@ mod calls;
 mod congestion;
 mod failover;
 mod load;
+mod narrow_links;
 mod renditions;
 mod scenarios;
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
+use super::bucket::INITIAL_RATE;
 use super::delay::QueueOnset;
 use super::windowed::WindowedMinimum;
 use super::{MAX_SHARED_QUEUE_SHARE, OVERLOAD_DURATION, TARGET_DELAY_S};
@@ -14,6 +15,8 @@ use crate::packet::{
 
 /// The rest of a longer run of lost packets is an outage, which says nothing about the sender's rate.
 const MAX_LOSS_RUN_LENGTH: u32 = 16;
+/// A longer gap is a pause of either end, and ends a train. A datagram passes the narrowest usable link in a third of it.
+const MAX_TRAIN_GAP_US: u64 = 700_000;
 /// A gap within a train is a stall if it exceeds this many times its even share by this much.
 const STALL_RATIO: f32 = 3.0;
 const MIN_STALL_US: u32 = 10_000;
@@ -26,6 +29,8 @@ const INITIAL_HOLD_DURATION: Duration = Duration::from_millis(20);
 /// A train gives a bound of the path's rate if it has this length, allowing for this much jitter.
 const MIN_RATE_TRAIN_LENGTH: u32 = 2400;
 const RATE_JITTER_S: f32 = 0.01;
+/// The bytes of trains over which `get_narrow_rate` averages.
+const TRAIN_WINDOW_LENGTH: f32 = 30_000.0;
 const MIN_BURST_TIMEOUT: Duration = Duration::from_millis(12);
 /// The reordering window and the rate bound are maxima over one to two of these periods.
 const MAXIMUM_PERIOD_S: u64 = 5;
@@ -114,6 +119,9 @@ pub struct Arrivals {
     /// Exponentially decayed packet counts.
     expected_weight: f32,
     lost_weight: f32,
+    /// The bytes and the seconds of the latest trains.
+    train_length: f32,
+    train_duration_s: f32,
 }
 
 impl Arrivals {
@@ -155,7 +163,13 @@ impl Arrivals {
 
     /// Returns a lower bound of the bottleneck's bytes per second, or 0.
     pub fn get_rate_bound(&self) -> f64 {
-        (-self.negated_rate.get_minimum()).max(0.0).into()
+        self.get_narrow_rate().unwrap_or((-self.negated_rate.get_minimum()).max(0.0).into())
+    }
+
+    /// Returns the mean rate of the latest trains if that is less than a new link assumes.
+    pub fn get_narrow_rate(&self) -> Option<f64> {
+        let rate = f64::from(self.train_length / self.train_duration_s);
+        (self.train_length >= MIN_RATE_TRAIN_LENGTH as f32 && rate < INITIAL_RATE).then_some(rate)
     }
 
     /// Returns the longest time by which a packet was recently overtaken. It is zero on a path that keeps the order.
@@ -232,7 +246,10 @@ impl Arrivals {
         };
         let arrival = packet.arrival.max(self.last_arrival);
         let gap_us = arrival.as_micros() - self.last_arrival.as_micros();
-        if self.totals.expected_count > 0 && packet.timestamp == self.totals.send_timestamp {
+        if self.totals.expected_count > 0
+            && packet.timestamp == self.totals.send_timestamp
+            && gap_us <= MAX_TRAIN_GAP_US
+        {
             let length = u32::from(packet.length).saturating_mul(skipped_count.saturating_add(1));
             self.packet_gap_us += (gap_us as f32 / (skipped_count as f32 + 1.0) - self.packet_gap_us) / 8.0;
             let previous_us = self.train.get_duration_us();
@@ -274,6 +291,9 @@ impl Arrivals {
             let duration_s = (self.last_arrival - self.train.start).as_secs_f32() + RATE_JITTER_S;
             self.negated_rate.add_value(now, -(self.train.total.length as f32) / duration_s);
         }
+        let weight = TRAIN_WINDOW_LENGTH / (TRAIN_WINDOW_LENGTH + self.train.total.length as f32);
+        self.train_length = self.train_length * weight + self.train.total.length as f32;
+        self.train_duration_s = self.train_duration_s * weight + self.train.get_duration_us() as f32 / 1e6;
         let decay = LOSS_WINDOW_S / (LOSS_WINDOW_S + (now - self.train.start).as_secs_f32());
         self.expected_weight *= decay;
         self.lost_weight *= decay;

@@ -13,7 +13,7 @@ use super::sample::Sample;
 use super::{MIN_LONG_DATAGRAM_RATE, TARGET_DELAY_S};
 use crate::packet::BASE_DATAGRAM_LENGTH;
 
-const INITIAL_RATE: f64 = 250_000.0;
+pub const INITIAL_RATE: f64 = 250_000.0;
 const MAX_HINTED_RATE: f64 = 1_500_000.0;
 const MIN_RATE: f64 = 6_000.0;
 const MAX_RATE: f64 = 125_000_000.0;
@@ -25,6 +25,8 @@ const MAX_BURST_LENGTH: f64 = 128_000.0;
 const INITIAL_HEADROOM: f64 = 1.35;
 const MAX_HEADROOM: f64 = 2.5;
 const PROBE_HEADROOM: f64 = 1.1;
+/// A probe exceeds its target only up to this share of the train rate.
+const MAX_PADDING_SHARE: f64 = 0.7;
 const DECREASE_FACTOR: f64 = 0.9;
 /// The rate grows to at most this share of the rate at which its trains arrive.
 const MAX_LINK_SHARE: f64 = 0.95;
@@ -36,13 +38,15 @@ const MIN_DOUBLING_DURATION_S: f64 = 0.2;
 /// limit only sends.
 const RATE_GROWTH_S: f64 = 2.5;
 const BURST_GROWTH_S: f64 = 8.0;
-/// Before the first decrease, a sample raises the rate by up to this factor, as far as half of its train rate.
+/// Before the first decrease and in a probe, a sample raises the rate by up to this factor, as far as half of its train rate.
 const MAX_STARTUP_GROWTH: f64 = 4.0;
 const MIN_USABLE_TRAIN_LENGTH: f64 = 2800.0;
 /// A new feed is starved if this many packets were lost and the others arrived at this share of its demand.
 const MIN_STARVED_COUNT: f64 = 16.0;
 const MAX_STARVED_SHARE: f64 = 0.2;
 const LINK_RATE_DECAY: f64 = 0.97;
+/// The weight of a sample in the mean train rate.
+const TRAIN_RATE_WEIGHT: f64 = 0.25;
 const MAX_JITTER_RATIO: f64 = 1.2;
 /// The memory of the longest train.
 const TRAIN_WINDOW_S: f64 = 4.0;
@@ -112,7 +116,17 @@ pub struct BucketFit {
     last_train_rate: f64,
     /// Whether the latest train of a probe allowed no growth.
     is_capped: bool,
+    /// Whether the latest sample had a delay, and a link rate below the pacing rate.
+    is_slow: bool,
     start_end: Instant,
+    /// The rate of a link without a limit, unless its trains are slower than that.
+    assumed_rate: f64,
+    /// The smoothed rate of the trains, beginning with the peer's hint. Jitter spreads or compresses a single short one.
+    mean_train_rate: Option<f64>,
+    /// The train rate before `last_train_rate`.
+    previous_train_rate: f64,
+    /// The length of the latest long burst that the reports cover, unless half of it has passed. Otherwise 0.
+    unproven_length: f64,
 }
 
 impl BucketFit {
@@ -127,8 +141,20 @@ impl BucketFit {
             link_rate: MAX_RATE,
             last_train_rate: MAX_RATE,
             is_capped: false,
+            is_slow: false,
             start_end: Instant::ZERO,
+            assumed_rate: INITIAL_RATE,
+            mean_train_rate: None,
+            previous_train_rate: MAX_RATE,
+            unproven_length: 0.0,
         }
+    }
+
+    /// Returns the rate up to which a probe for `demand` pads. Random loss often takes the margin of its target, so it
+    /// is higher if the trains leave room for that.
+    pub fn get_padding_target(&self, demand: f64) -> f64 {
+        let link_rate = self.link_rate.min(self.last_train_rate);
+        get_probe_target(demand).max((demand * INITIAL_HEADROOM).min(link_rate * MAX_PADDING_SHARE))
     }
 
     pub fn rate(&self) -> f64 {
@@ -164,7 +190,43 @@ impl BucketFit {
     pub fn apply_hint(&mut self, rate: f64) {
         if self.has_no_limit() {
             self.apply_floor(rate.min(MAX_HINTED_RATE));
+            self.assumed_rate = self.rate;
+            self.mean_train_rate = (rate > 0.0).then_some(rate).or(self.mean_train_rate);
         }
+    }
+
+    /// Returns whether slow trains keep a link that has met no limit below the rate that it would assume.
+    pub fn is_rate_capped(&self) -> bool {
+        self.has_no_limit() && self.rate < self.assumed_rate
+    }
+
+    /// Until a link has met a limit, its rate follows its trains, between what `demand` needs and `assumed_rate`. Their
+    /// rate may be that of jitter, so it lowers no layer, and it lowers the rate only if the feed `is_starting`.
+    fn follow_trains(&mut self, demand: f64, is_starting: bool) {
+        let is_assumed = self.has_no_limit() && self.rate <= self.assumed_rate && demand > 0.0;
+        if let Some(train_rate) = self.mean_train_rate.filter(|_| is_assumed) {
+            let rate = (train_rate * MAX_LINK_SHARE).max(demand * INITIAL_HEADROOM).min(self.assumed_rate);
+            self.rate = rate.max(if is_starting { MIN_RATE } else { self.rate });
+        }
+    }
+
+    fn record_train_rate(&mut self, sample: &Sample) {
+        let rate = sample.get_link_rate();
+        self.previous_train_rate = std::mem::replace(&mut self.last_train_rate, sample.train_rate);
+        // The mean is that of the time per byte, so that trains without a duration do not dominate it.
+        let blend = |mean: f64| 1.0 / ((1.0 - TRAIN_RATE_WEIGHT) / mean + TRAIN_RATE_WEIGHT / rate);
+        let is_long = sample.max_train_length >= MIN_USABLE_TRAIN_LENGTH;
+        let confirmed_rate = if is_long { rate.min(self.previous_train_rate) } else { 0.0 };
+        self.mean_train_rate = Some(self.mean_train_rate.map_or(rate, blend).max(confirmed_rate));
+    }
+
+    /// Returns whether the latest long burst was cut to less than half, and no recent one has passed further.
+    /// `burst_length` is that of a long burst that `sample` covers.
+    pub fn detect_cut_burst(&mut self, sample: &Sample, burst_length: Option<f64>) -> bool {
+        let length = burst_length.unwrap_or(self.unproven_length);
+        let is_cut = length > 2.0 * self.passed_length.max(sample.max_train_length);
+        self.unproven_length = if is_cut { length } else { 0.0 };
+        is_cut
     }
 
     /// A feed that `is_lowered` from the start follows one on which its path carried no more.
@@ -172,8 +234,11 @@ impl BucketFit {
         self.start_end = now + START_DURATION;
         if is_lowered {
             self.rate = self.rate.min(demand * MAX_HEADROOM).max(MIN_RATE);
+            self.assumed_rate = self.rate;
         } else if self.has_no_limit() {
             self.apply_floor(demand * INITIAL_HEADROOM);
+            self.assumed_rate = self.assumed_rate.max(self.rate);
+            self.follow_trains(demand, true);
         }
     }
 
@@ -225,12 +290,14 @@ impl BucketFit {
         let decay = TRAIN_WINDOW_S / (TRAIN_WINDOW_S + sample.duration_s);
         self.passed_length = (self.passed_length * decay).max(sample.max_train_length);
         if sample.train_rate > 0.0 {
-            self.last_train_rate = sample.train_rate;
+            self.record_train_rate(sample);
         }
-        // Without a train, the delivery rate may be far below the bottleneck's.
+        // Without a train, the delivery rate may be far below the bottleneck's. A narrow link's bursts have two
+        // datagrams, so there any loss leaves no train.
+        let rate_share = if self.rate < MIN_LONG_DATAGRAM_RATE { DECREASE_FACTOR } else { 0.5 };
         let link_rate = match sample.train_rate > 0.0 || self.has_starved_start(input) {
             true => sample.get_link_rate(),
-            false => sample.delivery_rate.max(self.last_train_rate.min(self.rate / 2.0)),
+            false => sample.delivery_rate.max(self.last_train_rate.min(self.rate * rate_share)),
         };
         if sample.train_rate > 0.0 && self.has_usable_train(sample) {
             // Jitter slows some trains, so the previous ones count if they were a little faster.
@@ -238,16 +305,17 @@ impl BucketFit {
         }
         let previous_rate = self.rate;
         let mut change = Change::None;
+        // A longer route or another flow's queue leaves trains fast, and so lowers nothing.
+        let is_slow =
+            sample.min_delay_s > TARGET_DELAY_S && self.rate > link_rate * (DECREASE_FACTOR + MAX_LINK_SHARE) / 2.0;
+        // Jitter slows a single short train, and loss leaves a sample without one, so such a sample needs a second.
+        let was_slow = std::mem::replace(&mut self.is_slow, is_slow);
+        let has_bottleneck_sign = sample.max_train_duration_s > MAX_BURST_DURATION_S
+            || (input.passed_share.is_some() && input.has_queue_sign());
         if self.detect_narrow_path(input) {
             change = Change::NarrowRate;
-        } else if sample.min_delay_s > TARGET_DELAY_S
-            && self.rate > link_rate * (DECREASE_FACTOR + MAX_LINK_SHARE) / 2.0
-        {
-            // A longer route or another flow's queue leaves trains fast, and so lowers nothing.
-            change = Change::Rate;
-        } else if self.rate > link_rate
-            && (sample.max_train_duration_s > MAX_BURST_DURATION_S
-                || (input.passed_share.is_some() && input.has_queue_sign()))
+        } else if (is_slow && (was_slow || sample.has_decisive_train()))
+            || (self.rate > link_rate && has_bottleneck_sign)
         {
             change = Change::Rate;
         }
@@ -263,7 +331,10 @@ impl BucketFit {
         if change != Change::None {
             self.decrease_time = sample.now;
             self.bottleneck_rate = self.rate;
+            self.unproven_length = 0.0;
+            self.is_slow = false;
         }
+        self.follow_trains(input.probe_demand.unwrap_or(input.demand), sample.start < self.start_end);
         change
     }
 
@@ -334,19 +405,23 @@ impl BucketFit {
 
     fn grow_limits(&mut self, input: &Input<'_>) {
         let sample = input.sample;
-        let probe_target = input.probe_demand.map(get_probe_target);
+        let probe_target = input.probe_demand.map(|demand| self.get_padding_target(demand));
         let needs_more = input.is_limited || probe_target.is_some_and(|target| self.rate < target);
         if needs_more && self.has_usable_train(sample) && !sample.has_heavy_loss() {
             if probe_target.is_some() {
                 self.rate_decrease_time = None;
             }
             let mut rate = self.rate * get_growth(sample, self.rate_decrease_time, RATE_GROWTH_S);
-            if self.has_no_limit() {
+            if self.has_no_limit() || probe_target.is_some() {
                 rate = rate.max((self.rate * MAX_STARTUP_GROWTH).min(sample.train_rate / 2.0));
             }
             // Bursts of one datagram make no trains, so the last ones stand.
-            let max_rate =
-                if sample.train_rate > 0.0 { sample.get_proven_rate() } else { self.last_train_rate } * MAX_LINK_SHARE;
+            let mut train_rate = if sample.train_rate > 0.0 { sample.get_proven_rate() } else { self.last_train_rate };
+            // Jitter compresses some short trains, so a measured bottleneck stands until two samples exceed it.
+            if self.is_rate_measured() {
+                train_rate = train_rate.min(self.previous_train_rate);
+            }
+            let max_rate = train_rate * MAX_LINK_SHARE;
             let has_full_train = sample.max_train_length > self.get_burst_length() / 2.0;
             self.rate = self.rate.max(rate.min(max_rate));
             if has_full_train && max_rate < rate {

@@ -6,8 +6,8 @@ use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 
 use super::bucket::{Change, fits_link, get_probe_target};
-use super::get_media_share;
 use super::sample::Sample;
+use super::{TARGET_DELAY_S, get_media_share};
 use crate::LinkConfig;
 
 /// A probe succeeds once the layer's rate has arrived for this long, which outlasts a policer's bucket.
@@ -71,6 +71,8 @@ pub struct LayerSelector {
     wait_phase: u8,
     /// The link rate that ended the last probe harmlessly, or 0.
     narrow_rate: f32,
+    /// The link rate and the time of the last decrease, if trains explained it.
+    bottleneck: Option<(f32, Instant)>,
     probe_time: Instant,
     last_probe_end: Instant,
     hold: Option<Hold>,
@@ -88,6 +90,7 @@ impl LayerSelector {
             has_lowered: false,
             wait_phase: seed,
             narrow_rate: 0.0,
+            bottleneck: None,
             probe_time: Instant::ZERO,
             last_probe_end: Instant::ZERO,
             hold: None,
@@ -184,6 +187,7 @@ impl LayerSelector {
             let catch_up_length = (drain_rate - demand).max(0.0) * config.catch_up_duration.as_secs_f64();
             lag_s += (input.backlog_length - catch_up_length).max(0.0) / drain_rate;
         }
+        self.follow_bottleneck(input);
         let is_too_narrow = input.change == Change::NarrowRate && !is_probing;
         if layer > 0 && (lag_s > max_lag_s || is_too_narrow) {
             self.lower_layer(sample.now, self.find_layer(layer - 1, input.rate * media_share));
@@ -200,6 +204,20 @@ impl LayerSelector {
         } else {
             self.hold = None;
             self.postpone_probe(sample, media_share);
+        }
+    }
+
+    /// Brings the next probe forward once trains have left the bottleneck behind that last lowered the rate.
+    fn follow_bottleneck(&mut self, input: &LayerInput<'_>) {
+        let sample = input.sample;
+        if input.change != Change::None {
+            let is_measured = matches!(input.change, Change::Rate | Change::NarrowRate) && sample.train_rate > 0.0;
+            self.bottleneck = is_measured.then(|| (sample.get_link_rate() as f32, sample.now));
+        } else if let Some((rate, time)) = self.bottleneck
+            && sample.train_rate > f64::from(rate) * (1.0 + 2.0 * NARROW_RATE_TOLERANCE)
+            && sample.min_delay_s < TARGET_DELAY_S
+        {
+            self.probe_time = self.probe_time.min(time + PROBE_POSTPONEMENT);
         }
     }
 
@@ -235,7 +253,8 @@ impl LayerSelector {
             self.raise_time = input.sample.now;
             self.hold = None;
         } else {
-            *hold = Hold::default();
+            // A sample holds a whole number of trains, so a short hold can miss the rate by one of them.
+            *hold = Hold { received_length: hold.received_length / 2.0, duration_s: hold.duration_s / 2.0 };
         }
     }
 

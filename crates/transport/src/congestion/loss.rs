@@ -12,6 +12,8 @@ const LOSS_WINDOW_S: f64 = 4.0;
 const OVERFLOW_WINDOW_S: f64 = 1.0;
 /// An overflow exceeds the noise of independent losses by this factor. Runs of three losses double that noise.
 const OVERFLOW_DEVIATION_COUNT: f64 = 6.0;
+/// A cut burst is evidence of its own. Few packets pass a shallow queue, so their counts alone would take a second.
+const CUT_BURST_DEVIATION_COUNT: f64 = 2.0;
 
 /// Exponentially decayed packet counts.
 #[derive(Clone, Copy, Default)]
@@ -87,11 +89,15 @@ impl LossEstimator {
         recent.add_sample(sample, OVERFLOW_WINDOW_S);
         let Counts { expected, lost, tail_lost } = recent;
         let excess_count = tail_lost.max(lost - MAX_LINK_LOSS * expected);
-        if excess_count > OVERFLOW_DEVIATION_COUNT * (self.link_loss * expected + 1.0).sqrt() {
+        let is_suspect = sample.has_cut_burst && sample.has_heavy_loss();
+        let deviation_count = if is_suspect { CUT_BURST_DEVIATION_COUNT } else { OVERFLOW_DEVIATION_COUNT };
+        if excess_count > deviation_count * (self.link_loss * expected + 1.0).sqrt() {
             return Some(((1.0 - lost / expected) / (1.0 - self.link_loss)).clamp(0.0, 1.0));
         }
         self.recent = recent;
         self.baseline.add_sample(sample, LOSS_WINDOW_S);
+        // A late packet cancels a loss that may have been discarded already.
+        self.baseline.lost = self.baseline.lost.max(0.0);
         self.update_link_loss();
         None
     }
@@ -128,6 +134,14 @@ mod tests {
         estimator.discard_recent_samples();
         (0..2).for_each(|_| _ = estimator.detect_overflow(&create_sample(0.0, 0.0)));
         assert!(estimator.link_loss() < 0.03, "link_loss is {}", estimator.link_loss());
+    }
+
+    #[test]
+    fn late_packets_hide_no_later_loss() {
+        let mut estimator = LossEstimator::default();
+        (0..5).for_each(|_| _ = estimator.detect_overflow(&create_sample(-40.0, 0.0)));
+        (0..20).for_each(|_| _ = estimator.detect_overflow(&create_sample(6.0, 0.0)));
+        assert!(estimator.link_loss() > 0.1, "link_loss is {}", estimator.link_loss());
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod windowed;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 
 pub(crate) use arrivals::{Arrivals, ArrivedPacket};
@@ -86,7 +87,10 @@ pub(crate) struct Controller {
     /// Whether the latest sample showed a standing queue.
     has_queue: bool,
     is_rate_measured: bool,
+    is_rate_capped: bool,
     is_path_overloaded: bool,
+    /// The time and the length of the oldest long burst that no sample covers.
+    long_burst: Option<(Instant, f64)>,
     round_trip: RoundTrip,
     layers: LayerSelector,
     bucket: BucketFit,
@@ -114,7 +118,9 @@ impl Controller {
             is_limited: false,
             has_queue: false,
             is_rate_measured: false,
+            is_rate_capped: false,
             is_path_overloaded: false,
+            long_burst: None,
             round_trip: RoundTrip::new(rtt),
             layers: LayerSelector::new(seed),
             bucket,
@@ -167,6 +173,11 @@ impl Controller {
         self.is_rate_measured
     }
 
+    /// Returns whether the pacing rate is measured or follows slow trains, so that media should leave a part of it spare.
+    pub fn is_rate_limited(&self) -> bool {
+        self.is_rate_measured || self.is_rate_capped
+    }
+
     /// Returns whether the link carries less than the highest layer that its feed offers.
     pub fn is_congested(&self) -> bool {
         self.layers.is_lowered()
@@ -187,12 +198,19 @@ impl Controller {
         self.sampler.last_report()
     }
 
+    /// Records a send of `length` bytes.
+    pub fn record_burst(&mut self, now: Instant, length: usize) {
+        if length > 2 * MAX_DATAGRAM_LENGTH {
+            self.long_burst.get_or_insert((now, length as f64));
+        }
+    }
+
     /// Records that the pacer holds bytes back, which permits the rate to grow.
     pub fn record_limit(&mut self) {
         self.is_limited = true;
     }
 
-    /// Starts from the `rate` that the peer measured on another link, instead of growing up to it.
+    /// Starts from the `rate` that the peer measured on another link, instead of the assumed one. 0 means unknown.
     pub fn apply_rate_hint(&mut self, now: Instant, rate: f64) {
         self.bucket.apply_hint(rate);
         self.update_policy(now);
@@ -245,7 +263,7 @@ impl Controller {
         let vote = self.voter.cast_vote(&sample, self.bucket.decrease_time());
         let is_limited = self.is_limited;
         self.is_limited &= !self.bucket.has_usable_train(&sample);
-        let change = self.update_bucket(&sample, is_limited);
+        let change = self.update_bucket(&mut sample, is_limited);
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
         if has_shared_queue || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
@@ -270,9 +288,14 @@ impl Controller {
         vote
     }
 
-    fn update_bucket(&mut self, sample: &Sample, is_limited: bool) -> bucket::Change {
+    fn update_bucket(&mut self, sample: &mut Sample, is_limited: bool) -> bucket::Change {
         // Bursts that were sent before the last decrease say nothing about the present bucket.
         let is_current = sample.start >= self.bucket.decrease_time();
+        let long_burst = self.long_burst.take_if(|(time, _)| *time <= sample.end);
+        let burst_length =
+            long_burst.filter(|(time, _)| *time >= self.bucket.decrease_time()).map(|(_, length)| length);
+        sample.has_cut_burst = self.bucket.detect_cut_burst(sample, burst_length);
+        let sample = &*sample;
         let passed_share = if is_current { self.loss.detect_overflow(sample) } else { None };
         // A few messages that never emptied the bucket did not overflow the path, however many of them were lost.
         let passed_share = passed_share.filter(|_| is_limited || self.get_source_rate() > 0.0);
@@ -308,8 +331,9 @@ impl Controller {
         let repair_loss = self.loss.link_loss();
         self.media_share = get_media_share(repair_loss);
         self.is_rate_measured = self.bucket.is_rate_measured();
+        self.is_rate_capped = self.bucket.is_rate_capped();
         let probe_target =
-            self.layers.get_probed_rate(now).map(|rate| bucket::get_probe_target(rate / self.media_share));
+            self.layers.get_probed_rate(now).map(|rate| self.bucket.get_padding_target(rate / self.media_share));
         self.policy = SendPolicy {
             pacing_rate: self.bucket.rate(),
             burst_length: self.bucket.get_burst_length(),

@@ -24,14 +24,17 @@ const HEAVY_LOSS: f64 = 0.4;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
     pub now: Instant,
-    /// When the last packet of the previous sample was sent.
+    /// When the last packet of the previous sample was sent, and a time by which all earlier bursts of this one were.
     pub start: Instant,
+    pub end: Instant,
     pub duration_s: f64,
     /// Without the packets that an outage took.
     pub expected_count: f64,
     pub lost_count: f64,
     /// Lost in the second halves of bursts, minus lost in the first halves.
     pub tail_loss_count: f64,
+    /// Whether most of the latest long burst was lost, and the path has passed none of its length.
+    pub has_cut_burst: bool,
     pub received_length: f64,
     /// What passed the bottleneck: the receive rate before the link's own loss.
     pub delivery_rate: f64,
@@ -57,6 +60,11 @@ impl Sample {
     pub fn has_small_share(&self) -> bool {
         let link_rate = if self.train_rate > 0.0 { self.train_rate } else { self.previous_link_rate };
         self.delivery_rate.max(MIN_OWN_RATE) < link_rate * MAX_SHARED_QUEUE_SHARE
+    }
+
+    /// Returns whether the longest train took longer than jitter explains.
+    pub fn has_decisive_train(&self) -> bool {
+        self.max_train_duration_s * 1000.0 >= MIN_DECISIVE_TRAIN_MS.into()
     }
 
     /// Returns whether a queue stands at such a bottleneck.
@@ -158,10 +166,12 @@ impl Sampler {
         let sample = Sample {
             now,
             start: self.send_time,
+            end: send_time - Duration::from_millis(1),
             duration_s,
             expected_count,
             lost_count: (expected_count - received_count).max(-expected_count),
             tail_loss_count: f64::from(new.tail_loss_count.wrapping_sub(old.tail_loss_count)),
+            has_cut_burst: false,
             received_length,
             delivery_rate: received_length / duration_s.max(send_duration_s) / (1.0 - link_loss),
             train_rate,

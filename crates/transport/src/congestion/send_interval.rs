@@ -79,7 +79,7 @@ impl SendInterval {
             repair_duration_s *= 2.0;
         }
         interval_s = interval_s.min((DELAY_BUDGET_S - repair_duration_s).max(MIN_BUDGET_INTERVAL_S));
-        if link.is_rate_measured || link.is_congested() {
+        if link.is_rate_limited() || link.is_congested() {
             interval_s = interval_s.max(rate_interval_s);
         }
         let stretched_interval_s = self.interval_s.min(STRETCHED_DELAY_BUDGET_S - repair_duration_s);

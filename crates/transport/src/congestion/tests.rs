@@ -225,3 +225,38 @@ fn budget_takes_layers_from_the_last_links_and_returns_them() {
     budget.update_links(now, &mut links[..4], 0, 0);
     assert!(!budget.is_congested());
 }
+
+#[test]
+fn a_burst_that_arrives_around_a_pause_is_no_slow_train() {
+    let mut arrivals = Arrivals::default();
+    for (counter, arrival_ms) in [(0, 1000), (1, 5000)] {
+        let (arrival, half) = (Instant::from_micros(arrival_ms * 1000), BurstHalf::from_index(counter as usize, 2));
+        arrivals.record_packet(ArrivedPacket { arrival, counter, timestamp: 980, length: 1400, half });
+    }
+    assert_eq!(arrivals.take_report(Instant::from_micros(5_000_000)).totals.train_duration_us, 0);
+}
+
+#[test]
+fn behind_a_standing_delay_a_short_slow_train_lowers_the_rate_only_if_a_second_follows() {
+    let mut bucket = BucketFit::new(Instant::ZERO);
+    let changes = [50_000.0, 5e6, 50_000.0, 50_000.0].map(|train_rate| {
+        let sample = Sample {
+            duration_s: 0.1,
+            train_rate,
+            max_train_length: 2500.0,
+            max_train_duration_s: 0.025,
+            min_delay_s: 0.11,
+            max_delay_s: 0.11,
+            ..Sample::default()
+        };
+        let (passed_share, probe_demand) = (None, None);
+        bucket.handle_sample(&bucket::Input {
+            sample: &sample,
+            passed_share,
+            is_limited: false,
+            demand: 45_000.0,
+            probe_demand,
+        })
+    });
+    assert_eq!(changes.map(|change| change == bucket::Change::Rate), [false, false, false, true]);
+}

@@ -24,6 +24,8 @@ use crate::link::{Link, LinkStatus};
 use crate::packet::ConnectionId;
 use crate::{DropReason, EndpointConfig, LinkConfig, MAX_DATAGRAM_PAYLOAD_LENGTH, TRAFFIC_CLASS_COUNT, Tap};
 
+/// The narrow rate of a closed link outlasts the search for another relay.
+const NARROW_RATE_LIFETIME: Duration = Duration::from_secs(10);
 /// The low bits of a connection token and of a [`LinkId`] hold the slot index.
 const INDEX_BIT_COUNT: u32 = 20;
 
@@ -69,6 +71,8 @@ pub struct Endpoint {
     ready: VecDeque<LinkId>,
     /// The most recent links that ended with `DropReason::LinkRolledBack`.
     rolled_back_links: VecDeque<LinkId>,
+    /// The narrow rate of the latest closed link that had one, and when it expires.
+    closed_narrow_rate: Option<(f64, Instant)>,
     timers: Timers,
     replies: Vec<(SocketAddr, Vec<u8>)>,
     output: Output,
@@ -101,6 +105,7 @@ impl Endpoint {
             slots: Slab::new(),
             ready: VecDeque::new(),
             rolled_back_links: VecDeque::new(),
+            closed_narrow_rate: None,
             timers: Timers::default(),
             replies: Vec::new(),
             output: Output { now: Instant::ZERO, events: VecDeque::new(), tap: None },
@@ -125,8 +130,22 @@ impl Endpoint {
         let mut initiator = Initiator::new(now, contact, steering, local_id, request, &mut self.entropy);
         // Only viewers and relays send a request, and only relays accept links.
         initiator.is_viewer = !request.is_empty() && self.responder.is_none();
+        if initiator.is_viewer {
+            initiator.narrow_rate = self.find_narrow_rate(now);
+        }
         self.connecting_count += 1;
         self.insert_link(State::Connecting(Box::new(initiator)))
+    }
+
+    /// Returns the least rate at which trains arrive on the links, or arrived on a recently closed one, if that is less
+    /// than a new link assumes. It examines every link, so it is for clients.
+    pub fn find_narrow_rate(&self, now: Instant) -> Option<f64> {
+        let rates = self.slots.iter().filter_map(|(_, slot)| match &slot.state {
+            State::Established(link) => link.get_narrow_rate(),
+            _ => None,
+        });
+        let closed_rate = self.closed_narrow_rate.filter(|(_, expiry)| now < *expiry).map(|(rate, _)| rate);
+        rates.reduce(f64::min).or(closed_rate)
     }
 
     /// Ends `link` after its reliable messages are acknowledged, or after 1 s. It causes no more events.
@@ -366,7 +385,12 @@ impl Endpoint {
         match self.slots.remove(id.index()).state {
             State::Connecting(_) => self.connecting_count -= 1,
             State::Responded(_) => {}
-            State::Established(link) => self.batched_count -= usize::from(link.config.is_batched),
+            State::Established(link) => {
+                self.batched_count -= usize::from(link.config.is_batched);
+                if let Some(rate) = link.get_narrow_rate() {
+                    self.closed_narrow_rate = Some((rate, self.output.now + NARROW_RATE_LIFETIME));
+                }
+            }
         }
     }
 

@@ -36,8 +36,9 @@ const REPEATS_PER_RTT: u32 = 5;
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_REPEAT_COUNT: u16 = 12;
 const MAX_REPEATED_BLOCK_COUNT: usize = 3;
-/// Repeats take at most this many bytes per second, which is half of a link that just carries audio.
-const MAX_REPEAT_RATE: usize = 10_000;
+/// Repeats take at most this many bytes per second, and at most this share of the pacing rate.
+const MAX_REPEAT_RATE: f64 = 10_000.0;
+const MAX_REPEAT_SHARE: f64 = 0.25;
 /// A deferred message becomes urgent after this many unanswered probes. It ends a batch, which a short queue may drop each time.
 const MAX_DEFERRED_PROBE_COUNT: u16 = 2;
 /// A flow that repeats splits a longer batch, so that each repeat is short.
@@ -348,7 +349,7 @@ impl FlowSender {
     }
 
     /// Returns when a reliable flow sends a probe, which completes a block or makes the receiver report what it lacks.
-    pub fn get_probe_time(&self, rtt: Duration, may_repeat: bool) -> Option<Instant> {
+    pub fn get_probe_time(&self, rtt: Duration, may_repeat: bool, pacing_rate: f64) -> Option<Instant> {
         if self.blocks.is_empty() || self.get_sendable_length() > 0 {
             return None;
         }
@@ -357,7 +358,8 @@ impl FlowSender {
         }
         let offsets = self.iterate_probed_offsets(may_repeat);
         let length: usize = offsets.map(|offset| 2 * self.blocks[offset].block.get_datagram_length()).sum();
-        let rate_interval = Duration::from_millis((length * 1000 / MAX_REPEAT_RATE) as u64);
+        let repeat_rate = MAX_REPEAT_RATE.min(pacing_rate * MAX_REPEAT_SHARE);
+        let rate_interval = Duration::from_millis((length as f64 * 1000.0 / repeat_rate) as u64);
         let interval = MIN_REPEAT_INTERVAL.max(rtt / REPEATS_PER_RTT).max(rate_interval);
         Some(self.last_sent + interval.min(rtt + PROBE_MARGIN))
     }

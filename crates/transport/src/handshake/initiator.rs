@@ -7,8 +7,8 @@ use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
 use super::{
-    Cookie, Initiation, InitiationPayload, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH, RefusalHint, ResponsePayload,
-    encode_prologue,
+    Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH,
+    RefusalHint, ResponsePayload, encode_prologue,
 };
 use crate::DropReason;
 use crate::cipher::LinkSecrets;
@@ -26,6 +26,8 @@ const TOTAL_COPY_COUNT: usize = 4;
 /// Each of them has this many in its first attempt, so that most of a race's responses arrive together. On an
 /// overloaded path no attempt has more.
 const MIN_FIRST_COPY_COUNT: usize = 2;
+/// Every copy is answered, for a whole round trip. Those responses take at most this share of a narrow link.
+const MAX_RESPONSE_SHARE: f64 = 0.33;
 /// The interval of [`RetryPolicy::Minimal`].
 const MINIMAL_POLICY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -48,6 +50,8 @@ pub(crate) struct Initiator {
     min_length: usize,
     pub is_viewer: bool,
     pub is_remote: bool,
+    /// The bytes per second of the endpoint's access link, if its other links have found that to be narrow.
+    pub narrow_rate: Option<f64>,
     pub retry_policy: RetryPolicy,
     /// Set once a capacity refusal has arrived. The initiation is not sent again, but a response is still accepted.
     pub refusal: Option<RefusalHint>,
@@ -81,6 +85,7 @@ impl Initiator {
             min_length: if request.is_empty() { 0 } else { PADDED_INITIATION_LENGTH },
             is_viewer: false,
             is_remote: false,
+            narrow_rate: None,
             retry_policy: RetryPolicy::Regular,
             refusal: None,
             contact,
@@ -123,6 +128,9 @@ impl Initiator {
                 let max_count = if is_overloaded { MIN_FIRST_COPY_COUNT } else { TOTAL_COPY_COUNT };
                 (TOTAL_COPY_COUNT / connecting_count).clamp(min_count, max_count)
             };
+            let copy_interval = self.get_copy_interval(connecting_count);
+            let affordable_count = MIN_RETRY_INTERVAL.div_duration_f64(copy_interval) as usize;
+            let copy_count = copy_count.min(affordable_count.max(min_count));
             (0..copy_count).for_each(|_| outbox.push(self.contact.address, &datagram));
             let interval = match self.retry_policy {
                 RetryPolicy::Minimal => MINIMAL_POLICY_INTERVAL,
@@ -130,9 +138,16 @@ impl Initiator {
                 _ if is_overloaded => MAX_RETRY_INTERVAL,
                 _ => (elapsed / 4).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
             };
-            self.next_send = now + interval;
+            self.next_send = now + interval.max((copy_interval * copy_count as u32).min(MAX_RETRY_INTERVAL));
         }
         elapsed < CONNECT_TIMEOUT
+    }
+
+    /// Returns the mean time between two copies at which the responses of `connecting_count` handshakes fit a narrow link.
+    fn get_copy_interval(&self, connecting_count: usize) -> Duration {
+        let response_length = (self.min_length * MAX_AMPLIFICATION * connecting_count) as f64;
+        let interval_s = self.narrow_rate.map_or(0.0, |rate| response_length / (rate * MAX_RESPONSE_SHARE));
+        Duration::from_secs_f64(interval_s.min(MAX_RETRY_INTERVAL.as_secs_f64()))
     }
 
     pub fn has_cookie(&self) -> bool {

@@ -148,13 +148,14 @@ impl Link {
         if !self.sending_flows.contains(flow) {
             return None;
         }
+        let pacing_rate = self.controller.policy().pacing_rate;
         if flow == Flow::Media && !self.senders[flow as usize].is_urgent() {
             // A call has no heartbeats, so only a probe reveals the loss of a whole last block.
             let delay = (self.config.is_interactive && self.media.sends_data).then_some(TAIL_PROBE_DELAY)?;
-            return self.senders[flow as usize].get_probe_time(delay, false);
+            return self.senders[flow as usize].get_probe_time(delay, false, pacing_rate);
         }
         let rtt = self.controller.rtt() + if self.is_overloaded() { OVERLOAD_PROBE_DELAY } else { Duration::ZERO };
-        self.senders[flow as usize].get_probe_time(rtt, self.may_repeat(flow))
+        self.senders[flow as usize].get_probe_time(rtt, self.may_repeat(flow), pacing_rate)
     }
 
     fn may_repeat(&self, flow: Flow) -> bool {

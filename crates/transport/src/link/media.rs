@@ -172,6 +172,10 @@ impl Link {
         if is_probe_at_low_rate {
             self.media.repair_credit = self.media.repair_credit.min(datagram_length);
         }
+        // Redundancy beyond one burst would wait in the pacer, in front of the next batch.
+        if self.controller.is_rate_limited() {
+            self.media.repair_credit = self.media.repair_credit.min(policy.burst_length as f32);
+        }
         let mut credit = self.media.repair_credit + allowed_length;
         let mut wire_length = 0.0;
         let mut remaining_length = batch.get_length() as f32;
@@ -248,7 +252,7 @@ impl Link {
                 ratio *= SHORT_INTERVAL_FACTOR;
             }
         }
-        if self.controller.is_rate_measured() {
+        if self.controller.is_rate_limited() {
             ratio = ratio.min(MAX_BOTTLENECK_SHARE * policy.pacing_rate / source_rate);
         }
         ratio

@@ -96,6 +96,11 @@ impl LinkStatus {
 }
 
 impl Link {
+    /// Returns the bytes per second at which the peer's trains arrive, if that is less than a new link assumes.
+    pub fn get_narrow_rate(&self) -> Option<f64> {
+        self.arrivals.get_narrow_rate()
+    }
+
     pub fn get_status(&self) -> LinkStatus {
         let controller = &self.controller;
         LinkStatus {

@@ -223,6 +223,7 @@ impl Link {
                 writer.write_body(BodyType::Padding, &[]);
             }
         }
+        self.controller.record_burst(now, writer.sent_length);
         self.pacer.consume_tokens(writer.sent_length);
         self.sent_length += writer.sent_length as u64;
     }

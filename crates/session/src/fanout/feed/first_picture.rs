@@ -18,6 +18,11 @@ const MAX_CONTINUED_AGE: Duration = Duration::from_secs(4);
 const MAX_KEYFRAME_DURATION_S: f64 = 1.2;
 
 impl Feed {
+    /// Returns the index from which the cache must keep the bundles. The feed abandons a pending keyframe that it lacks.
+    pub fn get_retained_index(&self) -> u64 {
+        self.join.as_ref().filter(|join| join.is_keyframe_pending).map_or(self.next_index, |join| join.keyframe_index)
+    }
+
     /// Sends a joiner's keyframe and waits for it. Returns `None` once it has arrived, or cannot arrive in time.
     pub(super) fn send_keyframe(
         &mut self,

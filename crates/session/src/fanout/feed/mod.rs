@@ -90,6 +90,8 @@ pub struct Feed {
     pending_index: u64,
     /// The bundles before this index were cached when the feed started, so they are no sign of a slow link.
     live_index: u64,
+    /// The bundles before this index were cached at the last step down. They waited behind video, so they may still catch up.
+    step_down_index: u64,
     /// No layer starts before this index, because the peer may have accepted later frames already (I6).
     min_switch_index: u64,
     /// The peer holds the bundles up to this sequence number, which may not have reached the cache yet.
@@ -98,7 +100,8 @@ pub struct Feed {
     join: Option<Box<Join>>,
     /// The cache index of the first keyframe that was sent and not abandoned.
     first_keyframe_index: Option<u64>,
-    /// Until this time a peer without a picture gets a keyframe although its link carries no video. That delays its audio.
+    /// Until this time a peer without a picture gets a keyframe although its link carries no video. That delays its audio,
+    /// so the time is limited from the first attempt on.
     picture_deadline: Instant,
 }
 
@@ -136,13 +139,14 @@ impl Feed {
             is_behind: false,
             pending_index: next_index,
             live_index: cache.get_end_index(),
+            step_down_index: 0,
             min_switch_index: 0,
             held_sequence: if let Start::After(sequence) = start { sequence } else { 0 },
             interval_us: 0,
             join: keyframe.map(create_join),
             first_keyframe_index: None,
             picture_deadline: match (request, start) {
-                (None, Start::Recent(_)) | (Some(_), Start::Keyframe) => now + MAX_RESUME_DURATION,
+                (None, Start::Recent(_)) | (Some(_), Start::Keyframe) => Instant::MAX,
                 _ => Instant::ZERO,
             },
         }
@@ -171,7 +175,7 @@ impl Feed {
 
     /// Returns how many bundles it has skipped.
     pub fn skip_late_bundles(&mut self, now: Instant, max_wait: Duration, cache: &Cache) -> u64 {
-        let index = self.pending_index.max(self.live_index).max(self.min_switch_index).max(cache.first_index());
+        let index = self.pending_index.max(self.live_index).max(self.step_down_index).max(cache.first_index());
         let has_picture = now < self.picture_deadline && self.first_keyframe_index >= Some(self.pending_index);
         if has_picture || index >= cache.get_end_index() || now < cache.get(index).arrival + max_wait {
             return 0;
@@ -365,6 +369,7 @@ impl Feed {
         }
         endpoint.counters_mut().increment("layer_lowered");
         self.min_switch_index = self.min_switch_index.max(sent_index);
+        self.step_down_index = cache.get_end_index();
         if let Some(join) = &mut self.join {
             join.is_skipping = true;
         }
@@ -458,6 +463,9 @@ impl Feed {
         if self.first_keyframe_index.is_none() && self.layer > 0 {
             let has_keyframe = |index: &u64| cache.get(*index).keyframe_layers.intersects(layers);
             self.first_keyframe_index = (start_index..end_index).find(has_keyframe);
+            if self.first_keyframe_index.is_some() {
+                self.picture_deadline = self.picture_deadline.min(now + MAX_RESUME_DURATION);
+            }
         }
         let key = BatchKey { indexes: start_index..end_index, layers, shape: status.shape.simplify(length / 2) };
         let position = cache.prepare_batch(&key);

@@ -1,0 +1,57 @@
+//! The `Bitrate` events of a publisher behind a token bucket, whose trains arrive at the line rate.
+
+use blindrelay_client::node::{InputMode, PublisherEvent, PublisherState};
+use blindrelay_client::{LinkProfile, QueueKind};
+use blindrelay_e2ee::Frame;
+use blindrelay_proto::Track;
+
+use crate::MAX_BACKLOG;
+use crate::network::Network;
+
+const UPLINK_KBPS: u64 = 1000;
+
+/// Returns the kbit/s of each event, while an input of 1.6 Mbit/s waits for a policer with a bucket of `bucket_bytes`.
+fn list_bitrates(bucket_bytes: f64, seed: u64) -> Vec<u64> {
+    let bandwidth_kbps = UPLINK_KBPS as f64;
+    let uplink =
+        LinkProfile { bandwidth_kbps, rtt_ms: 20.0, queue: QueueKind::Policer, bucket_bytes, ..LinkProfile::default() };
+    let mut network = Network::new(2, uplink, seed);
+    while network.publisher.node().get_status(network.now).state != PublisherState::Live {
+        network.run_step(None);
+    }
+    let (mut frame_count, mut bitrates) = (0, Vec::new());
+    for time_ms in 0..30_000 {
+        network.run_step(None);
+        let (now, publisher) = (network.now, network.publisher.node_mut());
+        while frame_count * 33 <= time_ms && publisher.get_backlog(now.instant) <= MAX_BACKLOG {
+            let frame = Frame { track: Track::Data, is_keyframe: false, payload: vec![0; 6600].into() };
+            _ = publisher.send_input(now, vec![frame.into()], InputMode::Blocking);
+            frame_count += 1;
+        }
+        while let Some(event) = publisher.poll_event() {
+            if let PublisherEvent::Bitrate { bits_per_second } = event {
+                bitrates.push(bits_per_second / 1000);
+            }
+        }
+    }
+    bitrates
+}
+
+#[test]
+fn later_bitrates_stay_near_the_rate_of_a_token_bucket() {
+    for (bucket_bytes, seed) in
+        [16_000.0, 64_000.0].into_iter().flat_map(|length| (1..=3).map(move |seed| (length, seed)))
+    {
+        let bitrates = list_bitrates(bucket_bytes, seed);
+        let is_bounded = bitrates[1..].iter().all(|kbps| *kbps <= 2 * UPLINK_KBPS);
+        let is_near = (UPLINK_KBPS / 2..=UPLINK_KBPS * 5 / 4).contains(bitrates.last().unwrap());
+        assert!(is_bounded && is_near, "bucket_bytes is {bucket_bytes}, and the bitrates are {bitrates:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the first bitrate is")]
+fn first_bitrate_fits_the_uplink() {
+    let kbps = list_bitrates(16_000.0, 1)[0];
+    assert!(kbps <= UPLINK_KBPS, "the first bitrate is {kbps} kbit/s");
+}

@@ -1,0 +1,53 @@
+//! Links that are narrower than a new link assumes, and the return of video after a narrow period.
+
+use blindrelay_testbed::record::WaitKind;
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{FaultConfig, simulate};
+use rayon::prelude::*;
+
+use crate::assert_sweep_passes;
+
+const ONE_CALL: &str = "calls = { count = 1, media = 'm', video_share = 1, ramp_s = 0.1, mean_duration_s = 100000 }";
+
+/// Returns a scenario of `workload` with `video_keys`, in which the link of `target` has 300 kbit/s during `period_keys`.
+fn create_scenario_text(workload: &str, video_keys: &str, target: &str, period_keys: &str, bounds: &str) -> String {
+    format!(
+        "name = 'narrow'\nseed = 1\nduration_s = 18\ncluster = {{ relay_count = 2, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32, {video_keys} }}
+        link.l = {{ rtt_ms = 40 }}\nlink.thin = {{ rtt_ms = 40, bandwidth_kbps = 300 }}
+        network = {{ backbone = 'l', publisher = 'l', clients = {{ l = 1 }} }}\n{workload}
+        event = [{{ action = 'set_link', target = '{target}', link = 'thin', {period_keys} }}]\n[expect]\n{bounds}"
+    )
+}
+
+#[test]
+fn a_first_picture_costs_no_audio_on_a_link_below_the_video_rate() {
+    let bounds = "'calls.audio.all.delivered_percent' = { min = 99 }";
+    let text = create_scenario_text(ONE_CALL, "video_kbps = 1000", "caller:random", "at_s = 0", bounds);
+    assert_sweep_passes(&text, &FaultConfig::default());
+}
+
+#[test]
+fn a_sender_requests_a_keyframe_when_its_link_carries_the_video_again() {
+    let broadcast = "broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 2 }]";
+    for (workload, target, series) in
+        [(ONE_CALL, "caller:random", "calls.video"), (broadcast, "publisher:b", "viewers")]
+    {
+        let bounds = format!("'{series}.timeline.13.delivered_percent' = {{ min = 99 }}");
+        let video_keys = "video_kbps = 1000, keyframe_interval_s = 30.0";
+        let text = create_scenario_text(workload, video_keys, target, "at_s = 4, duration_s = 3", &bounds);
+        assert_sweep_passes(&text, &FaultConfig::default());
+    }
+}
+
+/// The rest is an open bug, which `known_issues.rs` shows.
+#[test]
+fn at_most_2_percent_of_the_listeners_on_narrow_links_resume_late() {
+    let scenario = Scenario::parse(include_str!("../known-issues/narrow-failover.toml")).unwrap();
+    let count_late = |seed| {
+        let report = simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
+        report.misses.wait_counts.get(&WaitKind::Resumption).copied().unwrap_or(0)
+    };
+    let late_counts: Vec<_> = (1..=6).into_par_iter().map(count_late).collect();
+    assert!(late_counts.iter().sum::<u64>() <= 6 * 400 / 50, "late_counts is {late_counts:?}");
+}
