@@ -250,6 +250,7 @@ impl ViewerNode {
                         self.connection.endpoint.send(link, &Message::ReceiveRate(rate as u32));
                     }
                     self.send_subscription(link);
+                    self.send_key_cursor(link);
                 }
                 ConnectionEvent::Bundle(link, bytes) => self.handle_bundle(now, link, bytes),
                 ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),
@@ -345,6 +346,7 @@ impl ViewerNode {
     fn send_subscriptions(&mut self) {
         for link in self.connection.selector.active_links().collect::<Vec<_>>() {
             self.send_subscription(link);
+            self.send_key_cursor(link);
         }
     }
 
@@ -361,6 +363,10 @@ impl ViewerNode {
         self.connection
             .endpoint
             .send(link, &Message::Subscribe { incarnation, start, next_generation: None, renditions });
+    }
+
+    /// The relay keeps the cursor, and answers each one with every slice from there on.
+    fn send_key_cursor(&mut self, link: LinkId) {
         if let Some(cursor) = self.receiver.key_cursor() {
             self.connection.endpoint.send(link, &Message::FollowKeys(cursor));
         }

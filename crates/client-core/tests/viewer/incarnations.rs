@@ -190,3 +190,13 @@ fn broadcast_that_never_admitted_the_viewer_is_missing_as_a_whole() {
     network.restart_publisher(3);
     assert_eq!(network.gap_sizes, [5]);
 }
+
+#[test]
+fn announcement_of_the_current_incarnation_requests_no_key_slice_again() {
+    let mut network = Network::start();
+    (network.has_roster, network.has_frames) = (true, true);
+    network.run_for(3);
+    assert_ne!(std::mem::take(&mut network.key_cursor_count), 0);
+    network.send_to_viewer(&blindrelay_session::message::Message::Announce(network.header.clone()));
+    assert_eq!(network.key_cursor_count, 0);
+}

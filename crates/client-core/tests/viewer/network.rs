@@ -64,6 +64,8 @@ pub struct Network {
     pub gap_sizes: Vec<u64>,
     /// The start of the newest subscription.
     pub last_start: Option<Start>,
+    /// The `FollowKeys` messages that the relays have received.
+    pub key_cursor_count: usize,
 }
 
 impl Network {
@@ -125,6 +127,7 @@ impl Network {
             frame_counters: Vec::new(),
             gap_sizes: Vec::new(),
             last_start: None,
+            key_cursor_count: 0,
         };
         for _ in 0..pause_ms / HEARTBEAT_INTERVAL_MS {
             network.now.instant += Duration::from_millis(HEARTBEAT_INTERVAL_MS);
@@ -280,6 +283,7 @@ impl Network {
                     self.last_start = Some(start);
                     relay.fanout.subscribe(now.instant, link, Start::Recent(0));
                 }
+                Message::FollowKeys(_) => self.key_cursor_count += 1,
                 Message::Join(message) if relay.forwards_signals => {
                     let join = message.into_viewer_join(LinkId(index as u64)).unwrap();
                     self.sender.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());

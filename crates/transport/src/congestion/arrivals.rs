@@ -8,7 +8,7 @@ use blindrelay_proto::Instant;
 use super::bucket::INITIAL_RATE;
 use super::delay::QueueOnset;
 use super::windowed::WindowedMinimum;
-use super::{MAX_SHARED_QUEUE_SHARE, OVERLOAD_DURATION, TARGET_DELAY_S};
+use super::{MAX_SHARED_QUEUE_SHARE, MIN_OWN_RATE, OVERLOAD_DURATION, TARGET_DELAY_S};
 use crate::packet::{
     ArrivalReport, ArrivalTotals, BASE_DATAGRAM_LENGTH, BurstHalf, DelayRange, Train, subtract_timestamps, to_timestamp,
 };
@@ -261,7 +261,8 @@ impl Arrivals {
             self.complete_train(arrival);
             // The link's own queue delivers its packets without pauses between the bursts.
             let own_duration_us = f64::from(self.packet_gap_us) * (f64::from(skipped_count) + 1.0);
-            let is_shared = own_duration_us < gap_us as f64 * MAX_SHARED_QUEUE_SHARE;
+            let is_narrow = self.get_narrow_rate().is_some_and(|rate| rate * MAX_SHARED_QUEUE_SHARE < MIN_OWN_RATE);
+            let is_shared = own_duration_us < gap_us as f64 * MAX_SHARED_QUEUE_SHARE && !is_narrow;
             if self.queue_onset.record_delay(arrival, delay) && is_shared && !self.is_new() {
                 self.overload_end = arrival + OVERLOAD_DURATION;
             } else if self.packet_gap_us > MIN_SLOW_PACKET_GAP_US {

@@ -210,6 +210,11 @@ impl BucketFit {
         }
     }
 
+    /// Returns the mean rate of the earlier trains, unless `sample` has a train that jitter cannot compress much.
+    pub fn get_max_link_rate(&self, sample: &Sample) -> Option<f64> {
+        self.mean_train_rate.filter(|_| sample.max_train_length < MIN_USABLE_TRAIN_LENGTH)
+    }
+
     fn record_train_rate(&mut self, sample: &Sample) {
         let rate = sample.get_link_rate();
         self.previous_train_rate = std::mem::replace(&mut self.last_train_rate, sample.train_rate);

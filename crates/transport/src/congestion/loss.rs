@@ -1,5 +1,6 @@
 //! Tells the link's own loss, which gets repair, from the loss that the sender causes.
 
+use super::TARGET_DELAY_S;
 use super::sample::Sample;
 
 /// The loss that P5 tolerates, plus a margin. Any more counts as an overflow.
@@ -40,12 +41,14 @@ pub struct LossEstimator {
     baseline: Counts,
     /// All samples.
     total: Counts,
+    /// Whether the previous tested sample had an outage.
+    had_outage: bool,
 }
 
 impl Default for LossEstimator {
     fn default() -> Self {
         let baseline = Counts { expected: PRIOR_COUNT, lost: PRIOR_COUNT * PRIOR_LOSS, tail_lost: 0.0 };
-        Self { link_loss: PRIOR_LOSS, recent: Counts::default(), baseline, total: Counts::default() }
+        Self { link_loss: PRIOR_LOSS, recent: Counts::default(), baseline, total: Counts::default(), had_outage: false }
     }
 }
 
@@ -89,9 +92,13 @@ impl LossEstimator {
         recent.add_sample(sample, OVERFLOW_WINDOW_S);
         let Counts { expected, lost, tail_lost } = recent;
         let excess_count = tail_lost.max(lost - MAX_LINK_LOSS * expected);
-        let is_suspect = sample.has_cut_burst && sample.has_heavy_loss();
+        // A bottleneck passes the head of a burst. An outage takes all of it, and counts only if it repeats or meets a queue.
+        let has_tail = tail_lost >= 1.0;
+        let is_suspect = has_tail && sample.has_cut_burst && sample.has_heavy_loss();
         let deviation_count = if is_suspect { CUT_BURST_DEVIATION_COUNT } else { OVERFLOW_DEVIATION_COUNT };
-        if excess_count > deviation_count * (self.link_loss * expected + 1.0).sqrt() {
+        let is_repeated = std::mem::replace(&mut self.had_outage, sample.has_outage);
+        let is_outage = sample.has_outage && !is_repeated && !has_tail && sample.max_delay_s <= TARGET_DELAY_S;
+        if !is_outage && excess_count > deviation_count * (self.link_loss * expected + 1.0).sqrt() {
             return Some(((1.0 - lost / expected) / (1.0 - self.link_loss)).clamp(0.0, 1.0));
         }
         self.recent = recent;
@@ -134,6 +141,14 @@ mod tests {
         estimator.discard_recent_samples();
         (0..2).for_each(|_| _ = estimator.detect_overflow(&create_sample(0.0, 0.0)));
         assert!(estimator.link_loss() < 0.03, "link_loss is {}", estimator.link_loss());
+    }
+
+    #[test]
+    fn a_lost_burst_is_an_overflow_only_if_its_head_has_passed_or_the_next_is_lost_too() {
+        let sample = Sample { expected_count: 18.0, has_outage: true, has_cut_burst: true, ..create_sample(16.0, 0.0) };
+        let mut estimator = LossEstimator::default();
+        assert_eq!([(); 2].map(|()| estimator.detect_overflow(&sample).is_some()), [false, true]);
+        assert!(LossEstimator::default().detect_overflow(&Sample { tail_loss_count: 2.0, ..sample }).is_some());
     }
 
     #[test]

@@ -46,10 +46,12 @@ const TARGET_DELAY_S: f64 = 0.1;
 /// A shared queue is longer than most changes of route, and the link takes at most this share of its rate.
 const MIN_SHARED_QUEUE_DELAY_S: f64 = 0.14;
 const MAX_SHARED_QUEUE_SHARE: f64 = 0.33;
+/// A path of a few times this rate is filled by one audio stream, however little that has just delivered.
+const MIN_OWN_RATE: f64 = 12_000.0;
 /// Below this rate a link sends no long datagrams, because two of them would fill its queue.
 pub(crate) const MIN_LONG_DATAGRAM_RATE: f64 = 30_000.0;
 /// A path counts as overloaded for this long after the last evidence.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
+pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
 /// The least pacing rate, as a multiple of the demand of layer 0.
 const BASE_LAYER_HEADROOM: f64 = 1.25;
 /// Layer 0 has that floor only up to this demand, because a data track may use any rate.
@@ -259,6 +261,7 @@ impl Controller {
         let mut sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
         self.loss.record_sample(&sample);
         sample.previous_link_rate = self.bucket.last_train_rate();
+        sample.max_link_rate = self.bucket.get_max_link_rate(&sample);
         self.has_queue = sample.min_delay_s > TARGET_DELAY_S;
         let vote = self.voter.cast_vote(&sample, self.bucket.decrease_time());
         let is_limited = self.is_limited;

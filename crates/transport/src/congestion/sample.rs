@@ -6,7 +6,7 @@ use blindrelay_proto::Instant;
 
 use super::delay::QueueDelay;
 use super::pacer::TIMER_TICK_S;
-use super::{MAX_SHARED_QUEUE_SHARE, MIN_SHARED_QUEUE_DELAY_S, TARGET_DELAY_S};
+use super::{MAX_SHARED_QUEUE_SHARE, MIN_OWN_RATE, MIN_SHARED_QUEUE_DELAY_S, TARGET_DELAY_S};
 use crate::packet::{ArrivalReport, ArrivalTotals, Train, subtract_timestamps, to_timestamp};
 
 /// Shorter samples give noisy train rates.
@@ -14,8 +14,6 @@ const MIN_DURATION_S: f64 = 0.1;
 /// Trains of fewer bytes in all, such as a message and a report, say nothing about a rate.
 const MIN_TRAIN_LENGTH: f64 = 600.0;
 const MIN_DECISIVE_TRAIN_MS: u16 = 50;
-/// A path of a few times this rate is filled by one audio stream, however little the sample delivered.
-const MIN_OWN_RATE: f64 = 12_000.0;
 /// A greater rise of the delay is a stall of either end, unless the next report confirms it.
 const MAX_DELAY_STEP_S: f64 = 1.0;
 const HEAVY_LOSS: f64 = 0.4;
@@ -33,6 +31,8 @@ pub struct Sample {
     pub lost_count: f64,
     /// Lost in the second halves of bursts, minus lost in the first halves.
     pub tail_loss_count: f64,
+    /// Whether a run of losses was long enough to be an outage.
+    pub has_outage: bool,
     /// Whether most of the latest long burst was lost, and the path has passed none of its length.
     pub has_cut_burst: bool,
     pub received_length: f64,
@@ -42,6 +42,8 @@ pub struct Sample {
     pub train_rate: f64,
     /// The link rate that earlier samples showed.
     pub previous_link_rate: f64,
+    /// A limit of the link rate, if the trains are too short to prove a higher one.
+    pub max_link_rate: Option<f64>,
     /// The longest train.
     pub max_train_length: f64,
     pub max_train_duration_s: f64,
@@ -59,6 +61,7 @@ impl Sample {
     /// Returns whether this link's packets take only a small share of the bottleneck.
     pub fn has_small_share(&self) -> bool {
         let link_rate = if self.train_rate > 0.0 { self.train_rate } else { self.previous_link_rate };
+        let link_rate = link_rate.min(self.max_link_rate.unwrap_or(link_rate));
         self.delivery_rate.max(MIN_OWN_RATE) < link_rate * MAX_SHARED_QUEUE_SHARE
     }
 
@@ -171,11 +174,13 @@ impl Sampler {
             expected_count,
             lost_count: (expected_count - received_count).max(-expected_count),
             tail_loss_count: f64::from(new.tail_loss_count.wrapping_sub(old.tail_loss_count)),
+            has_outage: outage_count > 0,
             has_cut_burst: false,
             received_length,
             delivery_rate: received_length / duration_s.max(send_duration_s) / (1.0 - link_loss),
             train_rate,
             previous_link_rate: 0.0,
+            max_link_rate: None,
             max_train_length: longest_train.length.into(),
             max_train_duration_s: if is_long_enough { f64::from(longest_train.duration_ms) / 1000.0 } else { 0.0 },
             min_delay_s: self.min_delay_s,

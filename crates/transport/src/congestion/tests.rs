@@ -227,6 +227,17 @@ fn budget_takes_layers_from_the_last_links_and_returns_them() {
 }
 
 #[test]
+fn a_compressed_short_train_does_not_make_a_narrow_links_own_queue_a_shared_one() {
+    let mut bucket = BucketFit::new(Instant::ZERO);
+    bucket.apply_hint(20_000.0);
+    let has_shared_queue = |max_train_length| {
+        let sample = Sample { train_rate: 700_000.0, max_train_length, min_delay_s: 0.2, ..Sample::default() };
+        Sample { max_link_rate: bucket.get_max_link_rate(&sample), ..sample }.has_shared_queue()
+    };
+    assert_eq!([1000.0, 10_000.0].map(has_shared_queue), [false, true]);
+}
+
+#[test]
 fn a_burst_that_arrives_around_a_pause_is_no_slow_train() {
     let mut arrivals = Arrivals::default();
     for (counter, arrival_ms) in [(0, 1000), (1, 5000)] {

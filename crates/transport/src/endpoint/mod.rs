@@ -424,7 +424,7 @@ impl Endpoint {
                     }
                 };
                 // All links of a client leave through its one access link.
-                if self.responder.is_none() && link.has_overload_evidence() {
+                if self.responder.is_none() && link.has_recent_overload_evidence(now) {
                     self.budget.record_overload(now);
                 }
                 link.update_egress_overload(now, &self.budget);

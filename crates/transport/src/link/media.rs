@@ -192,9 +192,11 @@ impl Link {
             wire_length += count as f32 * datagram_length;
             count
         };
+        // After an idle period, such as before a repeat of a broadcast's end, no later batch may reveal a loss.
+        let is_urgent = std::mem::take(&mut self.media.is_first_batch) || !self.has_media(now);
         let sender = &mut self.senders[Flow::Media as usize];
         sender.push_batch(batch, position, now + BURST_ALLOWANCE, get_count);
-        sender.set_urgent(std::mem::take(&mut self.media.is_first_batch));
+        sender.set_urgent(is_urgent);
         self.sending_flows.set_flow(Flow::Media, true);
 
         let min_train_length = 2.0 * self.get_batch_shape().get_max_datagram_length() as f64;

@@ -25,7 +25,7 @@ pub use status::{BulkProgress, LinkStatus, PacketCounts};
 use self::media::MediaState;
 use self::ping_allowance::PingAllowance;
 use crate::cipher::{LinkSecrets, PacketOpener, PacketSealer};
-use crate::congestion::{Arrivals, Controller, EgressBudget, Pacer};
+use crate::congestion::{Arrivals, Controller, EgressBudget, OVERLOAD_DURATION, Pacer};
 use crate::flow::{Flow, FlowReceiver, FlowSender, FlowSet, ReceiveLimits, Urgency};
 use crate::packet::{ConnectionId, Signal};
 use crate::{DropReason, LinkConfig, MAX_MESSAGE_LENGTH, RateLimit};
@@ -193,8 +193,13 @@ impl Link {
             !is_exempt && !self.ignores_egress_overload && budget.is_link_overloaded(now, self.phase);
     }
 
+    /// Only a packet ends the evidence of an overload, so that of a silent link expires.
+    pub fn has_recent_overload_evidence(&self, now: Instant) -> bool {
+        self.has_overload_evidence() && now <= self.last_received + OVERLOAD_DURATION
+    }
+
     /// Returns whether this link itself or its peer has found the overload.
-    pub fn has_overload_evidence(&self) -> bool {
+    fn has_overload_evidence(&self) -> bool {
         self.controller.is_path_overloaded() || self.arrivals.is_path_overloaded() || self.is_peer_overloaded
     }
 

@@ -116,3 +116,10 @@ fn probe_sends_a_train_although_redundancy_could_fill_its_rate() {
     };
     assert!((0..2000).any(has_padding));
 }
+
+#[test]
+fn overload_evidence_of_a_silent_link_expires() {
+    let link = Link { is_peer_overloaded: true, ..create_link(true) };
+    let times = [1, 5].map(|silence_s| link.last_received + Duration::from_secs(silence_s));
+    assert_eq!(times.map(|time| link.has_recent_overload_evidence(time)), [true, false]);
+}
