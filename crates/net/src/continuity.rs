@@ -6,12 +6,12 @@
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::clock::get_instant;
 
@@ -19,6 +19,7 @@ use crate::clock::get_instant;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The timer wheel rounds [`KEEPALIVE_INTERVAL`] up by at most 80 ms, and a tick takes at most 10 ms.
 const MAX_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1100);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(200);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
@@ -69,7 +70,18 @@ pub struct ContinuityMonitor {
 
 fn connect_streams(timeout: Duration) -> io::Result<[TcpStream; 2]> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-    let sender = TcpStream::connect_timeout(&listener.local_addr()?, timeout)?;
+    connect_listener(&listener, listener.local_addr()?, timeout)
+}
+
+/// Connects to `address`, and waits for at most `timeout` until `listener` has that connection. A firewall may drop it,
+/// or redirect it to a proxy.
+fn connect_listener(listener: &TcpListener, address: SocketAddr, timeout: Duration) -> io::Result<[TcpStream; 2]> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    // The connection is in progress, or else `accept` fails.
+    let _ = socket.connect(&address.into());
+    let sender = TcpStream::from(socket);
+    SockRef::from(listener).set_read_timeout(Some(timeout))?;
     let (receiver, peer_address) = listener.accept()?;
     if peer_address != sender.local_addr()? {
         return Err(io::Error::other(format!("unexpected loopback connection from {peer_address}")));
@@ -83,7 +95,7 @@ impl ContinuityMonitor {
     /// Fails outside Linux, and without a loopback interface that carries TCP.
     pub fn new() -> io::Result<Self> {
         let counter_file = kernel::create_memory_file()?;
-        let streams = connect_streams(KEEPALIVE_INTERVAL)?;
+        let streams = connect_streams(CONNECT_TIMEOUT)?;
         Ok(Self {
             counter_inode: counter_file.metadata()?.ino(),
             counter_file,
@@ -250,6 +262,15 @@ mod tests {
         monitor.record_step(get_instant());
         std::thread::sleep(2 * KEEPALIVE_INTERVAL);
         assert!(monitor.verify_continuity());
+    }
+
+    #[test]
+    fn connection_that_reaches_a_proxy_fails_without_blocking() {
+        let [listener, proxy] = [(); 2].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let address = proxy.local_addr().unwrap();
+        std::thread::spawn(move || sender.send(connect_listener(&listener, address, CONNECT_TIMEOUT).is_err()));
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(30)), Ok(true));
     }
 
     #[test]
