@@ -42,8 +42,6 @@ pub struct GapCounter {
     video_timestamp_ms: Option<u64>,
     /// Whether video was reported or declined since the last accepted picture.
     has_video_gap: bool,
-    /// Whether an earlier run has accepted frames, in a rendition that its position does not state.
-    pub follows_earlier_run: bool,
     /// Until when absent video is the viewer's own choice.
     declined_until: Option<Instant>,
 }
@@ -52,6 +50,11 @@ impl GapCounter {
     /// Returns a counter for a viewer that was present at the start of the incarnation, and so expects all frames.
     pub fn from_start() -> Self {
         Self { expected_indexes: Some([0; MAX_LAYER_COUNT]), ..Self::default() }
+    }
+
+    /// Records that an earlier run has accepted frames. Its position states neither its rendition nor whether it had video.
+    pub fn record_earlier_run(&mut self) {
+        self.has_video_gap = true;
     }
 
     /// Records the frame counts of the authentic `bundle`, before any of its frames.
@@ -127,9 +130,8 @@ impl GapCounter {
         self.take_layer_count(layer, self.passed_counts[layer]);
         let mut lacks_reference = false;
         if layer > 0 {
-            let may_change_rendition = std::mem::take(&mut self.follows_earlier_run) && bundle.layers.len() > 2;
             (self.rendition, self.expected_rendition, self.declined_until) = (header.layer, layer, None);
-            lacks_reference = (std::mem::take(&mut self.has_video_gap) || may_change_rendition) && !header.is_keyframe;
+            lacks_reference = std::mem::take(&mut self.has_video_gap) && !header.is_keyframe;
         }
         let is_video_only = base_count == 0 && !lacks_reference;
         (frame_count > 0 || lacks_reference).then_some(Gap { frame_count, is_video_only })

@@ -330,7 +330,9 @@ impl Subscription {
                 opener.record_suspension(resumed_at);
             }
             opener.gaps = std::mem::take(&mut self.initial_gaps);
-            opener.gaps.follows_earlier_run = last_counter.is_some();
+            if last_counter.is_some() {
+                opener.gaps.record_earlier_run();
+            }
             opener
         });
         opener.record_answer(now, hello.first_sent_at, timestamp_ms);

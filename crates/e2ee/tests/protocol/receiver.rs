@@ -322,3 +322,26 @@ fn restarted_viewer_repeats_no_picture_and_reports_a_gap_before_an_unknown_rendi
         assert_eq!(Vec::from_iter(viewer.gaps.iter().map(|gap| (gap.frame_count, gap.is_video_only))), [(0, false)]);
     }
 }
+
+#[test]
+fn viewer_that_restarts_after_audio_only_reports_a_gap_before_its_first_delta_frame() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    broadcast.viewers[0].receives_bundles = false;
+    let now = broadcast.now();
+    let bundles = [(Track::Video, true), (Track::Audio, false), (Track::Video, false)].map(|(track, is_keyframe)| {
+        broadcast.sender.seal_frame(now, create_frame(track, is_keyframe, 0)).unwrap();
+        broadcast.sender.finish_bundle(now)
+    });
+    broadcast.viewers[0].receiver.handle_bundle(now, bundles[1].clone()).unwrap();
+    broadcast.viewers[0].drain_events();
+    let position = broadcast.viewers[0].frames.last().unwrap().position;
+    let ticket = broadcast.issue_ticket(0, |_| {});
+    let index = broadcast.add_restarted_device(&ticket, Some(position));
+    broadcast.viewers[index].receives_bundles = false;
+    broadcast.run(200);
+    let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[index]);
+    bundles.into_iter().for_each(|bytes| _ = viewer.receiver.handle_bundle(now, bytes).unwrap());
+    viewer.drain_events();
+    assert_eq!(viewer.frames.len(), 1);
+    assert_eq!(Vec::from_iter(viewer.gaps.iter().map(|gap| (gap.frame_count, gap.is_video_only))), [(0, false)]);
+}
