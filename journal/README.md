@@ -150,6 +150,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-old-relay-holds-viewers](bug-old-relay-holds-viewers.md) | Earlier tickets did not follow a move of all relays |
 | [bug-omitted-video-blocks-audio](bug-omitted-video-blocks-audio.md) | Video that was never sent made audio late |
 | [bug-orphaned-call-handshake](bug-orphaned-call-handshake.md) | A call changed relays for 60 s after a short outage |
+| [bug-outage-across-restart](bug-outage-across-restart.md) | An outage across a restart of the publisher was not counted |
 | [bug-outdated-position](bug-outdated-position.md) | An outdated position file repeated frames |
 | [bug-overload-collapse](bug-overload-collapse.md) | An overloaded cluster collapsed and stayed down |
 | [bug-padding-outlives-call](bug-padding-outlives-call.md) | One audio frame enlarged the padding of all later calls |
@@ -159,6 +160,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-plain-subscriber-list](bug-plain-subscriber-list.md) | A plain subscriber list was accepted for an encrypted one |
 | [bug-positions-across-memberships](bug-positions-across-memberships.md) | Snapshots from before a roster change or an accepted loss went unnoticed |
 | [bug-probe-without-trains](bug-probe-without-trains.md) | Redundancy left a probe no room for a train |
+| [bug-proxy-blocks-start](bug-proxy-blocks-start.md) | Behind a transparent proxy, `watch` and `call` hung at their start |
 | [bug-racing-recovery-test](bug-racing-recovery-test.md) | A recovery test raced with the publisher |
 | [bug-readmitted-public-key](bug-readmitted-public-key.md) | A readmission bound the new ticket to the stolen key |
 | [bug-recovery-from-lists](bug-recovery-from-lists.md) | The recovery from a data loss left removed tickets playing, and voided good ones |

@@ -20,4 +20,4 @@ so the report now waits for an audio frame that directly follows a missing pictu
 **Cost.** A relay keeps an ended stream's cache and its link to a parent for 10 minutes. Omitted video yields a gap event each second instead of one.
 
 **Limit.** A viewer cannot count frames of which no bundle reaches it: after a publisher's crash, or after an outage that outlasts the retention.
-It then reports `paused`, never `broadcast-ended`.
+It then reports `paused` until the next publisher starts, and then a gap whose count is a lower bound.

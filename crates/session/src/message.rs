@@ -105,6 +105,7 @@ pub enum Message {
     /// The sender has long lacked credit, after `sent_count` joins. The answer is a `JoinCredit`.
     JoinBlocked { sent_count: u64 },
     /// A relay's or viewer's newest bundle without its frames, for a publisher that sends older ones.
+    /// To a viewer, it is the final bundle of the previous incarnation.
     NewestBundle(Bytes),
     /// Asks a viewer for `NewestBundle`, because the relay stays behind the start of its subscription.
     NewestBundleRequest,

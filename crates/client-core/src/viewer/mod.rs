@@ -289,6 +289,7 @@ impl ViewerNode {
             // The receiver counts a bad slice and recovers by itself.
             Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
             Message::SourceLost => self.relay_monitor.handle_source_lost(now.instant, link, &mut self.connection),
+            Message::NewestBundle(bytes) => self.receiver.handle_previous_end(now, &bytes),
             Message::NewestBundleRequest => self.send_newest_bundle(link),
             Message::Welcome { .. } => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),

@@ -369,6 +369,23 @@ impl BroadcastReceiver {
         Err(error)
     }
 
+    /// Records the frame counts of the final bundle `bytes` of a replaced incarnation. The frames that have not arrived
+    /// by the first one of the next incarnation are then reported as missing.
+    pub fn handle_previous_end(&mut self, now: Now, bytes: &Bytes) {
+        let Ok(bundle) = decode_in_counter_order(bytes) else {
+            return self.context.output.counters.increment(BundleError::Malformed);
+        };
+        let superseded = self.superseded.as_mut().map(|superseded| &mut superseded.subscription);
+        for subscription in self.announced.iter_mut().chain(&mut self.adopted).chain(superseded) {
+            if subscription.header.incarnation.number == bundle.incarnation
+                && bundle.is_final()
+                && subscription.verify_bundle(&bundle, bytes, &self.context)
+            {
+                subscription.get_gap_counter().record_bundle(now.instant, &bundle, self.context.is_video_declined);
+            }
+        }
+    }
+
     /// Reports the missing frames, queues the leave signal, which evicts this viewer's leaf, and erases the keys.
     pub fn leave(&mut self, now: Now) {
         self.report_gaps(GapCounter::take_exit_gap);

@@ -49,6 +49,8 @@ pub struct Broadcast {
     joins: JoinQueue,
     clock_batches: ClockBatches,
     content: Option<Content>,
+    /// The last replaced incarnation that signed its end, with that bundle as a `NewestBundle`.
+    previous_end: Option<(Incarnation, Message)>,
     /// The link of the newest bundle, which leads to the publisher.
     source: Option<LinkId>,
     /// The arrival of the newest bundle or incarnation.
@@ -80,6 +82,7 @@ impl Broadcast {
             joins: JoinQueue::default(),
             clock_batches: ClockBatches::default(),
             content: None,
+            previous_end: None,
             source: None,
             last_progress: now,
             last_delivery: now,
@@ -189,6 +192,9 @@ impl Broadcast {
                 self.audience.set_cursor(context.endpoint, self.content.as_mut(), link, cursor)
             }
             (Viewer, Message::Subscribe { incarnation, mut start, renditions, .. }) => {
+                if let Some((_, end)) = self.previous_end.as_ref().filter(|(previous, _)| *previous == incarnation) {
+                    context.endpoint.send(link, end);
+                }
                 if let Some(content) = self.find_unsubscribed_content(link, incarnation) {
                     if start == Start::Keyframe && content.is_keyframe_superseded(context.now.instant) {
                         start = Start::Recent(0);
@@ -326,6 +332,14 @@ impl Broadcast {
         };
         self.neighbors.entry(link).and_modify(|neighbor| neighbor.offer = Some(incarnation));
         if self.content.as_ref().is_none_or(|content| content.incarnation() < incarnation) {
+            if let Some(previous) = &self.content
+                && let Some(bundle) = previous.fanout.get_last_bundle().filter(|bundle| bundle.is_final())
+            {
+                // A viewer that is offline has yet to get it, and the feeds end here.
+                let end = Message::create_newest_bundle(&self.stream, bundle);
+                self.audience.send_to_all(context.endpoint, &end);
+                self.previous_end = Some((previous.incarnation(), end));
+            }
             let content = self.content.insert(Content::new(signed));
             self.audience.send_to_all(context.endpoint, &content.create_announcement());
             self.reset_neighbors();

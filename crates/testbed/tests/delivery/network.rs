@@ -113,6 +113,13 @@ impl Network {
         }
     }
 
+    /// Replaces the publisher with a new process on a perfect uplink.
+    pub fn restart_publisher(&mut self, seed: u64) {
+        let (signer, trust) = (self.deployment.issue_publisher(0), self.deployment.trust.clone());
+        let config = PublisherConfig { signer, trust, audit: None };
+        self.publisher = Impaired::new(PublisherNode::new(config, self.now, Entropy::from_seed(seed)), seed);
+    }
+
     pub fn start_viewer(&mut self, seed: u64) {
         let config =
             ViewerConfig { access: self.deployment.issue_ticket(0, 0), trust: None, zone: None, last_position: None };

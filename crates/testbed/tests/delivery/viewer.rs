@@ -42,6 +42,8 @@ struct Case {
     outage_ms: Range<u64>,
     stall_ms: Range<u64>,
     declined_period_ms: Range<u64>,
+    /// When the input pauses, between the signed end of one publisher and the first frame of the next.
+    restart_period_ms: Range<u64>,
     stop: Stop,
     /// How much longer the viewer stays after the publisher has stopped.
     extra_wait_ms: u64,
@@ -108,7 +110,13 @@ impl Case {
         let leave_ms = INPUT_PERIOD_MS.end + if self.stop == Stop::Leave { 0 } else { 20_000 + self.extra_wait_ms };
         for time_ms in 0..=leave_ms {
             let (now, publisher) = (network.now, network.publisher.node_mut());
-            if INPUT_PERIOD_MS.contains(&time_ms) && time_ms.is_multiple_of(INPUT_INTERVAL_MS) {
+            if self.restart_period_ms.contains(&time_ms) {
+                match time_ms - self.restart_period_ms.start {
+                    0 => publisher.stop(now),
+                    300 => network.restart_publisher(self.seed + 1000),
+                    _ => {}
+                }
+            } else if INPUT_PERIOD_MS.contains(&time_ms) && time_ms.is_multiple_of(INPUT_INTERVAL_MS) {
                 let frames = self.build_input(time_ms);
                 if let Some(frame) = frames.first() {
                     outcome.sent_times_ms.extend((frame.rendition == 1).then_some(time_ms));
@@ -192,6 +200,16 @@ fn end_is_reported_on_a_link_that_is_too_slow_for_the_audio() {
         let slow_kbps = Some(20.0 + (seed % 40) as f64);
         Case { seed, link, slow_kbps, slow_period_ms: 4000..u64::MAX, ..Case::default() }.check_sum();
     });
+}
+
+#[test]
+fn frames_before_an_end_are_counted_after_an_outage_that_spans_the_next_start() {
+    for (seed, end_ms) in (0..8).zip([8000, 10_500].into_iter().cycle()) {
+        let restart_period_ms = 6000..7600;
+        Case { seed, restart_period_ms: restart_period_ms.clone(), outage_ms: 4500..end_ms, ..Case::default() }
+            .check_sum();
+        Case { seed, restart_period_ms, stall_ms: 4500..end_ms, ..Case::default() }.check_sum();
+    }
 }
 
 #[test]
