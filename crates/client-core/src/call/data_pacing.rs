@@ -59,6 +59,10 @@ impl DataPacing {
         self.last_frame.is_some_and(|time| now < time + MAX_FRAME_AGE)
     }
 
+    pub fn is_mostly_data(&self) -> bool {
+        self.data_excess > 0
+    }
+
     pub fn start_repair(&mut self, now: Instant) {
         self.repair_end = now + REPAIR_DURATION;
     }
@@ -90,7 +94,7 @@ impl DataPacing {
         queued_part: Duration,
         status: &LinkStatus,
     ) -> Duration {
-        if self.data_excess <= 0 {
+        if !self.is_mostly_data() {
             return backlog;
         }
         let max_rate = if now < self.first_frame + START_DURATION { START_RATE } else { f64::INFINITY };

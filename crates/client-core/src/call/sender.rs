@@ -83,6 +83,7 @@ impl MediaSender {
     pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
         self.outgoing.record_frame(track, payload_length);
         self.data_pacing.record_frame(now, track, payload_length);
+        self.outgoing.fanout.set_adaptive_source(self.data_pacing.is_mostly_data());
         if track == Track::Video {
             self.next_keep_alive.get_or_insert(now + KEEP_ALIVE_INTERVAL / 2);
         }

@@ -15,7 +15,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const SHORT_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The window limits the unconfirmed bytes of a blocking input: to `MIN_WINDOW_LENGTH` plus the bytes that were confirmed
 /// within about `WINDOW_DURATION_S`, and to `MAX_CACHE_SHARE` of the cache.
-const MIN_WINDOW_LENGTH: f64 = 64_000.0;
+const MIN_WINDOW_LENGTH: f64 = 16_000.0;
 const WINDOW_DURATION_S: f64 = 1.5;
 const MAX_CACHE_SHARE: f64 = 0.5;
 /// A full window counts as this backlog.

@@ -88,22 +88,45 @@ fn unpaced_source_loses_no_frame_at_the_start_of_a_narrow_link() {
             rtt_ms: (seed % 4 * 50) as f64,
             ..Default::default()
         };
-        let mut network = Network::new(1, seed);
-        let source = network.add_caller(link);
-        while !network.events[source].iter().any(|event| matches!(event, CallEvent::RelayChanged { .. })) {
+        assert_eq!(count_transferred_frames(link, seed, 60), 60, "seed {seed}");
+    }
+}
+
+#[test]
+fn unpaced_source_loses_no_frame_on_a_narrow_or_distant_link() {
+    for rtt_ms in [20.0, 200.0, 450.0, 600.0] {
+        for bandwidth_kbps in [100.0, 150.0, 200.0, 500.0, 1000.0] {
+            let link = LinkProfile { bandwidth_kbps, rtt_ms, ..Default::default() };
+            assert_eq!(count_transferred_frames(link, 2, 100), 100, "{bandwidth_kbps} kbit/s, {rtt_ms} ms");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "frames were lost behind the short queue")]
+fn unpaced_source_loses_no_frame_on_a_distant_link_with_a_short_queue() {
+    for bandwidth_kbps in [300.0, 500.0, 1000.0] {
+        let link = LinkProfile { bandwidth_kbps, rtt_ms: 600.0, queue_ms: 60.0, ..Default::default() };
+        assert_eq!(count_transferred_frames(link, 3, 100), 100, "frames were lost behind the short queue");
+    }
+}
+
+/// Returns how many of `frame_count` data frames of an unpaced source behind `link` the listener accepts.
+fn count_transferred_frames(link: LinkProfile, seed: u64, frame_count: usize) -> usize {
+    let mut network = Network::new(1, seed);
+    let source = network.add_caller(link);
+    while !network.events[source].iter().any(|event| matches!(event, CallEvent::RelayChanged { .. })) {
+        network.run_for(1);
+    }
+    let frame = Frame { track: Track::Data, is_keyframe: false, payload: vec![0; 4000].into() };
+    for _ in 0..frame_count {
+        while network.parties[source].node.node().get_backlog(network.now.instant) > MAX_BACKLOG {
             network.run_for(1);
         }
-        let frame = Frame { track: Track::Data, is_keyframe: false, payload: vec![0; 4000].into() };
-        for _ in 0..60 {
-            while network.parties[source].node.node().get_backlog(network.now.instant) > MAX_BACKLOG {
-                network.run_for(1);
-            }
-            network.parties[source].node.node_mut().send_frame(network.now, &frame).unwrap();
-        }
-        network.run_for(3000);
-        let frames = network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_)));
-        assert_eq!(frames.count(), 60, "seed {seed}");
+        network.parties[source].node.node_mut().send_frame(network.now, &frame).unwrap();
     }
+    network.run_for(3000);
+    network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count()
 }
 
 #[test]

@@ -95,6 +95,11 @@ impl Fanout {
         self.cache.hold = hold;
     }
 
+    /// Sets whether the source sends as fast as the link's backlog allows.
+    pub fn set_adaptive_source(&mut self, is_adaptive: bool) {
+        self.cache.has_adaptive_source = is_adaptive;
+    }
+
     /// Returns whether the latest [`set_hold`](Self::set_hold) has set one.
     pub fn has_hold(&self) -> bool {
         self.cache.hold.is_some()

@@ -74,6 +74,8 @@ pub struct Cache {
     /// What a publisher could send if its link allowed it, in place of the rates of the cached layers.
     pub offered_rates: Option<LayerRates>,
     pub hold: Option<Hold>,
+    /// Whether the source sends as fast as the link's backlog allows.
+    pub has_adaptive_source: bool,
     stream: StreamId,
     bundles: VecDeque<CachedBundle>,
     first_index: u64,
@@ -95,6 +97,7 @@ impl Cache {
         Self {
             offered_rates: None,
             hold: None,
+            has_adaptive_source: false,
             stream,
             bundles: VecDeque::new(),
             first_index: 0,

@@ -205,6 +205,30 @@ fn blocking_video_waits_for_a_slow_uplink() {
     Case { input_interval_ms: 11, ..create_clean_case(1000.0, 900, 6500, 0) }.assert_lossless();
 }
 
+/// Returns about 19 s of unpaced data frames of `data_length` bytes on a narrow uplink.
+fn create_narrow_case(bandwidth_kbps: f64, data_length: usize, queue: QueueKind) -> Case {
+    let case = create_clean_case(bandwidth_kbps, (7000.0 * bandwidth_kbps) as u64 / data_length as u64, 0, data_length);
+    let bucket_bytes = if queue == QueueKind::Policer { 16_000.0 } else { 4000.0 };
+    Case { uplink: LinkProfile { queue, queue_ms: 1000.0, bucket_bytes, ..case.uplink }, ..case }
+}
+
+#[test]
+fn blocking_input_loses_no_frame_at_the_start_of_a_narrow_uplink() {
+    for data_length in [1000, 4000, 16_000] {
+        create_narrow_case(96.0, data_length, QueueKind::DropTail).assert_lossless();
+        create_narrow_case(128.0, data_length, QueueKind::DropTail).assert_lossless();
+        create_narrow_case(160.0, data_length, QueueKind::Policer).assert_lossless();
+    }
+}
+
+#[test]
+#[should_panic(expected = "queue: Policer")]
+fn blocking_input_loses_no_frame_to_a_policer_of_128_kbps_or_less() {
+    for (bandwidth_kbps, data_length) in [(128.0, 16_000), (64.0, 4000)] {
+        create_narrow_case(bandwidth_kbps, data_length, QueueKind::Policer).assert_lossless();
+    }
+}
+
 #[test]
 fn live_video_that_a_slow_uplink_drops_is_counted_exactly() {
     for rendition_count in [1, 3] {

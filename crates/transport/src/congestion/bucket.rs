@@ -27,7 +27,7 @@ const MAX_HEADROOM: f64 = 2.5;
 const PROBE_HEADROOM: f64 = 1.1;
 /// A probe exceeds its target only up to this share of the train rate.
 const MAX_PADDING_SHARE: f64 = 0.7;
-const DECREASE_FACTOR: f64 = 0.9;
+pub const DECREASE_FACTOR: f64 = 0.9;
 /// The rate grows to at most this share of the rate at which its trains arrive.
 const MAX_LINK_SHARE: f64 = 0.95;
 /// Jitter spreads a train by less than a burst's duration. One that takes this long has met a bottleneck.

@@ -40,6 +40,8 @@ pub struct MediaDemand {
     pub has_data: bool,
     /// Whether the source waits for the link, so that both ends repair a block for `DELIVERY_TIMEOUT`.
     pub is_held: bool,
+    /// Whether the rate of layer 0 follows that of the link, so that it must not raise the link's above the bottleneck's.
+    pub is_adaptive: bool,
 }
 
 pub struct LayerInput<'a> {
@@ -121,6 +123,10 @@ impl LayerSelector {
 
     pub fn max_layer(&self) -> usize {
         self.max_layer.into()
+    }
+
+    pub fn is_adaptive(&self) -> bool {
+        self.demand.is_adaptive
     }
 
     pub fn backlog_length(&self) -> usize {

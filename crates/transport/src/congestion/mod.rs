@@ -327,6 +327,10 @@ impl Controller {
             let drain_rate = backlog_length.min(base_demand) / config.max_lag.as_secs_f64();
             floor = floor.max((floor + drain_rate).min(self.bucket.get_max_rate()));
         }
+        if self.layers.is_adaptive() {
+            // A stall of the receiver slows one train, but not the one before.
+            floor = floor.min(self.bucket.last_train_rate().max(sample.previous_link_rate) * bucket::DECREASE_FACTOR);
+        }
         self.bucket.apply_floor(floor);
     }
 

@@ -342,6 +342,7 @@ impl Feed {
             backlog_length: backlog_length as u32,
             has_data: has_recent_data(now, cache),
             is_held: cache.hold.is_some(),
+            is_adaptive: cache.has_adaptive_source,
         }
     }
 
