@@ -14,3 +14,4 @@ Found by a model tester of the record.
 **Cost** (computed). One more fsync for each registration, and one more of the roster's 32,768 channels for each channel that has had a publisher.
 
 **Test.** `completed_takeover_supersedes_after_a_restart_of_all_nodes`.
+`takeover_supersedes_although_no_node_has_stored_its_completion` is expected to fail.

@@ -64,6 +64,23 @@ fn running_publisher_restores_a_removal_for_its_successor() {
 }
 
 #[test]
+#[should_panic(expected = "the lost removal has voided the readmission")]
+fn readmission_during_an_unnoticed_rollback_survives_the_lost_removal() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    remove_subscriber(&cluster, "ada");
+    let other = cluster.copy_files();
+    let restore_snapshot = take_snapshot(&mut cluster);
+    issue_ticket(&cluster, "readmit", "ada-lost");
+    remove_subscriber(&cluster, "ada");
+    restore_snapshot(&mut cluster);
+    issue_ticket(&other, "readmit", "ada-2");
+    issue_ticket(&cluster, "add", "ben");
+    let _publisher = cluster.start_publisher("");
+    assert!(is_ticket_admitted(&other, "ada-2"), "the lost removal has voided the readmission");
+}
+
+#[test]
 fn status_reports_a_lost_removal_and_commands_for_other_names_restore_it() {
     let mut cluster = Cluster::start(1, 1);
     issue_ticket(&cluster, "add", "ada");

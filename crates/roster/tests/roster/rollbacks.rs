@@ -47,6 +47,18 @@ fn idle_node_without_reachable_peers_sees_no_gap_in_its_clock() {
 }
 
 #[test]
+#[should_panic(expected = "the paused node does not serve")]
+fn roster_with_a_dead_node_serves_after_a_pause_of_another_machine() {
+    let mut cluster = Cluster::start(3);
+    cluster.cut_power(0);
+    let node = cluster.machines[1].node.take();
+    cluster.run_for(2_000);
+    cluster.machines[1].node = node;
+    cluster.run_for(3_000);
+    assert!(cluster.is_serving(1), "the paused node does not serve");
+}
+
+#[test]
 fn view_resumes_within_500_ms_of_a_pause_of_all_nodes() {
     let mut cluster = Cluster::start(3);
     cluster.start_publisher();

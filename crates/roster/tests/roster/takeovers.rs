@@ -139,6 +139,22 @@ fn announcement_supersedes_a_publisher_that_cannot_reach_the_roster() {
 }
 
 #[test]
+#[should_panic(expected = "the first publisher has returned")]
+fn takeover_supersedes_although_no_node_has_stored_its_completion() {
+    let mut cluster = start_broadcast();
+    let standby = add_standby(&mut cluster);
+    set_outbound(&mut cluster, 0, Impairment::Blocked);
+    cluster.wait_until(|cluster| cluster.publishers[standby].node().view_time.is_some());
+    set_outbound(&mut cluster, standby, Impairment::Blocked);
+    (0..3).for_each(|slot| cluster.cut_power(slot));
+    cluster.start_all_nodes();
+    set_outbound(&mut cluster, 0, Impairment::Clean);
+    cluster.run_for(3_000);
+    let last_event = &cluster.publishers[0].node().last_event;
+    assert_eq!(*last_event, Some(WatcherEvent::Superseded), "the first publisher has returned");
+}
+
+#[test]
 fn completed_takeover_supersedes_after_a_restart_of_all_nodes() {
     let mut cluster = start_broadcast();
     let standby = add_standby(&mut cluster);
