@@ -82,6 +82,25 @@ fn audience_returns_within_3_s_of_a_restart_on_a_narrow_uplink() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/restart-on-narrow-uplink.toml")));
 }
 
+/// Returns the runs in which 300 listeners return to a publisher that computes `handshake_rate` handshakes a second.
+fn simulate_cpu_bound_restarts(handshake_rate: u32) -> impl Iterator<Item = Report> {
+    let text = include_str!("known-issues/restart-on-slow-cpu.toml");
+    let mut scenario = Scenario::parse(text).unwrap();
+    scenario.simulator.publisher_handshakes_per_s = handshake_rate;
+    (1..=4).map(move |seed| simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report)
+}
+
+#[test]
+fn audience_returns_within_3_s_of_a_restart_if_its_handshakes_take_2_s() {
+    assert_p5_holds(simulate_cpu_bound_restarts(150));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn audience_returns_within_3_s_of_a_restart_if_its_handshakes_take_4_s() {
+    assert_p5_holds(simulate_cpu_bound_restarts(75));
+}
+
 #[test]
 fn slow_readmission_violates_p5() {
     for report in simulate_seeds(include_str!("known-issues/restart-on-narrow-uplink.toml")) {

@@ -1,5 +1,6 @@
 //! Audiences whose challenges or handshakes exceed what the publisher's link carries beside the media.
 
+use blindrelay_testbed::record::WaitKind;
 use blindrelay_testbed::report::Status;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
@@ -73,4 +74,24 @@ fn audience_returns_after_a_restart_on_a_nearly_full_uplink() {
 #[test]
 fn audience_returns_after_a_restart_on_a_narrow_lossy_uplink() {
     assert_audience_returns(300, 150, 5, 180);
+}
+
+/// The audience needs about 7 s to return, and the joiners arrive after 2.5 s of those.
+#[test]
+fn joiners_do_not_wait_behind_a_returning_audience() {
+    let text = "name = 'joiners'\nseed = 1\nduration_s = 17\ncluster = { relay_count = 4, roster_count = 1 }
+        media.speech = { audio_kbps = 32 }
+        link.home = { loss_percent = 1, rtt_ms = 40 }\nlink.narrow = { rtt_ms = 40, bandwidth_kbps = 500 }
+        network = { backbone = 'home', publisher = 'home', clients = { home = 1 } }
+        broadcast = [{ name = 'news', media = 'speech', viewer_count = 800, ramp_s = 4 }]
+        event = [
+            { at_s = 5, action = 'set_link', target = 'publisher:news', link = 'narrow' },
+            { at_s = 7, action = 'kill', target = 'publisher:news', duration_s = 1 },
+            { at_s = 10.5, action = 'join', broadcast = 'news', count = 10, duration_s = 1 },
+        ]";
+    for seed in 1..=3 {
+        let report = simulate(&Scenario { seed, ..Scenario::parse(text).unwrap() }, &FaultConfig::default()).report;
+        assert!(report.viewers.total.restart_resume_ms.max > Some(6000), "{report}");
+        assert_eq!(report.misses.wait_counts.get(&WaitKind::Join), None, "{report}");
+    }
 }

@@ -29,6 +29,11 @@ impl Audience {
         self.viewers.contains_key(&link)
     }
 
+    /// Returns whether the viewer at `link` has stated a cursor of any incarnation.
+    pub fn has_cursor(&self, link: LinkId) -> bool {
+        self.viewers.get(&link).is_some_and(Option::is_some)
+    }
+
     pub fn add_viewer(&mut self, endpoint: &mut Endpoint, link: LinkId) {
         endpoint.set_authorized_for_small_messages(link);
         endpoint.set_link_config(link, LinkRole::Viewer.get_config());

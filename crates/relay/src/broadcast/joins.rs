@@ -40,14 +40,25 @@ impl Neighbor {
     }
 }
 
-/// Serves the neighbors and the relay's own audience in turn, so that none of them can starve the others.
+/// A queue of hellos.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    /// Viewers without a key cursor. After a publisher's restart they do not wait behind the whole audience.
+    Joiners,
+    /// Viewers that were admitted before.
+    Members,
+    Neighbor(LinkId),
+}
+
+/// Serves the sources in turn, so that none of them can starve the others.
 #[derive(Default)]
 pub struct JoinQueue {
     /// At most one hello for each viewer's link. A ticket has few links, which bounds its share.
     /// `None` stands for a discarded hello.
     viewer_joins: FxHashMap<LinkId, Option<QueuedJoin>>,
-    /// The keys of `viewer_joins`, oldest first, and links that have closed since.
-    viewer_order: VecDeque<LinkId>,
+    /// Together the keys of `viewer_joins`, oldest first, and links that have closed since.
+    joiner_order: VecDeque<LinkId>,
+    member_order: VecDeque<LinkId>,
     neighbors: BTreeMap<LinkId, Neighbor>,
     /// The audience's hellos that were forwarded to `last_hop` and have no reply yet.
     unanswered: BTreeMap<LinkId, Join>,
@@ -56,8 +67,8 @@ pub struct JoinQueue {
     /// The entries of `reply_counts` that have reached `REJECTED_REPLY_COUNT`.
     rejecting_count: usize,
     last_hop: Option<LinkId>,
-    /// The sources that may have a hello, in the order of their turns. `None` stands for the audience.
-    turns: VecDeque<Option<LinkId>>,
+    /// The sources that may have a hello, in the order of their turns.
+    turns: VecDeque<Source>,
 }
 
 impl JoinQueue {
@@ -67,7 +78,15 @@ impl JoinQueue {
     }
 
     /// Queues a viewer's hello. It replaces an earlier one of `link`, and keeps that one's position.
-    pub fn push_from_viewer(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId, message: JoinMessage) {
+    /// `is_member` states that the viewer has a key cursor.
+    pub fn push_from_viewer(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        link: LinkId,
+        is_member: bool,
+        message: JoinMessage,
+    ) {
         let Some(join) = message.into_viewer_join(link) else {
             return endpoint.counters_mut().increment("invalid_join");
         };
@@ -76,8 +95,12 @@ impl JoinQueue {
             return endpoint.counters_mut().increment("join_replaced");
         }
         self.viewer_joins.insert(link, Some(QueuedJoin { join, arrived_at: now }));
-        self.viewer_order.push_back(link);
-        self.add_turn(None);
+        let (order, source) = match is_member {
+            true => (&mut self.member_order, Source::Members),
+            false => (&mut self.joiner_order, Source::Joiners),
+        };
+        order.push_back(link);
+        self.add_turn(source);
     }
 
     /// Queues a hello from another relay, whose credit bounds the queue.
@@ -88,10 +111,10 @@ impl JoinQueue {
             return endpoint.counters_mut().increment("invalid_join");
         };
         neighbor.queue.push_back(QueuedJoin { join, arrived_at: now });
-        self.add_turn(Some(link));
+        self.add_turn(Source::Neighbor(link));
     }
 
-    fn add_turn(&mut self, source: Option<LinkId>) {
+    fn add_turn(&mut self, source: Source) {
         if !self.turns.contains(&source) {
             self.turns.push_back(source);
         }
@@ -111,8 +134,11 @@ impl JoinQueue {
         self.neighbors.remove(&link);
         self.forget_replies(link);
         self.unanswered.remove(&link);
-        if self.viewer_joins.remove(&link).is_some() && self.viewer_order.len() > 2 * self.viewer_joins.len() {
-            self.viewer_order.retain(|link| self.viewer_joins.contains_key(link));
+        let order_length = self.joiner_order.len() + self.member_order.len();
+        if self.viewer_joins.remove(&link).is_some() && order_length > 2 * self.viewer_joins.len() {
+            for order in [&mut self.joiner_order, &mut self.member_order] {
+                order.retain(|link| self.viewer_joins.contains_key(link));
+            }
         }
     }
 
@@ -157,8 +183,8 @@ impl JoinQueue {
         for (link, join) in std::mem::take(&mut self.unanswered) {
             if let Entry::Vacant(entry) = self.viewer_joins.entry(link) {
                 entry.insert(Some(QueuedJoin { join, arrived_at: now }));
-                self.viewer_order.push_front(link);
-                self.add_turn(None);
+                self.member_order.push_front(link);
+                self.add_turn(Source::Members);
             }
         }
     }
@@ -219,18 +245,15 @@ impl JoinQueue {
         loop {
             let source = self.turns.pop_front()?;
             let join = match source {
-                Some(link) => self.pop_relay_join(now, endpoint, link),
-                None => self.pop_viewer_join(),
+                Source::Joiners => pop_viewer_join(&mut self.joiner_order, &mut self.viewer_joins),
+                Source::Members => pop_viewer_join(&mut self.member_order, &mut self.viewer_joins),
+                Source::Neighbor(link) => self.pop_relay_join(now, endpoint, link),
             };
             if join.is_some() {
                 self.turns.push_back(source);
                 return join;
             }
         }
-    }
-
-    fn pop_viewer_join(&mut self) -> Option<QueuedJoin> {
-        std::iter::from_fn(|| self.viewer_order.pop_front()).find_map(|link| self.viewer_joins.remove(&link).flatten())
     }
 
     fn pop_relay_join(&mut self, now: Instant, endpoint: &mut Endpoint, link: LinkId) -> Option<QueuedJoin> {
@@ -241,4 +264,11 @@ impl JoinQueue {
         neighbor.grant_credit(now, endpoint, link);
         Some(join)
     }
+}
+
+fn pop_viewer_join(
+    order: &mut VecDeque<LinkId>,
+    joins: &mut FxHashMap<LinkId, Option<QueuedJoin>>,
+) -> Option<QueuedJoin> {
+    std::iter::from_fn(|| order.pop_front()).find_map(|link| joins.remove(&link).flatten())
 }

@@ -219,7 +219,8 @@ impl Broadcast {
                 self.handle_newest_bundle(context, link, role, &bytes)
             }
             (Viewer, Message::Join(join)) => {
-                self.joins.push_from_viewer(context.now.instant, context.endpoint, link, join)
+                let is_member = self.audience.has_cursor(link);
+                self.joins.push_from_viewer(context.now.instant, context.endpoint, link, is_member, join)
             }
             (Parent | Child, Message::Join(join)) => {
                 self.joins.push_from_relay(context.now.instant, context.endpoint, link, join)

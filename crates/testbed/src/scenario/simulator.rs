@@ -29,6 +29,9 @@ pub struct Simulator {
     /// A relay thread's work takes this many times as long as on a server core. With 0 it takes no time.
     #[serde(deserialize_with = "deserialize_integer")]
     pub relay_slowdown: u32,
+    /// The viewers' handshakes that a publisher's threads compute in a second. With 0 they take no time.
+    #[serde(deserialize_with = "deserialize_integer")]
+    pub publisher_handshakes_per_s: u32,
 }
 
 /// The limits of each direction of a zone's link.

@@ -1,15 +1,17 @@
-//! The CPU time of a relay worker: a cost for each operation, and the turns of the real event loop.
+//! The CPU time of a relay worker: a cost for each operation, and the turns of the real event loop. Also that of a
+//! publisher's handshakes.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_e2ee::HandshakeJob;
 use blindrelay_proto::{Instant, Node, Now, Outbox};
 use blindrelay_relay::RelayNode;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use crate::actor::ServerActor;
+use crate::actor::{Generator, ServerActor};
 
 /// Approximate costs on a server core, system calls included.
 const RECEIVE_COST: Duration = Duration::from_micros(2);
@@ -23,6 +25,36 @@ const RESPONSE_PACKET_TYPE: u8 = 2;
 const PHASE_DURATION: Duration = Duration::from_millis(2);
 /// The socket's receive buffer holds the datagrams that take this long to read.
 const MAX_INPUT_DURATION: Duration = Duration::from_millis(80);
+
+/// The threads that run a publisher's handshakes, as one server with their total rate.
+pub(super) struct HandshakeThreads {
+    job_duration: Duration,
+    /// When the running job ends, and its stream.
+    running_job: Option<(Instant, u32, HandshakeJob)>,
+}
+
+impl HandshakeThreads {
+    /// With a `rate` of 0, a job takes no time.
+    pub fn new(rate: u32) -> Self {
+        Self { job_duration: Duration::from_secs(1).checked_div(rate).unwrap_or_default(), running_job: None }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.running_job.as_ref().map(|(end, ..)| *end)
+    }
+
+    /// Gives `generator` the results of the jobs that have ended, and starts the next job.
+    pub fn run_jobs(&mut self, now: Now, generator: &mut Generator) {
+        loop {
+            if self.running_job.is_none() {
+                self.running_job =
+                    generator.poll_job().map(|(stream, job)| (now.instant + self.job_duration, stream, job));
+            }
+            let Some((_, stream, job)) = self.running_job.take_if(|(end, ..)| *end <= now.instant) else { return };
+            generator.handle_job_result(now, stream, job.run());
+        }
+    }
+}
 
 /// The thread of one worker, with its socket's receive buffer.
 pub(super) struct WorkerThread {

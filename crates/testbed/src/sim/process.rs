@@ -12,7 +12,7 @@ use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox};
 use blindrelay_relay::{RelayConfig, RelayNode, WorkerAvailability};
 use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
 
-use super::cpu::WorkerThread;
+use super::cpu::{HandshakeThreads, WorkerThread};
 use super::network::Port;
 use crate::actor::{Colluder, Context, Generator, Network, ServerActor, SocketId};
 use crate::plan::{Fault, Member};
@@ -170,7 +170,7 @@ pub(super) enum Process {
     Relay(Relay),
     Roster(Box<Roster>),
     /// All clients, or one publisher.
-    Generator(Box<Generator>),
+    Generator(Box<Generator>, Box<HandshakeThreads>),
     Colluder(Box<Colluder>),
 }
 
@@ -179,7 +179,7 @@ impl Process {
         match self {
             Self::Relay(relay) => relay.workers.iter_mut().for_each(|worker| worker.handle_fault(fault.clone())),
             Self::Roster(roster) => roster.actor.handle_fault(fault.clone()),
-            Self::Generator(generator) => generator.handle_fault(fault.clone()),
+            Self::Generator(generator, _) => generator.handle_fault(fault.clone()),
             Self::Colluder(_) => {}
         }
     }
@@ -202,11 +202,11 @@ impl Process {
                     }
                 }
                 Self::Roster(roster) => roster.actor.handle_datagram(now, source, datagram),
-                Self::Generator(generator) => generator.handle_datagram(now, socket, source, datagram),
+                Self::Generator(generator, _) => generator.handle_datagram(now, socket, source, datagram),
                 Self::Colluder(colluder) => colluder.handle_datagram(now, source, datagram),
             }
         }
-        if let Self::Generator(generator) = self {
+        if let Self::Generator(generator, _) = self {
             generator.finish_receiving(now, socket, port);
         }
     }
@@ -227,10 +227,8 @@ impl Process {
                 }
             }
             Self::Roster(roster) => roster.advance(now, outbox),
-            Self::Generator(generator) => loop {
-                while let Some((stream, job)) = generator.poll_job() {
-                    generator.handle_job_result(now, stream, job.run());
-                }
+            Self::Generator(generator, threads) => loop {
+                threads.run_jobs(now, generator);
                 if !is_due(generator.poll_timeout()) {
                     break;
                 }
@@ -248,7 +246,7 @@ impl Process {
                 find_earliest(timeouts.chain([relay.drain_deadline]))
             }
             Self::Roster(roster) => find_earliest([roster.actor.poll_timeout(), roster.sync_end]),
-            Self::Generator(generator) => generator.poll_timeout(),
+            Self::Generator(generator, threads) => find_earliest([generator.poll_timeout(), threads.poll_timeout()]),
             Self::Colluder(colluder) => colluder.poll_timeout(),
         }
     }
@@ -264,7 +262,7 @@ impl Process {
                 }
             }
             Self::Roster(mut roster) => record.add_counters("roster", &roster.actor.as_mut().get_stats().counters),
-            Self::Generator(generator) => record.merge(generator.finish(now)),
+            Self::Generator(generator, _) => record.merge(generator.finish(now)),
             Self::Colluder(_) => {}
         }
     }

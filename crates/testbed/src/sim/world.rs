@@ -14,6 +14,7 @@ use blindrelay_roster::MemoryStorage;
 use super::FaultConfig;
 use super::bottleneck::{SharedQueue, ZoneQueues};
 use super::clocks::SkewedClocks;
+use super::cpu::HandshakeThreads;
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
 use super::process::{Process, Relay, Roster, Traffic};
 use crate::actor::{Clocks, Colluder, Context, Credentials, Generator, ServerActor, Share};
@@ -217,13 +218,9 @@ impl<'a> World<'a> {
     fn create_generator(&mut self, share: &Share, instance: u32) -> Process {
         let credentials =
             Credentials::prepare(&self.context.plan, &self.context.deployment, share, self.entropy.fork());
-        Process::Generator(Box::new(Generator::new(
-            self.context.clone(),
-            share,
-            instance,
-            credentials,
-            self.entropy.fork(),
-        )))
+        let generator = Generator::new(self.context.clone(), share, instance, credentials, self.entropy.fork());
+        let threads = HandshakeThreads::new(self.context.plan.scenario.simulator.publisher_handshakes_per_s);
+        Process::Generator(Box::new(generator), Box::new(threads))
     }
 
     fn insert_process(&mut self, mut process: Process) -> ProcessId {
