@@ -274,3 +274,4 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-invite-outlives-relay-limit](bug-invite-outlives-relay-limit.md) | A source does not ask its invite's last relay (open) |
 | [bug-call-returns-to-forging-relay](bug-call-returns-to-forging-relay.md) | A call stayed at a forging relay, and then returned to it |
 | [bug-joiners-wait-behind-readmission](bug-joiners-wait-behind-readmission.md) | Joiners waited behind the whole audience after a publisher's restart |
+| [bug-peak-failures](bug-peak-failures.md) | Failures at the peak take over 3 s (open) |

@@ -22,6 +22,6 @@ Each viewer needs one handshake with the new incarnation, and the protocol adds 
 return within 1.1 s if handshakes take no time, and within 2.04 s at 5,000 a second, of which computing takes 1.6 s.
 A profile of a real publisher showed 235 µs for a handshake, nearly all in X25519 and Ed25519, and about 60 µs on the sealing thread.
 
-So 3 s hold for about 9,000 viewers on each core. A larger audience would need sessions that outlive the publisher's process, hence its keys on disk.
+By these figures, 3 s hold for about 8,500 viewers on each core. A larger audience would need sessions that outlive the publisher's process, hence its keys on disk.
 That was not tried, because P2 and P3 rest on keys that die with the process.
 `audience_returns_within_3_s_of_a_restart_if_its_handshakes_take_2_s` passes, and the same test with 4 s is expected to fail.

@@ -1,0 +1,45 @@
+# Failures at the peak take over 3 s
+
+**Found by** the runs of `busy-night-faults` on 21 machines and of `relay-faults` on 8 vCPUs. A model developer repeated them under
+[the stricter verdict](bug-verdict-hides-misses.md). That led to two fixes, for [calls at a forging relay](bug-call-returns-to-forging-relay.md)
+and for [joiners during a restart](bug-joiners-wait-behind-readmission.md). The rest is open.
+
+## Real runs
+
+On a guest with 32 EPYC vCPUs, with each scenario's own seed. P1 to P4 held in every run.
+
+| Scenario | P5 held | Slowest wait | Generator lag, p99 / max |
+| --- | --- | --- | --- |
+| `relay-faults`, before the first fix | 0 of 1 | 8,960 ms, a call's video | 3 / 62 ms |
+| `relay-faults`, after it | 5 of 5 | 2,727 ms | 3–14 / 72–347 ms |
+| Four zones of `busy-night-faults`, in namespaces | 2 of 2 | 2,416 ms; after the publisher's restart 1,262 and 1,703 ms | 7 and 26 / 258 and 878 ms |
+| `busy-night-faults` with audio only and 300 calls, before both fixes | 0 of 1 | 17 s; after the publisher's restart 14.3 s | 115 / 3,909 ms |
+
+0.2.0 passed the four zones too, so they show no fix. `relay-faults` was not repeated on 8 vCPUs, nor the whole night on 21 machines.
+
+The 40,000 listeners and their relays take 28 of the 32 cores before any fault. A restart adds 42,700 handshakes of about 300 µs at the publisher, which
+is 13 CPU seconds, and those of the listeners. So this layout cannot tell the product's share of the miss from the generator's.
+
+## A zone's last relay
+
+The simulator shows a miss like that of the 21 machines. With `relay_slowdown = 20`, a zone of three relays behind a link of 25 Mbit/s loses two:
+
+| Viewers in the zone | Seeds that miss P5 |
+| --- | --- |
+| 200 or 240 | 0 of 5 |
+| 200, with 15 calls | 4 of 4: three by a call's video of up to 4.2 s, one by 198 viewers without a frame for up to 4.6 s |
+| 280, which fill the thread | 4 of 4, with up to 281 viewers without a frame for up to 9.1 s |
+
+**Cause.** With 280, the survivor admits everyone within 2.5 s, saturates, and sheds 39 viewers. They resume with video in other zones, but the link
+carries the stream for about 15. Its queue then stalls the survivor's own stream, and the whole zone searches: 199 Mbit/s were offered to that link.
+
+**Failed attempts.**
+
+| Attempt | Result |
+| --- | --- |
+| A worker with a queue of handshakes runs four in each turn, and states an overload so that its viewers send less | No gain with 240 or 280 viewers |
+| A resumption in another zone starts with audio and probes | The waits over 3 s without a frame fall from 310 to 4 in four seeds. But video is still late, and after an ordinary death of a whole zone it takes 4.2 s on 8 of 8 seeds, which pass without it |
+| The same only while a local relay is linked | No gain, since a shed viewer has no local link |
+| The same only after a refusal | On `full-zone-survivor`, 1 seed of 8 instead of 6 has a viewer without a frame for over 3 s. Video is late on all 8, and for longer on some |
+
+**Test.** `viewers_resume_when_they_fill_the_last_relay_of_their_zone` is expected to fail. Its smaller scenario misses P5 on 8 of 8 seeds.
