@@ -263,7 +263,6 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-valid-invite-reported-revoked](bug-valid-invite-reported-revoked.md) | A source heard that its valid invite was revoked |
 | [bug-verdict-hides-misses](bug-verdict-hides-misses.md) | The P5 verdict said "held" after misses |
 | [bug-loosened-tests](bug-loosened-tests.md) | Tests that were loosened or deleted |
-| [bug-viewer-totals](bug-viewer-totals.md) | A viewer does not count omitted video, and names wrong causes (open) |
 | [bug-viewer-totals](bug-viewer-totals.md) | A viewer did not count omitted video or a missed end |
 | [bug-viewer-states](bug-viewer-states.md) | A viewer named wrong causes |
 | [bug-slide-show-join](bug-slide-show-join.md) | A joiner got no key for the current slide |

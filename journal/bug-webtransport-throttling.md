@@ -13,7 +13,8 @@ without a connection sends up to two `HEAD` requests a second.
 A model tester of the player found that the pings of a relay without the stream counted as a working gateway, so a page could not leave that relay
 for 100 s. For 10 s after its last frame, a page now retries failed gateways as if it had no connection, up to 6 penalties.
 The same tester found that Debian's Chromium 156 also counts the first failure at each address. With 12 relays or more, a page stayed black for
-up to 27 s after its network returned. Every failure now counts, and untried hosts are paced from the sixth on.
+up to 27 s after its network returned. Every failure now counts, and untried hosts are paced from the sixth on. That case now takes 3.4 to 4.1 s (4 runs on a
+loaded machine), so it still misses P5. Pacing from the fifth or fourth host took 3.4 to 4.0 s and 1.6 to 3.5 s, and would slow a failover past a dead zone.
 
 Still open: about 9 failures in 5 minutes cannot cover a long outage of all gateways at intervals of under 3 s, if the site stays
 reachable. Rejected without a trial: reloading the page, which loses full screen, and probing the gateway over TCP, where a pinned
