@@ -269,6 +269,10 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-webtransport-throttling](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |
 | [bug-zone-ignored](bug-zone-ignored.md) | With one relay down, calls and standby relays ignored zones |
 | [bug-stale-viewer-keeps-cut-off-relay](bug-stale-viewer-keeps-cut-off-relay.md) | After a minute behind a cut-off relay, a viewer never resumed |
+| [bug-degraded-site](bug-degraded-site.md) | Viewers took a narrow site for their own link (partly open) |
+| [bug-paused-zone](bug-paused-zone.md) | A paused zone's viewers fill its link (open) |
+| [bug-lossy-tcp](bug-lossy-tcp.md) | Joins over lossy TCP take over 3 s (open) |
+| [bug-hostile-relay-holds-viewers](bug-hostile-relay-holds-viewers.md) | A relay that serves badly keeps its viewers (open) |
 | [bug-replayed-pause](bug-replayed-pause.md) | A relay held joiners with the heartbeats of an earlier pause |
 | [bug-invite-outlives-relay-limit](bug-invite-outlives-relay-limit.md) | A source does not ask its invite's last relay (open) |
 | [bug-call-returns-to-forging-relay](bug-call-returns-to-forging-relay.md) | A call stayed at a forging relay, and then returned to it |

@@ -213,6 +213,12 @@ impl CandidateList {
         first == second || self.find_zone(first).is_some_and(|zone| self.find_zone(second) == Some(zone))
     }
 
+    /// Returns whether a candidate is in another zone than `contact`.
+    pub fn has_other_zone(&self, contact: &Contact) -> bool {
+        let zone = self.find_zone(contact);
+        self.entries.iter().any(|entry| entry.candidate.zone != zone)
+    }
+
     pub fn is_in_first_zone(&self, contact: &Contact) -> bool {
         self.entries.first().is_some_and(|first| self.is_colocated(&first.candidate.contact, contact))
     }

@@ -57,6 +57,8 @@ pub(super) struct Search {
     pub next_retry: Instant,
     /// When a relay last answered a handshake.
     pub last_answer: Instant,
+    /// A relay in the degraded link's zone whose path was narrow too.
+    pub narrow_neighbor: Option<Contact>,
     pub attempts: Vec<Attempt>,
     /// The handshakes that a full relay has refused, and when they are closed.
     refused_attempts: Vec<(Attempt, Instant)>,
@@ -128,6 +130,7 @@ impl Search {
             self.goal = goal;
             self.start = now;
             self.round_count = 0;
+            self.narrow_neighbor = None;
             self.make_round_due(now);
             if let Some(spare) = self.spare.take_if(|_| goal == Some(Goal::Replacement)) {
                 self.attempts.push(Attempt { started_at: now, answered_at: Some(now), ..spare });
@@ -288,9 +291,12 @@ impl RelaySelector {
         }
     }
 
-    /// Returns the selected relay whose link is degraded by the path to it, which the relays of its zone share.
+    /// Returns a relay whose path is degraded, which the relays of its zone share.
     pub(super) fn find_bad_path(&self) -> Option<Contact> {
-        self.selected_links().find(|link| link.monitor.has_bad_path()).map(|link| link.contact)
+        self.selected_links()
+            .find(|link| link.monitor.has_bad_path())
+            .map(|link| link.contact)
+            .or(self.search.narrow_neighbor)
     }
 
     /// Returns whether a trial for `goal` would be compared with a degraded link.
@@ -345,12 +351,12 @@ impl RelaySelector {
         }
         // A train that is lost entirely shows nothing.
         let min_pause = if meter.has_started() { NARROW_LINK_PAUSE } else { Duration::ZERO };
-        if self.is_comparing(goal) {
+        let attempt = self.search.attempts.remove(index);
+        if self.is_comparing(goal) && !self.record_narrow_neighbor(now, attempt.contact) {
             self.comparison_backoff.start_pause(now, min_pause);
             // Only the next train shows that the own link has recovered, and it costs far less than a trial.
             self.comparison_backoff.limit_pause(OWN_LINK_PAUSE);
         }
-        let attempt = self.search.attempts.remove(index);
         self.candidates.record_failure(now, &attempt.contact, Penalty::Light);
         endpoint.close(attempt.link);
         now

@@ -119,8 +119,13 @@ impl RelaySelector {
             if is_trial && link.is_comparison {
                 // The trial had room by its train and was deficient too, as behind a policer.
                 let is_own_fault = self.trial_rate.is_some() && link.monitor.has_bad_path();
-                self.comparison_backoff.start_pause(now, if is_own_fault { OWN_LINK_PAUSE } else { Duration::ZERO });
+                if !is_own_fault {
+                    self.comparison_backoff.start_pause(now, Duration::ZERO);
+                } else if !self.record_narrow_neighbor(now, link.contact) {
+                    self.comparison_backoff.start_pause(now, OWN_LINK_PAUSE);
+                }
             }
+            let link = &self.links[index];
             if goal.is_some() && self.is_remote(link.rank) {
                 if link.monitor.is_stalled() && !link.monitor.is_degraded() {
                     // The path works, and the stream is absent from the other zone too.

@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
+use blindrelay_proto::{Contact, Instant};
 use blindrelay_transport::Endpoint;
 
+use super::goal::Goal;
 use super::search::Attempt;
 use super::{ActiveLink, RelaySelector};
 use crate::message::Supply;
@@ -68,6 +69,20 @@ impl RelaySelector {
         self.is_remote(attempt.rank)
             && attempt.greeting.supply == Supply::Stalled
             && !self.is_congested_attempt(now, attempt)
+    }
+
+    /// Records that the path to `contact` is as narrow as the degraded link's. Returns whether their zone may be the cause
+    /// instead of the own link, so that the comparison continues with another zone. It does so once.
+    pub(super) fn record_narrow_neighbor(&mut self, now: Instant, contact: Contact) -> bool {
+        let is_neighbor = matches!(self.search.goal(), Some(Goal::Comparison(_)))
+            && self.search.narrow_neighbor.is_none()
+            && self.candidates.has_other_zone(&contact)
+            && self.selected_links().any(|link| self.candidates.is_colocated(&link.contact, &contact));
+        if is_neighbor {
+            self.search.narrow_neighbor = Some(contact);
+            self.search.make_round_due(now);
+        }
+        is_neighbor
     }
 
     /// Returns whether the remote `link` has failed, so that even a local `trial` without the stream is better.

@@ -438,3 +438,22 @@ fn viewer_leaves_a_degraded_zone_with_one_trial_and_stays_away() {
         assert_eq!(network.activation_count, 1);
     }
 }
+
+#[test]
+fn viewer_tries_another_zone_when_a_neighbor_of_its_relay_is_narrow_too() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        network.set_zones(2);
+        network.selector.set_trial_rate(200_000.0);
+        network.run_for_ms(2000);
+        let [index] = network.get_healthy_relays()[..] else { panic!("seed {seed}") };
+        network.relays[index].supply = Supply::Incomplete;
+        network.set_relay_link(1 - index, LinkProfile { bandwidth_kbps: 400.0, ..create_profile(0.0, 40.0) });
+        let link = network.get_healthy_links()[0];
+        network.selector.handle_source_fault(network.now.instant, link);
+        network.run_for_ms(2000);
+        let media_count = network.complete_media_count;
+        network.run_for_ms(100);
+        assert!(network.complete_media_count > media_count, "seed {seed}");
+    }
+}

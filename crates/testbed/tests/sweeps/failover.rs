@@ -1,5 +1,7 @@
 //! Failover after faults whose effect depends on an earlier fault or on a second relay.
 
+use blindrelay_testbed::report::Status;
+use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::FaultConfig;
 
 use crate::{assert_no_seed_misses, assert_sweep_and_seeds_pass, assert_sweep_passes, simulate_judged};
@@ -140,4 +142,26 @@ fn ingest_relay_that_is_cut_from_the_other_relays_stops_no_join() {
 #[test]
 fn viewers_find_the_stream_when_no_relay_reaches_another() {
     assert_broadcast_survives("action = 'partition', target = 'relay:all', peer = 'relay:all'", 0, SHORT_FREEZE);
+}
+
+/// Searches so many seeds that a change of timing cannot hide an open bug.
+fn assert_p5_holds_on_200_seeds(text: &str) {
+    let scenario = Scenario::parse(text).unwrap();
+    for seed in 1..=200 {
+        let report = simulate_judged(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default());
+        let is_violated = report.promises.iter().any(|it| it.name == "P5" && it.status == Status::Violated);
+        assert!(!is_violated, "P5 is violated:\n{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn viewers_leave_a_narrow_site_within_3_s() {
+    assert_p5_holds_on_200_seeds(include_str!("../known-issues/degraded-site.toml"));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn ingest_relay_that_forges_some_replies_delays_no_join() {
+    assert_p5_holds_on_200_seeds(include_str!("../known-issues/forged-replies.toml"));
 }
