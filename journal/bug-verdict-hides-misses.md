@@ -39,3 +39,9 @@ These now fail, and are expected to. Each first asserts everything that it asser
 | `repair_does_not_multiply_the_load_on_a_short_queue` | One viewer leaves 52 of 1,241 frames undecoded, on 1 of 20 |
 | `random_fault_schedules_keep_every_promise_and_recover` | Seed 2: no video after a relay fault, with 224 kbit/s of media on 350 kbit/s and 20% loss |
 | Schedules 7000448 and 5202438, now in `known-issues` | Readmissions of 9.3 and 10.7 s behind a hop with 600 ms and 20% loss |
+
+## The exemption for rate limits is too wide
+
+A model tester of relay selection found "P5 held" while all viewers were frozen for 5 to 12 s, behind an uplink of 1.9 times the video and over 3 s after a relay
+was cut off. Even 100 Mbit/s counted as a limit. That part is fixed: `rate_limit_far_above_the_video_exempts_nothing`. **Open**, without an attempt:
+`rate_limit_exempts_no_video_while_a_relay_fault_lasts` is expected to fail. The same review notes that the expected failures of P5 bound neither the size nor the number of their misses.

@@ -127,3 +127,23 @@ fn a_run_that_is_exempt_throughout_is_not_judged() {
     assert_eq!(report.promises[4].status, Status::NotExamined, "{report}");
     assert!(report.to_string().contains("P5 not judged"), "{report}");
 }
+
+/// Returns whether the video is exempt at any time, behind links of `bandwidth_kbps` and with `events`.
+fn is_rate_limited(bandwidth_kbps: f64, events: &[&str]) -> bool {
+    let mut scenario = create_scenario(events);
+    scenario.links.get_mut("near").unwrap().bandwidth_kbps = bandwidth_kbps;
+    scenario.media.get_mut("m").unwrap().video_kbps = 300.0;
+    list_exemptions(&scenario).iter().any(|(_, _, reason, _)| *reason == RateLimited)
+}
+
+#[test]
+fn rate_limit_far_above_the_video_exempts_nothing() {
+    assert_eq!([630.0, 100_000.0].map(|bandwidth_kbps| is_rate_limited(bandwidth_kbps, &[])), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "the video is exempt during the fault")]
+fn rate_limit_exempts_no_video_while_a_relay_fault_lasts() {
+    let event = "at_s = 0, duration_s = 12, action = 'partition', target = 'relay:random', peer = 'relay:all'";
+    assert!(!is_rate_limited(630.0, &[event]), "the video is exempt during the fault");
+}

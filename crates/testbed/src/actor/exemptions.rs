@@ -21,6 +21,8 @@ const MAX_RTT_MS: f64 = 600.0;
 const AUDIENCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long congestion control may go on omitting video after a rate limit has ended.
 const RATE_RECOVERY_DURATION: Duration = Duration::from_secs(10);
+/// A path with this many times the rate of the video counts as one without a rate limit.
+const UNLIMITED_RATE_RATIO: f64 = 20.0;
 /// The uplink bits of one viewer's handshake: an answer of 300 bytes. The checker does not import the product's size.
 const HANDSHAKE_BITS: f64 = 2400.0;
 
@@ -328,7 +330,8 @@ fn scan_periods(context: &Context, faults: &FaultTable, route: Route, is_drain_d
             handshake_bits = if required_s < period_s { 0.0 } else { handshake_bits - spare_bits_per_s * period_s };
         }
 
-        let has_rate_limit = (!relays.is_empty() && snapshot.list_serving_relays(&route, f64::INFINITY).is_empty())
+        let has_rate_limit = (!relays.is_empty()
+            && snapshot.list_serving_relays(&route, route.video_kbps * UNLIMITED_RATE_RATIO).is_empty())
             || !snapshot.carries_video(&route)
             || get_egress_limit_kbps(plan, &route).is_some()
             || plan.scenario.simulator.zone_link.is_some()
