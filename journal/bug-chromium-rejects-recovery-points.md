@@ -21,7 +21,10 @@ Starts that Chromium 156 decoded without an error, from each keyframe of libx264
 **Failed attempts.** A model of the standard's references was not enough. FFmpeg also releases old invented frames by itself, and starts a gap after the
 previous picture even if that is no reference, which failed 3 of 20 resumptions.
 
+A model tester of this fix then stalled the page for 2.5 s. It skipped to a keyframe that nobody had repaired, and the decoder failed in 10 of 12 joins. The page now
+catches up by decoding, and skips to such a keyframe only from 5 s behind. A decoder that has produced pictures no longer counts as a failed start.
+
 **Cost.** The player's worker copies each picture until the next IDR picture. Field pictures, long-term references and order count type 1 are not repaired,
 and a rewritten CAVLC slice with PCM macroblocks fails to decode; the player then tries the next keyframe. Hardware decoders were not tested. The output of `watch` is unchanged.
 
-**Tests.** The two `strict_decoder_starts_at_each_*` tests compare the decoded pictures with the source's. `states.test.js` has joins and a decoder error in Chromium.
+**Tests.** The two `strict_decoder_starts_at_each_*` tests compare the decoded pictures with the source's. `states.test.js` has joins, stalls and a decoder error in Chromium.

@@ -8,6 +8,8 @@ const MAX_DECODED_COUNT = 5;
 const MAX_QUEUED_COUNT = 600;
 /** A decoder that is this far behind the position skips to a keyframe. */
 const MAX_LAG_MS = 1000;
+/** Only one that is this far behind skips to an H.264 keyframe that is no IDR picture, at which it may fail. */
+const MAX_RECOVERY_POINT_LAG_MS = 5000;
 /** A black H.264 IDR picture of 16 × 16 pixels, with its parameter sets. */
 const PRIMING_PICTURE = Uint8Array.from(
   "000000016742c00ad91ec044000003000400000300c83c4899200000000168cb83cb200000016588840af2628000a7be".match(/../g) ?? [],
@@ -18,6 +20,20 @@ const PRIMING_TIMESTAMP = -1;
 /** The format is reported as unsupported after this many decoders have failed without a picture. */
 const MAX_FAILED_START_COUNT = 2;
 
+/**
+ * Returns whether the first slice of the H.264 picture `data` belongs to an IDR picture.
+ * @param {Uint8Array} data
+ */
+function isIdrPicture(data) {
+  for (let index = data.indexOf(1); index >= 0; index = data.indexOf(1, index + 1)) {
+    const type = (data[index + 1] ?? 0) & 0x1f;
+    if (data[index - 1] === 0 && data[index - 2] === 0 && type >= 1 && type <= 5) {
+      return type === 5;
+    }
+  }
+  return false;
+}
+
 export class VideoTrack {
   /** @type {VideoDecoder | undefined} */
   #decoder;
@@ -26,6 +42,7 @@ export class VideoTrack {
   #refusedCodec = "";
   #streamCodec = "";
   #failedStartCount = 0;
+  #hasDecoderOutput = false;
   #isEnabled = true;
   /** The rendition that is being decoded. */
   rendition = 0;
@@ -126,9 +143,13 @@ export class VideoTrack {
   }
 
   #feedDecoder() {
-    if ((this.#queue[0]?.timestamp ?? Infinity) / 1000 < this.#position - MAX_LAG_MS) {
+    const lagMs = this.#position - (this.#queue[0]?.timestamp ?? Infinity) / 1000;
+    if (lagMs > MAX_LAG_MS) {
       const keyframeIndex = this.#queue.findLastIndex(
-        ({ codec, timestamp }) => codec !== undefined && timestamp / 1000 <= this.#position,
+        ({ codec, timestamp, data }) =>
+          codec !== undefined &&
+          timestamp / 1000 <= this.#position &&
+          (lagMs > MAX_RECOVERY_POINT_LAG_MS || !codec.startsWith("avc1") || isIdrPicture(data)),
       );
       this.#queue.splice(0, Math.max(keyframeIndex, 0));
     }
@@ -196,6 +217,7 @@ export class VideoTrack {
           return frame.close();
         }
         this.#failedStartCount = 0;
+        this.#hasDecoderOutput = true;
         this.#statistics.decodedPictureCount += 1;
         this.#decoded.push(frame);
         // Some decoders return B-frames in decoding order.
@@ -219,7 +241,7 @@ export class VideoTrack {
   /** Video resumes at the next keyframe, with a new decoder. */
   #handleError() {
     this.#statistics.decoderErrorCount += 1;
-    this.#failedStartCount += 1;
+    this.#failedStartCount += this.#hasDecoderOutput ? 0 : 1;
     this.onDecoderError();
     this.#closeDecoder();
   }
@@ -229,6 +251,7 @@ export class VideoTrack {
       this.#decoder.close();
     }
     this.#decoder = undefined;
+    this.#hasDecoderOutput = false;
     this.#codec = "";
   }
 

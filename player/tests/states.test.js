@@ -129,6 +129,20 @@ for (const [format, options] of [
   });
 }
 
+testPage("open GOPs continue without an error after a stall of the page", async (cluster, player) => {
+  cluster.startEncoder(`-re -f lavfi -i testsrc2=s=160x90:r=30 ${AUDIO_INPUT}
+    -c:v libx264 -pix_fmt yuv420p -g 30 -x264-params open-gop=1 -c:a libopus`);
+  await player.waitForProgress();
+  for (let index = 0; index < 3; index++) {
+    await player.page.evaluate(() => {
+      const end = performance.now() + 2500;
+      while (performance.now() < end);
+    });
+    await player.waitForProgress();
+    assert.equal((await player.waitForProgress()).decoderErrorCount, 0);
+  }
+});
+
 testPage("open GOPs resume after one failure of the decoder", async (cluster, player) => {
   cluster.startEncoder(`-re -f lavfi -i testsrc2=s=160x90:r=30 ${AUDIO_INPUT}
     -c:v libx264 -pix_fmt yuv420p -g 60 -x264-params open-gop=1:b-adapt=0 -c:a libopus`);
