@@ -185,6 +185,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-sdk-handles](bug-sdk-handles.md) | A dropped call kept sending, and other faults of the SDK |
 | [bug-setup-under-overload](bug-setup-under-overload.md) | A few losses took a join or a failover on an overloaded path past 3 s |
 | [bug-shifted-rows-and-exclusions](bug-shifted-rows-and-exclusions.md) | A short row, a quoted address and a mistyped exclusion removed current members |
+| [bug-short-broadcast](bug-short-broadcast.md) | A short broadcast ended before its waiting viewers were admitted |
 | [bug-sign-trusts-unusable-bootstrap-name](bug-sign-trusts-unusable-bootstrap-name.md) | `manifest sign` did not warn when tickets lost their bootstrap name |
 | [bug-silent-alerts](bug-silent-alerts.md) | Two alerts missed the drops that they describe |
 | [bug-slow-reader-confirms-frames](bug-slow-reader-confirms-frames.md) | A call party confirmed frames that it then dropped for a slow reader |

@@ -17,7 +17,8 @@ restore of the whole machine, the clock can skip 1.1 s unnoticed instead of 1 s,
 now counts as a restore unless a keepalive splits it, so 10 to 40% of the pauses of 1 to 1.15 s still skip their frames (computed).
 
 **What remains.** A paused machine has the same memory, clocks and kernel as a restored one, so it still skips. Browsers and other systems
-have no such evidence. A call's frames are outside its freshness window after a pause of about 1.7 s, and P4 requires their rejection.
+have no such evidence. A relay retains 3 s for a resuming viewer, so a model tester's pause of 6 s lost 180 frames, which were counted.
+A call's frames are outside its freshness window after a pause of about 1.7 s, and P4 requires their rejection.
 
 **Test.** `stopped_process_writes_the_frames_of_its_pause`, `listener_accepts_the_data_frames_of_a_pause_that_is_no_restore`, and the two tests
 of a driver in `crates/testbed/tests/snapshots`. `paused_listener_accepts_the_data_frames_that_are_still_fresh` has no evidence, and is expected to fail.

@@ -1,8 +1,9 @@
 //! `publish`.
 
+use std::cell::OnceCell;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindrelay_client::node::{PublisherConfig, PublisherEnd, PublisherEvent, PublisherState};
@@ -16,6 +17,9 @@ use super::source::{Source, SourceOptions};
 use super::totals::Totals;
 use crate::context::{Context, MANIFEST_PATH};
 use crate::failure::{FailureKind, classify_refusal, failure};
+
+/// After the end of its input, a broadcast lasts until it is this old, so that waiting viewers can finish their handshakes.
+const MIN_BROADCAST_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct PublishOptions {
@@ -46,7 +50,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
     let start = if options.standby { Publisher::start_standby } else { Publisher::start };
     let publisher = start(config, &options.session.get_network_options())?;
-    let client = PublishClient { publisher, metrics, is_standby: options.standby };
+    let client = PublishClient { publisher, metrics, is_standby: options.standby, live_since: OnceCell::new() };
     let session = run_session(context.output, &options.session, &client, Some(source), Sink::default());
     context.run_storing_manifests(&options.manifest, || client.publisher.get_trust(), session).await
 }
@@ -55,6 +59,7 @@ struct PublishClient {
     publisher: Publisher,
     metrics: Option<PublisherMetrics>,
     is_standby: bool,
+    live_since: OnceCell<Instant>,
 }
 
 impl Client for PublishClient {
@@ -64,7 +69,12 @@ impl Client for PublishClient {
 
     async fn next_update(&self) -> Option<Update> {
         Some(match self.publisher.next_event().await? {
-            PublisherEvent::State(state) => Update::State(describe_state(state)),
+            PublisherEvent::State(state) => {
+                if state == PublisherState::Live {
+                    self.live_since.get_or_init(Instant::now);
+                }
+                Update::State(describe_state(state))
+            }
             PublisherEvent::KeyframeRequested => Update::KeyframeRequested,
             PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
             PublisherEvent::Carrier(event) => Update::Carrier(event),
@@ -81,7 +91,10 @@ impl Client for PublishClient {
     }
 
     async fn wait_for_delivery(&self) {
-        self.publisher.wait_for_delivery().await;
+        if self.publisher.wait_for_delivery().await.delivered_frame_count > 0 {
+            let live_since = *self.live_since.get_or_init(Instant::now);
+            tokio::time::sleep_until((live_since + MIN_BROADCAST_DURATION).into()).await;
+        }
     }
 
     fn update_totals(&self, totals: &mut Totals) {

@@ -80,3 +80,22 @@ fn publisher_that_is_stopped_without_a_relay_fails() {
     assert!(publisher.get_stderr().contains("no relay has confirmed the end"));
     assert!(publisher.get_events("summary")[0]["undelivered_frame_count"].as_u64() > Some(0));
 }
+
+/// The stop stands for a long round trip. Outside Linux, a viewer skips the frames of such a pause.
+#[cfg(target_os = "linux")]
+#[test]
+fn waiting_viewer_gets_an_input_that_ends_before_its_handshake() {
+    const INPUT: &[u8] = b"\x03\0\0\x03key\0\0\0\x03two";
+    let cluster = Cluster::start(1, 1);
+    let mut viewer = cluster.start_viewer("ada", "--output -");
+    wait_until(|| viewer.get_events("progress").len() >= 2, || viewer.get_stderr());
+    viewer.send_signal(Signal::Stop);
+    std::thread::sleep(Duration::from_millis(1000));
+    let mut publisher = cluster.start_publisher("--input -");
+    publisher.write_stdin(INPUT);
+    publisher.close_stdin();
+    std::thread::sleep(Duration::from_millis(500));
+    viewer.send_signal(Signal::Continue);
+    publisher.assert_exit(0);
+    wait_until(|| viewer.get_stdout() == INPUT, || viewer.get_stderr());
+}
