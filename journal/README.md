@@ -225,6 +225,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-mpeg-ts-pictures](bug-mpeg-ts-pictures.md) | Ordinary MPEG-TS gave wrong pictures |
 | [bug-mpeg-ts-streams-dropped](bug-mpeg-ts-streams-dropped.md) | Ordinary MPEG-TS stopped, or lost a stream without a word |
 | [bug-overload-capacity](bug-overload-capacity.md) | A full cluster holds too few viewers |
+| [bug-pause-sheds-viewers](bug-pause-sheds-viewers.md) | A busy relay shed viewers after a pause |
 | [bug-pause-stops-degraded-roster](bug-pause-stops-degraded-roster.md) | A short pause stopped a roster that had a node down |
 | [bug-player-discards-media](bug-player-discards-media.md) | The web player discarded media that had arrived |
 | [bug-player-site-manifest](bug-player-site-manifest.md) | The web player ignored relays of the site's manifest |

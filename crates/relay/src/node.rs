@@ -407,6 +407,7 @@ impl RelayNode {
             Service::Line(line) => (line.advance(context), line.is_unused()),
             Service::Broadcast(broadcast) => {
                 broadcast.request_bundle_interval(self.small_streams.bundle_interval(), context.endpoint);
+                self.capacity.load_meter.record_lateness(broadcast.get_lateness(now.instant));
                 let deadline = broadcast.advance(context);
                 let is_unused = broadcast.is_unused(now.instant, self.drain_deadline.is_some());
                 if is_unused {
@@ -449,6 +450,7 @@ impl Node for RelayNode {
         self.manifest_responder.flush_responses(outbox);
         let utilization = self.capacity.load_meter.recent_utilization();
         self.endpoint.record_utilization(now.instant, utilization);
+        self.endpoint.raise_send_interval(self.capacity.load_meter.take_catch_up_lateness());
         self.call_load.record_send_interval(now.instant, self.endpoint.get_send_interval());
         self.call_load.record_utilization(now.instant, utilization, self.viewer_count);
         self.endpoint.advance(now, outbox);

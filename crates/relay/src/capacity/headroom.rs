@@ -9,7 +9,7 @@ use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
 
 /// The limit is the viewer count at which the thread would work for this share of the time at its longest send interval.
 /// Viewers get in between two keyframes, so the mean utilization is higher.
-const TARGET_UTILIZATION: f64 = 0.8;
+const TARGET_UTILIZATION: f64 = 0.88;
 /// The utilization falls with this power of the send interval. It is small because lossy links are near their longest anyway.
 const INTERVAL_EXPONENT: f64 = 0.15;
 /// A send interval below this share of the longest one costs no more, because bundles are further apart.
@@ -20,6 +20,8 @@ const MIN_BASE_COUNT: f64 = 64.0;
 const PEAK_SHARE: f64 = 0.8;
 /// The limit ends this long after the last refusal. A waiting viewer asks each relay about this often.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(3);
+/// After a suspension of video the utilization is too low until the next keyframe, so the limit does not grow for this long.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(2);
 /// The weight of one update in the mean viewer count, which gives it the time constant of the utilization.
 const SMOOTHING_WEIGHT: f64 = 0.4;
 
@@ -33,6 +35,7 @@ pub struct Headroom {
     overload_expiry: Instant,
     refusal_expiry: Instant,
     refusal_count: u64,
+    suspension_expiry: Instant,
 }
 
 /// The measurements of one update.
@@ -42,6 +45,7 @@ pub struct ThreadSample {
     pub send_interval: Duration,
     pub is_overloaded: bool,
     pub is_shedding: bool,
+    pub is_suspending: bool,
     /// The refusals since the worker started.
     pub refusal_count: u64,
 }
@@ -68,6 +72,10 @@ impl Headroom {
         let growth = TARGET_UTILIZATION / (sample.utilization * cost_share);
         let limit = self.mean_viewer_count + (growth - 1.0) * self.mean_viewer_count.max(MIN_BASE_COUNT);
         let limit = if growth > 1.0 { limit.max(self.peak_viewer_count * PEAK_SHARE) } else { limit };
+        if sample.is_suspending {
+            self.suspension_expiry = now + SUSPENSION_DURATION;
+        }
+        let limit = if now < self.suspension_expiry { limit.min(sample.viewer_count as f64) } else { limit };
         self.viewer_limit = (now < self.overload_expiry.min(self.refusal_expiry)).then_some(limit);
     }
 }

@@ -21,6 +21,11 @@ const MAX_HANDSHAKE_DURATION: Duration = Duration::from_micros(500);
 const MAX_TURN_DURATION: Duration = Duration::from_millis(20);
 /// Even an idle worker runs a turn in half of this time, so a longer gap is a pause of the process.
 const MIN_PAUSE_DURATION: Duration = super::UPDATE_INTERVAL.saturating_mul(2);
+/// The same for a worker whose recent utilization exceeds `MIN_BUSY_UTILIZATION`.
+const MIN_BUSY_PAUSE_DURATION: Duration = Duration::from_millis(250);
+const MIN_BUSY_UTILIZATION: f64 = 0.5;
+/// The work in this time after a pause is its backlog, and no sign of too many viewers.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(3);
 
 /// How far a worker is beyond its capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,10 +43,13 @@ pub struct LoadMeter {
     last_turn: Instant,
     has_handshakes: bool,
     last_pause_end: Instant,
-    /// The time since a turn after which nothing but handshakes was due, without pauses of the process.
+    catch_up_end: Instant,
+    /// The time since a turn after which nothing but handshakes was due, without pauses and the catch-up from them.
     busy_duration: Duration,
-    /// Its highest value since that was last taken.
+    /// The highest values since they were last taken.
     max_busy_duration: Duration,
+    max_lateness: Duration,
+    max_catch_up_lateness: Duration,
     /// The handshakes that filled spare time.
     handshake_share: f64,
     join_share: f64,
@@ -54,17 +62,52 @@ impl LoadMeter {
     /// Records the start of the last step of a turn, whether the worker `is_free` of other due work, and whether that
     /// step runs handshakes. The next turn then follows at once, to send their responses.
     pub fn record_turn(&mut self, now: Instant, is_free: bool, has_handshakes: bool) {
-        let elapsed = now - std::mem::replace(&mut self.last_turn, now);
-        if elapsed >= MIN_PAUSE_DURATION {
+        let last_turn = std::mem::replace(&mut self.last_turn, now);
+        let elapsed = now - last_turn;
+        let is_busy = self.recent_utilization > MIN_BUSY_UTILIZATION;
+        if last_turn > Instant::ZERO && elapsed >= if is_busy { MIN_BUSY_PAUSE_DURATION } else { MIN_PAUSE_DURATION } {
+            // A worker that is paused again and again has too little CPU time for its viewers.
+            if now >= self.last_pause_end + 2 * CATCH_UP_DURATION {
+                self.catch_up_end = now + CATCH_UP_DURATION;
+            }
             self.last_pause_end = now;
         }
-        self.busy_duration = if is_free { Duration::ZERO } else { self.busy_duration + elapsed.min(MAX_TURN_DURATION) };
+        if is_free {
+            self.busy_duration = Duration::ZERO;
+        } else if !self.is_catching_up() {
+            self.busy_duration += elapsed.min(MAX_TURN_DURATION);
+        }
         self.max_busy_duration = self.max_busy_duration.max(self.busy_duration);
         let had_handshakes = std::mem::replace(&mut self.has_handshakes, has_handshakes && is_free);
         update_average(&mut self.join_share, 0.0, elapsed, TIME_CONSTANT_S);
         let (elapsed, sample) =
             if had_handshakes { (elapsed.min(MAX_HANDSHAKE_DURATION), 1.0) } else { (elapsed, 0.0) };
         update_average(&mut self.handshake_share, sample, elapsed, TIME_CONSTANT_S);
+    }
+
+    /// Returns whether the latest turn was within `CATCH_UP_DURATION` of a pause.
+    pub fn is_catching_up(&self) -> bool {
+        self.last_turn < self.catch_up_end
+    }
+
+    /// Records that a subscriber has waited for `lateness` for its batch. A pause of the process does not count.
+    pub fn record_lateness(&mut self, lateness: Duration) {
+        if self.is_catching_up() {
+            let lateness = lateness.min(self.last_turn - self.last_pause_end);
+            self.max_catch_up_lateness = self.max_catch_up_lateness.max(lateness);
+        } else {
+            self.max_lateness = self.max_lateness.max(lateness.min(self.busy_duration));
+        }
+    }
+
+    /// Returns the highest lateness since the previous call that no pause explains.
+    pub fn take_max_lateness(&mut self) -> Duration {
+        std::mem::take(&mut self.max_lateness)
+    }
+
+    /// Returns the highest lateness since the previous call that the backlog of a pause explains.
+    pub fn take_catch_up_lateness(&mut self) -> Duration {
+        std::mem::take(&mut self.max_catch_up_lateness)
     }
 
     /// Returns the longest time since the previous call for which every turn had left work undone.
@@ -82,9 +125,11 @@ impl LoadMeter {
         self.join_share += JOIN_DURATION_S / TIME_CONSTANT_S;
     }
 
-    /// Records that the worker waited until `start` and then worked until `end`.
+    /// Records that the worker waited until `start` and then worked until `end`. A pause that begins a catch-up is no idle time.
     pub fn record_work(&mut self, start: Instant, end: Instant) {
-        let idle_duration = start - std::mem::replace(&mut self.last_work_end, end);
+        let last_work_end = std::mem::replace(&mut self.last_work_end, end);
+        let has_begun_catch_up = self.catch_up_end > last_work_end + CATCH_UP_DURATION;
+        let idle_duration = if has_begun_catch_up { Duration::ZERO } else { start - last_work_end };
         for (sample, duration) in [(0.0, idle_duration), (1.0, (end - start).min(MAX_TURN_DURATION))] {
             update_average(&mut self.utilization, sample, duration, TIME_CONSTANT_S);
             update_average(&mut self.recent_utilization, sample, duration, SHORT_TIME_CONSTANT_S);

@@ -5,6 +5,8 @@
 //! | `None` | | Above 78% of a limit, or far above its zone's mean, it asks viewers to move |
 //! | `Overloaded` | The thread is nearly always busy, or the audio nearly fills the configured egress | It also refuses new viewers and streams |
 //! | `Saturated` | The thread is never idle, or the audio does not fit | It refuses every viewer, and sheds its newest |
+//!
+//! At any pressure, a thread whose batches are so late that viewers stall leaves out the video of its newest.
 
 mod balance;
 mod headroom;
@@ -40,9 +42,17 @@ const SHED_SHARE: f64 = 0.05;
 const MAX_CATCH_UP_UPDATE_COUNT: u64 = 4;
 /// A thread that stays above this utilization for this many updates sheds the smaller share in each further one. Without
 /// idle time it cannot catch up from a disturbance, and late viewers cost more, so it would saturate sooner or later.
-const CRITICAL_UTILIZATION: f64 = 0.92;
+const CRITICAL_UTILIZATION: f64 = 0.95;
 const CRITICAL_UPDATE_COUNT: u64 = 4;
-const CRITICAL_SHED_SHARE: f64 = 0.02;
+const CRITICAL_SHED_SHARE: f64 = 0.01;
+/// A large keyframe keeps a full thread busy for seconds, which is harmless while its batches are less late than this. Later
+/// ones make viewers stall, ping and search, which costs more and so makes them later still.
+const MAX_LATENESS: Duration = Duration::from_millis(600);
+/// A late thread suspends the video of this share of its viewers in each update, which frees time at once. Shedding as many
+/// would cost their handshakes and joins, and keep them out for seconds.
+const SUSPENDED_SHARE: f64 = 0.25;
+/// A full thread sheds the smaller share in this many late updates, and then the larger one, as when there is no video.
+const MAX_LATE_UPDATE_COUNT: u64 = 2;
 /// A limit that overload has shown grows by this factor, and by one viewer, in each update without overload.
 const LIMIT_GROWTH: f64 = 1.01;
 /// A worker with fewer viewers probes other relays only in every `IDLE_PROBE_PERIOD`th update.
@@ -57,6 +67,8 @@ pub struct Actions {
     pub moves: Option<Plan>,
     /// How many of its newest clients it must close.
     pub shed_count: usize,
+    /// How many more of its newest viewers lose their video until the next keyframe.
+    pub suspended_count: usize,
 }
 
 pub struct Capacity {
@@ -79,8 +91,9 @@ pub struct Capacity {
     /// The viewer count at which the thread or the network was last overloaded, with its growth since.
     learned_limit: f64,
     is_cpu_bound: bool,
-    /// The consecutive updates above `CRITICAL_UTILIZATION`, and those with a saturated thread.
+    /// The consecutive updates above `CRITICAL_UTILIZATION`, those above `MAX_LATENESS`, and those with a saturated thread.
     critical_update_count: u64,
+    late_update_count: u64,
     saturated_update_count: u64,
     headroom: Headroom,
 }
@@ -103,6 +116,7 @@ impl Capacity {
             learned_limit: f64::INFINITY,
             is_cpu_bound: false,
             critical_update_count: 0,
+            late_update_count: 0,
             saturated_update_count: 0,
             headroom: Headroom::default(),
         }
@@ -196,13 +210,15 @@ impl Capacity {
         } else {
             self.learned_limit * LIMIT_GROWTH + 1.0
         };
-        let shed_share = self.update_shed_share(busy_duration);
+        let is_late = self.load_meter.take_max_lateness() >= MAX_LATENESS && self.is_cpu_bound;
+        let shed_share = self.update_shed_share(is_late);
         let sample = ThreadSample {
             viewer_count,
             utilization: self.load_meter.utilization(),
             send_interval: endpoint.get_send_interval(),
             is_overloaded: is_lasting && self.is_cpu_bound,
             is_shedding: shed_share > 0.0,
+            is_suspending: is_late,
             refusal_count: endpoint.get_refused_handshake_count(),
         };
         self.headroom.record_sample(now, &sample);
@@ -227,12 +243,19 @@ impl Capacity {
         // Each worker rounds its moves up, so those with few viewers take turns. Together they would overfill the target.
         let move_period = (1.0 / (viewer_count as f64 * MAX_MOVED_SHARE)).clamp(1.0, config.worker_count.into()) as u64;
         moves.take_if(|_| !(self.update_count + u64::from(config.worker_index)).is_multiple_of(move_period));
-        Actions { moves, shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count) }
+        Actions {
+            moves,
+            shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count),
+            suspended_count: if is_late { (viewer_count as f64 * SUSPENDED_SHARE) as usize } else { 0 },
+        }
     }
 
-    /// Returns the share of its viewers that the worker sheds in this update, after it has had work left for `busy_duration`.
-    fn update_shed_share(&mut self, busy_duration: Duration) -> f64 {
-        let is_critical = self.is_cpu_bound && self.load_meter.get_steady_utilization() > CRITICAL_UTILIZATION;
+    /// Returns the share of its viewers that the worker sheds in this update. `is_late` says that its batches exceeded `MAX_LATENESS`.
+    fn update_shed_share(&mut self, is_late: bool) -> f64 {
+        self.late_update_count = if is_late { self.late_update_count + 1 } else { 0 };
+        let is_critical = self.is_cpu_bound
+            && !self.load_meter.is_catching_up()
+            && self.load_meter.get_steady_utilization() > CRITICAL_UTILIZATION;
         self.critical_update_count = if is_critical { self.critical_update_count + 1 } else { 0 };
         let is_saturated = self.is_cpu_bound && self.load_meter.get_pressure() == Pressure::Saturated;
         self.saturated_update_count = if is_saturated { self.saturated_update_count + 1 } else { 0 };
@@ -241,8 +264,8 @@ impl Capacity {
         match self.get_pressure() {
             Pressure::Saturated if self.saturated_update_count > MAX_CATCH_UP_UPDATE_COUNT => 2.0 * SHED_SHARE,
             Pressure::Saturated => SHED_SHARE,
-            _ if is_full && busy_duration >= VIEWER_STALL_TIMEOUT + UPDATE_INTERVAL => SHED_SHARE,
-            _ if is_full && busy_duration >= VIEWER_STALL_TIMEOUT => CRITICAL_SHED_SHARE,
+            _ if is_full && self.late_update_count > MAX_LATE_UPDATE_COUNT => SHED_SHARE,
+            _ if is_full && is_late => CRITICAL_SHED_SHARE,
             _ if self.critical_update_count > CRITICAL_UPDATE_COUNT => CRITICAL_SHED_SHARE,
             _ => 0.0,
         }

@@ -25,6 +25,9 @@ struct Worker {
     now: Instant,
     viewer_count: usize,
     has_joins: bool,
+    /// How late its batches are, provided that it has been busy for that long.
+    lateness: Duration,
+    suspended_count: usize,
 }
 
 impl Worker {
@@ -38,6 +41,8 @@ impl Worker {
             now: Instant::ZERO,
             viewer_count: 5000,
             has_joins: false,
+            lateness: Duration::MAX,
+            suspended_count: 0,
         };
         assert_eq!(worker.run_turns(10_000, 860), 0);
         worker
@@ -51,6 +56,7 @@ impl Worker {
             let meter = &mut self.capacity.load_meter;
             meter.record_turn(self.now, work_us < 1000, false);
             meter.record_work(self.now, self.now + Duration::from_micros(work_us));
+            meter.record_lateness(self.lateness);
             if self.has_joins {
                 meter.record_join();
             }
@@ -58,6 +64,7 @@ impl Worker {
             self.endpoint.counters_mut().increment("handshake_refused");
             let actions = self.capacity.advance(self.now, &self.config, self.viewer_count, false, &mut self.endpoint);
             shed_count += actions.shed_count;
+            self.suspended_count += actions.suspended_count;
         }
         shed_count
     }
@@ -108,4 +115,48 @@ fn pause_of_the_process_is_no_overload() {
     worker.capacity.load_meter.record_work(pause_start, worker.now);
     assert_eq!(worker.run_turns(600, 1000), 0);
     assert_eq!(worker.get_viewer_limit(), 50_000);
+}
+
+#[test]
+fn full_thread_suspends_video_and_sheds_only_while_its_batches_are_late() {
+    for (lateness_ms, expected_counts) in [(500, (0, 0)), (700, (50 + 50 + 250, 3 * 1250))] {
+        let mut worker = Worker::start();
+        worker.run_turns(10_000, 900);
+        worker.lateness = Duration::from_millis(lateness_ms);
+        let shed_count = worker.run_turns(2000, 1000);
+        assert_eq!((shed_count, worker.suspended_count), expected_counts, "lateness_ms = {lateness_ms}");
+    }
+}
+
+#[test]
+fn limit_does_not_grow_while_video_is_suspended() {
+    let mut worker = Worker::start();
+    worker.run_turns(10_000, 900);
+    worker.run_turns(1000, 1000);
+    worker.run_turns(1500, 600);
+    assert_eq!(worker.get_viewer_limit(), 5000);
+    worker.run_turns(1000, 600);
+    assert!(worker.get_viewer_limit() > 5000);
+}
+
+#[test]
+fn repeated_pauses_do_not_hide_saturation() {
+    let mut worker = Worker::start();
+    for _ in 0..8 {
+        let pause_start = worker.now;
+        worker.now += Duration::from_millis(300);
+        worker.capacity.load_meter.record_work(pause_start, worker.now);
+        worker.run_turns(1000, 1000);
+    }
+    assert_eq!(worker.capacity.get_pressure(), Pressure::Saturated);
+}
+
+#[test]
+fn sudden_idleness_is_no_series_of_pauses() {
+    let mut worker = Worker::start();
+    for _ in 0..10 {
+        worker.now += UPDATE_INTERVAL;
+        worker.run_turns(1, 100);
+    }
+    assert_eq!(worker.capacity.load_meter.get_utilization_percent(), 0);
 }

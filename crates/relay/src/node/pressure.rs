@@ -138,6 +138,7 @@ impl RelayNode {
             return self.endpoint.set_load(u32::MAX);
         }
         self.shed_peers(now, actions.shed_count);
+        self.suspend_video(actions.suspended_count);
         if let Some(plan) = actions.moves {
             self.redirect_viewers(&plan);
         }
@@ -188,6 +189,18 @@ impl RelayNode {
             self.endpoint.counters_mut().increment("peer_shed");
             self.refuse_link(link, Refusal::Full);
             self.remove_peer(now, link);
+        }
+    }
+
+    /// Leaves out the video of the newest `count` viewers that have any, until their next keyframe.
+    fn suspend_video(&mut self, count: usize) {
+        let viewers = self.peers.iter().rev().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
+        let suspended_viewers = viewers.filter(|(link, peer)| match self.streams.get_mut(&peer.stream) {
+            Some(Stream { service: Service::Broadcast(broadcast), .. }) => broadcast.suspend_video(**link),
+            _ => false,
+        });
+        if let suspended_count @ 1.. = suspended_viewers.take(count).count() {
+            self.endpoint.counters_mut().add("video_suspended", suspended_count as u64);
         }
     }
 

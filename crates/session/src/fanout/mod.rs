@@ -167,6 +167,11 @@ impl Fanout {
         }
     }
 
+    /// Leaves out the video of the viewer at `link` until the next keyframe, and returns whether it had any.
+    pub fn suspend_video(&mut self, link: LinkId) -> bool {
+        self.feeds.get_mut(&link).is_some_and(|feed| feed.suspend_video(&self.cache))
+    }
+
     /// Stops feeding `link`.
     pub fn unsubscribe(&mut self, link: LinkId) {
         if let Some((index, ..)) = self.feeds.swap_remove_full(&link) {
@@ -285,6 +290,13 @@ impl Fanout {
                 endpoint.counters_mut().add("bundle_expired_unsent", count);
             }
         }
+    }
+
+    /// Returns for how long the most urgent feed has waited for its turn.
+    pub fn get_lateness(&self, now: Instant) -> Duration {
+        let Some(&DueFeed { feed_index, .. }) = self.due_feeds.last() else { return Duration::ZERO };
+        let entry = self.feeds.get_index(feed_index);
+        entry.map_or(Duration::ZERO, |(_, feed)| feed.get_lateness(now, self.due_times[feed_index], &self.cache))
     }
 
     /// Returns when [`advance`](Self::advance) has work.

@@ -224,17 +224,63 @@ fn relays_with_threads_do_not_exchange_viewers_near_their_egress_limits() {
     }
 }
 
-/// The thread holds about 300 viewers.
+/// Simulates one relay thread that holds about 350 viewers, and a broadcast with the fields `audience`.
+fn simulate_slow_relay(seed: u64, duration_s: u32, audience: &str, remainder: &str) -> Report {
+    let text = format!(
+        "name = 'pause'\nseed = {seed}\nduration_s = {duration_s}\ncluster = {{ relay_count = 1, roster_count = 1 }}
+        simulator = {{ relay_slowdown = 20 }}\nmedia.m = {{ audio_kbps = 32, video_kbps = 1200 }}
+        link.s = {{ loss_percent = 5, rtt_ms = 20 }}\nlink.l = {{ loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }}
+        network = {{ backbone = 's', publisher = 's', clients = {{ s = 0.5, l = 0.5 }} }}
+        broadcast = [{{ name = 'b', media = 'm', {audience} }}]\n{remainder}"
+    );
+    simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report
+}
+
+/// On about half of the seeds, one or two viewers get no frame in the first of these seconds.
 #[test]
 #[should_panic(expected = "viewers still wait")]
 fn busy_relay_serves_everyone_within_3_s_of_a_pause() {
-    let text = "name = 'pause'\nseed = 1\nduration_s = 24\ncluster = { relay_count = 1, roster_count = 1 }
-        simulator = { relay_slowdown = 20 }\nmedia.m = { audio_kbps = 32, video_kbps = 1200 }
-        link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }
-        network = { backbone = 's', publisher = 's', clients = { s = 0.5, l = 0.5 } }
-        broadcast = [{ name = 'b', media = 'm', ramp_s = 6, viewer_count = 260 }]
-        event = [{ at_s = 10, action = 'pause', target = 'relay:all', duration_s = 1 }]";
-    let report = simulate(&Scenario::parse(text).unwrap(), &FaultConfig::default()).report;
-    let playing_counts: Vec<_> = (14..21).map(|time_s| get_playing_count(&report, time_s)).collect();
-    assert_eq!(playing_counts, [260; 7], "viewers still wait");
+    let event = "event = [{ at_s = 10, action = 'pause', target = 'relay:all', duration_s = 1 }]";
+    for seed in 1..=20 {
+        let report = simulate_slow_relay(seed, 24, "ramp_s = 6, viewer_count = 260", event);
+        let playing_counts: Vec<_> = (14..21).map(|time_s| get_playing_count(&report, time_s)).collect();
+        assert_eq!(playing_counts, [260; 7], "viewers still wait");
+    }
+}
+
+#[test]
+fn busy_relay_sheds_nobody_after_a_pause() {
+    for pause_s in [0.8, 1.0, 1.5] {
+        let event =
+            format!("event = [{{ at_s = 11.3, action = 'pause', target = 'relay:all', duration_s = {pause_s} }}]");
+        let mut report = simulate_slow_relay(1, 19, "ramp_s = 6, viewer_count = 260", &event);
+        assert_eq!(report.counters["relay"].get("peer_shed"), None, "{report}");
+        // The next test judges late video.
+        report.take_partial_miss();
+        assert!(report.list_failures().is_empty(), "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "P5 is missed in part")]
+fn busy_relay_resumes_video_within_3_s_of_a_pause() {
+    let event = "event = [{ at_s = 11.3, action = 'pause', target = 'relay:all', duration_s = 2 }]";
+    for seed in 1..=40 {
+        let mut report = simulate_slow_relay(seed, 22, "ramp_s = 6, viewer_count = 260", event);
+        assert_eq!(report.take_partial_miss(), None, "P5 is missed in part");
+    }
+}
+
+/// Each keyframe keeps the thread busy for about a second. If that made it shed, 310 viewers would get 85% of the frames.
+#[test]
+fn full_relay_keeps_its_viewers_through_keyframes() {
+    let calls = "media.c = { audio_kbps = 32, video_kbps = 600 }
+        calls = { count = 12, media = 'c', video_share = 0.5, ramp_s = 15, mean_duration_s = 300 }";
+    let report = simulate_slow_relay(1, 44, "ramp_s = 15, viewer_count = 600", calls);
+    let seconds = &report.viewers.timeline[20..40];
+    let mean_playing_count = seconds.iter().map(|second| second.playing_count).sum::<u64>() / 20;
+    let delivered_percent = seconds.iter().filter_map(|second| second.delivery.delivered_percent).sum::<f64>() / 20.0;
+    assert!(mean_playing_count >= 335, "{mean_playing_count} viewers play:\n{report}");
+    assert!(delivered_percent >= 92.0, "{delivered_percent}% of the frames arrive:\n{report}");
+    assert!(report.calls.audio.deliveries.steady.delivered_percent >= Some(99.0), "{report}");
 }

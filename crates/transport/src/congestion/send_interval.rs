@@ -57,6 +57,10 @@ impl SendInterval {
             (self.interval_s + change_s).max(link_count as f64 / MAX_BATCH_RATE).min(MAX_STRETCHED_INTERVAL_S);
     }
 
+    pub fn raise_interval(&mut self, min_interval_s: f64) {
+        self.interval_s = self.interval_s.max(min_interval_s.min(MAX_STRETCHED_INTERVAL_S));
+    }
+
     /// Returns the interval in seconds that the load requires of every link.
     pub fn get_load_interval_s(&self) -> f64 {
         self.interval_s

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
 use bytes::Bytes;
 
 use super::{Endpoint, LinkId, State, find_link_mut, is_sibling_link};
@@ -65,6 +64,11 @@ impl Endpoint {
         self.send_interval.record_utilization(now, utilization, self.batched_count);
     }
 
+    /// Raises the send interval to `min_interval` at once, up to its maximum. It then follows the utilization again.
+    pub fn raise_send_interval(&mut self, min_interval: std::time::Duration) {
+        self.send_interval.raise_interval(min_interval.as_secs_f64());
+    }
+
     /// Returns the send interval that the thread's load requires. A slow link has a longer one.
     pub fn get_send_interval(&self) -> std::time::Duration {
         std::time::Duration::from_secs_f64(self.send_interval.get_load_interval_s())
@@ -75,10 +79,9 @@ impl Endpoint {
         self.budget.is_congested()
     }
 
-    /// Returns whether the egress is congested, its links have recently shown a shared bottleneck, or
-    /// the thread is short of CPU even at the longest send interval.
+    /// Returns whether the egress is congested, or its links have recently shown a shared bottleneck.
     pub fn is_egress_overloaded(&self, now: Instant) -> bool {
-        self.budget.is_recovering(now) || self.get_send_interval() > MAX_SEND_INTERVAL
+        self.budget.is_recovering(now)
     }
 
     /// Makes all links send fewer datagrams and less redundancy for a moment, because the owner fills their shared path.

@@ -159,6 +159,20 @@ fn viewer_that_resumes_at_a_saturated_worker_gets_audio_at_once_and_video_at_a_l
 }
 
 #[test]
+fn viewer_that_resumes_at_a_saturated_worker_needs_no_probe_before_the_next_keyframe() {
+    let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER[2..], 2000, 500);
+    for _ in 0..73 {
+        broadcast.pair.server.record_utilization(broadcast.pair.now.instant, 1.0);
+        broadcast.play(100);
+    }
+    let Broadcast { pair, fanout, last_accepted, .. } = &mut broadcast;
+    let request = RenditionRequest { current: 1, ..RenditionRequest::default() };
+    fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::After(*last_accepted), request);
+    let accepted = broadcast.play(1000);
+    assert!(accepted[0].video.is_none() && accepted.last().unwrap().video.is_some(), "{accepted:?}");
+}
+
+#[test]
 fn joiner_gets_no_delta_frames_while_no_keyframe_is_cached() {
     let accepted = Broadcast::join(create_profile(0.0, 40.0), 1, &LADDER[2..], 12_000, 10_000).play(3000);
     assert!(accepted[0].video.is_none() && accepted[0].delay_ms < 200 && get_layer(accepted.last().unwrap()) == 1);

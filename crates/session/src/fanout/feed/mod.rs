@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::{LayerSet, MAX_LAYER_COUNT};
-use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
+use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, MAX_SEND_INTERVAL};
 use blindrelay_transport::{Endpoint, LinkId, MediaDemand, MediaStatus};
 use serde::{Deserialize, Serialize};
 
@@ -196,6 +196,17 @@ impl Feed {
         }
     }
 
+    /// Leaves out a viewer's unsent video, and all until the next keyframe. Returns false if the feed carries no video, or
+    /// is still joining.
+    pub fn suspend_video(&mut self, cache: &Cache) -> bool {
+        let can_suspend = self.is_selective && self.layer > 0 && self.join.is_none();
+        if can_suspend {
+            self.layer = 0;
+            self.min_switch_index = self.min_switch_index.max(cache.get_end_index());
+        }
+        can_suspend
+    }
+
     /// Returns whether the feed carries the highest layer that is on offer and that its peer wants.
     pub fn is_complete(&self, cache: &Cache) -> bool {
         self.layer >= find_offered_layer(&self.get_layer_rates(cache), TOP_LAYER)
@@ -225,6 +236,9 @@ impl Feed {
             // before the budget can react.
             if self.is_selective && self.held_sequence > 0 && endpoint.is_egress_overloaded(now) {
                 (self.layer, self.allowed_layer) = (0, 0);
+            } else if self.held_sequence > 0 && endpoint.get_send_interval() > MAX_SEND_INTERVAL {
+                // A thread that is short of CPU saves the backlog too, but a probe would not show whether it has room.
+                self.suspend_video(cache);
             }
             endpoint.start_media(now, link, &demand, self.allowed_layer.into());
         }
@@ -247,7 +261,7 @@ impl Feed {
         }
         let target_layer = self.get_target_layer(&demand.layer_rates);
         // On a worker that is behind, the next turn will be about as late as this one.
-        let margin_s = QUEUE_MARGIN_S + self.get_lateness(now, due_time, cache).as_secs_f64();
+        let margin_s = QUEUE_MARGIN_S + self.get_lateness(now, due_time, cache).min(MAX_LATENESS).as_secs_f64();
         let max_queued_length = status.policy.burst_length + status.policy.pacing_rate * margin_s;
         let mut queued_length = status.queued_length as f64;
         let mut has_sent = false;
@@ -295,10 +309,10 @@ impl Feed {
     }
 
     /// Returns how long the feed has had bundles to send since `due_time`.
-    fn get_lateness(&self, now: Instant, due_time: Instant, cache: &Cache) -> Duration {
+    pub fn get_lateness(&self, now: Instant, due_time: Instant, cache: &Cache) -> Duration {
         let is_cached = (cache.first_index()..cache.get_end_index()).contains(&self.next_index);
         let arrival = if is_cached { cache.get(self.next_index).arrival } else { due_time };
-        (now - due_time.max(arrival)).min(MAX_LATENESS)
+        now - due_time.max(arrival)
     }
 
     /// Returns the cache index before which the current turn stops.
