@@ -51,6 +51,10 @@ impl Outgoing {
         *self.open_length.get_or_insert(0) += payload_length;
     }
 
+    pub fn get_open_length(&self) -> usize {
+        self.open_length.unwrap_or(0)
+    }
+
     pub fn last_bundle(&self) -> Instant {
         self.last_bundle
     }
@@ -78,7 +82,7 @@ impl Outgoing {
         // Video that the link will not get must not delay the audio behind it.
         let omits_video = link.is_some_and(|link| self.fanout.sends_only_base_layer(link));
         let omitted_length = if omits_video { self.open_video_length } else { 0 };
-        let extra_length = (self.open_length.unwrap_or(0) - omitted_length) * OPEN_BUNDLE_WEIGHT;
+        let extra_length = (self.get_open_length() - omitted_length) * OPEN_BUNDLE_WEIGHT;
         link.and_then(|link| self.fanout.get_backlog(now, link, extra_length, &connection.endpoint)).unwrap_or_default()
     }
 

@@ -27,7 +27,8 @@ pub use broadcast::{
     Refusal, SenderEvent, SenderStats, SliceError, split_hello,
 };
 pub use call::{
-    AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, SafetyCode,
+    AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, PeerProgress,
+    SafetyCode,
 };
 pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};
 pub use gap_counter::{Gap, MAX_KEYFRAME_WAIT};

@@ -232,6 +232,8 @@ impl Feedback {
     pub const MEDIA_DATA_FLAG: u8 = 2;
     /// See [`MediaDemand::is_held`](crate::MediaDemand::is_held).
     pub const MEDIA_HELD_FLAG: u8 = 4;
+    /// See [`MediaDemand::is_adaptive`](crate::MediaDemand::is_adaptive).
+    pub const MEDIA_ADAPTIVE_FLAG: u8 = 8;
     /// The longest encoding with `MAX_REQUEST_COUNT` requests.
     pub const MAX_LENGTH: usize = 80 + 5 * MAX_REQUEST_COUNT;
 

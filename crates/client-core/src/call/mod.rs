@@ -12,6 +12,7 @@ mod paths;
 mod relay_budget;
 mod renditions;
 mod routing;
+mod send_window;
 mod sender;
 mod session_output;
 mod standby_probe;
@@ -50,6 +51,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_STALL: Duration = Duration::from_millis(150);
 /// Input waits this long for an interrupted call. A listener has ended the call by then.
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// A link with this backlog is about to make its input wait, and a full window counts as the second.
+const FULL_LINK_BACKLOG: Duration = Duration::from_millis(400);
+const FULL_WINDOW_BACKLOG: Duration = Duration::from_millis(600);
 
 enum Role {
     Caller(Box<Caller>),
@@ -78,6 +82,8 @@ pub struct CallNode {
     session: CallSession,
     paths: PathSet,
     sender: MediaSender,
+    /// See [`set_blocking_input`](Self::set_blocking_input).
+    has_blocking_input: bool,
     relay: Option<SocketAddr>,
     /// Whether frames were lost since the last video frame.
     has_gap: bool,
@@ -149,6 +155,7 @@ impl CallNode {
             role,
             phase: Phase::Running,
             sender: MediaSender::new(connection.stream()),
+            has_blocking_input: false,
             connection,
             bootstrap: Bootstrap::default(),
             relay_budget: RelayBudget::default(),
@@ -177,6 +184,11 @@ impl CallNode {
             self.connection.first_zone = zone;
             self.select_relays();
         }
+    }
+
+    /// Sets whether the input can wait. [`get_backlog`](Self::get_backlog) then also follows the other party's receipts.
+    pub fn set_blocking_input(&mut self, has_blocking_input: bool) {
+        self.has_blocking_input = has_blocking_input;
     }
 
     /// Replaces the default budget of six relays. Call it before the first `advance`.
@@ -214,6 +226,11 @@ impl CallNode {
             self.sender.renditions.record_other_frame(now.instant, payload_length);
         }
         let counter = self.session.seal_frame(now, frame)?;
+        if self.has_blocking_input {
+            let is_link_full = self.get_link_backlog(now.instant) > FULL_LINK_BACKLOG;
+            let sealed_length = self.session.get_last_sealed_length();
+            self.sender.window.record_frame(now.instant, counter, track, sealed_length, is_link_full);
+        }
         self.sender.record_frame(now.instant, track, payload_length, &mut self.session);
         Ok(counter)
     }
@@ -250,7 +267,13 @@ impl CallNode {
     }
 
     /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.
+    /// For a blocking input it exceeds 0.5 s while too many frames are unconfirmed.
     pub fn get_backlog(&self, now: Instant) -> Duration {
+        let is_blocked = self.session.is_connected() && self.sender.window.is_blocking(now);
+        self.get_link_backlog(now).max(if is_blocked { FULL_WINDOW_BACKLOG } else { Duration::ZERO })
+    }
+
+    fn get_link_backlog(&self, now: Instant) -> Duration {
         let link = self.paths.get_current().map(|path| path.link).filter(|_| self.session.is_connected());
         self.sender.get_backlog(now, link, &self.connection)
     }
@@ -261,7 +284,9 @@ impl CallNode {
     }
 
     fn is_interrupted(&self, now: Instant) -> bool {
-        let can_deliver = self.is_peer_heard(now) && self.sender.has_link() && !self.session.is_changing_session(now);
+        let can_deliver = self.is_peer_heard(now)
+            && self.sender.is_link_answered(now, RECONNECTING_TIMEOUT, &self.connection)
+            && !self.session.is_changing_session(now);
         self.session.is_connected() && !can_deliver
     }
 
@@ -412,6 +437,7 @@ impl CallNode {
         if self.sender.poll_keep_alive(now.instant) {
             self.session.send_keep_alive(now);
         }
+        self.sender.exchange_receipts(now.instant, &mut self.session);
         self.session.advance(now);
         self.process_session_output(now);
         if self.next_check <= now.instant {

@@ -12,6 +12,7 @@ use blindrelay_transport::LinkId;
 
 use super::data_pacing::DataPacing;
 use super::renditions::RenditionSelector;
+use super::send_window::SendWindow;
 use super::standby_probe::Shortfall;
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
@@ -42,6 +43,8 @@ const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
 
 pub struct MediaSender {
     pub renditions: RenditionSelector,
+    /// It has frames only if the input is blocking.
+    pub window: SendWindow,
     outgoing: Outgoing,
     data_pacing: DataPacing,
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
@@ -66,6 +69,7 @@ impl MediaSender {
         Self {
             outgoing: Outgoing::new(stream, MIN_BUNDLE_INTERVAL),
             renditions: RenditionSelector::default(),
+            window: SendWindow::default(),
             data_pacing: DataPacing::default(),
             path_rate: None,
             link: None,
@@ -82,13 +86,19 @@ impl MediaSender {
     /// Notes that `session` has sealed a frame of `payload_length` bytes.
     pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
         self.outgoing.record_frame(track, payload_length);
-        self.data_pacing.record_frame(now, track, payload_length);
+        // The audio of a file is paced and repaired like data.
+        let is_file_audio = track == Track::Audio && self.window.is_saturated(now);
+        if is_file_audio {
+            self.outgoing.fanout.record_data(now);
+        }
+        self.data_pacing.record_frame(now, if is_file_audio { Track::Data } else { track }, payload_length);
         self.outgoing.fanout.set_adaptive_source(self.data_pacing.is_mostly_data());
+        self.window.update_mode(now, self.data_pacing.is_mostly_data());
         if track == Track::Video {
             self.next_keep_alive.get_or_insert(now + KEEP_ALIVE_INTERVAL / 2);
         }
         let is_due = track == Track::Audio && self.outgoing.get_bundle_time() <= Some(now + AUDIO_MARGIN);
-        if is_due || session.is_bundle_full() {
+        if is_due || session.is_bundle_full() || self.window.is_bundle_full(now, self.outgoing.get_open_length()) {
             self.finish_bundle(now, session);
         }
     }
@@ -159,7 +169,7 @@ impl MediaSender {
                 age if age >= IDLE_DURATION => MAX_REPLAY_DURATION + added_margin,
                 _ => MIN_BUNDLE_INTERVAL,
             };
-            let data_age = self.data_pacing.get_replay_duration(now);
+            let data_age = self.data_pacing.get_replay_duration(now).max(self.window.get_replay_duration(now));
             self.data_pacing.start_repair(now);
             let start = Start::Recent(age.max(data_age).as_millis() as u16);
             // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
@@ -243,6 +253,22 @@ impl MediaSender {
         link.filter(|_| self.data_pacing.has_data(now)).and_then(scale_backlog).unwrap_or(backlog)
     }
 
+    /// Returns whether there is a link whose relay has reported the arrival of packets within `timeout`.
+    pub fn is_link_answered(&self, now: Instant, timeout: Duration, connection: &RelayConnection) -> bool {
+        let status = self.link.and_then(|link| connection.endpoint.get_status(link));
+        self.has_link() && status.and_then(|status| status.unanswered_since).is_none_or(|time| now < time + timeout)
+    }
+
+    /// Applies the other party's newest receipt to the window, and requests the next if that is due.
+    pub fn exchange_receipts(&mut self, now: Instant, session: &mut CallSession) {
+        if let Some(progress) = session.get_peer_progress() {
+            self.window.handle_progress(now, progress);
+        }
+        if self.window.poll_request(now) {
+            session.request_receipt(now);
+        }
+    }
+
     pub fn get_path_rate(&self) -> Option<f64> {
         self.path_rate
     }
@@ -282,6 +308,10 @@ impl MediaSender {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.outgoing.get_bundle_time(), self.outgoing.fanout.poll_timeout()])
+        find_earliest([
+            self.outgoing.get_bundle_time(),
+            self.outgoing.fanout.poll_timeout(),
+            self.window.get_request_time(),
+        ])
     }
 }

@@ -118,6 +118,7 @@ impl Call {
                 budget.ignore_names();
             }
             node.set_relay_budget(budget);
+            node.set_blocking_input(options.waits_for_recovery);
             if let Some(payload_length) = options.max_audio_length {
                 node.session_mut().set_max_audio_length(payload_length);
             }

@@ -1,6 +1,6 @@
 //! Relays, a listener and its callers, which exchange datagrams once in a millisecond.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub struct Host<N> {
     /// The addresses to which the host has sent.
     pub destinations: BTreeSet<SocketAddr>,
     pub address: SocketAddr,
+    /// Limits the datagrams that the host sends.
+    pub shaper: Option<Shaper>,
     socket_buffer: Vec<(SocketAddr, Vec<u8>)>,
 }
 
@@ -35,6 +37,40 @@ struct Datagram {
     source: SocketAddr,
     destination: SocketAddr,
     payload: Vec<u8>,
+}
+
+/// A token bucket with a queue, like Linux's `tbf`.
+pub struct Shaper {
+    bytes_per_ms: usize,
+    bucket_length: usize,
+    max_queued_length: usize,
+    token_count: usize,
+    queue: VecDeque<Datagram>,
+}
+
+impl Shaper {
+    pub fn new(rate_kbps: usize, bucket_length: usize, latency_ms: usize) -> Self {
+        let bytes_per_ms = rate_kbps / 8;
+        let max_queued_length = bucket_length + bytes_per_ms * latency_ms;
+        Self { bytes_per_ms, bucket_length, max_queued_length, token_count: bucket_length, queue: VecDeque::new() }
+    }
+
+    /// Queues the `arrivals` that fit, and returns the datagrams that leave in this millisecond.
+    fn forward_datagrams(&mut self, arrivals: Vec<Datagram>) -> Vec<Datagram> {
+        const HEADER_LENGTH: usize = 42;
+        let get_length = |datagram: &Datagram| datagram.payload.len() + HEADER_LENGTH;
+        for datagram in arrivals {
+            if self.queue.iter().chain([&datagram]).map(get_length).sum::<usize>() <= self.max_queued_length {
+                self.queue.push_back(datagram);
+            }
+        }
+        self.token_count = (self.token_count + self.bytes_per_ms).min(self.bucket_length);
+        Vec::from_iter(std::iter::from_fn(|| {
+            let datagram = self.queue.pop_front_if(|datagram| get_length(datagram) <= self.token_count)?;
+            self.token_count -= get_length(&datagram);
+            Some(datagram)
+        }))
+    }
 }
 
 impl<N: Node> Host<N> {
@@ -48,6 +84,7 @@ impl<N: Node> Host<N> {
             blocked_sources: Vec::new(),
             destinations: BTreeSet::new(),
             address,
+            shaper: None,
             socket_buffer: Vec::new(),
         }
     }
@@ -64,6 +101,7 @@ impl<N: Node> Host<N> {
         }
         let mut outbox = Outbox::default();
         self.node.advance(now, &mut outbox);
+        let start_index = departures.len();
         for transmit in outbox.iter().filter(|_| !self.is_partitioned) {
             let (source, destination) = (self.address, transmit.destination);
             self.destinations.insert(destination);
@@ -72,6 +110,10 @@ impl<N: Node> Host<N> {
                 destination,
                 payload: bytes.to_vec(),
             }));
+        }
+        if let Some(shaper) = &mut self.shaper {
+            let datagrams = shaper.forward_datagrams(departures.split_off(start_index));
+            departures.extend(datagrams);
         }
     }
 }

@@ -29,6 +29,8 @@ pub struct Ledger {
     /// The frames that this side has sealed, and how many of them the peer is known to have accepted.
     pub sent_count: u64,
     confirmed_count: u64,
+    /// The highest `received_count` of the peer's receipts.
+    pub peer_received_count: u64,
     /// The checksum of all sealed frames, and its value before each of the newest ones.
     sent_checksum: Checksum,
     earlier_checksums: VecDeque<Checksum>,
@@ -78,6 +80,7 @@ impl Ledger {
         if self.has_rollback {
             return true;
         }
+        self.peer_received_count = self.peer_received_count.max(receipt.received_count);
         let mut limit = self.stall_check.get_confirmation_limit().unwrap_or(u64::MAX);
         let outstanding_count = usize::try_from(self.sent_count - receipt.received_count).unwrap_or(usize::MAX);
         if let Some(index) = self.earlier_checksums.len().checked_sub(outstanding_count) {

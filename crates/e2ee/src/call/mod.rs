@@ -107,6 +107,15 @@ pub enum CallEvent {
     Ended(CallEnd),
 }
 
+/// How far the peer has come in this side's frames of the current session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerProgress {
+    /// The peer has accepted or skipped every frame with a lower counter.
+    pub received_count: u64,
+    /// When the newest answered challenge was sent, or `Instant::ZERO`.
+    pub answered_request: Instant,
+}
+
 /// Returns whether the application has no room for another frame.
 pub type OutputCheck = Box<dyn Fn() -> bool + Send>;
 
@@ -279,6 +288,22 @@ impl CallSession {
         self.slot.send_challenge(now.instant, &mut self.context);
     }
 
+    /// Sends one challenge, whose response updates [`get_peer_progress`](Self::get_peer_progress).
+    pub fn request_receipt(&mut self, now: Instant) {
+        if let Some(session) = self.slot.get_session_mut() {
+            session.send(now, Body::Challenge, &mut self.context);
+        }
+    }
+
+    /// Returns what the peer's receipts state, or `None` without a call.
+    pub fn get_peer_progress(&self) -> Option<PeerProgress> {
+        let session = self.slot.get_session()?;
+        Some(PeerProgress {
+            received_count: session.ledger.peer_received_count,
+            answered_request: session.answered_request,
+        })
+    }
+
     /// Sends a keep-alive now. Otherwise sealed frames replace keep-alives, however long their delivery takes.
     pub fn send_keep_alive(&mut self, now: Now) {
         if let Some(session) = self.slot.get_session_mut() {
@@ -292,6 +317,11 @@ impl CallSession {
         let result =
             if self.is_connected() { self.slot.seal_frame(now.instant, frame.into()) } else { Err(SealError::Paused) };
         result.inspect_err(|error| self.context.output.counters.increment(*error))
+    }
+
+    /// Returns the ciphertext length of the frame that [`seal_frame`](Self::seal_frame) has just sealed.
+    pub fn get_last_sealed_length(&self) -> usize {
+        self.slot.get_session().map_or(0, |session| session.sealer.get_last_ciphertext().len())
     }
 
     /// Returns whether the bundle must be finished before the next frame.

@@ -92,6 +92,8 @@ pub struct Session {
     pub answer: Answer,
     pub ledger: Ledger,
     pub receive_history: ReceiveHistory,
+    /// When the newest answered challenge was sent.
+    pub answered_request: Instant,
     /// Whether `advance` has found the session lapsed, which stops its timers.
     has_lapsed: bool,
     channel: SignalChannel,
@@ -141,6 +143,7 @@ impl Session {
             answer: Answer::Busy,
             ledger: Ledger::new(incarnation),
             receive_history: ReceiveHistory::default(),
+            answered_request: Instant::ZERO,
             has_lapsed: false,
             channel: SignalChannel::new(secrets),
             next_channel: None,
@@ -301,7 +304,9 @@ impl Session {
             return Err(SignalError::Stale);
         }
         if let Body::Response { challenge_timestamp_ms } = message.body {
-            self.opener.record_answer(now, self.sealer.get_instant(challenge_timestamp_ms), message.timestamp_ms);
+            let sent_at = self.sealer.get_instant(challenge_timestamp_ms);
+            self.opener.record_answer(now, sent_at, message.timestamp_ms);
+            self.answered_request = self.answered_request.max(sent_at.min(now));
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
         if let Body::CountReport { timestamp_ms, received_count } = message.body

@@ -93,6 +93,9 @@ pub struct MediaState {
     /// [`MediaDemand::is_held`] of each direction.
     pub sends_held_media: bool,
     pub receives_held_media: bool,
+    /// [`MediaDemand::is_adaptive`] of each direction.
+    pub sends_adaptive_media: bool,
+    pub receives_adaptive_media: bool,
 }
 
 impl MediaState {
@@ -129,6 +132,9 @@ impl Link {
             self.schedule_feedback(now);
         }
         if !std::mem::replace(&mut self.media.sends_held_media, demand.is_held) && demand.is_held {
+            self.schedule_feedback(now);
+        }
+        if !std::mem::replace(&mut self.media.sends_adaptive_media, demand.is_adaptive) && demand.is_adaptive {
             self.schedule_feedback(now);
         }
         // Longer blocks need less repair for each byte.

@@ -239,6 +239,7 @@ impl Link {
         }
         if is_newest {
             self.media.receives_data = feedback.media_flags & Feedback::MEDIA_DATA_FLAG != 0;
+            self.media.receives_adaptive_media = feedback.media_flags & Feedback::MEDIA_ADAPTIVE_FLAG != 0;
             // A relay must not prolong the wait of its viewers and children.
             self.media.receives_held_media =
                 feedback.media_flags & Feedback::MEDIA_HELD_FLAG != 0 && !self.is_initiator;

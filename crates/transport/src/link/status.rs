@@ -74,6 +74,8 @@ pub struct LinkStatus {
     pub receive_loss: f64,
     /// Whether a media block from the peer has arrived in part, and waits for its rest or its repair.
     pub has_incomplete_media: bool,
+    /// Whether the peer's media comes from a source that sends as fast as the path allows.
+    pub receives_adaptive_media: bool,
     /// The packets from the peer.
     pub received: PacketCounts,
     /// The packets to the peer, as of its latest report.
@@ -121,6 +123,7 @@ impl Link {
             receive_rate: self.arrivals.get_rate_bound(),
             receive_loss: self.arrivals.get_loss(),
             has_incomplete_media: self.receiving_flows.contains(Flow::Media),
+            receives_adaptive_media: self.media.receives_adaptive_media,
             received: self.arrivals.totals().into(),
             delivered: (&controller.last_report().totals).into(),
             queued_media_length: self.get_queued_length(Flow::Media),

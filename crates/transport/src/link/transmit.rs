@@ -289,7 +289,8 @@ impl Link {
             media_flags: (u8::from(self.senders[Flow::Media as usize].is_after_abandonment())
                 * Feedback::MEDIA_RESENT_FLAG)
                 | (u8::from(self.media.sends_data) * Feedback::MEDIA_DATA_FLAG)
-                | (u8::from(self.media.sends_held_media) * Feedback::MEDIA_HELD_FLAG),
+                | (u8::from(self.media.sends_held_media) * Feedback::MEDIA_HELD_FLAG)
+                | (u8::from(self.media.sends_adaptive_media) * Feedback::MEDIA_ADAPTIVE_FLAG),
             requests: Default::default(),
         };
         let may_repeat = !self.is_overloaded() && self.request_credit > 0.0;

@@ -1,0 +1,184 @@
+//! Input that can wait loses no frame to a slow path, and few to an outage.
+
+use std::time::Duration;
+
+use blindrelay_client::{CallEvent, Frame, LinkProfile, Track};
+use blindrelay_net::Direction;
+
+use crate::network::{LISTENER, Network, Shaper};
+
+const SOURCE: usize = 1;
+/// The backlog up to which the SDK accepts frames.
+const MAX_BACKLOG: Duration = Duration::from_millis(500);
+
+/// Returns a network in which a source with a blocking input has just connected.
+fn connect_source(link: LinkProfile, shaper: Option<Shaper>, seed: u64) -> Network {
+    let mut network = Network::new(3, seed);
+    network.add_caller(link);
+    network.parties[SOURCE].shaper = shaper;
+    network.parties[SOURCE].node.node_mut().set_blocking_input(true);
+    while !network.events[SOURCE].iter().any(|event| matches!(event, CallEvent::RelayChanged { .. })) {
+        network.run_for(1);
+    }
+    network
+}
+
+fn is_blocked(network: &Network) -> bool {
+    let node = network.parties[SOURCE].node.node();
+    node.is_recovering(network.now.instant) || node.get_backlog(network.now.instant) > MAX_BACKLOG
+}
+
+fn send_frame(network: &mut Network, track: Track, length: usize, index: usize) {
+    let frame = Frame { track, is_keyframe: index.is_multiple_of(50), payload: vec![0; length].into() };
+    network.parties[SOURCE].node.node_mut().send_frame(network.now, frame).unwrap();
+}
+
+fn count_received_frames(network: &Network) -> usize {
+    network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count()
+}
+
+fn create_link(bandwidth_kbps: f64, rtt_ms: f64) -> LinkProfile {
+    LinkProfile { bandwidth_kbps, rtt_ms, ..Default::default() }
+}
+
+/// Sends 8 s of `rate_kbps` as fast as the frames are accepted, within 60 s, and hangs up. Returns how many were lost.
+fn transfer_file(mut network: Network, track: Track, rate_kbps: usize) -> usize {
+    let length = if track == Track::Audio { 160 } else { 1000 };
+    let frame_count = rate_kbps * 1000 / length;
+    let deadline = network.now.instant + Duration::from_secs(60);
+    for index in 0..frame_count {
+        while is_blocked(&network) {
+            assert!(network.now.instant < deadline, "frame {index} of {frame_count} was not accepted");
+            network.run_for(1);
+        }
+        send_frame(&mut network, track, length, index);
+    }
+    network.parties[SOURCE].node.node_mut().hang_up(network.now);
+    network.run_for(3000);
+    frame_count - count_received_frames(&network)
+}
+
+#[test]
+fn file_loses_no_frame_behind_a_shaper() {
+    for (rate_kbps, bucket_length) in [(128, 3000), (300, 3000), (200, 16_000), (1000, 64_000), (2000, 64_000)] {
+        for (track, seed) in [Track::Data, Track::Audio].into_iter().flat_map(|track| [(track, 0), (track, 1)]) {
+            let network =
+                connect_source(create_link(0.0, 100.0), Some(Shaper::new(rate_kbps, bucket_length, 100)), seed);
+            assert_eq!(transfer_file(network, track, rate_kbps), 0, "{track:?} at {rate_kbps} kbit/s, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn file_waits_for_the_narrow_link_of_the_other_party() {
+    let cases =
+        [(150, Track::Data), (300, Track::Data), (300, Track::Audio), (1000, Track::Data), (1000, Track::Audio)];
+    for (rate_kbps, track) in cases {
+        for rtt_ms in [20.0, 200.0] {
+            let mut network = connect_source(LinkProfile::default(), None, 0);
+            let link = create_link(rate_kbps as f64, rtt_ms);
+            Direction::BOTH
+                .into_iter()
+                .for_each(|direction| network.parties[LISTENER].node.set_default(direction, link));
+            assert_eq!(transfer_file(network, track, rate_kbps), 0, "{track:?} at {rate_kbps} kbit/s, {rtt_ms} ms");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "frames were lost behind the short queue")]
+fn file_loses_no_frame_on_a_distant_link_with_a_short_queue() {
+    for seed in 0..4 {
+        let network = connect_source(LinkProfile { queue_ms: 60.0, ..create_link(100.0, 600.0) }, None, seed);
+        assert_eq!(transfer_file(network, Track::Data, 100), 0, "frames were lost behind the short queue");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the audio was taken for live")]
+fn audio_file_loses_no_frame_at_100_kbps() {
+    let network = connect_source(create_link(100.0, 600.0), None, 0);
+    assert_eq!(transfer_file(network, Track::Audio, 100), 0, "the audio was taken for live");
+}
+
+#[test]
+#[should_panic(expected = "the video was taken for live")]
+fn video_file_loses_no_frame_on_a_narrow_link() {
+    let network = connect_source(create_link(1000.0, 20.0), None, 0);
+    assert_eq!(transfer_file(network, Track::Video, 1000), 0, "the video was taken for live");
+}
+
+/// Offers 50 frames per second for 14 s, and drops the source's outgoing datagrams for `outage_ms`. Returns the lost frames.
+fn count_outage_loss(track: Track, length: usize, outage_ms: u64, seed: u64) -> usize {
+    const FRAME_COUNT: usize = 700;
+    let link = create_link(0.0, 40.0);
+    let mut network = connect_source(link, None, seed);
+    let outage = 3000 + seed * 110..3000 + seed * 110 + outage_ms;
+    let mut sent_count = 0;
+    for time_ms in 0..17_000 {
+        let loss_percent = if outage.contains(&time_ms) { 100.0 } else { 0.0 };
+        if [outage.start, outage.end].contains(&time_ms) {
+            network.parties[SOURCE].node.set_default(Direction::Outbound, LinkProfile { loss_percent, ..link });
+        }
+        while sent_count < FRAME_COUNT && sent_count as u64 * 20 <= time_ms && !is_blocked(&network) {
+            send_frame(&mut network, track, length, sent_count);
+            sent_count += 1;
+        }
+        network.run_for(1);
+    }
+    FRAME_COUNT - count_received_frames(&network)
+}
+
+#[test]
+fn input_waits_while_only_the_uplink_is_down() {
+    for (track, length, max_lost_count) in [(Track::Data, 1000, 30), (Track::Data, 10, 45), (Track::Audio, 80, 90)] {
+        for seed in 0..4 {
+            let lost_count = count_outage_loss(track, length, 8000, seed);
+            assert!(lost_count <= max_lost_count, "{track:?} of {length} bytes, seed {seed}: {lost_count} were lost");
+        }
+    }
+}
+
+#[test]
+fn data_survives_an_uplink_outage_of_a_second() {
+    for seed in 0..4 {
+        assert_eq!(count_outage_loss(Track::Data, 1000, 1000, seed), 0, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the frames that were in flight are lost")]
+fn data_survives_a_long_outage() {
+    assert_eq!(count_outage_loss(Track::Data, 1000, 3000, 0), 0, "the frames that were in flight are lost");
+}
+
+/// Returns when each frame of 10 s of live input arrives.
+fn list_arrival_times(link: LinkProfile, has_video: bool, is_blocking: bool) -> Vec<u64> {
+    let mut network = connect_source(link, None, 0);
+    network.parties[SOURCE].node.node_mut().set_blocking_input(is_blocking);
+    let (mut sent_count, mut arrival_times) = (0, Vec::new());
+    for time_ms in 0..10_000 {
+        while sent_count as u64 * 20 <= time_ms && !is_blocked(&network) {
+            if has_video {
+                send_frame(&mut network, Track::Video, 1200, sent_count);
+            }
+            send_frame(&mut network, Track::Audio, 80, sent_count);
+            sent_count += 1;
+        }
+        network.run_for(1);
+        arrival_times.extend(std::iter::repeat_n(time_ms, count_received_frames(&network)));
+        network.events[LISTENER].clear();
+    }
+    arrival_times
+}
+
+#[test]
+fn live_media_of_a_blocking_input_keeps_its_timing() {
+    for (bandwidth_kbps, rtt_ms, loss_percent) in [(0.0, 600.0, 0.0), (1000.0, 300.0, 20.0), (120.0, 100.0, 5.0)] {
+        for has_video in [false, true] {
+            let link = LinkProfile { loss_percent, ..create_link(bandwidth_kbps, rtt_ms) };
+            let [expected, actual] = [false, true].map(|is_blocking| list_arrival_times(link, has_video, is_blocking));
+            assert!(expected.len() > 250 && actual == expected, "{bandwidth_kbps} kbit/s, video: {has_video}");
+        }
+    }
+}
