@@ -90,11 +90,10 @@ fn waiting_viewer_gets_an_input_that_ends_before_its_handshake() {
     let mut viewer = cluster.start_viewer("ada", "--output -");
     wait_until(|| viewer.get_events("progress").len() >= 2, || viewer.get_stderr());
     viewer.send_signal(Signal::Stop);
-    std::thread::sleep(Duration::from_millis(1000));
     let mut publisher = cluster.start_publisher("--input -");
     publisher.write_stdin(INPUT);
     publisher.close_stdin();
-    std::thread::sleep(Duration::from_millis(500));
+    std::thread::sleep(Duration::from_millis(1500));
     viewer.send_signal(Signal::Continue);
     publisher.assert_exit(0);
     wait_until(|| viewer.get_stdout() == INPUT, || viewer.get_stderr());
