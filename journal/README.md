@@ -281,3 +281,4 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-joiners-wait-behind-readmission](bug-joiners-wait-behind-readmission.md) | Joiners waited behind the whole audience after a publisher's restart |
 | [bug-peak-failures](bug-peak-failures.md) | Failures at the peak take over 3 s (open) |
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited (partly open) |
+| [bug-live-input-waits-for-video](bug-live-input-waits-for-video.md) | A live publisher dropped audio to wait for its video (partly open) |

@@ -182,7 +182,7 @@ impl Driven for ObservedNode {
     }
 
     fn get_send_backlog(&self, now: Now) -> Duration {
-        self.node.get_backlog(now.instant)
+        self.node.get_input_backlog(now.instant)
     }
 
     fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {

@@ -199,6 +199,11 @@ impl Fanout {
         has_base_layer && !self.cache.holds_video() && self.feeds.get(&link).is_some_and(Feed::omits_video)
     }
 
+    /// Returns whether `link` is being fed video beside audio or data, so that it omits the video if it falls behind.
+    pub fn can_omit_video(&self, link: LinkId) -> bool {
+        self.cache.has_video_beside_base_layer() && self.feeds.get(&link).is_some_and(|feed| !feed.omits_video())
+    }
+
     /// Returns whether `link` is being fed.
     pub fn is_subscribed(&self, link: LinkId) -> bool {
         self.feeds.contains_key(&link)

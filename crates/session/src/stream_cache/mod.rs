@@ -195,6 +195,12 @@ impl Cache {
         &self.rates.cumulative_rates
     }
 
+    /// Returns whether a broadcast offers video beside audio or data.
+    pub fn has_video_beside_base_layer(&self) -> bool {
+        let rates = &self.rates.cumulative_rates;
+        rates[0] > rates::HEADER_RATE && rates[1..].iter().any(|rate| *rate > 0.0)
+    }
+
     /// Returns the lowest rendition that is on offer, or 1 if none is.
     pub fn get_lowest_rendition(&self) -> u8 {
         (1..MAX_LAYER_COUNT).find(|layer| self.rates.rendition_rates[*layer] > 0.0).unwrap_or(1) as u8

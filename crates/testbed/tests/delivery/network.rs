@@ -131,6 +131,11 @@ impl Network {
         self.arrivals.0.lock().unwrap().len() as u64
     }
 
+    /// Returns how many frames of layer 0 have reached a relay.
+    pub fn count_arrived_base_frames(&self) -> usize {
+        self.arrivals.0.lock().unwrap().iter().filter(|(layer, _)| *layer == 0).count()
+    }
+
     /// Advances the time by 1 ms.
     pub fn run_step(&mut self, fault: Option<Fault>) {
         self.now.instant += Duration::from_millis(1);
