@@ -275,6 +275,8 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-paused-zone](bug-paused-zone.md) | A paused zone's viewers fill its link (open) |
 | [bug-lossy-tcp](bug-lossy-tcp.md) | Joins over lossy TCP take over 3 s (open) |
 | [bug-hostile-relay-holds-viewers](bug-hostile-relay-holds-viewers.md) | A relay that serves badly keeps its viewers (open) |
+| [bug-isolated-relay-takes-uplink](bug-isolated-relay-takes-uplink.md) | One cut-off relay degraded a broadcast on a thin uplink (partly open) |
+| [bug-poll-in-cut-off-zone](bug-poll-in-cut-off-zone.md) | Waiting viewers polled their relay's cut-off zone |
 | [bug-replayed-pause](bug-replayed-pause.md) | A relay held joiners with the heartbeats of an earlier pause |
 | [bug-invite-outlives-relay-limit](bug-invite-outlives-relay-limit.md) | A source does not ask its invite's last relay (open) |
 | [bug-call-returns-to-forging-relay](bug-call-returns-to-forging-relay.md) | A call stayed at a forging relay, and then returned to it |

@@ -14,6 +14,6 @@ that its own link was narrow. It then compared no relay for 6 or 18 s.
 
 **What remains.** On three of those five seeds, the neighbor reported a fault of its own source, and its trial therefore lasted up to 5 s. That rule keeps a zone's viewers
 from [filling its link](bug-paused-zone.md). On one, a slow train from another zone started the pause, and on one the keyframe came 0.5 s late. No fix of these was attempted.
-With the real commands and one limit of 1 to 4 Mbit/s for each relay, the slowest of 12 viewers took over 3 s in 4 of 36 runs before this fix, and at most 3.14 s.
+With the real commands and one limit of 1 to 4 Mbit/s for each relay, one of 12 viewers had no frame of either track for over 3 s in 4 of 36 runs before this fix, and for at most 3.14 s.
 
 **Tests.** `viewer_tries_another_zone_when_a_neighbor_of_its_relay_is_narrow_too`. `viewers_leave_a_narrow_site_within_3_s` is expected to fail.

@@ -11,7 +11,7 @@
 | 0% | 200 ms | 2 | 3.03 s |
 | 20% | 200 ms | 35 | 8.7 s |
 
-No later gap between pictures was longer than the viewer's join.
+A join here ends with the first frame of either track. No later gap between frames was longer than the viewer's join.
 
 **Cause.** A client gives UDP 1 s, and a join without loss then takes about seven round trips. At 20% loss, 36% of these exchanges lose a segment, and wait for the kernel's
 retransmission timeout: 1 s for a SYN, and otherwise at least 200 ms and a round trip, doubling each time. The links' redundancy cannot help, because TCP delivers in order.

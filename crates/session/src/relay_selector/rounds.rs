@@ -141,22 +141,29 @@ impl RelaySelector {
     /// Asks one other relay whether it has the stream, which the viewer's relay has lacked for long. That relay may be cut
     /// off, and would then not notice the stream's start. Returns false if no relay can be asked.
     fn start_poll(&mut self, now: Instant, endpoint: &mut Endpoint) -> bool {
-        let find_candidate = |selector: &Self, has_greeted: bool| {
-            selector.find_candidate(now, Goal::Replacement, endpoint, |contact, _| {
-                selector.links.iter().all(|link| link.contact.key != contact.key)
-                    && selector.candidates.has_responded_with(contact, Response::Greeting) == has_greeted
+        let find_candidate = |has_greeted: bool, is_eligible: &dyn Fn(&Contact) -> bool| {
+            self.find_candidate(now, Goal::Replacement, endpoint, |contact, _| {
+                self.links.iter().all(|link| link.contact.key != contact.key)
+                    && self.candidates.has_responded_with(contact, Response::Greeting) == has_greeted
+                    && is_eligible(contact)
             })
         };
-        let polled_candidate = find_candidate(self, true);
+        // The relay's whole zone may be cut off. A viewer without a zone of its own therefore polls the others.
+        let is_colocated =
+            |contact: &Contact| self.selected_links().any(|link| self.candidates.is_colocated(&link.contact, contact));
+        let has_zone = self.candidates.local_count != usize::MAX;
+        let distant_candidate = find_candidate(true, &|contact| !has_zone && !is_colocated(contact));
+        let polled_candidate = distant_candidate.or_else(|| find_candidate(true, &|_| true));
         let is_retry_due = polled_candidate.is_none() || now >= self.search.next_retry;
-        let retried_candidate = find_candidate(self, false).filter(|_| is_retry_due);
-        if retried_candidate.is_some() {
+        let neighbor = distant_candidate.and_then(|_| find_candidate(true, &|contact| is_colocated(contact)));
+        let retried_candidates = [find_candidate(false, &|_| true), neighbor].map(|it| it.filter(|_| is_retry_due));
+        if retried_candidates.iter().any(Option::is_some) {
             self.search.next_retry = now + MAX_ROUND_INTERVAL;
         }
-        for (candidate, rank) in polled_candidate.into_iter().chain(retried_candidate) {
+        for (candidate, rank) in polled_candidate.into_iter().chain(retried_candidates.into_iter().flatten()) {
             self.start_attempt(now, candidate, rank, RetryPolicy::SingleCopy, endpoint);
         }
-        polled_candidate.or(retried_candidate).is_some()
+        polled_candidate.or(retried_candidates[0]).is_some()
     }
 
     /// Returns the next candidate for `goal` of those for which `is_eligible` holds, with its rank.

@@ -53,7 +53,7 @@ pub(super) struct Search {
     pub start: Instant,
     pub round_count: usize,
     pub next_round: Instant,
-    /// When a polling viewer next tries its own relay, or a silent or full one beside the polled one.
+    /// When a polling viewer next tries its own relay, or a further one beside the polled one.
     pub next_retry: Instant,
     /// When a relay last answered a handshake.
     pub last_answer: Instant,

@@ -33,6 +33,22 @@ fn waiting_viewer_leaves_a_cut_off_relay_within_3_s_of_the_start() {
 }
 
 #[test]
+fn waiting_viewer_without_a_zone_leaves_a_cut_off_zone_within_3_s_of_the_start() {
+    for seed in SEEDS {
+        let mut network = Network::new(VIEWER_POLICY, 8, seed);
+        network.set_zones(4);
+        network.selector.set_local_count(0);
+        network.relays.iter_mut().for_each(|relay| set_supply(relay, Supply::Stalled));
+        network.run_for_ms(100_000 + seed * 450);
+        let link = network.selector.active_links().next().unwrap();
+        let zone_index = usize::from(network.selector.get_contact(link).unwrap().address.port()) / 4;
+        network.relays[(1 - zone_index) * 4..][..4].iter_mut().for_each(|relay| set_supply(relay, Supply::Complete));
+        network.run_for_ms(2500);
+        assert_eq!(network.get_healthy_links().len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn relay_that_has_restarted_replaces_a_draining_one_at_once() {
     for seed in SEEDS {
         let mut network = Network::start(RANKED_POLICY, 2, seed);

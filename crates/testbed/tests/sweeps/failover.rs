@@ -165,3 +165,14 @@ fn viewers_leave_a_narrow_site_within_3_s() {
 fn ingest_relay_that_forges_some_replies_delays_no_join() {
     assert_p5_holds_on_200_seeds(include_str!("../known-issues/forged-replies.toml"));
 }
+
+#[test]
+#[should_panic(expected = "the video is frozen")]
+fn one_isolated_relay_freezes_no_broadcast_on_an_uplink_with_room_for_one_copy() {
+    let scenario = Scenario::parse(include_str!("../known-issues/isolated-standby.toml")).unwrap();
+    for seed in 1..=200 {
+        let report = simulate_judged(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default());
+        // P5's 3 s are 7.5% of the run.
+        assert!(report.viewers.total.deliveries.all.frozen_percent.unwrap() <= 7.5, "the video is frozen:\n{report}");
+    }
+}

@@ -1,0 +1,20 @@
+# One cut-off relay degraded a broadcast on a thin uplink (partly open)
+
+**Found by** a model tester of the network, with the real commands.
+
+**How it showed.** The uplink had room for one copy of the stream. When the relay that the publisher only probes lost the other relays, viewers at healthy relays
+lacked video for 4 to 18 s at a time, in 4 of 5 runs. A cut-off standby relay had the same effect.
+
+**Cause.** The [probe](bug-two-useless-relays.md) believed one `Stalled` greeting and opened more links. The cut-off relay then asked for a copy, and the publisher takes a
+second copy that does not fit as evidence against its ingest relay.
+
+**Fix.** A stall counts only if the next answer, for which another relay is asked at once, states one too. Otherwise the probe stays with that other relay. In two runs of the
+tester's script, the longest gap at a healthy relay was 0.23 s.
+
+**Cost.** A real stall is noticed a round trip later, or a second if that handshake is lost. A fourth relay then sees the publisher's address, and can hide the stall.
+
+**What remains.** A cut-off standby asks for a copy without any probe, and a cluster of three has no second witness. With a random relay cut off, the simulated video is frozen
+for 15 to 44% of the run on 6 of 24 seeds with six relays, and for over 4% on 14 of 24 with three. The fix above changed none of these runs. No fix was attempted.
+The publisher would have to ask an unused relay before it grants a copy that does not fit.
+
+**Tests.** `stall_of_one_relay_needs_the_confirmation_of_another`. `one_isolated_relay_freezes_no_broadcast_on_an_uplink_with_room_for_one_copy` is expected to fail.
