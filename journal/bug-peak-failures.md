@@ -11,14 +11,15 @@ On a guest with 32 EPYC vCPUs, with each scenario's own seed. P1 to P4 held in e
 | Scenario | P5 held | Slowest wait | Generator lag, p99 / max |
 | --- | --- | --- | --- |
 | `relay-faults`, before the first fix | 0 of 1 | 8,960 ms, a call's video | 3 / 62 ms |
-| `relay-faults`, after it | 5 of 5 | 2,727 ms | 3–14 / 72–347 ms |
+| `relay-faults`, after it | 10 of 10, four of them in pairs side by side | 2,727 ms | 3–14 / 66–370 ms |
 | Four zones of `busy-night-faults`, in namespaces | 2 of 2 | 2,416 ms; after the publisher's restart 1,262 and 1,703 ms | 7 and 26 / 258 and 878 ms |
 | `busy-night-faults` with audio only and 300 calls, before both fixes | 0 of 1 | 17 s; after the publisher's restart 14.3 s | 115 / 3,909 ms |
+| The same after both | 0 of 2 | 14.6 and 6.4 s; after the restart 12.7 and 5.5 s; after the relays' death 3.6 and 2.5 s | 79 and 58 / 4,013 and 2,298 ms |
 
 0.2.0 passed the four zones too, so they show no fix. `relay-faults` was not repeated on 8 vCPUs, nor the whole night on 21 machines.
 
-The 40,000 listeners and their relays take 28 of the 32 cores before any fault. A restart adds 42,700 handshakes of about 300 µs at the publisher, which
-is 13 CPU seconds, and those of the listeners. So this layout cannot tell the product's share of the miss from the generator's.
+The 40,000 listeners and their relays take 28 of the 32 cores before any fault. In the last run, the restart cost the publisher 11 CPU seconds,
+which alone takes the four spare cores for 2.8 s, and the listeners' own handshakes come on top. 178 and 18 joins still took over 3 s. So this layout cannot tell the product's share of the miss from the generator's.
 
 ## A zone's last relay
 
