@@ -148,11 +148,10 @@ impl RelaySelector {
                     && is_eligible(contact)
             })
         };
-        // The relay's whole zone may be cut off. A viewer without a zone of its own therefore polls the others.
+        // The relay's whole zone may be cut off, so the viewer polls the other zones.
         let is_colocated =
             |contact: &Contact| self.selected_links().any(|link| self.candidates.is_colocated(&link.contact, contact));
-        let has_zone = self.candidates.local_count != usize::MAX;
-        let distant_candidate = find_candidate(true, &|contact| !has_zone && !is_colocated(contact));
+        let distant_candidate = find_candidate(true, &|contact| !is_colocated(contact));
         let polled_candidate = distant_candidate.or_else(|| find_candidate(true, &|_| true));
         let is_retry_due = polled_candidate.is_none() || now >= self.search.next_retry;
         let neighbor = distant_candidate.and_then(|_| find_candidate(true, &|contact| is_colocated(contact)));

@@ -33,11 +33,11 @@ fn waiting_viewer_leaves_a_cut_off_relay_within_3_s_of_the_start() {
 }
 
 #[test]
-fn waiting_viewer_without_a_zone_leaves_a_cut_off_zone_within_3_s_of_the_start() {
+fn waiting_viewer_leaves_a_cut_off_zone_within_3_s_of_the_start() {
     for seed in SEEDS {
         let mut network = Network::new(VIEWER_POLICY, 8, seed);
         network.set_zones(4);
-        network.selector.set_local_count(0);
+        network.selector.set_local_count(seed as usize % 2 * 4);
         network.relays.iter_mut().for_each(|relay| set_supply(relay, Supply::Stalled));
         network.run_for_ms(100_000 + seed * 450);
         let link = network.selector.active_links().next().unwrap();
