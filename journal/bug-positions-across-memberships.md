@@ -16,3 +16,6 @@ A model tester of that fix found four more kinds of snapshot that went unnoticed
 from before a change that was later reverted. The first three had no positions, and now get the lowest possible one. For the fourth, counts restarted in each membership,
 which also let one old disk stop the roster; a node now carries its count over. No attempt failed. If a loss is accepted with a clock that is behind an earlier
 acceptance, it must be accepted twice. Tests: the other `peer_detects_snapshots_*`, and `one_disk_from_before_a_reverted_change_is_no_data_loss`.
+
+A third model tester found a false `data-loss` after a resize from 5 nodes to 3 and back: a returning node kept its positions of the first generation, which passed
+for recoveries in the third. Positions now count only within a generation. Test: `roster_that_shrinks_and_grows_back_has_no_data_loss`.

@@ -186,6 +186,27 @@ fn one_disk_from_before_a_reverted_change_is_no_data_loss() {
 }
 
 #[test]
+fn roster_that_shrinks_and_grows_back_has_no_data_loss() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(5, get_lossy_link(), seed);
+        cluster.start_all_nodes();
+        cluster.run_for(1_000);
+        (3..5).for_each(|slot| cluster.cut_power(slot));
+        let removed_entries = cluster.organization.manifest.roster.split_off(3);
+        cluster.organization.manifest.roster_generation += 1;
+        cluster.push_manifest();
+        cluster.run_for(3_000);
+        assert!((0..3).all(|slot| cluster.is_serving(slot)), "seed {seed}");
+        cluster.organization.manifest.roster.extend(removed_entries);
+        cluster.organization.manifest.roster_generation += 1;
+        cluster.push_manifest();
+        (3..5).for_each(|slot| cluster.start_node(slot));
+        cluster.run_for(10_000);
+        assert_eq!([0, 1, 2, 3, 4].map(|slot| cluster.get_state(slot)), [NodeState::Serving; 5], "seed {seed}");
+    }
+}
+
+#[test]
 fn peer_detects_snapshots_from_before_the_first_start() {
     assert_rollback_is_detected(Cluster::start(3), Default::default());
 }

@@ -17,7 +17,7 @@ use blindrelay_proto::{Incarnation, Instant, StreamId, SubscriberId};
 use self::commit::GroupCommit;
 use self::feed::Feeds;
 pub use self::feed::HistoryLimits;
-use self::positions::{Positions, is_behind, lacks_recovery};
+use self::positions::{Positions, is_behind, is_current, lacks_recovery};
 use self::progress::Progress;
 use self::schedule::SyncSchedule;
 use self::table::Table;
@@ -442,12 +442,16 @@ impl<T> Replica<T> {
                 }
                 _ => 0,
             };
-            if self.get_recovered_slot().is_none() {
+            // Positions from an earlier generation of this membership would pass for recoveries in the present one.
+            if !is_current(self.provenance, assignment) {
                 self.positions = Positions::new(Vec::new());
             }
             let slot = usize::from(assignment.slot);
             self.positions.latest.resize(self.peers.len(), StoredPosition::default());
-            self.peers.iter().for_each(|peer| _ = self.positions.merge_positions(slot, &peer.positions));
+            for peer in self.peers.iter().filter(|peer| peer.provenance.is_some_and(|own| is_current(own, assignment)))
+            {
+                self.positions.merge_positions(slot, &peer.positions);
+            }
             let recovery_count = self.positions.latest[slot].recovery_count.max(old_count);
             self.positions.latest[slot].recovery_count =
                 recovery_count.max(self.get_min_recovery_count()).saturating_add(1);
@@ -511,14 +515,15 @@ impl<T> Replica<T> {
     }
 
     fn handle_positions(&mut self, witness: Provenance, witnessed: &[StoredPosition]) {
-        let Some(slot) = self.assignment.map(|assignment| usize::from(assignment.slot)) else { return };
+        let Some(assignment) = self.assignment else { return };
+        let slot = usize::from(assignment.slot);
         let has_recovered = self.get_recovered_slot().is_some();
         let is_rolled_back = (has_recovered && is_behind(slot, &self.positions.latest, witnessed))
             || lacks_recovery(slot, self.provenance, witness, witnessed);
         if self.phase == Phase::Merging && is_rolled_back {
             self.provenance = Provenance::Lost;
             self.store_header();
-        } else if has_recovered && self.positions.merge_positions(slot, witnessed) {
+        } else if has_recovered && is_current(witness, assignment) && self.positions.merge_positions(slot, witnessed) {
             self.store_header();
         }
     }

@@ -1,10 +1,15 @@
 //! How far each node is known to have written its database, by which peers detect the rollback of a whole disk.
 
-use crate::message::{Provenance, StoredPosition};
+use crate::message::{Assignment, Provenance, StoredPosition};
 
 /// Returns whether the node in `slot`, whose positions are `own`, has stored less than another's `witnessed` show.
 pub fn is_behind(slot: usize, own: &[StoredPosition], witnessed: &[StoredPosition]) -> bool {
     own.get(slot).zip(witnessed.get(slot)).is_some_and(|(own, witnessed)| own < witnessed)
+}
+
+/// Returns whether a database with `provenance` has recovered in the membership and generation of `current`.
+pub fn is_current(provenance: Provenance, current: Assignment) -> bool {
+    matches!(provenance, Provenance::Recovered(old) if old.membership == current.membership && old.generation >= current.generation)
 }
 
 /// Returns whether the database in `slot`, which has the provenance `own`, is from before a recovery in the witness's membership.
