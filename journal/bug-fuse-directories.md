@@ -12,3 +12,5 @@ There a confirmation is now bound to the inode and change time of an empty file.
 The cost: a roster of 0.2.0 on such a file system must move, and a killed command can leave a temporary file on gocryptfs.
 
 **Test.** `crates/cli/tests/commands/fuse.rs`, which is skipped where FUSE cannot be mounted.
+
+A model tester of the second fix revived a revoked invite with `rsync --delete`, which left the empty file as it was. A revocation now removes it.

@@ -13,3 +13,5 @@
 **Open.** A viewer with a stored manifest whose relays have all moved needs 3.4 s to join, although its new ticket lists the new relays. A ticket
 has no manifest version, so its relays could as well be revoked ones, which must not learn the viewer's address sooner than necessary. No fix was tried.
 `viewer_with_an_outdated_manifest_tries_the_relays_of_its_ticket_within_3_s` is expected to fail.
+
+The second fix first imported a module that only the workspace's features enable, so that no program could compile the SDK, as a model check of the manual found. `.ci/run` now builds the crate alone.

@@ -8,10 +8,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, anyhow, ensure};
+use blindrelay_net::FileIdentity;
 use blindrelay_net::{Socket, get_now};
 use blindrelay_proto::{Identity, ManifestId, Reachable, Trust};
 use blindrelay_roster::server::{self, ServerConfig, ServerError, ServerHandle};
-use blindrelay_roster::storage::{DiskStorage, FileIdentity, StorageError};
+use blindrelay_roster::storage::{DiskStorage, StorageError};
 use blindrelay_roster::{NodeState, Provenance, RosterConfig};
 use clap::Args;
 use serde_json::json;

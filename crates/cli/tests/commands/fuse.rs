@@ -48,6 +48,18 @@ fn invite_stays_confirmed_when_its_inode_is_evicted_but_not_when_it_is_copied() 
 }
 
 #[test]
+fn restore_that_skips_unchanged_files_revives_no_revoked_invite() {
+    let script = format!(
+        "cp ../manifest ../reporter.key .; {BINARY} invite create ada > /dev/null; mkdir backup; cp -a reporter.invites* backup
+        {BINARY} invite revoke ada > /dev/null; find reporter.invites.revoked -type f ! -name '*.*' -delete
+        cp backup/reporter.invites .; cp -an backup/reporter.invites.revoked . || true; {BINARY} invite list"
+    );
+    if let Some(output) = run_on_gocryptfs(&Cluster::create(1, 1), &script) {
+        assert!(String::from_utf8_lossy(&output.stdout).contains("unconfirmed"), "{output:?}");
+    }
+}
+
+#[test]
 fn roster_node_refuses_a_directory_whose_remount_would_be_a_data_loss() {
     let cluster = Cluster::create(1, 1);
     let script = format!("cp {}/* .; timeout 30 {BINARY} roster", cluster.roster[0].workspace.get_path("").display());

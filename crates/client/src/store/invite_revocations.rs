@@ -8,10 +8,9 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use blindrelay_net::is_on_fuse;
+use blindrelay_net::{FileIdentity, get_birth_time, is_on_fuse};
 use blindrelay_proto::codec;
 use blindrelay_proto::identity::derive_secret;
-use blindrelay_roster::storage::{FileIdentity, get_birth_time};
 use data_encoding::HEXLOWER;
 use nix::fcntl::{OFlag, open, openat};
 use nix::sys::stat::Mode;
@@ -136,7 +135,8 @@ impl<'a> InviteRevocations<'a> {
         self.update_directory(owner_path, |directory| {
             // The second step alone refuses the invite, so it also runs on a full disk.
             let result = create_record(directory, &get_revocation_name(entry)).and_then(|file| file.sync_all());
-            result.and(remove_record(directory, &get_confirmation_name(entry)))
+            let names = [get_confirmation_name(entry), get_anchor_name(entry)];
+            names.iter().map(|name| remove_record(directory, name)).fold(result, Result::and)
         })
     }
 

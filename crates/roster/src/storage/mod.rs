@@ -12,7 +12,6 @@ use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Incarnation, Serial, StreamId, SubscriberId, UnixTime};
 use serde::{Deserialize, Serialize};
 
-pub use commit_marker::{FileIdentity, get_birth_time};
 pub use disk::{DiskStorage, StorageError};
 pub use memory::MemoryStorage;
 
