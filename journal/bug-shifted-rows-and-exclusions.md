@@ -17,3 +17,4 @@ cell would refuse `status!=inactive` when all are `active`. `sync` only warns, s
 `negated_filter_that_excludes_no_row_removes_nobody`.
 
 A model tester of that fix found that `# Ben <ben@example.org>` was still read, as were a leading apostrophe and a bracket before a final dot. All are now invalid.
+A second tester found that such a row was then skipped as a title if it stood above the header, which now fails too.

@@ -32,7 +32,7 @@ impl Row {
 
     /// Returns whether the row has an email address, under any delimiter.
     pub fn has_address(&self) -> bool {
-        self.cells.iter().flat_map(|cell| cell.split(DELIMITERS.map(char::from))).any(is_address_cell)
+        self.cells.iter().flat_map(|cell| cell.split(DELIMITERS.map(char::from))).any(may_name_subscriber)
     }
 
     /// Detects a cell that has absorbed the rest of its row and the following rows.
@@ -138,6 +138,11 @@ pub fn parse_address_cell(cell: &str) -> Result<String, String> {
         true => Err(format!("{} is not an email address, since it contains the separator \"|\"", quote_excerpt(cell))),
         false => Ok(address),
     }
+}
+
+/// Like [`is_address_cell`], but also true for an address that is quoted, bracketed or commented out.
+pub fn may_name_subscriber(cell: &str) -> bool {
+    parse_address(cell).is_ok() || is_address_cell(cell)
 }
 
 pub fn is_address_cell(cell: &str) -> bool {

@@ -18,7 +18,7 @@ pub use self::filter::RowFilter;
 use self::filter::RowSelector;
 use super::names::quote_excerpt;
 use super::rows::{
-    Header, Row, Rows, detect_layout, is_address_cell, is_address_heading, normalize_heading, parse_address_cell,
+    Header, Row, Rows, detect_layout, is_address_heading, may_name_subscriber, normalize_heading, parse_address_cell,
 };
 
 const MAX_SUBSCRIBER_COUNT: usize = 2_000_000;
@@ -146,7 +146,7 @@ impl Builder {
         let is_second = self.spreadsheet.address_title_number.replace(row.line_number).is_some();
         let cells = [header.address_index, 0].map(|index| row.get_cell(index));
         let other_cell = row.cells.iter().find(|cell| is_second && cell.contains('@'));
-        let Some(cell) = cells.into_iter().find(|cell| is_address_cell(cell)).or(other_cell) else { return Ok(()) };
+        let Some(cell) = cells.into_iter().find(|cell| may_name_subscriber(cell)).or(other_cell) else { return Ok(()) };
         let header_number = header.row.line_number;
         Err(format!("row {}: {} is above the header in row {header_number}", row.line_number, quote_excerpt(cell)))
     }

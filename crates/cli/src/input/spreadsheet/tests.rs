@@ -210,5 +210,6 @@ fn enclosed_address_is_not_another_subscriber() {
             assert!(error.starts_with("row 3:") && error.ends_with("leave only the address"), "{text:?}: {error}");
         }
     }
+    assert!(parse_names("'b@x.org\nemail\na@x.org\n", None).is_err(), "a row above the header was skipped");
     assert_eq!(parse_names("o'neil@x.org\nb@[192.0.2.1]\n", None).unwrap(), ["o'neil@x.org", "b@[192.0.2.1]"]);
 }
