@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| On links of 150 kbit/s, 18% of the batches were sent as on an overloaded path, with little redundancy and few repair requests | Jitter compresses a train of 1 kB to any rate, so the link's own queue seemed to be a shared one | A short train counts at most the mean train rate, and the receiver exempts a link that one audio stream fills | `a_compressed_short_train_*`, `*_listeners_on_narrow_links_resume_late` |
+| On links of 150 kbit/s, 18% of the batches were sent as on an overloaded path, with little redundancy and few repair requests | Jitter compresses a train of 1 kB to any rate, so the link's own queue seemed to be a shared one | A short train counts at most the mean train rate, and the receiver exempts a link that one audio stream fills | `a_compressed_short_train_*`, `a_queue_on_a_link_that_one_audio_stream_fills_*` |
 | A failover sent each key slice two or three times | Each announcement made the viewer repeat its cursor | It sends the cursor for a new link, an admission or another incarnation only | `announcement_of_the_current_incarnation_*` |
 | A publisher saved datagrams for seconds after its uplink had recovered | A dead link kept its last evidence until its idle timeout | That evidence expires after 4 s | `overload_evidence_of_a_silent_link_expires` |
 | An outage of 40 ms at a join limited bursts to one datagram, and two viewers lacked a picture for over 3 s | The lost burst counted as an overflow, and more often since [cut bursts](bug-new-link-overflows.md) do | A bottleneck passes the head of a burst. Without one, the loss must repeat or meet a queue | `a_lost_burst_is_an_overflow_only_*`, `timed_outages_passes` |
@@ -19,6 +19,9 @@ Five seeds of a shortened `narrow-failover` have about 850 resumptions:
 | No link ever counts as overloaded, and single slices (a bound) | 10 |
 | The fixes, and heavy loss behind a queue is an overflow sooner | 26, since that marks the path as overloaded |
 | The fixes, and a viewer's hint without its lost packets | 14 |
+
+Those five seeds overstate the gain. Six of the whole scenario went from 24 to 22, and from 105 to 61 over 2.3 s. On 20 fresh seeds, 1.6% take over 3 s,
+against 3.1% on those eleven before.
 
 On 1,200 joins with outages, false decreases were 21 in the earlier controller, 67 with cut bursts, 16 if those need a head, and 2 if an outage must repeat.
 

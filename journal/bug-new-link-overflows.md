@@ -14,4 +14,10 @@
 
 **Cost.** A handshake on a narrow link has fewer copies, a call sends a few more signals at its start, and each recovery of a sender's link costs a keyframe.
 
+**Gain.** On the same 381 fresh random schedules, misses fell from 44 to 33, which is close to the noise.
+
+**Open: distant links resume later.** `far-links` misses P5 on 9 of 20 seeds, against 3 of 10 before, and its waits beyond 2 s have about doubled. On one seed,
+these changes alone raised that sum for resumptions over a 600 ms round trip from 0.5 to 3.3 s. The likely cause is that jitter spreads short trains, so that an
+unlimited link gets a low hint and less redundancy. No fix was attempted. `viewers_on_distant_links_keep_p5` is expected to fail.
+
 **Tests.** `testbed/tests/sweeps/narrow_links.rs`, and the tests of `transport/src/congestion`. The changes were measured only together.

@@ -217,6 +217,25 @@ These changed nothing beyond the noise, on the same 900 seeds with 57 failures, 
 
 Any change of timing turns some seeds and repairs others, so one seed proves nothing, and a difference of 10 in 900 is noise.
 
+## Under the strict verdict
+
+Since the verdict [judges video and single viewers](bug-verdict-hides-misses.md), 193 of 1,877 fresh schedules miss P5 (`4bcabef`), 63 of them with a wait over 5 s.
+
+| Count | Miss |
+| --- | --- |
+| 55 viewers, 8 calls | A resumption or readmission, or a period without a frame |
+| 54 viewers, 12 calls | Only the video |
+| 36 viewers, 5 calls | A join or call setup |
+| 22 | Only a decoded share |
+| 1 | Seed 140001921: after both relays had forged bundles for 6 s, no viewer played for the remaining 15 s. Not diagnosed |
+
+About ten traces showed no single cause. These mechanisms appeared, and no fix of them was attempted:
+
+- Video waits for a probe of about 1 s and then up to 2 s for a keyframe. Any fault that costs the picture can therefore exceed 3 s. A fix needs
+  keyframe requests from relays, with which one viewer's link would raise the rate of keyframes for the whole audience.
+- A viewer with a narrow link subscribes at several relays at once, whose backlogs fill its queue or its policer.
+- After a publisher's pause, its stated rates are too low for seconds.
+
 ## Open
 
 | Class | Seeds |

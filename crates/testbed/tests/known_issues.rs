@@ -66,6 +66,12 @@ fn viewers_resume_when_they_fill_the_last_relay_of_their_zone() {
 
 #[test]
 #[should_panic(expected = "P5 is violated")]
+fn viewers_on_distant_links_keep_p5() {
+    assert_p5_holds(simulate_seeds(include_str!("../../../scenarios/far-links.toml")));
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
 fn every_random_schedule_keeps_p5() {
     assert_p5_holds((91_000_000..91_001_000).map(|seed| simulate_random(seed).report));
 }

@@ -271,3 +271,19 @@ fn behind_a_standing_delay_a_short_slow_train_lowers_the_rate_only_if_a_second_f
     });
     assert_eq!(changes.map(|change| change == bucket::Change::Rate), [false, false, false, true]);
 }
+
+#[test]
+fn a_queue_on_a_link_that_one_audio_stream_fills_is_no_overload() {
+    let is_overloaded = |packet_gap_ms: u64| {
+        let mut arrivals = Arrivals::default();
+        for counter in 0..84 {
+            let (send_ms, index) = (1000 + u64::from(counter / 2) * 400, counter % 2);
+            let arrival_ms = send_ms + u64::from(index) * packet_gap_ms + if counter < 80 { 0 } else { 300 };
+            let (arrival, half) = (Instant::from_micros(arrival_ms * 1000), BurstHalf::from_index(index as usize, 2));
+            arrivals.record_packet(ArrivedPacket { arrival, counter, timestamp: send_ms as u16, length: 1000, half });
+        }
+        arrivals.is_path_overloaded()
+    };
+    // Trains of 20 and 50 kB/s.
+    assert_eq!([50, 20].map(is_overloaded), [false, true]);
+}
