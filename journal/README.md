@@ -139,6 +139,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-listener-error-discards-output](bug-listener-error-discards-output.md) | A listener that stopped for an error discarded confirmed frames |
 | [bug-listener-outage-frees-line](bug-listener-outage-frees-line.md) | A reporter's outage gave a live source's line to a second holder |
 | [bug-listening-reporter-absent](bug-listening-reporter-absent.md) | A listening reporter was reported as absent |
+| [bug-listing-restarts](bug-listing-restarts.md) | A listing on a slow downlink restarted again and again |
 | [bug-lossy-slow-ingest-relay](bug-lossy-slow-ingest-relay.md) | A publisher was slow to leave a lossy and slow ingest relay |
 | [bug-message-before-hello](bug-message-before-hello.md) | A message that overtook a lost hello got a valid link refused |
 | [bug-minority-prevents-fallback](bug-minority-prevents-fallback.md) | One roster node that answered UDP prevented the TCP fallback |

@@ -8,16 +8,33 @@ use std::collections::BTreeSet;
 use blindrelay_proto::{Instant, StreamId, SubscriberId};
 
 use super::write::{QuorumWrite, Round};
-use crate::message::{HolderPage, LISTING_BUCKET_COUNT, Request, WriteTag};
+use crate::message::{BootId, HolderPage, LISTING_BUCKET_COUNT, Request, WriteTag};
 
 /// One node's progress through its log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Scan {
     nonce: u64,
     round: Round,
-    /// The index of the page that is to be requested.
-    next_start: Option<u64>,
+    /// The index of the next page, and whether it has been requested.
+    next_start: u64,
+    is_requested: bool,
+    /// The instance whose log the earlier pages are from.
+    boot: Option<BootId>,
     removal_checksums: Vec<u64>,
+}
+
+impl Scan {
+    fn new(nonce: u64, round: Round) -> Self {
+        let next_start = if round == Round::Write { 0 } else { u64::MAX };
+        Self {
+            nonce,
+            round,
+            next_start,
+            is_requested: false,
+            boot: None,
+            removal_checksums: vec![0; LISTING_BUCKET_COUNT],
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -61,7 +78,7 @@ impl Listing {
         Self { bucket_mask: u64::MAX, includes_removed: true, ..self }
     }
 
-    /// Reports that the node in `slot` may have missed the requests so far. Its log may differ too, so its scan restarts.
+    /// Reports that the node in `slot` may have missed the requests so far. Its scan continues if it is the same instance.
     pub fn handle_connection(&mut self, slot: usize) {
         self.quorum.handle_connection(slot);
     }
@@ -83,13 +100,14 @@ impl Listing {
 
     pub fn poll_request(&mut self, operation: u64) -> Option<(usize, Request)> {
         while let Some((slot, round, nonce)) = self.quorum.poll_round() {
-            let next_start = Some(if round == Round::Write { 0 } else { u64::MAX });
+            let scan = self.scans[slot].take().filter(|scan| scan.round == round);
             self.scans[slot] =
-                Some(Scan { nonce, round, next_start, removal_checksums: vec![0; LISTING_BUCKET_COUNT] });
+                Some(scan.map_or_else(|| Scan::new(nonce, round), |scan| Scan { nonce, is_requested: false, ..scan }));
         }
         self.scans.iter_mut().enumerate().find_map(|(slot, scan)| {
-            let scan = scan.as_mut()?;
-            let (tag, start) = (WriteTag { operation, nonce: self.nonce_offset + scan.nonce }, scan.next_start.take()?);
+            let scan = scan.as_mut().filter(|scan| !scan.is_requested)?;
+            scan.is_requested = true;
+            let (tag, start) = (WriteTag { operation, nonce: self.nonce_offset + scan.nonce }, scan.next_start);
             Some((slot, Request::List { tag, channel: self.channel, start, bucket_mask: self.bucket_mask }))
         })
     }
@@ -97,12 +115,16 @@ impl Listing {
     pub fn add_page(&mut self, slot: usize, nonce: u64, page: HolderPage) {
         let nonce = nonce.wrapping_sub(self.nonce_offset);
         let Some(mut scan) = self.scans[slot].take_if(|scan| scan.nonce == nonce && !self.is_complete) else { return };
+        if scan.boot.replace(page.boot).is_some_and(|boot| boot != page.boot) {
+            self.scans[slot] = Some(Scan::new(nonce, scan.round));
+            return;
+        }
         self.subscribers.extend(page.subscribers);
         for (sum, checksum) in scan.removal_checksums.iter_mut().zip(page.removal_checksums) {
             *sum = sum.wrapping_add(checksum);
         }
-        if page.next_start.is_some() {
-            self.scans[slot] = Some(Scan { next_start: page.next_start, ..scan });
+        if let Some(next_start) = page.next_start {
+            self.scans[slot] = Some(Scan { next_start, is_requested: false, ..scan });
             return;
         }
         if scan.round == Round::Write {

@@ -34,6 +34,8 @@ use crate::storage::{Header, Records};
 const SYNC_PAGE_ENTRY_COUNT: usize = 256;
 /// The most entries in a page of a backlog. Merging one holds the event loop for tens of milliseconds.
 const BACKLOG_PAGE_ENTRY_COUNT: usize = 16_384;
+/// A replaced link loses the page in flight, and the pages of all nodes share the administrator's downlink.
+const LISTING_PAGE_SUBSCRIBER_COUNT: usize = 2048;
 /// The number of log entries that one page of a listing examines.
 const LISTING_SCAN_COUNT: usize = 65_536;
 const MAX_WAITING_WRITE_COUNT: usize = 65_536;
@@ -257,6 +259,9 @@ impl<T> Replica<T> {
                 let id_factor = u128::from_be_bytes(entry.subscriber.0) as u64 | 1;
                 let checksum = id_factor.wrapping_mul(2 * u64::from(entry.register.revoked_serial.0) + 1);
                 removal_checksums[bucket] = removal_checksums[bucket].wrapping_add(checksum);
+            }
+            if subscribers.len() == LISTING_PAGE_SUBSCRIBER_COUNT {
+                break;
             }
         }
         Some(HolderPage { boot, subscribers, removal_checksums, next_start: entries.next().map(|(index, _)| index) })
