@@ -19,3 +19,6 @@ instead of 1.4 to 2.6 s in four. With it, eight runs stalled for 1.2 to 3.2 s an
 but then nothing bounds the delay of audio that exceeds the link, so that attempt was dropped.
 
 **Tests.** `excess_video_does_not_make_live_audio_late`. Expected to fail: `excess_video_does_not_make_live_audio_late_at_200_kbps`.
+
+**Open, without an attempt or a test of its own.** A model tester of this fix measured 4 to 57% of lost audio behind `tbf` with a bucket of 64 kB at 0.5 to 2 Mbit/s, and 6 to 7% with 3 kB at 500 kbit/s.
+Up to 420 of 2,000 synthetic frames were then in no counter, because that source skips its own backlog.

@@ -21,7 +21,7 @@ const QUEUE_DURATION: Duration = Duration::from_millis(400);
 const MIN_BUNDLE_COUNT: usize = 6;
 /// Input also waits while a frame is unconfirmed for a round trip plus this time.
 const MAX_UNCONFIRMED_AGE: Duration = Duration::from_millis(750);
-/// The frames of live input count for this long, so audio that fills the window is faster than 24 kB/s.
+/// The frames of live input count for this long.
 const LIVE_DURATION: Duration = Duration::from_millis(250);
 /// The intervals between requests for a receipt: while input is being slowed, and otherwise. A relay accepts 20 signals
 /// per second from a source, which also answers the other party's requests.
@@ -55,7 +55,7 @@ pub struct SendWindow {
     /// Until when the input counts as having video, and as being faster than the path.
     video_end: Instant,
     saturation_end: Instant,
-    /// Whether the input was mostly data, or saturated, at its newest frame.
+    /// Whether the input was mostly data at its newest frame.
     is_limiting: bool,
     /// Whether a frame was unconfirmed for `INTERRUPTION_TIMEOUT`. Nothing waits then until a request is answered.
     has_timed_out: bool,
@@ -70,20 +70,21 @@ impl SendWindow {
         if track == Track::Video {
             self.video_end = now + STATE_DURATION;
         }
-        // Live audio can fill a narrow link too, so that alone does not start a saturation.
+        // Live data can fill a narrow link too, so that alone does not start a saturation.
         if self.is_full() || (is_link_full && self.is_saturated(now)) {
             self.saturation_end = now + STATE_DURATION;
         }
     }
 
-    /// Decides after a frame whether the window applies.
-    pub fn update_mode(&mut self, now: Instant, is_mostly_data: bool) {
-        self.is_limiting = is_mostly_data || self.is_saturated(now);
+    /// Decides after a frame whether the window applies. Audio never counts as a file: live audio that has waited in a
+    /// pipe looks the same, and would not catch up.
+    pub fn update_mode(&mut self, is_mostly_data: bool) {
+        self.is_limiting = is_mostly_data;
     }
 
-    /// Returns whether input without video arrives faster than the path delivers it, as a file does.
+    /// Returns whether data without video arrives faster than the path delivers it, as a file does.
     pub fn is_saturated(&self, now: Instant) -> bool {
-        now < self.saturation_end && now >= self.video_end
+        self.is_limiting && now < self.saturation_end && now >= self.video_end
     }
 
     /// Removes the frames that `progress` shows to have arrived or to be lost.

@@ -86,14 +86,9 @@ impl MediaSender {
     /// Notes that `session` has sealed a frame of `payload_length` bytes.
     pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
         self.outgoing.record_frame(track, payload_length);
-        // The audio of a file is paced and repaired like data.
-        let is_file_audio = track == Track::Audio && self.window.is_saturated(now);
-        if is_file_audio {
-            self.outgoing.fanout.record_data(now);
-        }
-        self.data_pacing.record_frame(now, if is_file_audio { Track::Data } else { track }, payload_length);
+        self.data_pacing.record_frame(now, track, payload_length);
         self.outgoing.fanout.set_adaptive_source(self.data_pacing.is_mostly_data());
-        self.window.update_mode(now, self.data_pacing.is_mostly_data());
+        self.window.update_mode(self.data_pacing.is_mostly_data());
         if track == Track::Video {
             self.next_keep_alive.get_or_insert(now + KEEP_ALIVE_INTERVAL / 2);
         }

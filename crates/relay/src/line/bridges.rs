@@ -193,12 +193,8 @@ impl Bridges {
             direction.start_feed(now, context.endpoint);
         }
         direction.fanout.append(now, bytes.clone(), &bundle, None);
-        // Only the sender knows whether its audio comes from a file.
         let is_adaptive = context.endpoint.get_status(link).is_some_and(|status| status.receives_adaptive_media);
         direction.fanout.set_adaptive_source(is_adaptive);
-        if is_adaptive {
-            direction.fanout.record_data(now);
-        }
         // A busy worker cannot wait for its relief, not even until the rates are measured.
         let reported_interval_ms = direction.last_status.as_ref().map_or(0, |status| status.added_interval_ms);
         if now >= direction.next_status_check || context.call_load.added_interval_ms() > reported_interval_ms {

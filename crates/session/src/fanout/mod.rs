@@ -100,11 +100,6 @@ impl Fanout {
         self.cache.has_adaptive_source = is_adaptive;
     }
 
-    /// Makes the feeds treat the stream as if a bundle with a data frame had arrived at `now`.
-    pub fn record_data(&mut self, now: Instant) {
-        self.cache.last_data_arrival = Some(now);
-    }
-
     /// Returns whether the latest [`set_hold`](Self::set_hold) has set one.
     pub fn has_hold(&self) -> bool {
         self.cache.hold.is_some()
