@@ -241,6 +241,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-move-releases-other-rendition](bug-move-releases-other-rendition.md) | A planned move froze the picture |
 | [bug-new-link-overflows](bug-new-link-overflows.md) | A new link overflowed a narrow path, and video returned late |
 | [bug-false-overload](bug-false-overload.md) | Narrow links and short outages counted as overloads |
+| [bug-all-relays-draining](bug-all-relays-draining.md) | A publisher stopped sending while all relays were draining |
 | [bug-bitrate-behind-shaper](bug-bitrate-behind-shaper.md) | Behind a token bucket, `Bitrate` exceeded the uplink |
 | [bug-timeout-shrinks-with-round-trip](bug-timeout-shrinks-with-round-trip.md) | A publisher left a healthy relay when its round trip fell |
 | [bug-redundancy-displaces-admissions](bug-redundancy-displaces-admissions.md) | Redundancy filled a narrow uplink during a crowd |

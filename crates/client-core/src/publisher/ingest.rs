@@ -49,7 +49,13 @@ impl Ingest {
     /// Makes the best healthy relay the ingest relay, and tells the selector how well that takes the stream.
     pub fn update(&mut self, now: Now, connection: &mut RelayConnection, mut broadcast: Option<&mut Broadcast>) {
         let healthy_links = connection.get_healthy_links(now.instant);
-        let Some(link) = healthy_links.first().copied() else { return };
+        let Some(link) = healthy_links.first().copied() else {
+            // The last choice may subscribe after it has begun to drain, and it still serves its viewers.
+            if let Some((broadcast, link)) = broadcast.zip(self.link) {
+                broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice);
+            }
+            return;
+        };
         connection.separate_zones(&healthy_links);
         if self.link != Some(link) {
             if let Some(previous_link) = self.link {
