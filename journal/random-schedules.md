@@ -227,9 +227,13 @@ Since the verdict [judges video and single viewers](bug-verdict-hides-misses.md)
 | 54 viewers, 12 calls | Only the video |
 | 36 viewers, 5 calls | A join or call setup |
 | 22 | Only a decoded share |
-| 1 | Seed 140001921: after both relays had forged bundles for 6 s, no viewer played for the remaining 15 s. Not diagnosed |
+| 1 | Seed 140001921: after both relays had forged bundles for 6 s, no viewer played for 16 s |
 
-About ten traces showed no single cause. These mechanisms appeared, and no fix of them was attempted:
+In that schedule the publisher keeps only relay 1, and takes no link to relay 0, probably because it avoids that relay after rejecting it. Relay 0 is the root,
+and gets no stream from its child. No viewer moves to relay 1, which the schedule blocks for some clients. None of 200 other seeds of the same file shows this.
+No fix was attempted. `viewers_resume_after_both_relays_have_forged_bundles` is expected to fail.
+
+About ten other traces showed no single cause. These mechanisms appeared, and no fix of them was attempted:
 
 - Video waits for a probe of about 1 s and then up to 2 s for a keyframe. Any fault that costs the picture can therefore exceed 3 s. A fix needs
   keyframe requests from relays, with which one viewer's link would raise the rate of keyframes for the whole audience.

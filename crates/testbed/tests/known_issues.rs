@@ -76,6 +76,15 @@ fn every_random_schedule_keeps_p5() {
     assert_p5_holds((91_000_000..91_001_000).map(|seed| simulate_random(seed).report));
 }
 
+/// Only this seed is known to show the stall, so a change of timing can make the test pass without a fix.
+#[test]
+#[should_panic(expected = "after the last fault")]
+fn viewers_resume_after_both_relays_have_forged_bundles() {
+    let scenario = Scenario::parse(include_str!("known-issues/random-140001921.toml")).unwrap();
+    let failures = simulate(&scenario, &FaultConfig::default()).report.list_failures();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
 /// The publisher restarts behind a hop with a round trip of 600 ms and 20% loss.
 #[test]
 #[should_panic(expected = "P5 is violated")]
