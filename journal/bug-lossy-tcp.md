@@ -12,6 +12,7 @@
 | 20% | 200 ms | 35 | 8.7 s |
 
 A join here ends with the first frame of either track. No later gap between frames was longer than the viewer's join.
+Pictures were measured in only one run of the last row, with a debug build: each of six viewers lacked them for 4.9 to 15 s.
 
 **Cause.** A client gives UDP 1 s, and a join without loss then takes about seven round trips. At 20% loss, 36% of these exchanges lose a segment, and wait for the kernel's
 retransmission timeout: 1 s for a SYN, and otherwise at least 200 ms and a round trip, doubling each time. The links' redundancy cannot help, because TCP delivers in order.
