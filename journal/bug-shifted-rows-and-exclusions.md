@@ -18,3 +18,5 @@ cell would refuse `status!=inactive` when all are `active`. `sync` only warns, s
 
 A model tester of that fix found that `# Ben <ben@example.org>` was still read, as were a leading apostrophe and a bracket before a final dot. All are now invalid.
 A second tester found that such a row was then skipped as a title if it stood above the header, which now fails too.
+A model tester's leads, `# Ben,ben@example.org` and `// Ben <ben@example.org>`, were still read, so that `sync` kept Ben. The row's first cell now
+decides too: `commented_row_is_invalid_whatever_its_address_column`. Below a header, `#Ben` without a space stays a value, like `#1001`.

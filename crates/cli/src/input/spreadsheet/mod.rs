@@ -128,6 +128,13 @@ impl Builder {
     }
 
     fn add_row(&mut self, row: &Row, header: Option<&Header>) -> Result<(), String> {
+        if is_commented_out(row, header) {
+            let cause = format!(
+                "{} is commented out; delete the row, or leave only the address",
+                quote_excerpt(row.get_cell(0))
+            );
+            return self.add_invalid_row(row, &cause);
+        }
         let subscriber = header.map_or_else(|| parse_row_without_header(row), |header| parse_row(row, header));
         if let Err(cause) = subscriber.and_then(|subscriber| self.add_member(subscriber, row)) {
             self.add_invalid_row(row, &cause)?;
@@ -196,6 +203,11 @@ fn is_heading_or_comment(row: &Row, header: Option<&Header>) -> Result<bool, Str
         ));
     }
     Ok(false)
+}
+
+/// Returns whether `row` starts with a comment marker. Below a header, `#` without a space starts values such as `#1001`.
+fn is_commented_out(row: &Row, header: Option<&Header>) -> bool {
+    ["//", if header.is_some() { "# " } else { "#" }].iter().any(|marker| row.get_cell(0).starts_with(marker))
 }
 
 fn parse_row(row: &Row, header: &Header) -> Result<Subscriber, String> {

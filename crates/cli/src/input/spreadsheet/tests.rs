@@ -213,3 +213,18 @@ fn enclosed_address_is_not_another_subscriber() {
     assert!(parse_names("'b@x.org\nemail\na@x.org\n", None).is_err(), "a row above the header was skipped");
     assert_eq!(parse_names("o'neil@x.org\nb@[192.0.2.1]\n", None).unwrap(), ["o'neil@x.org", "b@[192.0.2.1]"]);
 }
+
+#[test]
+fn commented_row_is_invalid_whatever_its_address_column() {
+    for text in [
+        "name,email\nA,a@x.org\n# B,b@x.org\n",
+        "name,email\nA,a@x.org\n// B,b@x.org\n",
+        "A,a@x.org\nC,c@x.org\n#B,b@x.org\n",
+        "a@x.org\nc@x.org\n// B <b@x.org>\n",
+        "a@x.org\nc@x.org\n//b@x.org\n",
+    ] {
+        let error = parse_names(text, None).unwrap_err();
+        assert!(error.starts_with("row 3:") && error.contains("commented out"), "{text:?}: {error}");
+    }
+    assert_eq!(parse_names("order,email\n#1001,a@x.org\n#N/A,b@x.org\n", None).unwrap(), ["a@x.org", "b@x.org"]);
+}
