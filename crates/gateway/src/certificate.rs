@@ -11,6 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use x509_parser::certificate::Validity;
 use zeroize::Zeroizing;
 
 /// Why a certificate cannot be used.
@@ -29,12 +30,15 @@ pub enum CertificateError {
     /// The key has an unsupported type, or is not that of the first certificate.
     #[error("the key in {0:?} cannot be used with the certificate: {1}")]
     Mismatch(PathBuf, rustls::Error),
+    /// The certificate in use is within its validity period, and the new one is not.
+    #[error("the certificate in {0:?} has expired or is not valid yet")]
+    OutsideValidity(PathBuf),
 }
 
 #[derive(Debug)]
 struct LoadedCertificate {
     key: Arc<CertifiedKey>,
-    expiry: UnixTime,
+    validity: Validity,
 }
 
 /// A certificate chain and its private key. Handshakes use the newest valid contents of the files.
@@ -56,6 +60,9 @@ impl Certificate {
     pub fn reload_files(&self) -> Result<bool, CertificateError> {
         let new = read_certificate(&self.chain_path, &self.key_path)?;
         let mut loaded = self.loaded.write().unwrap_or_else(PoisonError::into_inner);
+        if loaded.validity.is_valid() && !new.validity.is_valid() {
+            return Err(CertificateError::OutsideValidity(self.chain_path.clone()));
+        }
         let has_changed = loaded.key.cert != new.key.cert;
         *loaded = new;
         Ok(has_changed)
@@ -63,7 +70,8 @@ impl Certificate {
 
     /// Returns the end of the first certificate's validity.
     pub fn get_expiry(&self) -> UnixTime {
-        self.loaded.read().unwrap_or_else(PoisonError::into_inner).expiry
+        let not_after = self.loaded.read().unwrap_or_else(PoisonError::into_inner).validity.not_after;
+        UnixTime(not_after.timestamp().try_into().unwrap_or(0))
     }
 
     /// Returns a TLS configuration that presents this certificate and negotiates `alpn_protocol`.
@@ -90,12 +98,12 @@ fn read_certificate(chain_path: &Path, key_path: &Path) -> Result<LoadedCertific
     let chain = chain.map_err(|_| invalid_chain())?;
     let (_, leaf) =
         x509_parser::parse_x509_certificate(chain.first().ok_or_else(invalid_chain)?).map_err(|_| invalid_chain())?;
-    let expiry = UnixTime(leaf.validity().not_after.timestamp().try_into().unwrap_or(0));
+    let validity = leaf.validity().clone();
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?)
         .map_err(|_| CertificateError::InvalidKey(key_path.to_owned()))?;
     let key = CertifiedKey::from_der(chain, key, &default_provider())
         .map_err(|cause| CertificateError::Mismatch(key_path.to_owned(), cause))?;
-    Ok(LoadedCertificate { key: Arc::new(key), expiry })
+    Ok(LoadedCertificate { key: Arc::new(key), validity })
 }
 
 /// Returns the file without a UTF-8 byte-order mark, which would hide its first section from the PEM parser.

@@ -251,3 +251,25 @@ async fn reload_replaces_the_certificate_only_with_a_valid_one() {
     earlier_client.send(Message::binary(&b"\0\x01x"[..])).await.unwrap();
     assert_eq!(fixture.receive_at_node().await.0, b"x");
 }
+
+#[tokio::test]
+async fn certificate_outside_its_validity_does_not_replace_a_current_one() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let [chain_path, key_path] = ["chain.pem", "key.pem"].map(|name| fixture.files.get_path(name));
+    let write_certificate = |start_year, end_year| {
+        let key = rcgen::KeyPair::generate().unwrap();
+        let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        parameters.not_before = rcgen::date_time_ymd(start_year, 1, 1);
+        parameters.not_after = rcgen::date_time_ymd(end_year, 1, 1);
+        std::fs::write(&chain_path, parameters.self_signed(&key).unwrap().pem()).unwrap();
+        std::fs::write(&key_path, key.serialize_pem()).unwrap();
+    };
+    for (start_year, end_year) in [(2000, 2001), (3000, 3001)] {
+        write_certificate(start_year, end_year);
+        assert!(fixture.certificate.reload_files().is_err(), "valid from {start_year} to {end_year}");
+        assert!(fixture.connect_web_socket(1).await.is_some());
+    }
+    let future_certificate = Certificate::load(&chain_path, &key_path).unwrap();
+    write_certificate(2900, 2901);
+    assert!(future_certificate.reload_files().unwrap());
+}
