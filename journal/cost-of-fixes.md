@@ -22,3 +22,17 @@ One run each on an idle guest with 32 vCPUs, with 7 for each of four zones:
 - The four zones of `busy-night-faults` keep P1 to P5, on 5.19 relay cores.
 - Four zones of `busy-night-dense`, with 13,300 viewers, no longer collapse. After a peak of about 9,200, between 6,849 and 7,606 play from second 60 on, where
   0.2.0 fell from 11,500 to between 4,000 and 5,000. Calls keep 100% of their audio. The aim of 8,000 is missed.
+
+## After the fixes to overload and congestion
+
+`bench capacity-lossy --viewers 3000 --relay-cpus 0` on an idle guest with 32 EPYC vCPUs, alternating `308416a` and `93cfacc`. P1 to P5 held and 100% of the
+frames were delivered in all six runs. The generator's lag was 2 ms at p99.
+
+| Figure | 0.2.0 | Fixed |
+| --- | --- | --- |
+| Relay cores | 0.549, 0.640, 0.543 | 0.732, 0.731, 0.736 |
+| Steady delay at p50, ms | 111, 112, 111 | 132, 125, 134 |
+| Steady delay at p99, ms | 269, 273, 270 | 324, 318, 330 |
+| Slowest join, ms | 540, 590, 624 | 616, 576, 614 |
+
+By the medians, a relay needs 33% more CPU, and frames arrive 21 ms later.
