@@ -19,4 +19,8 @@ cell would refuse `status!=inactive` when all are `active`. `sync` only warns, s
 A model tester of that fix found that `# Ben <ben@example.org>` was still read, as were a leading apostrophe and a bracket before a final dot. All are now invalid.
 A second tester found that such a row was then skipped as a title if it stood above the header, which now fails too.
 A model tester's leads, `# Ben,ben@example.org` and `// Ben <ben@example.org>`, were still read, so that `sync` kept Ben. The row's first cell now
-decides too: `commented_row_is_invalid_whatever_its_address_column`. Below a header, `#Ben` without a space stays a value, like `#1001`.
+decides too: `commented_row_is_invalid_whatever_its_address_column`. Below a header, `#1001` and `#N/A` stay values; the cost is that `#general` does not.
+
+A third tester of the operator's tools found two more. A missing quote merged `"Ben,"active"` into one cell, so `status!=active` removed Ben. The parts of a short
+row's cells are now compared too. And `Former patron` and `wc-cancelled` passed the check for former members, which now reads each word of a column whose heading
+contains "status": `status_with_several_words_marks_a_former_member`.

@@ -13,7 +13,7 @@ const MAX_ROW_LENGTH: u64 = 4 << 20;
 /// The number of non-blank rows in which the header is searched.
 const HEADER_SEARCH_ROW_COUNT: usize = 50;
 /// The candidate delimiters. The last wins a tie.
-const DELIMITERS: [u8; 4] = *b"|\t;,";
+pub const DELIMITERS: [u8; 4] = *b"|\t;,";
 /// Headings of the address column, after [`normalize_heading`].
 const ADDRESS_HEADINGS: [&str; 6] = ["email", "emails", "emailaddress", "emailaddresses", "emailadresse", "mail"];
 const PUBLIC_KEY_HEADING: &str = "publickey";

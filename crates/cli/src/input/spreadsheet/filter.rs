@@ -6,7 +6,7 @@ use std::str::FromStr;
 use blindrelay_client::names::fold_text;
 
 use crate::input::names::quote_excerpt;
-use crate::input::rows::{Header, Row, Rows, is_address_cell, normalize_heading};
+use crate::input::rows::{DELIMITERS, Header, Row, Rows, find_cells, is_address_cell, normalize_heading};
 
 /// The values, after [`normalize_heading`], with which membership and mailing systems mark a former member.
 const LAPSED_VALUES: [&str; 20] = [
@@ -91,11 +91,15 @@ struct ColumnFilter<'a> {
 }
 
 impl ColumnFilter<'_> {
-    /// Returns whether a listed value would be in the column if the `missing_count` cells that `row` lacks came before it.
+    /// Returns whether a listed value would be in the column if the `missing_count` cells that `row` lacks came before it,
+    /// or if a missing quote had not merged several cells.
     fn has_shifted_value(&self, row: &Row, missing_count: usize) -> bool {
-        let is_listed = |index| self.filter.values.contains(&normalize_value(row.get_cell(index)));
-        let mut indexes = self.index.saturating_sub(missing_count)..self.index.min(row.cells.len());
-        indexes.any(is_listed) && !is_listed(self.index)
+        let is_listed = |text: &str| self.filter.values.contains(&normalize_value(text));
+        let mut indexes = self.index.saturating_sub(missing_count)..row.cells.len().min(self.index + 1);
+        let has_listed_part = |cell: &str| is_listed(cell) || cell.split(DELIMITERS.map(char::from)).any(is_listed);
+        missing_count > 0
+            && indexes.any(|index| has_listed_part(row.get_cell(index)))
+            && !is_listed(row.get_cell(self.index))
     }
 }
 
@@ -104,6 +108,8 @@ pub struct RowSelector<'a> {
     columns: Vec<ColumnFilter<'a>>,
     /// The cell count of the header, or of the narrowest row if that is wider: some exports end rows with a delimiter.
     max_cell_count: usize,
+    /// The columns whose heading contains "status", in which each word of a cell counts.
+    status_indexes: BTreeSet<usize>,
 }
 
 impl<'a> RowSelector<'a> {
@@ -121,7 +127,10 @@ impl<'a> RowSelector<'a> {
             let cell_counts = Vec::from_iter(cell_counts);
             cell_counts.iter().copied().min().filter(|_| cell_counts.len() > 1).unwrap_or(0).max(header_row.cells.len())
         });
-        filters.iter().map(bind_filter).collect::<Result<_, String>>().map(|columns| Self { columns, max_cell_count })
+        let is_status_heading = |heading: &str| normalize_heading(heading).contains("status");
+        let status_indexes = header.iter().flat_map(|header| find_cells(&header.row, is_status_heading)).collect();
+        let columns = filters.iter().map(bind_filter).collect::<Result<_, String>>()?;
+        Ok(Self { columns, max_cell_count, status_indexes })
     }
 
     /// Returns whether every filter accepts `row`, or why its cells may not be under their headings.
@@ -192,8 +201,15 @@ impl<'a> RowSelector<'a> {
         let is_listed = |index| self.columns.iter().any(|column| column.index == index && !column.filter.is_negated);
         let is_lapsed =
             |cell: &str| cell.len() <= MAX_STATUS_LENGTH && LAPSED_VALUES.contains(&&*normalize_heading(cell));
-        let Some((index, cell)) =
-            row.cells.iter().enumerate().find(|(index, cell)| is_lapsed(cell) && !is_listed(*index))
+        let has_lapsed_word = |index, cell: &str| {
+            self.status_indexes.contains(&index)
+                && cell.split(|character: char| !character.is_alphanumeric()).any(is_lapsed)
+        };
+        let Some((index, cell)) = row
+            .cells
+            .iter()
+            .enumerate()
+            .find(|(index, cell)| (is_lapsed(cell) || has_lapsed_word(*index, cell)) && !is_listed(*index))
         else {
             return Ok(());
         };

@@ -205,9 +205,11 @@ fn is_heading_or_comment(row: &Row, header: Option<&Header>) -> Result<bool, Str
     Ok(false)
 }
 
-/// Returns whether `row` starts with a comment marker. Below a header, `#` without a space starts values such as `#1001`.
+/// Returns whether `row` starts with a comment marker. Below a header, codes such as `#1001` and `#N/A` are values.
 fn is_commented_out(row: &Row, header: Option<&Header>) -> bool {
-    ["//", if header.is_some() { "# " } else { "#" }].iter().any(|marker| row.get_cell(0).starts_with(marker))
+    let cell = row.get_cell(0);
+    let is_code = || cell.len() > 1 && cell.bytes().all(|byte| byte.is_ascii_graphic() && !byte.is_ascii_lowercase());
+    cell.starts_with("//") || (cell.starts_with('#') && !(header.is_some() && is_code()))
 }
 
 fn parse_row(row: &Row, header: &Header) -> Result<Subscriber, String> {

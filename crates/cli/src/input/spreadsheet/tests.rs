@@ -182,6 +182,9 @@ fn short_row_is_invalid_if_a_missing_cell_would_change_its_selection() {
         ("b@x.org,active,gold", "status!=active"),
         ("b@x.org,active", "status!=active"),
         ("b@x.org,free", "plan!=free"),
+        (r#""b@x.org","B,"active","gold""#, "status!=active"),
+        (r#""b@x.org","B","active,"gold""#, "status!=active"),
+        (r#""b@x.org","B","active,"free""#, "plan!=free"),
     ] {
         let error = parse_filtered(&create_text(row), &[filter]).unwrap_err();
         assert!(error.starts_with("row 3: its cell count is"), "{row}, {filter}: {error}");
@@ -218,6 +221,7 @@ fn enclosed_address_is_not_another_subscriber() {
 fn commented_row_is_invalid_whatever_its_address_column() {
     for text in [
         "name,email\nA,a@x.org\n# B,b@x.org\n",
+        "name,email\nA,a@x.org\n#Ben,b@x.org\n",
         "name,email\nA,a@x.org\n// B,b@x.org\n",
         "A,a@x.org\nC,c@x.org\n#B,b@x.org\n",
         "a@x.org\nc@x.org\n// B <b@x.org>\n",
@@ -227,4 +231,13 @@ fn commented_row_is_invalid_whatever_its_address_column() {
         assert!(error.starts_with("row 3:") && error.contains("commented out"), "{text:?}: {error}");
     }
     assert_eq!(parse_names("order,email\n#1001,a@x.org\n#N/A,b@x.org\n", None).unwrap(), ["a@x.org", "b@x.org"]);
+}
+
+#[test]
+fn status_with_several_words_marks_a_former_member() {
+    for status in ["Former patron", "wc-cancelled", "incomplete_expired"] {
+        let error = parse_filtered(&format!("email,Patron Status\na@x.org,{status}\n"), &[]).unwrap_err();
+        assert!(error.contains("former members"), "{status}: {error}");
+    }
+    assert_eq!(parse_filtered("email,job\na@x.org,Former editor\n", &[]).unwrap(), ["a@x.org"]);
 }
