@@ -33,7 +33,7 @@ pub fn format_states(workspace: &Workspace) -> String {
 }
 
 #[track_caller]
-fn record_local_list(workspace: &Workspace, names: &str) -> Value {
+pub fn record_local_list(workspace: &Workspace, names: &str) -> Value {
     workspace.run_json(&prepare_sync(workspace, names, "--record-local-list --yes"))
 }
 
@@ -45,7 +45,7 @@ fn back_up_database(cluster: &mut Cluster) -> Workspace {
 }
 
 /// Replaces the only node's database with that of `backup`, or deletes it, and accepts the loss.
-fn lose_database(cluster: &mut Cluster, backup: Option<&Workspace>) {
+pub fn lose_database(cluster: &mut Cluster, backup: Option<&Workspace>) {
     let node = &mut cluster.roster[0];
     node.kill_process();
     std::fs::remove_file(node.workspace.get_path("roster.redb")).unwrap();
@@ -368,6 +368,28 @@ fn recovery_restores_a_revocation_that_every_node_has_lost() {
     // Without a push, the nodes are as after a restore.
     cluster.run_command("credential revoke stolen");
     lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    outdated.assert_failure("subscriber list --channel news --credential stolen.key", 4, "revoked");
+}
+
+#[test]
+fn recovery_restores_a_revocation_from_a_fork() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create administrator --name stolen");
+    issue_ticket(&cluster, "add", "ada");
+    let outdated = cluster.copy_files();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    let backup = back_up_database(&mut cluster);
+    cluster.write_file("manifest", outdated.read_file("manifest"));
+    for command in ["credential revoke stolen", "manifest pull", "manifest push"] {
+        cluster.run_command(command);
+    }
+    cluster.relays[0].kill_process();
+    cluster.roster[0].kill_process();
+    cluster.roster[0].workspace = backup;
+    cluster.roster[0].workspace.run_command("roster --accept-data-loss");
+    cluster.roster[0].start_process("");
     record_local_list(&cluster, "ada");
     outdated.assert_failure("subscriber list --channel news --credential stolen.key", 4, "revoked");
 }

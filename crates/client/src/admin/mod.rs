@@ -183,7 +183,7 @@ impl Admin {
             statuses.filter(|status| !trust.manifest_id().has_news_for(status.stored_manifest)).count()
                 > reports.len() / 2
         };
-        if has_majority(&reports) || local.revoked.iter().all(|key| applied.revoked.contains(key)) {
+        if has_majority(&reports) || trust.list_revoked_keys().all(|key| applied.revoked.contains(key)) {
             return Ok(true);
         }
         if local.relays != applied.relays || local.roster != applied.roster {
