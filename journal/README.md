@@ -137,6 +137,10 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-list-lacks-serial-of-readmission](bug-list-lacks-serial-of-readmission.md) | A removal missed a readmitted ticket after the roster's databases went back |
 | [bug-list-limit-after-issue](bug-list-limit-after-issue.md) | An import exceeded the list's limit after it had issued everything |
 | [bug-listed-states](bug-listed-states.md) | Lists showed void tickets and revoked credentials as active |
+| [bug-recovery-omits-fork-revocation](bug-recovery-omits-fork-revocation.md) | The recovery did not restore a revocation from a fork |
+| [bug-failed-renewal-shows-active](bug-failed-renewal-shows-active.md) | A failed renewal made expired members `active` in other directories |
+| [bug-valid-ticket-listed-as-void](bug-valid-ticket-listed-as-void.md) | A member whose ticket played was listed as `expired` or `issuer-revoked` |
+| [bug-sync-omits-expired-members](bug-sync-omits-expired-members.md) | `sync` did not name expired members whose first ticket was from another list |
 | [bug-listener-error-discards-output](bug-listener-error-discards-output.md) | A listener that stopped for an error discarded confirmed frames |
 | [bug-listener-outage-frees-line](bug-listener-outage-frees-line.md) | A reporter's outage gave a live source's line to a second holder |
 | [bug-listening-reporter-absent](bug-listening-reporter-absent.md) | A listening reporter was reported as absent |

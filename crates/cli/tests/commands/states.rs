@@ -1,10 +1,106 @@
 //! The states that `subscriber list` and `credential list` report, and the lists that commands refuse.
 
-use blindrelay_client::store::{Record, SubscriberList};
+use blindrelay_client::store::{CredentialFile, Record, SubscriberList, TicketFile};
+use blindrelay_net::get_now;
 use serde_json::json;
 
-use crate::recovery::{format_states, issue_ticket, prepare_sync, remove_subscriber};
-use crate::support::{Cluster, wait_until};
+use crate::recovery::{format_states, issue_ticket, lose_database, prepare_sync, record_local_list, remove_subscriber};
+use crate::support::{BINARY, Cluster, Workspace, wait_until};
+
+/// Runs a renewal for `ada@example.org` that fails when it writes the ticket.
+fn run_failing_renewal(workspace: &Workspace, validity: &str) {
+    let arguments = format!("subscriber add ada@example.org --channel news --reissue --valid-for {validity}");
+    let mut command = workspace.create_command(BINARY, &arguments);
+    let output = command.stdout(std::fs::File::options().write(true).open("/dev/full").unwrap()).output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("No space"), "{output:?}");
+}
+
+/// Like [`issue_ticket`], but returns once the ticket has expired.
+fn issue_expired_ticket(workspace: &Workspace, command: &str, ticket_name: &str) {
+    issue_ticket(workspace, &format!("{command} --valid-for 1s"), ticket_name);
+    let expiry = TicketFile::load(workspace.get_path(ticket_name)).unwrap().ticket.get_unverified().expiry;
+    wait_until(|| get_now().wall >= expiry, || format!("{ticket_name} has not expired"));
+}
+
+/// Asserts that `list` and `sync` report the only member, Ada, as unverified and due for a renewal.
+#[track_caller]
+fn assert_unverified_and_due(workspace: &Workspace) {
+    assert_eq!(format_states(workspace), "ada unverified");
+    let stderr = workspace.run_to_exit("subscriber list --channel news").1.get_stderr();
+    assert!(stderr.contains("1 ticket expired"), "no warning: {stderr}");
+    let arguments = prepare_sync(workspace, "ada", "--dry-run");
+    assert!(workspace.run_command(&arguments).contains("ada@example.org"));
+    let plan = workspace.run_json(&arguments);
+    assert_eq!((&plan["expired"], &plan["unverified"]), (&json!([]), &json!(["ada@example.org"])));
+}
+
+#[test]
+fn failed_renewal_is_not_a_valid_ticket_in_another_directory() {
+    let cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_expired_ticket(&cluster, "add", "ada");
+    run_failing_renewal(&other, "1y");
+    assert_unverified_and_due(&cluster);
+    other.write_file("members.csv", "ada@example.org\n");
+    other.run_command("subscriber import members.csv --channel news --reissue -o renewed.csv");
+    assert_eq!(format_states(&cluster), "ada active");
+    assert_eq!(cluster.run_json(&prepare_sync(&cluster, "ada", "--dry-run"))["unverified"], json!([]));
+}
+
+#[test]
+fn repeated_renewal_is_not_a_first_ticket() {
+    let cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    run_failing_renewal(&other, "1s");
+    issue_expired_ticket(&other, "add --reissue", "ada-2");
+    assert_unverified_and_due(&other);
+    assert_eq!(format_states(&cluster), "ada active");
+}
+
+#[test]
+fn repeated_issue_is_not_a_first_ticket_if_another_directory_preceded_it() {
+    let cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    // This is the list of an `add` that was killed before its first write to the roster.
+    let mut list = SubscriberList::load(other.get_path("news.subscribers")).unwrap();
+    list.insert_entry("ada@example.org").is_undelivered = true;
+    let key = CredentialFile::load(other.get_path("administrator.key")).unwrap().derive_list_key();
+    other.write_file("news.subscribers", list.to_sealed_text(&key).as_bytes());
+    issue_ticket(&cluster, "add", "ada");
+    issue_expired_ticket(&other, "add", "ada-2");
+    assert_unverified_and_due(&other);
+}
+
+#[test]
+fn renewal_after_a_data_loss_does_not_hide_a_lost_renewal() {
+    let mut cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_expired_ticket(&cluster, "add", "ada");
+    issue_ticket(&other, "add --reissue", "ada-2");
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    record_local_list(&other, "ada");
+    issue_expired_ticket(&cluster, "add --reissue", "ada-3");
+    assert_unverified_and_due(&cluster);
+}
+
+#[test]
+fn sync_names_unverified_members_whose_known_tickets_are_expired_or_void() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create administrator --name second");
+    let other = cluster.copy_files();
+    ["ada", "ben", "cy"].iter().for_each(|name| issue_ticket(&other, "add", name));
+    issue_expired_ticket(&cluster, "add --reissue", "ada");
+    issue_ticket(&cluster, "add --reissue --credential second.key", "ben");
+    cluster.run_command("credential revoke second");
+    let plan = cluster.run_json(&prepare_sync(&cluster, "ada ben cy", ""));
+    assert_eq!(plan["unverified"], json!(["ada@example.org", "ben@example.org"]));
+    // A new list has no entry for Ada, but the roster has her renewal.
+    std::fs::remove_file(cluster.get_path("news.subscribers")).unwrap();
+    cluster.run_command("channel create news");
+    assert_eq!(cluster.run_json(&prepare_sync(&cluster, "ada ben cy", ""))["unverified"], json!(["ada@example.org"]));
+}
 
 #[test]
 fn state_follows_the_tickets_of_every_directory() {

@@ -20,11 +20,21 @@ const GAP_READMISSIONS: &str = "blindrelay gap readmissions";
 const ALIASES: &str = "blindrelay aliases";
 /// The set of the first 16 bytes of the signing keys that have renewed a ticket.
 const ISSUERS: &str = "blindrelay issuers";
-/// One table for each issuer: the latest expiry of a renewal, by [`get_renewal_key`].
+/// One table for each issuer: the latest expiry of a renewal, by [`get_renewal_key`]. The state is `Unknown` until the
+/// delivery of that ticket is confirmed.
 const RENEWALS: &str = "blindrelay renewals";
 /// A member of every set that is not empty. Reading it saves the listing of an empty set, which scans a node's log.
 const SENTINEL: SubscriberId = SubscriberId([0; 16]);
 const HALF_ID_LENGTH: usize = 8;
+
+/// What the roster records about the renewals and the readmission of one subscriber.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Renewal {
+    /// The latest expiry of a ticket that is known to be delivered.
+    pub expiry: Option<UnixTime>,
+    /// The latest expiry of a ticket that may not exist. Its record replaces any earlier one of the same issuer.
+    pub unconfirmed_expiry: Option<UnixTime>,
+}
 
 pub(super) fn get_table_id(context: &str, parts: &[&[u8]]) -> StreamId {
     StreamId(truncate(&hash_parts(context, parts)))
@@ -133,6 +143,7 @@ impl RosterClient {
     }
 
     /// Records that `issuer` gives further tickets until `expiry` to `subscribers`, each with its next serial.
+    /// `is_delivered` confirms an earlier call with the same values.
     pub async fn record_renewals(
         &self,
         timeout: Duration,
@@ -140,37 +151,43 @@ impl RosterClient {
         issuer: &VerifyingKey,
         subscribers: &[(SubscriberId, Serial)],
         expiry: UnixTime,
+        is_delivered: bool,
     ) -> Result<(), AdminError> {
         if subscribers.is_empty() {
             return Ok(());
         }
         let issuer = get_issuer_id(issuer);
-        self.extend_set(timeout, get_table_id(ISSUERS, &[&channel.0]), [issuer].into()).await?;
-        let value = create_value(expiry.0.try_into().unwrap_or(u32::MAX));
+        let mut value = create_value(expiry.0.try_into().unwrap_or(u32::MAX));
+        if !is_delivered {
+            self.extend_set(timeout, get_table_id(ISSUERS, &[&channel.0]), [issuer].into()).await?;
+            value.state = SubscriberState::Unknown;
+        }
         let entries = subscribers.iter().map(|subscriber| (get_renewal_key(subscriber), value)).collect();
         self.merge_registers(timeout, get_table_id(RENEWALS, &[&channel.0, &issuer.0]), entries).await
     }
 
-    /// Returns the latest expiry of a renewal for each of `subscribers`, among the issuers that `trust` does not revoke.
+    /// Returns the renewals of each of `subscribers`, among the issuers that `trust` does not revoke.
     pub async fn read_renewals(
         &self,
         timeout: Duration,
         channel: StreamId,
         trust: &Trust,
         subscribers: &[(SubscriberId, Serial)],
-    ) -> Result<Vec<Option<UnixTime>>, AdminError> {
+    ) -> Result<Vec<Renewal>, AdminError> {
         let revoked_issuers: BTreeSet<_> = trust.list_revoked_keys().map(get_issuer_id).collect();
         let mut issuers = self.read_set(timeout, get_table_id(ISSUERS, &[&channel.0])).await?;
         issuers.retain(|issuer| !revoked_issuers.contains(issuer));
-        let mut expiries = vec![None; subscribers.len()];
+        let mut renewals = vec![Renewal::default(); subscribers.len()];
         for issuer in issuers {
             let keys = subscribers.iter().map(get_renewal_key).collect();
             let values = self.read_registers(timeout, get_table_id(RENEWALS, &[&channel.0, &issuer.0]), keys).await?;
-            for (expiry, value) in expiries.iter_mut().zip(values).filter(|(_, value)| *value != Register::default()) {
+            for (renewal, value) in renewals.iter_mut().zip(values).filter(|(_, value)| *value != Register::default()) {
+                let is_delivered = value.state == SubscriberState::Active;
+                let expiry = if is_delivered { &mut renewal.expiry } else { &mut renewal.unconfirmed_expiry };
                 *expiry = Some(UnixTime(value.revoked_serial.0.into())).max(*expiry);
             }
         }
-        Ok(expiries)
+        Ok(renewals)
     }
 }
 

@@ -25,6 +25,7 @@ pub use blindrelay_session::message::{Refusal as RelayRefusal, RelayStatus};
 use zeroize::Zeroizing;
 
 use self::aliases::Aliases;
+pub use self::auxiliary::Renewal;
 pub use self::relay_probe::RelayReport;
 use self::relay_probe::{ProbeConfig, RelayProbe};
 use self::roster::RosterClient;

@@ -1,9 +1,9 @@
 //! The operations with which an application keeps a copy of the roster's registers, and restores them after a loss.
 
-use blindrelay_proto::{Serial, StreamId, SubscriberId, UnixTime};
+use blindrelay_proto::{Serial, StreamId, SubscriberId};
 use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL};
 
-use super::{Admin, AdminError, Register};
+use super::{Admin, AdminError, Register, Renewal};
 
 impl Admin {
     /// Returns the register of each of the pseudonyms `ids`, in order.
@@ -52,13 +52,13 @@ impl Admin {
         self.roster.record_gap_issues(self.timeout, channel, tickets).await
     }
 
-    /// Returns the latest expiry among the renewals and the readmission of each of `subscribers`, given with its current
+    /// Returns the latest expiries among the renewals and the readmission of each of `subscribers`, given with its current
     /// register, since its last removal. Tickets of revoked administrators do not count.
     pub async fn read_renewals(
         &self,
         channel: StreamId,
         subscribers: &[(SubscriberId, Register)],
-    ) -> Result<Vec<Option<UnixTime>>, AdminError> {
+    ) -> Result<Vec<Renewal>, AdminError> {
         let subscribers: Vec<_> = subscribers.iter().map(|(id, register)| (*id, register.get_next_serial())).collect();
         self.roster.read_renewals(self.timeout, channel, &self.get_newest_trust(), &subscribers).await
     }

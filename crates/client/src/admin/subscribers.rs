@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
+use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime, VerifyingKey};
 
 use super::roster::Aliased;
 use super::tickets::{Batch, TicketRequest};
@@ -18,6 +18,8 @@ pub struct IssuedTickets {
     pub registers: BTreeMap<SubscriberId, Register>,
     /// The gap serial that the issue read, or 0 if there is no ticket.
     pub gap_serial: Serial,
+    /// The pseudonym and next serial of each subscriber who was renewed or readmitted, for [`Admin::confirm_renewals`].
+    pub renewals: Vec<(SubscriberId, Serial)>,
 }
 
 impl Admin {
@@ -46,7 +48,7 @@ impl Admin {
         subscribers: &[Subscriber],
         expiry: UnixTime,
     ) -> Result<Vec<Option<TicketFile>>, AdminError> {
-        Ok(self.create_tickets(channel, subscribers, expiry, false).await?.tickets)
+        self.create_confirmed_tickets(channel, subscribers, expiry, false).await
     }
 
     /// Undoes any removal of `subscribers`, and returns a ticket for each, in order. Their removed tickets stay void.
@@ -56,7 +58,7 @@ impl Admin {
         subscribers: &[Subscriber],
         expiry: UnixTime,
     ) -> Result<Vec<TicketFile>, AdminError> {
-        let tickets = self.create_tickets(channel, subscribers, expiry, true).await?.tickets;
+        let tickets = self.create_confirmed_tickets(channel, subscribers, expiry, true).await?;
         check_none_is_removed(subscribers, tickets.iter().map(Option::is_none))?;
         Ok(tickets.into_iter().flatten().collect())
     }
@@ -161,7 +163,8 @@ impl Admin {
     }
 
     /// Like [`issue_or_skip`](Self::issue_or_skip), but also returns the values that determined the serials. With
-    /// `is_readmission`, it undoes any removal of `subscribers`.
+    /// `is_readmission`, it undoes any removal of `subscribers`. Call [`confirm_renewals`](Self::confirm_renewals) once
+    /// the tickets are stored.
     pub async fn create_tickets(
         &self,
         channel: StreamId,
@@ -191,8 +194,7 @@ impl Admin {
             self.lift_suspensions(channel, &issued).await?;
         }
         let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued, &readmitted_ids).await?;
-        let issuer = &self.signer.credential.get_unverified().identity.signing;
-        self.roster.record_renewals(self.timeout, channel, issuer, &renewed, expiry).await?;
+        self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &renewed, expiry, false).await?;
         let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {
             let serial = issuance.serial?.max(min_serial);
             Some(TicketRequest { id: id.canonical, serial, public_key: subscriber.public_key })
@@ -212,8 +214,35 @@ impl Admin {
         Ok(IssuedTickets {
             registers: registers.collect(),
             gap_serial: min_serial,
+            renewals: renewed,
             tickets: batch.sign_tickets().await?,
         })
+    }
+
+    /// Records that the tickets of [`IssuedTickets::renewals`], which were created with `expiry`, are delivered.
+    pub async fn confirm_renewals(
+        &self,
+        channel: StreamId,
+        renewals: &[(SubscriberId, Serial)],
+        expiry: UnixTime,
+    ) -> Result<(), AdminError> {
+        self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), renewals, expiry, true).await
+    }
+
+    async fn create_confirmed_tickets(
+        &self,
+        channel: StreamId,
+        subscribers: &[Subscriber],
+        expiry: UnixTime,
+        is_readmission: bool,
+    ) -> Result<Vec<Option<TicketFile>>, AdminError> {
+        let issued = self.create_tickets(channel, subscribers, expiry, is_readmission).await?;
+        self.confirm_renewals(channel, &issued.renewals, expiry).await?;
+        Ok(issued.tickets)
+    }
+
+    fn get_signing_key(&self) -> &VerifyingKey {
+        &self.signer.credential.get_unverified().identity.signing
     }
 }
 

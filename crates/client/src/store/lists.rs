@@ -193,7 +193,7 @@ pub struct SubscriberEntry {
     /// For each issuer, the ticket with the latest expiry that was issued with this list since the last removal.
     /// Format versions 1 and 2 recorded only `expiry`.
     pub tickets: Vec<ListedTicket>,
-    /// Whether the subscriber already had a ticket from another list when the first of `tickets` was issued.
+    /// Whether a ticket that neither this list nor the roster records may have preceded one of `tickets`.
     pub has_unlisted_ticket: bool,
 }
 

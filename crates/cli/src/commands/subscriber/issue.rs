@@ -5,6 +5,7 @@
 //! The list also bounds a ticket's serial before the ticket is written, so a removal voids it whatever the roster loses.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
@@ -22,6 +23,7 @@ use super::rollback::restore_lost_registers;
 use super::store::{
     Standing, SubscriberStore, add_spellings, create_unknown_channel_error, create_unknown_names_error, read_standings,
 };
+use super::validity::are_all_tickets_known;
 use super::{SingleTicketOptions, TicketOptions};
 use crate::commands::delivery::SecretDestination;
 use crate::context::{AdminSession, Context, ExpiryPolicy};
@@ -44,6 +46,10 @@ struct Delivery<'a> {
     gap_serial: Serial,
     public_key: Option<PublicIdentity>,
     is_renewal: bool,
+    /// Whether an earlier issue since the last removal is recorded, even an interrupted one.
+    has_earlier_issue: bool,
+    /// The subscriber's serial in [`IssuedTickets::renewals`], if there is one.
+    renewal_serial: Option<Serial>,
 }
 
 impl Delivery<'_> {
@@ -135,19 +141,34 @@ impl Issuer {
                 if !delivery.is_renewal && list.registers.contains_key(&suspension_key) {
                     list.merge_register(suspension_key, SuspensionState::Lifted.to_register());
                 }
-                let is_void = delivery.serial <= list.get_register(&delivery.id).revoked_serial;
+                let revoked_serial = list.get_register(&delivery.id).revoked_serial;
                 let entry = list.insert_entry(delivery.name);
                 entry.is_undelivered = false;
                 // Another command has removed the subscriber since the issue.
-                if is_void {
+                if delivery.serial <= revoked_serial {
                     continue;
                 }
-                entry.has_unlisted_ticket |= delivery.is_renewal && entry.expiry.is_none();
+                entry.has_unlisted_ticket |=
+                    delivery.has_earlier_issue && !are_all_tickets_known(entry, revoked_serial, delivery.gap_serial);
                 entry.record_ticket(delivery.serial, self.expiry, issuer_index);
                 entry.public_key = delivery.public_key;
             }
         };
         self.store.update_list(LOCK_TIMEOUT, change).context("the tickets were written, but the list does not show it")
+    }
+
+    /// Records `deliveries` in the list, and then in the roster. The tickets are valid without the latter.
+    async fn confirm_deliveries(&self, context: &Context, deliveries: &[Delivery<'_>]) -> Result<()> {
+        self.record_delivery(deliveries)?;
+        let renewals: Vec<_> =
+            deliveries.iter().filter_map(|delivery| Some((delivery.id, delivery.renewal_serial?))).collect();
+        if let Err(cause) = self.session.admin.confirm_renewals(self.list.get_channel(), &renewals, self.expiry).await {
+            context.output.print_warning(format_args!(
+                "the tickets were written, but other directories may list their holders as unverified: {cause}"
+            ));
+        }
+        self.session.store_manifest(context);
+        Ok(())
     }
 
     /// Returns the subscriber's own key from the list, unless a removal has voided the tickets for it: the key may have
@@ -206,13 +227,16 @@ impl Issuer {
         let requests: Vec<_> = subscribers.iter().zip(&records).map(apply_stored_key).collect();
         let admin = &self.session.admin;
         let channel = self.list.get_channel();
-        let IssuedTickets { tickets, registers, gap_serial: issue_gap_serial } =
+        let IssuedTickets { tickets, registers, gap_serial: issue_gap_serial, renewals } =
             admin.create_tickets(channel, &requests, self.expiry, is_readmission).await.context(NO_TICKET)?;
+        let renewal_serials = BTreeMap::from_iter(renewals);
         let player_url = self.player_url.as_ref();
         let format_optional =
             |ticket: &Option<TicketFile>| ticket.as_ref().map(|ticket| format_ticket(ticket, player_url));
         let add_delivery = |(index, text): (usize, Option<_>)| {
             let (file, record) = (tickets[index].as_ref()?, &records[index]);
+            let renewal_serial = renewal_serials.get(&record.id).copied();
+            let is_renewal = record.standing == Standing::Active;
             let delivery = Delivery {
                 name: &subscribers[index].name,
                 id: record.id,
@@ -220,7 +244,9 @@ impl Issuer {
                 serial: file.ticket.get_unverified().serial,
                 gap_serial: gap_serial.max(issue_gap_serial),
                 public_key: requests[index].public_key,
-                is_renewal: record.standing == Standing::Active,
+                is_renewal,
+                has_earlier_issue: is_renewal || (renewal_serial.is_some() && !record.standing.requires_readmission()),
+                renewal_serial,
             };
             Some((text?, delivery))
         };
@@ -262,8 +288,7 @@ impl Issuer {
             }
         }
         table.commit()?;
-        self.record_delivery(&delivered)?;
-        self.session.store_manifest(context);
+        self.confirm_deliveries(context, &delivered).await?;
         Ok(skipped)
     }
 
@@ -283,9 +308,7 @@ impl Issuer {
             context.output.print_warning("the ticket is for the subscriber's own key, so it is not a link");
         }
         deliver(text)?;
-        self.record_delivery(&[delivery])?;
-        self.session.store_manifest(context);
-        Ok(())
+        self.confirm_deliveries(context, &[delivery]).await
     }
 
     async fn run_single_issue(

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::admin::{Admin, SubscriberState};
+use blindrelay_client::admin::{Admin, Renewal, SubscriberState};
 use blindrelay_client::store::{CredentialFile, SubscriberEntry, SubscriberList};
 use blindrelay_net::Blocking;
 use blindrelay_proto::Serial;
@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::ChannelOptions;
 use super::records::{Comparison, SubscriberRecord};
 use super::store::{Standing, SubscriberStore, add_spellings};
-use super::validity::{EXPIRED, EntryState, TicketChecker, get_migrated_expiry};
+use super::validity::{EXPIRED, EntryState, TicketChecker, UNVERIFIED, get_migrated_expiry};
 use crate::context::{Context, ExpiryPolicy, read_trust};
 use crate::expiry::{format_time, is_expired, is_expiring};
 use crate::failure::failure;
@@ -52,7 +52,7 @@ pub async fn list_subscribers(context: &Context, options: ListOptions) -> Result
         let checker = TicketChecker { list: &list, trust: trust.as_ref(), gap_serial: list.gap_serial };
         let get_state = |entry: &SubscriberEntry| {
             let state = if entry.is_removed { SubscriberState::Removed } else { SubscriberState::Active };
-            checker.get_state(entry, Standing::new(state, Some(entry)), Serial(0), None)
+            checker.get_state(entry, Standing::new(state, Some(entry)), Serial(0), Renewal::default())
         };
         return print_list(context, &list, &list.entries.values().map(get_state).collect::<Vec<_>>(), options.csv);
     }
@@ -95,26 +95,27 @@ async fn query_roster(context: &Context, admin: &Admin, list: &SubscriberList) -
         ));
     }
     let subscribers: Vec<_> = comparison.records.iter().map(|record| (record.id, record.register)).collect();
-    let renewal_expiries = admin.read_renewals(list.get_channel(), &subscribers).await?;
+    let renewals = admin.read_renewals(list.get_channel(), &subscribers).await?;
     let checker = TicketChecker { list, trust: Some(&trust), gap_serial: comparison.gap_serial };
-    let get_state = |((entry, record), renewal_expiry): ((_, &SubscriberRecord), _)| {
-        let state = checker.get_state(entry, record.standing, record.register.revoked_serial, renewal_expiry);
+    let get_state = |((entry, record), renewal): ((_, &SubscriberRecord), _)| {
+        let state = checker.get_state(entry, record.standing, record.register.revoked_serial, renewal);
         let is_readmission_lost = record.is_history_lost() && record.standing != Standing::RemovalLost;
         if is_readmission_lost { EntryState { label: READMISSION_LOST, ..state } } else { state }
     };
-    Ok(list.entries.values().zip(&comparison.records).zip(renewal_expiries).map(get_state).collect())
+    Ok(list.entries.values().zip(&comparison.records).zip(renewals).map(get_state).collect())
 }
 
 fn print_list(context: &Context, list: &SubscriberList, states: &[EntryState], is_csv: bool) -> Result<()> {
-    let select_states = |labels: [&'static str; 2]| states.iter().filter(move |state| labels.contains(&state.label));
-    let is_due = |state: &&EntryState| state.expiry.is_some_and(is_expiring);
-    if let count @ 1.. = select_states([Standing::Active.get_label(), EXPIRED]).filter(is_due).count() {
+    let holder_labels = [Standing::Active.get_label(), EXPIRED, UNVERIFIED];
+    let is_due = |state: &&EntryState| holder_labels.contains(&state.label) && state.expiry.is_some_and(is_expiring);
+    if let count @ 1.. = states.iter().filter(is_due).count() {
         let tickets = format_count(count, "ticket");
         context
             .output
             .print_warning(format_args!("{tickets} expired or expiring within 30 days; renew with --reissue"));
     }
-    if let count @ 1.. = select_states([Standing::RemovalLost.get_label(), READMISSION_LOST]).count() {
+    let lost_labels = [Standing::RemovalLost.get_label(), READMISSION_LOST];
+    if let count @ 1.. = states.iter().filter(|state| lost_labels.contains(&state.label)).count() {
         let records = format_count(count, "record");
         context.output.print_warning(format_args!(
             "the roster has lost {records}, so removed tickets may play; run `subscriber sync`"

@@ -71,6 +71,8 @@ struct Plan<'a> {
     unchanged: Vec<&'a Member>,
     /// Those of the unchanged members whose tickets have expired or are from a revoked administrator.
     expired_names: Vec<&'a str>,
+    /// The same, for those who may have another ticket that the local list and the roster do not confirm.
+    unverified_names: Vec<&'a str>,
     /// Holders who are not members, by the names in the local list.
     absent_names: Vec<String>,
     /// Holders who are not members and whom the local list does not name.
@@ -115,7 +117,7 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     let mut plan = create_plan(&issuer.list, &spreadsheet.members, &names, &comparison.records, &holders, is_recovery);
     plan.repeated_ids = comparison.find_lost_ids(admin, &issuer.list).await.context(UNKNOWN_HOLDERS)?;
     (plan.suspended_names, plan.disputed_names, plan.is_confirming) = (suspended_names, disputed_names, options.yes);
-    plan.expired_names =
+    (plan.expired_names, plan.unverified_names) =
         find_expired_names(admin, &issuer.list, member_names, &comparison).await.context(UNKNOWN_HOLDERS)?;
 
     let mut value = plan.to_json(options.readmit);
@@ -291,6 +293,7 @@ impl Plan<'_> {
             "deferred": list_names(&self.deferred),
             "returning": list_names(&self.returning),
             "expired": self.expired_names,
+            "unverified": self.unverified_names,
             "absent": self.absent_names,
             "unnamed_absent_count": self.absent_ids.len(),
             "removed_again": self.repeated_names,
@@ -315,6 +318,12 @@ impl Plan<'_> {
                 "Only `subscriber import --reissue` renews",
                 "expired or void ticket",
                 self.expired_names.clone(),
+                max_name_count,
+            ),
+            (
+                "No valid ticket is known. `subscriber import --reissue` renews",
+                "unverified member",
+                self.unverified_names.clone(),
                 max_name_count,
             ),
             ("Issue tickets to", "new member", list_names(&self.new), max_name_count),

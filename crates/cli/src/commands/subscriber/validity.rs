@@ -1,7 +1,7 @@
 //! Whether a subscriber has a valid ticket, by the list's tickets and the roster's record of renewals.
 
 use anyhow::Result;
-use blindrelay_client::admin::Admin;
+use blindrelay_client::admin::{Admin, Renewal};
 use blindrelay_client::store::{SubscriberEntry, SubscriberList};
 use blindrelay_proto::{Serial, Trust, UnixTime};
 
@@ -11,12 +11,14 @@ use crate::expiry::is_expired;
 
 pub const EXPIRED: &str = "expired";
 const ISSUER_REVOKED: &str = "issuer-revoked";
-const UNVERIFIED: &str = "unverified";
+pub const UNVERIFIED: &str = "unverified";
 
 /// What is known about one entry of the list.
 pub struct EntryState {
     pub label: &'static str,
     pub expiry: Option<UnixTime>,
+    /// Whether an issue is known, and every known ticket is expired, void or unconfirmed.
+    pub needs_renewal: bool,
 }
 
 /// Decides which tickets of a list are valid.
@@ -28,37 +30,47 @@ pub struct TicketChecker<'a> {
 }
 
 impl TicketChecker<'_> {
-    /// `renewal_expiry` is the latest expiry that the roster has recorded for the subscriber.
+    /// `renewal` is what the roster has recorded for the subscriber.
     pub fn get_state(
         &self,
         entry: &SubscriberEntry,
         standing: Standing,
         revoked_serial: Serial,
-        renewal_expiry: Option<UnixTime>,
+        renewal: Renewal,
     ) -> EntryState {
         if standing != Standing::Active {
-            return EntryState { label: standing.get_label(), expiry: entry.expiry };
+            return EntryState { label: standing.get_label(), expiry: entry.expiry, needs_renewal: false };
         }
         let is_revoked =
             |index| self.trust.zip(self.list.issuers.get(index)).is_some_and(|(trust, key)| trust.is_revoked(key));
         let tickets = || entry.tickets.iter().filter(|ticket| ticket.serial > revoked_serial);
         let expiries = tickets().filter(|ticket| !is_revoked(ticket.issuer_index)).map(|ticket| ticket.expiry);
         let migrated_expiry = get_migrated_expiry(entry);
-        let recorded_expiry = expiries.chain(renewal_expiry).max();
+        let recorded_expiry = expiries.chain(renewal.expiry).max();
         let expiry = recorded_expiry.max(migrated_expiry);
         // A ticket without a recorded serial may be from before a removal that another directory made.
         let may_be_void = revoked_serial > Serial(0) && recorded_expiry.is_none_or(is_expired);
-        // The roster records every ticket but a subscriber's first, unless it has lost data since that one.
-        let min_serial = tickets().map(|ticket| ticket.serial).chain(migrated_expiry.map(|_| UPGRADE_GAP_SERIAL)).min();
-        let knows_all_tickets = !entry.has_unlisted_ticket && min_serial >= Some(self.gap_serial);
-        match expiry {
-            Some(time) if !is_expired(time) && may_be_void => EntryState { label: UNVERIFIED, expiry },
-            Some(time) if !is_expired(time) => EntryState { label: standing.get_label(), expiry },
-            _ if !knows_all_tickets => EntryState { label: UNVERIFIED, expiry: None },
-            Some(_) => EntryState { label: EXPIRED, expiry },
-            None => EntryState { label: ISSUER_REVOKED, expiry },
-        }
+        let may_be_renewed = renewal.unconfirmed_expiry.is_some_and(|time| !is_expired(time));
+        let has_unexpired_ticket = expiry.is_some_and(|time| !is_expired(time));
+        let label = match expiry {
+            _ if has_unexpired_ticket && may_be_void => UNVERIFIED,
+            _ if has_unexpired_ticket => standing.get_label(),
+            _ if may_be_renewed || !are_all_tickets_known(entry, revoked_serial, self.gap_serial) => UNVERIFIED,
+            Some(_) => EXPIRED,
+            None => ISSUER_REVOKED,
+        };
+        let has_known_issue = expiry.or(renewal.unconfirmed_expiry).is_some() || tickets().next().is_some();
+        EntryState { label, expiry, needs_renewal: has_known_issue && !has_unexpired_ticket }
     }
+}
+
+/// Returns whether `entry` and the roster together record every ticket with a serial above `revoked_serial`.
+///
+/// The roster records every ticket but a subscriber's first, unless it has lost data since that one.
+pub fn are_all_tickets_known(entry: &SubscriberEntry, revoked_serial: Serial, gap_serial: Serial) -> bool {
+    let serials = entry.tickets.iter().map(|ticket| ticket.serial).filter(|serial| *serial > revoked_serial);
+    let min_serial = serials.chain(get_migrated_expiry(entry).map(|_| UPGRADE_GAP_SERIAL)).min();
+    !entry.has_unlisted_ticket && min_serial >= Some(gap_serial)
 }
 
 /// Returns the expiry of a ticket that format version 1 or 2 recorded, without its serial and issuer.
@@ -66,27 +78,33 @@ pub fn get_migrated_expiry(entry: &SubscriberEntry) -> Option<UnixTime> {
     entry.expiry.filter(|expiry| !entry.is_removed && entry.tickets.iter().all(|ticket| ticket.expiry < *expiry))
 }
 
-/// Returns those of `names`, the leading names of `comparison`, who are subscribers and known to have no valid ticket.
+/// Returns those of `names`, the leading names of `comparison`, whose known tickets are all expired or void: first
+/// those who have no other ticket, and then those who may have one.
 pub async fn find_expired_names<'a>(
     admin: &Admin,
     list: &SubscriberList,
     names: &[&'a String],
     comparison: &Comparison,
-) -> Result<Vec<&'a str>> {
+) -> Result<(Vec<&'a str>, Vec<&'a str>)> {
     let trust = admin.get_newest_trust();
     let checker = TicketChecker { list, trust: Some(&trust), gap_serial: comparison.gap_serial };
     let records = &comparison.records;
-    let needs_renewal = |index: usize, renewal_expiry| {
-        let record = &records[index];
-        let get_state =
-            |entry| checker.get_state(entry, record.standing, record.register.revoked_serial, renewal_expiry);
-        list.find_entry(names[index]).is_some_and(|entry| matches!(get_state(entry).label, EXPIRED | ISSUER_REVOKED))
+    let empty_entry = SubscriberEntry::default();
+    let get_state = |index: usize, renewal| {
+        let (entry, record) = (list.find_entry(names[index]).unwrap_or(&empty_entry), &records[index]);
+        checker.get_state(entry, record.standing, record.register.revoked_serial, renewal)
     };
-    let indices: Vec<_> = (0..names.len()).filter(|index| needs_renewal(*index, None)).collect();
+    let lacks_valid_ticket =
+        |index: &usize| matches!(get_state(*index, Renewal::default()).label, EXPIRED | ISSUER_REVOKED | UNVERIFIED);
+    let indices: Vec<_> = (0..names.len()).filter(lacks_valid_ticket).collect();
     let subscribers: Vec<_> = indices.iter().map(|index| (records[*index].id, records[*index].register)).collect();
-    let renewals = indices.into_iter().zip(admin.read_renewals(list.get_channel(), &subscribers).await?);
-    Ok(renewals
-        .filter(|(index, expiry)| needs_renewal(*index, *expiry))
-        .map(|(index, _)| names[index].as_str())
-        .collect())
+    let (mut expired_names, mut unverified_names) = (Vec::new(), Vec::new());
+    for (index, renewal) in indices.into_iter().zip(admin.read_renewals(list.get_channel(), &subscribers).await?) {
+        let state = get_state(index, renewal);
+        if state.needs_renewal {
+            let group = if state.label == UNVERIFIED { &mut unverified_names } else { &mut expired_names };
+            group.push(names[index].as_str());
+        }
+    }
+    Ok((expired_names, unverified_names))
 }

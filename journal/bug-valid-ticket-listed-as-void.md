@@ -1,0 +1,18 @@
+# A member whose ticket played was listed as `expired` or `issuer-revoked`
+
+A model tester of the roster saw this after a second directory had repeated a failed renewal, and once after a renewal that followed a data loss.
+
+**Cause.** The list wrongly concluded that it knew every ticket. A repetition has the standing `Undelivered`, so it passed for a first ticket. And a renewal
+replaced the listed ticket from before the loss, whose serial was the only sign that records may be missing.
+
+**Fix.** An issue sets `has_unlisted_ticket` if the roster shows any earlier issue, unless all tickets were known just before it. `subscriber list` uses the
+same predicate. Remembering the standing of the failed attempt was rejected: another directory may issue between the attempt and its repetition.
+
+**Cost.** After a repeated first issue, or a renewal that follows a data loss, an expired member is `unverified` in place of `expired` until a removal.
+[`sync` names them](bug-sync-omits-expired-members.md) too.
+
+**Limit.** The roster [does not record first tickets](bug-listed-states.md). By the code, two directories that both find no record of a name, at the same
+moment or during a recovery, each take their ticket for the only one.
+
+**Tests.** `repeated_renewal_is_not_a_first_ticket`, `repeated_issue_is_not_a_first_ticket_if_another_directory_preceded_it` and
+`renewal_after_a_data_loss_does_not_hide_a_lost_renewal` in `crates/cli/tests/commands/states.rs`.
