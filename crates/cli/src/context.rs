@@ -1,7 +1,9 @@
 //! What every command shares: the output mode, the passphrase source, and the loading of keys and manifests.
 
 use std::cell::Cell;
-use std::io::IsTerminal;
+use std::fs::File;
+use std::io::{IsTerminal, Read};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,10 +13,12 @@ use blindrelay_client::discovery::{NodeSurvey, survey_nodes};
 use blindrelay_client::store::{
     CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text, save_trust,
 };
-use blindrelay_net::get_now;
+use blindrelay_net::{Blocking, get_now};
 use blindrelay_proto::credential::Delegable;
 use blindrelay_proto::{Bootstrap, Delegated, Reachable, Role, Trust, TrustError, UnixTime, VerifyingKey};
 use clap::Args;
+use nix::sys::termios::SpecialCharacterIndices::{VEOF, VERASE, VINTR, VKILL, VMIN, VQUIT, VTIME};
+use nix::sys::termios::{LocalFlags, SetArg, Termios, tcgetattr, tcsetattr};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use zeroize::Zeroizing;
 
@@ -36,6 +40,8 @@ pub const FORK_REMEDY: &str = "run `blindrelay manifest pull`, sign your change 
 
 /// How often a running client is asked for a newer manifest.
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest text that can be pasted at a prompt.
+const MAX_PASTED_LENGTH: usize = 1 << 20;
 
 /// The global options.
 pub struct Context {
@@ -375,9 +381,56 @@ pub fn load_access_envelope(path: &Path) -> Result<Envelope> {
         return Err(failure!(InvalidInput, "{message}"));
     }
     if path == Path::new("-") && std::io::stdin().is_terminal() {
-        eprintln!("Paste the text, then press Enter and Ctrl-D.");
+        return Ok(prompt_for_text()?.parse().map_err(|cause| FileError::format(path, cause))?);
     }
     Ok(Envelope::load(path)?)
+}
+
+/// Reads a secret from the terminal on standard input. In canonical mode, Linux would truncate lines to 4,095 bytes.
+fn prompt_for_text() -> Result<Zeroizing<String>> {
+    let terminal = File::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+    let original_settings = tcgetattr(&terminal)?;
+    let mut settings = original_settings.clone();
+    // Without `ISIG`, Ctrl-C cannot end the process before the settings are restored.
+    settings.local_flags.remove(LocalFlags::ICANON | LocalFlags::ECHO | LocalFlags::ISIG);
+    (settings.control_chars[VMIN as usize], settings.control_chars[VTIME as usize]) = (1, 0);
+    tcsetattr(&terminal, SetArg::TCSANOW, &settings)?;
+    eprintln!("Paste the text, then press Enter and Ctrl-D. It is not shown.");
+    let result = read_pasted_text(&terminal, &original_settings);
+    tcsetattr(&terminal, SetArg::TCSANOW, &original_settings)?;
+    if let (Ok(None), Ok(process_group)) = (&result, nix::unistd::tcgetpgrp(&terminal)) {
+        // The terminal would have signaled the whole foreground pipeline.
+        nix::sys::signal::killpg(process_group, nix::sys::signal::SIGINT)?;
+    }
+    result?.context("the prompt was interrupted")
+}
+
+/// Reads `terminal` up to the end-of-file character of `settings`. Returns `None` at an interrupt character.
+fn read_pasted_text(terminal: &File, settings: &Termios) -> Result<Option<Zeroizing<String>>> {
+    let [end, interrupt, quit, erase, kill] =
+        [VEOF, VINTR, VQUIT, VERASE, VKILL].map(|index| settings.control_chars[index as usize]);
+    // A reallocation would leave a copy of the secret.
+    let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_PASTED_LENGTH));
+    let (mut buffer, mut is_too_long) = ([0], false);
+    while Blocking(terminal).read(&mut buffer).context("cannot read the terminal")? > 0 {
+        match buffer[0] {
+            // Linux stores an end-of-file character that was typed before the prompt as 0.
+            byte if byte == end || byte == 0 => break,
+            byte if byte == interrupt || byte == quit => return Ok(None),
+            byte if byte == erase => drop(bytes.pop()),
+            byte if byte == kill => {
+                let line_start = bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |index| index + 1);
+                bytes.truncate(line_start);
+            }
+            // The excess is read too, because the shell would run it.
+            _ if bytes.len() == MAX_PASTED_LENGTH => is_too_long = true,
+            byte => bytes.push(byte),
+        }
+    }
+    if is_too_long {
+        return Err(failure!(InvalidInput, "the pasted text exceeds {MAX_PASTED_LENGTH} bytes; save it in a file"));
+    }
+    Ok(Some(Zeroizing::new(String::from_utf8_lossy(&bytes).into_owned())))
 }
 
 /// SIGINT and SIGTERM.
