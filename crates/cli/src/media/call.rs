@@ -112,8 +112,8 @@ struct Party {
     invites: Option<RefCell<InviteList>>,
     /// The call of the last `Incoming` event.
     incoming_call: Cell<Option<CallId>>,
-    /// The call of the last `Connected` state.
-    connected_call: Cell<Option<CallId>>,
+    /// The value of `incoming_call` at the last `Connected` state.
+    connected_call: Cell<Option<Option<CallId>>>,
     /// The call about which the reporter has been asked.
     ringing_call: Cell<Option<CallId>>,
     /// Of the current call, or of the one with which the party has ended.
@@ -172,9 +172,11 @@ impl CallCommand {
             }
             Self::Dial { invite: path, media } => {
                 media.source.check_exclusive_input(Some(&path), "the invite")?;
+                let start = Instant::now();
                 let invite: Invite = context.open_envelope(&load_access_envelope(&path)?, &path)?;
                 context.check_access("the invite", invite.organization, &invite.pass, &invite.bootstrap)?;
-                let (source, sink) = media.open_media().await?;
+                let (mut source, sink) = media.open_media().await?;
+                source.record_start_delay(start.elapsed());
                 let mut options = media.get_client_options();
                 options.waits_for_recovery = source.supports_backpressure();
                 let call = Call::dial_with_options(invite, &options)?;
@@ -323,7 +325,7 @@ impl Party {
                 let call = self.incoming_call.get();
                 State {
                     safety_code: Some(safety_code.to_string()),
-                    has_new_recipient: self.connected_call.replace(call) != call,
+                    has_new_recipient: self.connected_call.replace(Some(call)) != Some(call),
                     ..State::established("connected", message)
                 }
             }
@@ -410,6 +412,10 @@ impl Client for Party {
     }
 
     fn has_fixed_recipients(&self) -> bool {
+        self.is_caller()
+    }
+
+    fn is_caller(&self) -> bool {
         self.invites.is_none()
     }
 }

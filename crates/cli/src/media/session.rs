@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::carrier::print_carrier_event;
 use super::sink::Sink;
-use super::source::{Input, Source};
+use super::source::{Input, Source, count_payload_bytes};
 use super::totals::Totals;
 use crate::context::StopSignals;
 use crate::expiry::parse_duration;
@@ -67,7 +67,7 @@ pub struct State {
     /// Whether the state shows that the client has reached the other end.
     #[serde(skip)]
     pub is_established: bool,
-    /// Whether frames go to another recipient from now on, who must get none of the earlier input.
+    /// Whether frames go to another recipient from now on, who must get none of the earlier live input.
     #[serde(skip)]
     pub has_new_recipient: bool,
 }
@@ -147,6 +147,11 @@ pub trait Client {
     /// Returns whether the recipients of the input are known before the session is established.
     fn has_fixed_recipients(&self) -> bool {
         true
+    }
+
+    /// Returns whether the client is a caller, whose only recipient comes with [`State::has_new_recipient`].
+    fn is_caller(&self) -> bool {
+        false
     }
 }
 
@@ -238,7 +243,9 @@ pub async fn run_session(
     if has_updates_ended {
         // A live input always has frames that follow the other party's hang-up.
         let is_live = source.as_ref().is_some_and(Source::is_live);
-        unsent_count = if is_live { session.skipped_count.get() } else { session.totals.borrow().unsent_frame_count };
+        let held_count = source.as_ref().map_or(0, Source::get_held_frame_count);
+        unsent_count =
+            if is_live { session.skipped_count.get() } else { session.totals.borrow().unsent_frame_count + held_count };
     }
     if let Some(source) = &mut source {
         result = result.and(source.count_remaining_input(&session.totals).await);
@@ -349,6 +356,12 @@ impl<C: Client> Session<'_, C> {
         // Input waits only for the start of a session. A backlog from a later pause would be sealed as fresh, and a
         // listener's backlog would reach the next caller.
         let mut may_wait = source.supports_backpressure() && self.client.has_fixed_recipients();
+        if self.client.is_caller() {
+            // The request is completed after the discard. The input that remains is sent whole.
+            drop(source.hold_input(discard_requests.recv(), &self.totals).await);
+            discard_requests.close();
+            drop(discard_requests.try_recv());
+        }
         let (mut has_sent, mut paused_count) = (false, 0);
         loop {
             // Without `unconstrained`, an exhausted task budget would hide a request, but not a decoded frame.
@@ -364,8 +377,7 @@ impl<C: Client> Session<'_, C> {
                 self.client.wait_for_delivery().await;
                 return Ok(());
             };
-            let byte_count: usize = input.frames.iter().map(|frame| frame.frame.payload.len()).sum();
-            self.totals.borrow_mut().input_byte_count += byte_count as u64;
+            self.totals.borrow_mut().input_byte_count += count_payload_bytes(&input.frames);
             let frame_count = if self.client.sends_all_renditions() { input.frames.len() as u64 } else { 1 };
             match self.offer_input(&input, may_wait).await {
                 Ok(()) => {

@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod call_totals;
+mod caller_input;
 mod calls;
 mod environment;
 mod firewall;

@@ -143,3 +143,33 @@ fn output_has_the_format_of_each_call() {
     wait_until(|| listener.get_stdout().ends_with(frame), || listener.get_stderr());
     assert_eq!(listener.get_stdout()[0], 0x47);
 }
+
+#[test]
+fn late_reporter_gets_an_unpaced_stream_whole_and_a_paced_one_from_a_keyframe() {
+    if is_tool_missing("ffmpeg") {
+        return;
+    }
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    cluster
+        .spawn_ffmpeg(&format!("{SOURCES} -t 16 -s 32x18 -c:v libx264 -g 30 -b:v 8k -c:a aac -b:a 8k source.ts"))
+        .assert_exit(0);
+    let expected = decode_pictures(&cluster, "source.ts");
+    let [unpaced, paced] = ["", "-re"].map(|flag| {
+        let encoder = format!("ffmpeg -nostdin -loglevel error {flag} -i source.ts -c copy -f mpegts -");
+        let script = format!("{encoder} | \"$0\" --json call dial source.invite --input -");
+        let mut caller = Process::spawn(cluster.create_command("sh", "-c").args([&script, crate::support::BINARY]));
+        caller.wait_for_state("absent");
+        std::thread::sleep(Duration::from_secs(2));
+        let mut listener = cluster.spawn_process("call listen --input - --output -");
+        caller.assert_exit(0);
+        wait_for_silence(&listener);
+        listener.terminate();
+        assert_playback(&cluster, &listener, &expected, if flag.is_empty() { expected.len() } else { 30 });
+        let summary = &caller.get_events("summary")[0];
+        assert_eq!(summary["sent_frame_count"], listener.get_progress("received_frame_count"));
+        ["sent_frame_count", "late_frame_count", "skipped_picture_count"].map(|name| summary[name].as_u64().unwrap())
+    });
+    assert_eq!(unpaced, [paced.iter().sum(), 0, 0], "{paced:?}");
+    assert!(paced[1] >= 100, "{paced:?}");
+}

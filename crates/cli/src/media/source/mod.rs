@@ -1,12 +1,14 @@
 //! The frames that a publisher or a call party sends.
 
 mod decoder;
+mod held_input;
 mod standard_input;
 mod synthetic;
 mod udp;
 
 use std::cell::RefCell;
 use std::path::Path;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
@@ -16,7 +18,8 @@ use clap::Args;
 use tokio::time::timeout;
 
 use self::decoder::InputDecoder;
-use self::standard_input::StandardInput;
+use self::held_input::{HeldInput, MIN_PACED_DURATION};
+use self::standard_input::{MAX_CATCH_UP_DURATION, StandardInput};
 use self::synthetic::SyntheticSource;
 use self::udp::UdpInput;
 use super::endpoint::{MediaEndpoint, MediaFormat, parse_input};
@@ -82,6 +85,16 @@ enum Producer {
 pub struct Source {
     producer: Producer,
     decoder: InputDecoder,
+    /// Precedes the frames of `decoder`.
+    held_input: HeldInput,
+    /// The error that follows the frames of `held_input`.
+    held_error: Option<anyhow::Error>,
+    /// The input is held at least until this time, so that a backlog from before the start shows its pace.
+    min_hold_end: Instant,
+}
+
+pub fn count_payload_bytes(frames: &[OutgoingFrame]) -> u64 {
+    frames.iter().map(|frame| frame.frame.payload.len() as u64).sum()
 }
 
 impl Source {
@@ -101,14 +114,19 @@ impl Source {
                 Producer::Udp { input, arrival_time: now, next_drop_check: now }
             }
         };
-        Ok(Self { producer, decoder: InputDecoder::new(options.input_format) })
+        Ok(Self::new(producer, options.input_format))
+    }
+
+    fn new(producer: Producer, format: MediaFormat) -> Self {
+        let (decoder, held_input) = (InputDecoder::new(format), HeldInput::default());
+        Self { producer, decoder, held_input, held_error: None, min_hold_end: Instant::now() }
     }
 
     /// Returns a source that reads `descriptor` like standard input.
     #[cfg(test)]
     pub fn from_descriptor(descriptor: impl std::os::fd::AsFd) -> Self {
         let producer = Producer::Stdin { input: StandardInput::start(descriptor).unwrap(), has_ended: false };
-        Self { producer, decoder: InputDecoder::new(MediaFormat::Auto) }
+        Self::new(producer, MediaFormat::Auto)
     }
 
     /// Returns whether the producer can be made to wait.
@@ -122,12 +140,86 @@ impl Source {
             && input.has_unread_bytes()
         {
             input.record_blocked_producer(delay);
+            if delay >= MIN_PACED_DURATION {
+                self.min_hold_end = Instant::now() + 2 * MIN_PACED_DURATION;
+            }
         }
     }
 
     /// Returns whether the input is an open stream that is read as fast as it is produced.
     pub fn is_live(&self) -> bool {
         !matches!(&self.producer, Producer::Stdin { input, has_ended } if *has_ended || input.is_waiting())
+            && (self.get_held_frame_count() == 0 || self.held_input.is_paced())
+    }
+
+    pub fn get_held_frame_count(&self) -> u64 {
+        self.held_input.get_frame_count()
+    }
+
+    /// Reads a pipe ahead until `connection` is ready, and then discards its audio and video if they were paced.
+    /// Returns the output of `connection`, or `None` at once if the input is no pipe or ends without a frame.
+    pub async fn hold_input<F: Future>(&mut self, connection: F, totals: &RefCell<Totals>) -> Option<F::Output> {
+        if !matches!(&self.producer, Producer::Stdin { input, .. } if !input.is_regular_file()) {
+            return None;
+        }
+        let mut connection = pin!(connection);
+        let output = loop {
+            tokio::select! {
+                biased;
+                output = &mut connection => break output,
+                can_continue = self.hold_next_chunk(totals) => match can_continue {
+                    true => {}
+                    false if self.get_held_frame_count() == 0 && !self.held_input.is_paced() => return None,
+                    false => break connection.await,
+                },
+            }
+        };
+        while Instant::now() < self.min_hold_end && self.hold_next_chunk(totals).await {}
+        self.discard_paced_media(totals);
+        if self.held_input.is_paced() {
+            // A suspension of this process leaves a backlog in the pipe and in the producer.
+            let deadline = Instant::now() + MAX_CATCH_UP_DURATION;
+            while matches!(&self.producer, Producer::Stdin { input, .. } if input.has_backlog())
+                && Instant::now() < deadline
+                && self.hold_next_chunk(totals).await
+            {}
+            self.discard_paced_media(totals);
+        }
+        Some(output)
+    }
+
+    /// Holds the frames of the next chunk. Returns `false` if nothing more can be held. It is cancel safe.
+    async fn hold_next_chunk(&mut self, totals: &RefCell<Totals>) -> bool {
+        if self.held_input.is_full() {
+            self.discard_paced_media(totals);
+        }
+        let Producer::Stdin { input, has_ended: has_ended @ false } = &mut self.producer else { return false };
+        if self.held_input.is_full() || self.held_error.is_some() {
+            return false;
+        }
+        let read_frames = async {
+            *has_ended = read_next_chunk(input, &mut self.decoder).await?;
+            let arrival_time = Instant::now();
+            while let Some(frames) = self.decoder.take_frames()? {
+                self.held_input.push_frames(arrival_time, frames);
+            }
+            anyhow::Ok(())
+        };
+        self.held_error = read_frames.await.err();
+        self.decoder.update_totals(&mut totals.borrow_mut());
+        true
+    }
+
+    /// Counts the discarded frames as late, or as unsent if the input has ended, so that none of its media is sent.
+    fn discard_paced_media(&mut self, totals: &RefCell<Totals>) {
+        let totals = &mut *totals.borrow_mut();
+        let has_ended = matches!(self.producer, Producer::Stdin { has_ended: true, .. });
+        let frame_count = if has_ended { &mut totals.unsent_frame_count } else { &mut totals.late_frame_count };
+        self.held_input.discard_paced_media(|frames| {
+            *frame_count += 1;
+            totals.input_byte_count += count_payload_bytes(frames);
+            self.decoder.handle_unsent_frames(frames);
+        });
     }
 
     /// Makes the next synthetic picture a keyframe.
@@ -174,6 +266,10 @@ impl Source {
         if let Producer::Stdin { has_ended, .. } = &mut self.producer {
             *has_ended = true;
         }
+        while let Some(frames) = self.held_input.take_frames() {
+            totals.borrow_mut().unsent_frame_count += 1;
+            totals.borrow_mut().input_byte_count += count_payload_bytes(&frames);
+        }
         let result = self.discard_backlog(totals).await;
         if let Producer::Udp { input, .. } = &self.producer {
             totals.borrow_mut().overflow_datagram_count = input.get_drop_count();
@@ -184,6 +280,12 @@ impl Source {
 
     /// Waits for the next input, or returns `None` at its end. Adds the input's losses to `totals`. It is cancel safe.
     pub async fn read_input(&mut self, totals: &RefCell<Totals>) -> Result<Option<Input>> {
+        if let Some(frames) = self.held_input.take_frames() {
+            return Ok(Some(Input { frames, capture_time: None }));
+        }
+        if let Some(error) = self.held_error.take() {
+            return Err(error);
+        }
         loop {
             let frames = self.decoder.take_frames()?;
             self.decoder.update_totals(&mut totals.borrow_mut());

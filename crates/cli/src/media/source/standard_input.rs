@@ -20,7 +20,7 @@ const BACKLOG_DELAY: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Such a producer is assumed to write its backlog in half the time for which it was blocked, within these limits.
 const CATCH_UP_DURATION: Duration = Duration::from_secs(1);
-const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(5);
+pub const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 
 /// Reads standard input on a thread, at most two chunks ahead.
 pub struct StandardInput {
@@ -85,6 +85,10 @@ impl StandardInput {
     /// Returns whether the producer is ahead of the reader, as a file is and a live encoder is not.
     pub fn is_waiting(&self) -> bool {
         self.was_chunk_delayed
+    }
+
+    pub fn is_regular_file(&self) -> bool {
+        self.file.metadata().is_ok_and(|metadata| metadata.is_file())
     }
 
     pub fn has_unread_bytes(&self) -> bool {

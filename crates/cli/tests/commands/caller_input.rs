@@ -1,0 +1,163 @@
+//! What `call dial` reads from standard input before its call is connected.
+
+use std::fs::File;
+use std::io::Write;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use crate::support::{BINARY, Cluster, Process, wait_until};
+
+const DATA_KIND: u8 = 0;
+const AUDIO_KIND: u8 = 1;
+const FRAME_LENGTH: usize = 8;
+const FRAME_INTERVAL: Duration = Duration::from_millis(20);
+
+fn encode_frame(kind: u8, index: u32) -> Vec<u8> {
+    [[kind, 0, 0, 4], index.to_be_bytes()].concat()
+}
+
+fn list_received_indexes(listener: &Process, kind: u8) -> Vec<u32> {
+    let output = listener.get_stdout();
+    let frames = output.chunks_exact(FRAME_LENGTH).filter(|frame| frame[0] == kind);
+    frames.map(|frame| u32::from_be_bytes(frame[4..].try_into().unwrap())).collect()
+}
+
+/// Returns the sent, late and unsent frames of the summary.
+fn get_frame_counts(caller: &Process) -> [u64; 3] {
+    let summary = &caller.get_events("summary")[0];
+    ["sent", "late", "unsent"].map(|name| summary[format!("{name}_frame_count")].as_u64().unwrap())
+}
+
+/// Returns a caller without a listener that has been given 100 frames of each of `kinds`, `interval` apart.
+fn start_waiting_caller(cluster: &Cluster, kinds: &[u8], interval: Duration) -> Process {
+    cluster.run_command("invite create source --output source.invite");
+    let mut caller = cluster.spawn_process("call dial source.invite --input -");
+    caller.wait_for_stderr("\"state\"");
+    for index in 0..100 {
+        kinds.iter().for_each(|kind| caller.write_stdin(&encode_frame(*kind, index)));
+        sleep(interval);
+    }
+    caller
+}
+
+#[test]
+fn paced_audio_from_before_the_call_is_dropped_and_data_is_delivered() {
+    let cluster = Cluster::start(1, 1);
+    let mut caller = start_waiting_caller(&cluster, &[AUDIO_KIND, DATA_KIND], FRAME_INTERVAL);
+    let listener = cluster.spawn_process("call listen --input - --output -");
+    caller.wait_for_state("connected");
+    caller.write_stdin(&encode_frame(AUDIO_KIND, 100));
+    caller.assert_exit(0);
+    wait_until(|| listener.get_stdout().len() >= 101 * FRAME_LENGTH, || listener.get_stderr());
+    assert_eq!(list_received_indexes(&listener, AUDIO_KIND), [100]);
+    assert_eq!(list_received_indexes(&listener, DATA_KIND), Vec::from_iter(0..100));
+    assert_eq!(get_frame_counts(&caller), [101, 100, 0]);
+}
+
+#[test]
+fn paced_audio_that_ends_before_the_call_is_a_failure() {
+    let cluster = Cluster::start(1, 1);
+    let mut caller = start_waiting_caller(&cluster, &[AUDIO_KIND], FRAME_INTERVAL);
+    caller.close_stdin();
+    let _listener = cluster.spawn_process("call listen");
+    caller.assert_exit(3);
+    assert_eq!(get_frame_counts(&caller), [0, 0, 100]);
+}
+
+#[test]
+fn unpaced_pipe_waits_for_the_call_also_if_its_end_is_malformed() {
+    for (suffix, expected_code) in [(&b""[..], 0), (b"\xff\0\0\0", 2)] {
+        let cluster = Cluster::start(1, 1);
+        let mut caller = start_waiting_caller(&cluster, &[AUDIO_KIND], Duration::ZERO);
+        caller.write_stdin(suffix);
+        sleep(Duration::from_secs(2));
+        let listener = cluster.spawn_process("call listen --input - --output -");
+        wait_until(|| listener.get_stdout().len() >= 100 * FRAME_LENGTH, || listener.get_stderr());
+        assert_eq!(list_received_indexes(&listener, AUDIO_KIND), Vec::from_iter(0..100));
+        caller.assert_exit(expected_code);
+        assert_eq!(get_frame_counts(&caller), [100, 0, 0]);
+    }
+}
+
+#[test]
+fn pipe_beyond_the_read_ahead_limit_is_delivered_whole() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let create_frame = |index: u32| [4000u32.to_be_bytes().to_vec(), index.to_be_bytes().repeat(1000)].concat();
+    let input = Vec::from_iter((0..4500).flat_map(create_frame));
+    cluster.write_file("frames", &input);
+    let script = "cat frames | \"$0\" --json call dial source.invite --input -";
+    let mut caller = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
+    caller.wait_for_state("absent");
+    let listener = cluster.spawn_process("call listen --input - --output -");
+    for frame_count in (500..=4500).step_by(500) {
+        wait_until(|| listener.get_progress("received_frame_count") >= frame_count, || caller.get_stderr());
+    }
+    caller.assert_exit(0);
+    wait_until(|| listener.get_stdout() == input, || listener.get_stderr());
+}
+
+#[test]
+fn caller_that_stops_before_the_call_counts_its_held_frames() {
+    let cluster = Cluster::start(1, 1);
+    let mut caller = start_waiting_caller(&cluster, &[AUDIO_KIND, DATA_KIND], Duration::ZERO);
+    caller.wait_for_state("absent");
+    caller.terminate();
+    assert_eq!(get_frame_counts(&caller), [0, 0, 200]);
+}
+
+#[test]
+fn paced_audio_from_a_delayed_start_does_not_reach_the_reporter() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let listener = cluster.spawn_process("call listen --input - --output -");
+    for name in ["input", "prompt"] {
+        nix::unistd::mkfifo(&cluster.get_path(name), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    }
+    let script = "exec \"$0\" call dial prompt --input - < input";
+    let caller = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
+    let (mut input, start) = (File::create(cluster.get_path("input")).unwrap(), Instant::now());
+    // It ends with the caller.
+    std::thread::spawn(move || {
+        (0..).try_for_each(|index| {
+            sleep((FRAME_INTERVAL * index).saturating_sub(start.elapsed()));
+            input.write_all(&encode_frame(AUDIO_KIND, index))
+        })
+    });
+    sleep(FRAME_INTERVAL * 150);
+    cluster.write_file("prompt", cluster.read_file("source.invite"));
+    wait_until(|| listener.get_stdout().len() >= FRAME_LENGTH, || caller.get_stderr());
+    let first_index = list_received_indexes(&listener, AUDIO_KIND)[0];
+    assert!(first_index >= 150, "frame {first_index} was sent");
+}
+
+/// Types `text` at the prompt of `call dial -`, checks that the terminal is restored, and returns its output.
+fn paste_text(cluster: &Cluster, text: &str) -> String {
+    let script =
+        format!("trap : INT; stty -g > before; {BINARY} call dial - --duration 3s; echo code $?; stty -g > after");
+    let mut command = cluster.create_command("script", "--quiet /dev/null --command");
+    let mut terminal = Process::spawn(command.arg(script).env("SHELL", "/bin/sh"));
+    wait_until(|| terminal.get_stdout_text().contains("Paste the text"), || terminal.get_stdout_text());
+    terminal.write_stdin(text.as_bytes());
+    wait_until(|| terminal.get_stdout_text().contains("code "), || terminal.get_stdout_text());
+    terminal.assert_exit(0);
+    assert_eq!(cluster.read_file("before"), cluster.read_file("after"));
+    terminal.get_stdout_text()
+}
+
+#[test]
+fn pasted_line_may_exceed_the_terminals_line_limit() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let listener = cluster.spawn_process("call listen");
+    listener.wait_for_state("waiting");
+    let invite = cluster.read_file("source.invite");
+    let output = paste_text(&cluster, &format!("{}{}\r\x04", " ".repeat(4000), invite.trim()));
+    assert!(output.contains("code 0") && !output.contains(&invite[40..80]), "{output}");
+}
+
+#[test]
+fn interrupt_at_the_prompt_restores_the_terminal() {
+    let output = paste_text(&Cluster::create(1, 1), "text\x03");
+    assert!(output.contains("code 130"), "{output}");
+}
