@@ -165,6 +165,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-paused-receiver-skips-frames](bug-paused-receiver-skips-frames.md) | A paused receiver skipped fresh frames |
 | [bug-piped-listener-answers](bug-piped-listener-answers.md) | A listener with piped input accepted calls without asking |
 | [bug-plain-subscriber-list](bug-plain-subscriber-list.md) | A plain subscriber list was accepted for an encrypted one |
+| [bug-positions-across-generations](bug-positions-across-generations.md) | Old disks went unnoticed after a roster grew back, and during a replacement |
 | [bug-positions-across-memberships](bug-positions-across-memberships.md) | Snapshots from before a roster change or an accepted loss went unnoticed |
 | [bug-probe-without-trains](bug-probe-without-trains.md) | Redundancy left a probe no room for a train |
 | [bug-proxy-blocks-start](bug-proxy-blocks-start.md) | Behind a transparent proxy, `watch` and `call` hung at their start |

@@ -304,7 +304,7 @@ pub struct SyncReply {
     pub is_serving: bool,
     /// The provenance of the node's database.
     pub provenance: Provenance,
-    /// By slot, the highest positions that the node has stored, or none unless it has recovered in this membership.
+    /// The highest positions that the node has stored, by slot of the membership in `provenance`. Ignored without one.
     pub positions: Vec<StoredPosition>,
     /// All incarnations, or none if the digests are equal.
     pub incarnations: BTreeMap<StreamId, Incarnation>,

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use blindrelay_net::{Direction, Impairment};
-use blindrelay_proto::Identity;
+use blindrelay_proto::{Identity, RosterEntry};
 use blindrelay_roster::{MemoryStorage, NodeState, Provenance, Records};
 
 use crate::cluster::{Cluster, get_address, get_lossy_link};
 use crate::data_loss::accept_data_loss;
-use crate::fixture::create_entry;
+use crate::fixture::{create_entry, create_records};
 
 /// Node 0 is set aside with a copy of its disk, and another instance of it confirms the removal with node 1.
 #[test]
@@ -121,13 +121,17 @@ fn lose_all_databases(cluster: &mut Cluster) {
     cluster.wait_until_serving();
 }
 
-fn replace_third_node(cluster: &mut Cluster) {
+fn start_third_node_replacement(cluster: &mut Cluster) {
     let organization = &mut cluster.organization;
     organization.nodes[2] = Identity::generate(&mut organization.entropy);
     organization.manifest.roster[2] = create_entry(&organization.nodes[2], get_address(2));
     organization.manifest.roster_generation += 1;
     cluster.machines[2].disk = MemoryStorage::default();
     cluster.push_manifest();
+}
+
+fn replace_third_node(cluster: &mut Cluster) {
+    start_third_node_replacement(cluster);
     cluster.start_all_nodes();
 }
 
@@ -246,4 +250,98 @@ fn one_disk_from_before_an_accepted_loss_is_no_data_loss() {
     (0..3).for_each(|slot| cluster.start_node(slot));
     cluster.run_for(3_000);
     assert_eq!([0, 1, 2].map(|slot| cluster.get_state(slot)), [NodeState::Serving; 3]);
+}
+
+/// Stops all nodes, and starts those of `entries` in the next generation.
+fn resize_roster(cluster: &mut Cluster, entries: &[RosterEntry]) {
+    (0..cluster.machines.len()).for_each(|slot| cluster.cut_power(slot));
+    cluster.organization.manifest.roster = entries.to_vec();
+    cluster.organization.manifest.roster_generation += 1;
+    cluster.push_manifest();
+    (0..entries.len()).for_each(|slot| cluster.start_node(slot));
+    cluster.wait_until(|cluster| (0..entries.len()).all(|slot| cluster.is_serving(slot)));
+}
+
+/// Nodes 3 and 4 recover more often with their first disks than with the empty ones of their return.
+#[test]
+fn peer_detects_disks_of_an_earlier_generation_of_the_same_membership() {
+    for (is_third_disk_lost, expected) in [(true, NodeState::DataLoss), (false, NodeState::Serving)] {
+        let mut cluster = Cluster::start(5);
+        (0..3).for_each(|_| cluster.start_all_nodes());
+        let entries = cluster.organization.manifest.roster.clone();
+        resize_roster(&mut cluster, &entries[..3]);
+        let first_disks = [3, 4].map(|slot| std::mem::take(&mut cluster.machines[slot].disk));
+        resize_roster(&mut cluster, &entries);
+        cluster.run_for(1_000);
+        (0..5).for_each(|slot| cluster.cut_power(slot));
+        [cluster.machines[3].disk, cluster.machines[4].disk] = first_disks;
+        if is_third_disk_lost {
+            cluster.machines[2].disk = Records::from_provenance(Provenance::Lost).into();
+        }
+        (0..5).for_each(|slot| cluster.start_node(slot));
+        cluster.run_for(3_000);
+        assert_eq!([0, 1, 2, 3, 4].map(|slot| cluster.get_state(slot)), [expected; 5]);
+    }
+}
+
+/// Node 0 has seen a write of node 1 after its snapshot, and is down during a removal. Node 2 is then replaced.
+#[test]
+fn peer_detects_a_snapshot_during_a_change_of_the_roster() {
+    for (is_rolled_back, expected) in [(true, NodeState::DataLoss), (false, NodeState::Serving)] {
+        let mut cluster = Cluster::start(3);
+        let snapshot = cluster.machines[1].disk.clone();
+        cluster.issue_serials(0..1);
+        cluster.run_for(1_000);
+        cluster.cut_power(0);
+        cluster.remove_subscribers(0..1);
+        if is_rolled_back {
+            cluster.machines[1].disk = snapshot;
+        }
+        start_third_node_replacement(&mut cluster);
+        (0..3).for_each(|slot| cluster.start_node(slot));
+        cluster.run_for(3_000);
+        assert_eq!([0, 1, 2].map(|slot| cluster.get_state(slot)), [expected; 3]);
+        if is_rolled_back {
+            (0..3).for_each(|slot| accept_data_loss(&mut cluster, slot));
+            cluster.wait_until_serving();
+        }
+    }
+}
+
+#[test]
+fn reverted_change_that_only_a_minority_has_stored_is_no_data_loss() {
+    let mut cluster = Cluster::start(3);
+    cluster.run_for(1_000);
+    (1..3).for_each(|slot| cluster.cut_power(slot));
+    cluster.organization.manifest.roster_generation += 2;
+    cluster.push_manifest();
+    cluster.run_for(1_000);
+    cluster.start_all_nodes();
+}
+
+/// The initial databases are new, or have no positions, as after a migration.
+#[test]
+fn replacements_and_resizes_during_writes_are_no_data_loss() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(5, get_lossy_link(), seed);
+        cluster.fsync_duration = Duration::from_millis(150);
+        if seed % 2 == 1 {
+            cluster.machines.iter_mut().for_each(|machine| machine.disk = create_records(0..1).into());
+        }
+        cluster.start_all_nodes();
+        let mut entries = cluster.organization.manifest.roster.clone();
+        for (index, node_count) in [3, 5, 4, 3, 5].into_iter().enumerate() {
+            cluster.start_removal(index..index + 1);
+            cluster.run_for(seed * 50);
+            resize_roster(&mut cluster, &entries[..node_count]);
+            if index >= 2 {
+                cluster.start_removal(index + 5..index + 6);
+                cluster.run_for(seed * 50);
+                start_third_node_replacement(&mut cluster);
+                cluster.start_node(2);
+                cluster.wait_until(|cluster| (0..node_count).all(|slot| cluster.is_serving(slot)));
+                entries[2] = cluster.organization.manifest.roster[2].clone();
+            }
+        }
+    }
 }

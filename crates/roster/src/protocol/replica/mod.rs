@@ -17,7 +17,7 @@ use blindrelay_proto::{Incarnation, Instant, StreamId, SubscriberId};
 use self::commit::GroupCommit;
 use self::feed::Feeds;
 pub use self::feed::HistoryLimits;
-use self::positions::{Positions, is_behind, is_current, lacks_recovery};
+use self::positions::{Positions, is_current, is_rollback};
 use self::progress::Progress;
 use self::schedule::SyncSchedule;
 use self::table::Table;
@@ -41,6 +41,8 @@ const LISTING_SCAN_COUNT: usize = 65_536;
 const MAX_WAITING_WRITE_COUNT: usize = 65_536;
 /// The last tenth of the limits on subscribers and channels is reserved for removals.
 const REMOVAL_RESERVE_DIVISOR: usize = 10;
+/// The difference between the lowest recovery counts of consecutive generations.
+const RECOVERY_COUNTS_PER_GENERATION: u64 = 1 << 20;
 
 /// The size limits of a [`Replica`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -376,7 +378,7 @@ impl<T> Replica<T> {
             nonce: request.nonce,
             is_serving: self.phase == Phase::Serving,
             provenance: self.provenance,
-            positions: self.get_recovered_slot().map(|_| self.positions.stored.clone()).unwrap_or_default(),
+            positions: self.positions.stored.clone(),
             incarnations: if has_same_incarnations { Default::default() } else { self.table.get_incarnations() },
             entries,
             cursor: Cursor { index, ..log_end },
@@ -402,17 +404,18 @@ impl<T> Replica<T> {
     fn is_roster_intact(&self, is_strict: bool) -> Option<bool> {
         let assignment = self.assignment?;
         let get_provenance = |(slot, peer): (usize, &Peer)| {
-            let own_witness = self.get_recovered_slot().map(|_| (self.provenance, &self.positions.latest));
+            let own_witness = (self.provenance, &self.positions.latest);
             let peer_witnesses = self.peers.iter().filter_map(|other| Some((other.provenance?, &other.positions)));
             let proves_rollback = |(witness, witnessed): (_, &Vec<_>)| {
-                is_behind(slot, &peer.positions, witnessed)
-                    || peer.provenance.is_some_and(|own| lacks_recovery(slot, own, witness, witnessed))
+                peer.provenance.is_some_and(|own| {
+                    is_rollback(assignment.membership, slot, (own, &peer.positions), (witness, witnessed))
+                })
             };
             if slot == usize::from(assignment.slot) {
                 Some(self.provenance)
             } else if is_strict
                 && !self.serving_peers.contains(slot)
-                && peer_witnesses.chain(own_witness).any(proves_rollback)
+                && peer_witnesses.chain([own_witness]).any(proves_rollback)
             {
                 Some(Provenance::Lost)
             } else {
@@ -458,8 +461,10 @@ impl<T> Replica<T> {
                 self.positions.merge_positions(slot, &peer.positions);
             }
             let recovery_count = self.positions.latest[slot].recovery_count.max(old_count);
-            self.positions.latest[slot].recovery_count =
-                recovery_count.max(self.get_min_recovery_count()).saturating_add(1);
+            // No peer knows the earlier counts of a node that returns to the roster with an empty disk.
+            let generation_offset = u64::from(assignment.generation) * RECOVERY_COUNTS_PER_GENERATION;
+            let min_count = self.get_min_recovery_count().saturating_add(generation_offset);
+            self.positions.latest[slot].recovery_count = recovery_count.max(min_count).saturating_add(1);
             self.provenance = Provenance::Recovered(assignment);
             self.store_header();
             self.commit.add_waiter(Completion::Recovery);
@@ -523,9 +528,8 @@ impl<T> Replica<T> {
         let Some(assignment) = self.assignment else { return };
         let slot = usize::from(assignment.slot);
         let has_recovered = self.get_recovered_slot().is_some();
-        let is_rolled_back = (has_recovered && is_behind(slot, &self.positions.latest, witnessed))
-            || lacks_recovery(slot, self.provenance, witness, witnessed);
-        if self.phase == Phase::Merging && is_rolled_back {
+        let own = (self.provenance, self.positions.latest.as_slice());
+        if self.phase == Phase::Merging && is_rollback(assignment.membership, slot, own, (witness, witnessed)) {
             self.provenance = Provenance::Lost;
             self.store_header();
         } else if has_recovered && is_current(witness, assignment) && self.positions.merge_positions(slot, witnessed) {

@@ -1,9 +1,9 @@
 //! How far each node is known to have written its database, by which peers detect the rollback of a whole disk.
 
-use crate::message::{Assignment, Provenance, StoredPosition};
+use crate::message::{Assignment, MembershipHash, Provenance, StoredPosition};
 
 /// Returns whether the node in `slot`, whose positions are `own`, has stored less than another's `witnessed` show.
-pub fn is_behind(slot: usize, own: &[StoredPosition], witnessed: &[StoredPosition]) -> bool {
+fn is_behind(slot: usize, own: &[StoredPosition], witnessed: &[StoredPosition]) -> bool {
     own.get(slot).zip(witnessed.get(slot)).is_some_and(|(own, witnessed)| own < witnessed)
 }
 
@@ -12,17 +12,25 @@ pub fn is_current(provenance: Provenance, current: Assignment) -> bool {
     matches!(provenance, Provenance::Recovered(old) if old.membership == current.membership && old.generation >= current.generation)
 }
 
-/// Returns whether the database in `slot`, which has the provenance `own`, is from before a recovery in the witness's membership.
-/// `witnessed` are the positions of a database with the provenance `witness`.
-pub fn lacks_recovery(slot: usize, own: Provenance, witness: Provenance, witnessed: &[StoredPosition]) -> bool {
-    let is_earlier = match (own, witness) {
-        (Provenance::Recovered(own), Provenance::Recovered(witness)) => {
-            own.membership != witness.membership && own.generation < witness.generation
+/// Returns whether a `witness` has seen a later database than `own` of the node in `slot` of the current `membership`.
+/// `own` and `witness` are the provenance and the positions of a database.
+pub fn is_rollback(
+    membership: MembershipHash,
+    slot: usize,
+    (own, own_positions): (Provenance, &[StoredPosition]),
+    (witness, witnessed): (Provenance, &[StoredPosition]),
+) -> bool {
+    let Provenance::Recovered(witness) = witness else { return false };
+    let has_seen_recovery =
+        witness.membership == membership && witnessed.get(slot).is_some_and(|position| position.recovery_count > 0);
+    match own {
+        Provenance::Recovered(own) if own.membership == witness.membership => {
+            is_behind(own.slot.into(), own_positions, witnessed)
         }
-        (Provenance::New, Provenance::Recovered(_)) => true,
-        _ => false,
-    };
-    is_earlier && witnessed.get(slot).is_some_and(|position| position.recovery_count > 0)
+        Provenance::Recovered(own) => has_seen_recovery && own.generation < witness.generation,
+        Provenance::New => has_seen_recovery,
+        Provenance::Lost | Provenance::Accepted => false,
+    }
 }
 
 /// The positions by slot of the membership in which the database last recovered. They are empty before its first
