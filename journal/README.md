@@ -254,6 +254,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-relay-limits](bug-relay-limits.md) | Limits refused viewers that fitted, or were exceeded |
 | [bug-removal-misses-lost-serial](bug-removal-misses-lost-serial.md) | A removal missed a ticket whose serial the roster had lost |
 | [bug-renewed-reporter-list](bug-renewed-reporter-list.md) | After the renewal of an encrypted reporter credential, every command failed without a remedy |
+| [bug-roster-stop-closes-no-link](bug-roster-stop-closes-no-link.md) | A fast rolling restart of the roster still paused a distant publisher |
 | [bug-restart-ends-distant-publisher](bug-restart-ends-distant-publisher.md) | A rolling restart of the roster ended a distant publisher |
 | [bug-restore-without-birth-times](bug-restore-without-birth-times.md) | Without birth times, a restored backup passed for the original |
 | [bug-stale-port-mapping](bug-stale-port-mapping.md) | One group's answers hid the silence of the other |

@@ -318,10 +318,12 @@ impl NodeLinks {
             }
             Event::Closed { link } => {
                 connection.candidates.retain(|candidate| candidate != link);
-                if connection.link == Some(*link) {
+                let is_current = connection.link == Some(*link);
+                // A new view takes four round trips after a node's restart, which can be nearly the whole lease.
+                connection.next_check = if is_current && connection.is_serving { now } else { now + RECONNECT_DELAY };
+                if is_current {
                     connection.replace_link(endpoint, None);
                 }
-                connection.next_check = now + RECONNECT_DELAY;
             }
             Event::Accepted { .. } => {}
         }

@@ -183,6 +183,11 @@ impl RosterNode {
         self.endpoint.set_tap(tap);
     }
 
+    /// Closes the links of clients and peers, which then reconnect without waiting for a timeout.
+    pub fn close_sessions(&mut self) {
+        std::mem::take(&mut self.sessions).into_keys().for_each(|link| self.endpoint.close(link));
+    }
+
     /// Lets the node keep serving after a pause that `monitor` tells from a restore. It needs the system clock.
     pub fn set_continuity_monitor(&mut self, monitor: ContinuityMonitor) {
         self.continuity_monitor = Some(monitor);
@@ -235,7 +240,7 @@ impl RosterNode {
         }
         // A recovery must not count the replies of an instance at a former address.
         if change == Change::Membership || (change == Change::Address && self.replica.get_serving_boot().is_none()) {
-            std::mem::take(&mut self.sessions).into_keys().for_each(|link| self.endpoint.close(link));
+            self.close_sessions();
             self.peers.reconnect(&mut self.endpoint);
             self.restart_replica();
         }

@@ -230,6 +230,8 @@ pub fn run_with<W: Node + AsMut<RosterNode>>(
             handle.exchange_state(now, node, event_loop.socket());
         }
     }
+    wrapper.as_mut().close_sessions();
+    event_loop.flush(&mut wrapper);
     drop(write_sender);
     let result = storage_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
     result.map_err(|_| ServerError::Replaced(path))

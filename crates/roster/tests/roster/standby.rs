@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_net::{Direction, Impairment, LinkProfile};
+use blindrelay_proto::timeouts::VIEW_LEASE;
 use blindrelay_roster::{AdminEvent, Takeover, WatcherEvent};
 
 use crate::cluster::{Cluster, get_address, get_lossy_link};
@@ -110,17 +111,40 @@ fn status_tells_a_publisher_without_input_from_one_without_a_view() {
     assert_eq!(get_status(&mut cluster), Some([true, true, true]));
 }
 
-#[test]
-fn restarted_nodes_wait_for_a_distant_publisher_but_not_for_a_dead_one() {
+/// Returns a cluster with the indices of its publisher, which has a round trip of `rtt_ms`, and of a near standby.
+fn start_distant_publisher(rtt_ms: f64) -> (Cluster, usize, usize) {
     let mut cluster = Cluster::start(3);
     let publisher = cluster.add_publisher();
     for direction in Direction::BOTH {
-        let link = LinkProfile { rtt_ms: 400.0, ..LinkProfile::default() };
+        let link = LinkProfile { rtt_ms, ..LinkProfile::default() };
         cluster.publishers[publisher].set_default(direction, link);
     }
     cluster.wait_until(|cluster| has_view(cluster, publisher));
     let standby = add_standby(&mut cluster);
     cluster.run_for(4_000);
+    (cluster, publisher, standby)
+}
+
+#[test]
+fn rolling_restart_that_closes_links_does_not_pause_a_distant_publisher() {
+    for offset_ms in (0..100).step_by(10) {
+        let (mut cluster, publisher, _) = start_distant_publisher(590.0);
+        cluster.run_for(offset_ms);
+        for slot in 0..3 {
+            cluster.machines[slot].node.as_mut().unwrap().node_mut().close_sessions();
+            cluster.run_for(1);
+            cluster.start_node(slot);
+            cluster.wait_until_serving();
+        }
+        cluster.run_for(6_000);
+        assert_eq!(cluster.publishers[publisher].node().last_event, None, "offset {offset_ms} ms");
+        assert!(cluster.max_view_age < VIEW_LEASE, "offset {offset_ms} ms: {:?}", cluster.max_view_age);
+    }
+}
+
+#[test]
+fn restarted_nodes_wait_for_a_distant_publisher_but_not_for_a_dead_one() {
+    let (mut cluster, publisher, standby) = start_distant_publisher(400.0);
     for slot in 0..3 {
         cluster.start_node(slot);
         cluster.wait_until_serving();
