@@ -169,3 +169,17 @@ fn standby_that_full_disks_cannot_register_has_no_majority() {
     cluster.wait_until(|cluster| has_view(cluster, standby));
     assert!(cluster.publishers[standby].node().watcher.has_majority(cluster.now.instant));
 }
+
+#[test]
+#[should_panic(expected = "the standby superseded the publisher")]
+fn standby_does_not_supersede_a_publisher_that_starts_with_it_on_an_unused_channel() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(3, Impairment::Clean, seed);
+        cluster.start_all_nodes();
+        let publisher = cluster.add_publisher();
+        add_standby(&mut cluster);
+        cluster.run_for(3_000);
+        let last_event = &cluster.publishers[publisher].node().last_event;
+        assert_ne!(*last_event, Some(WatcherEvent::Superseded), "seed {seed}: the standby superseded the publisher");
+    }
+}
