@@ -13,3 +13,6 @@ No attempt failed. The cost: a script that runs this pipeline in a terminal must
 
 A model tester of that fix found that ffmpeg, in the same pipeline, puts the terminal into raw mode, where Enter is a carriage return and no call could be
 accepted. Both line ends now count. Test: `answers_end_with_a_line_feed_or_a_carriage_return`.
+
+A model tester of the documented commands found that `call listen 2>&1 | tee log` did not ask, since standard error can be redirected too. The test now uses
+the controlling terminal: `listener_in_a_terminal_asks_although_its_log_is_redirected`.

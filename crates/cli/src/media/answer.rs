@@ -31,7 +31,7 @@ impl AnswerChoice {
     ///
     /// A script's background job has no terminal on standard input, which proves nothing if `is_media_on_stdin`.
     pub fn detect(is_json: bool, is_media_on_stdin: bool) -> Self {
-        let is_foreground = tcgetpgrp(io::stderr()) == Ok(getpgrp());
+        let is_foreground = File::open(TERMINAL_PATH).is_ok_and(|terminal| tcgetpgrp(terminal) == Ok(getpgrp()));
         if is_foreground && (is_media_on_stdin || io::stdin().is_terminal()) && !is_json {
             Self::Ask
         } else {

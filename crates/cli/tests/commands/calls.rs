@@ -208,9 +208,18 @@ fn invite_with_a_bootstrap_name_outlives_twelve_relays_within_the_relay_limit() 
 
 #[test]
 fn listener_in_a_terminal_asks_although_its_input_is_a_pipe() {
+    assert_listener_asks(&format!("sleep 60 | {BINARY} call listen --input -"));
+}
+
+#[test]
+fn listener_in_a_terminal_asks_although_its_log_is_redirected() {
+    assert_listener_asks(&format!("{BINARY} call listen 2>&1 | cat"));
+    assert_listener_asks(&format!("sleep 60 | {BINARY} call listen --input - 2>&1 | cat"));
+}
+
+fn assert_listener_asks(pipeline: &str) {
     let cluster = Cluster::start(2, 1);
     cluster.run_command("invite create source --output source.invite");
-    let pipeline = format!("sleep 60 | {BINARY} call listen --input -");
     let terminal = Process::spawn(cluster.create_command("script", "--quiet /dev/null --command").arg(pipeline));
     let _caller = cluster.spawn_process("call dial source.invite");
     let has_call = || ["accept?", "safety code"].iter().any(|text| terminal.get_stdout_text().contains(text));
