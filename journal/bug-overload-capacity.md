@@ -61,8 +61,21 @@ The kept rules, in whole runs of `zoned-night-dense` on new seeds:
 | 20,000 | **6,553** / 6,908 | 1,627 | 5,424 | 100% | 608 s |
 
 The three runs on a quiet host reach the aim, two of them narrowly. The two on a contended host miss it without collapsing, and the peak of 0.2.0 was not measured there.
-The means of the first and fourth drift down by about 5% in the last minute. P5 is violated in all five, since viewers are refused. The remaining four of the nine
-planned runs, the fall of the load and the other zoned scenarios were not run with these rules.
+The means of the first and fourth drift down by about 5% in the last minute. P5 is violated in all five, since viewers are refused. The fall of the load was not run with these rules.
+
+Six more runs on new seeds, at `93cfacc`, show that the aim is not reliably met, and that **the audience still collapses while the host withholds the CPUs**:
+
+| Audience | Playing from second 60, minimum | Mean of seconds 60 to 80 / 100 to 120 | Call audio | The vCPUs waited | Generator's lag, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | **8,752** | 9,944 / 9,345 | 99.999% | 7 s* | 3 ms |
+| 10,000 | **147** | 5,633 / 7,888 | 99.05% | 634 s* | 12 ms |
+| 13,300 | 10,358 | 11,088 / 10,485 | 100% | 3 s* | 4 ms |
+| 13,300 | **6,933** | 10,282 / 7,144 | 100% | 32 s* | 4 ms |
+| 20,000 | 10,620 | 11,283 / 10,773 | 100% | 1 s | 4 ms |
+| 20,000 | **255** | 1,505 / 2,405 | 98.88% | 819 s | 44 ms |
+
+A time with an asterisk includes one run of another zoned scenario. In those, P5 held in `faults` and `layers`. It was violated in `real-networks`, by up to 9.8 s without a picture,
+and in `outage`, which ran on the contended host, by a join of 40 s. The causes were not traced.
 
 In the simulator, 600 viewers and 12 calls at one slow thread gave these ranges over five seeds:
 
