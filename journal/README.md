@@ -116,6 +116,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-data-lost-after-stall](bug-call-data-lost-after-stall.md) | A call lost data frames on a lossless link |
 | [bug-call-rendition-change](bug-call-rendition-change.md) | A call's change of rendition wrote wrong pictures |
 | [bug-close-loses-last-events](bug-close-loses-last-events.md) | A stall during `Call::close` suppressed the last events |
+| [bug-call-example-drops-start](bug-call-example-drops-start.md) | The documented call pipeline discarded the first 5 s |
 | [bug-certificate-outside-validity](bug-certificate-outside-validity.md) | A gateway replaced a valid certificate with an unusable one |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
 | [bug-confirmation-shows-void-ticket](bug-confirmation-shows-void-ticket.md) | After `sync --yes`, a void ticket of 0.1.0 was shown as active |
