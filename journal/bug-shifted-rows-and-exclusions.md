@@ -24,3 +24,11 @@ decides too: `commented_row_is_invalid_whatever_its_address_column`. Below a hea
 A third tester of the operator's tools found two more. A missing quote merged `"Ben,"active"` into one cell, so `status!=active` removed Ben. The parts of a short
 row's cells are now compared too. And `Former patron` and `wc-cancelled` passed the check for former members, which now reads each word of a column whose heading
 contains "status": `status_with_several_words_marks_a_former_member`.
+
+| Further finds of model testers | Cause | Fix and test |
+| --- | --- | --- |
+| `Sorted by:,Email` above the header selected the wrong column | The first row with an address heading was the header | A later one wins if it heads the first address: `title_with_an_address_heading_is_not_the_header` |
+| Concatenated files were refused | Only the first byte-order mark was dropped | `concatenated_files_may_each_have_a_byte_order_mark`. The file is held in memory twice |
+| `b@x.org (Ben)` above the header gave no warning | Only whole cells were parsed | Words are too: `address_above_the_header_is_never_skipped_silently` |
+| `「b@x.org」` was another subscriber | The list of brackets was incomplete | `enclosed_address_is_not_another_subscriber` |
+| `--where plan=trial,paid=no` removed a paying member | The second condition was a value that matched nothing | It is refused, and any other such value gives a warning: `filter_value_that_selects_nothing_is_reported` |

@@ -128,9 +128,8 @@ pub fn parse_address_cell(cell: &str) -> Result<String, String> {
         parse_address(cell.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_PREFIXES)).unwrap_or(cell))?;
     // A domain has no quote or bracket, unless it is an address literal.
     let domain = address.rsplit_once('@').map_or("", |(_, domain)| domain);
-    let is_enclosed = address.starts_with('\'')
-        || (!domain.starts_with('[')
-            && domain.contains(['\'', '`', '‘', '’', '“', '”', '«', '»', ')', '）', ']', '}']));
+    let is_quote_or_bracket = |character| matches!(character, '\'' | '`' | '‘'..='‟' | '«' | '»' | '‹' | '›' | ')' | '）' | ']' | '}' | '⟩' | '〈'..='】' | '〔'..='〛');
+    let is_enclosed = address.starts_with('\'') || (!domain.starts_with('[') && domain.contains(is_quote_or_bracket));
     if is_enclosed || address.starts_with('#') || cell.trim_start().starts_with('#') {
         return Err(format!("{} is quoted, bracketed or commented out; leave only the address", quote_excerpt(cell)));
     }
@@ -163,10 +162,22 @@ fn count_address_rows(text: &str, delimiter: u8) -> usize {
 }
 
 /// Returns the first row that has no address and a cell for which `is_heading` holds, with the delimiter that yields
-/// the most addresses, and then the widest header.
+/// the most addresses, and then the widest header. That row is a title if a later such row heads the first address.
 pub fn find_header_row(text: &str, is_heading: impl Fn(&str) -> bool) -> Option<(u8, Row)> {
     let find_row = |delimiter| {
-        read_first_rows(text, delimiter).find(|row| row.cells.iter().any(&is_heading) && !row.has_address())
+        let mut rows = read_first_rows(text, delimiter);
+        let first_row = rows.find(|row| row.cells.iter().any(&is_heading) && !row.has_address())?;
+        let mut later_rows: Vec<Row> = Vec::new();
+        for row in rows {
+            if row.has_address() {
+                let has_address_below = |header: &Row| {
+                    find_cells(header, &is_heading).into_iter().any(|index| is_address_cell(row.get_cell(index)))
+                };
+                return later_rows.into_iter().rfind(has_address_below).or(Some(first_row));
+            }
+            later_rows.push(row);
+        }
+        Some(first_row)
     };
     let candidates = DELIMITERS.into_iter().filter_map(|delimiter| Some((delimiter, find_row(delimiter)?)));
     candidates.max_by_key(|(delimiter, row)| (count_address_rows(text, *delimiter), row.cells.len()))

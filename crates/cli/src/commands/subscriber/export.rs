@@ -56,6 +56,9 @@ impl RowOptions {
         let options = ReadOptions { column: self.column.as_deref(), filters: &self.filters, checks_status };
         let spreadsheet = parse_spreadsheet(&read_text(path)?, &options);
         let spreadsheet = spreadsheet.map_err(|cause| failure!(InvalidInput, "{path:?}: {cause}"))?;
+        for selection in &spreadsheet.unused_selections {
+            context.output.print_warning(format_args!("{path:?}: {selection}"));
+        }
         if let Some(number) = spreadsheet.address_title_number {
             let message = format!("{path:?}: row {number} is above the header, so its email address is not read");
             if spreadsheet.members.is_empty() {

@@ -117,6 +117,14 @@ impl<'a> RowSelector<'a> {
         let bind_filter = |filter: &'a RowFilter| {
             let header = header.ok_or("--where needs a header row, with the heading \"email\" or that of --column")?;
             let index = header.find_column(&filter.heading)?;
+            let is_condition =
+                |value: &&String| value.split_once('=').is_some_and(|(heading, _)| header.find_column(heading).is_ok());
+            if let Some(value) = filter.values.iter().skip(1).find(is_condition) {
+                return Err(format!(
+                    "the value {} is a second condition; give it its own --where",
+                    quote_excerpt(value)
+                ));
+            }
             let unused_values = filter.values.iter().collect();
             Ok(ColumnFilter { filter, index, has_accepted_row: false, unused_values, rejected_values: BTreeSet::new() })
         };
@@ -224,13 +232,15 @@ impl<'a> RowSelector<'a> {
         ))
     }
 
-    /// Returns each value of a negated filter that no row has, as a mistyped one does.
-    pub fn list_unused_exclusions(&self) -> Vec<String> {
-        let columns = self.columns.iter().filter(|column| column.filter.is_negated && column.has_accepted_row);
+    /// Returns each value that no row has, of the filters with the given `is_negated`.
+    pub fn list_unused_values(&self, is_negated: bool) -> Vec<String> {
+        let verb = if is_negated { "excludes" } else { "selects" };
+        let columns =
+            self.columns.iter().filter(|column| column.filter.is_negated == is_negated && column.has_accepted_row);
         let values =
             columns.flat_map(|column| column.unused_values.iter().map(|value| (&column.filter.heading, value)));
         let describe_value = |(heading, value): (&String, &&String)| {
-            format!("--where excludes {}, which is not in the column {}", quote_excerpt(value), quote_excerpt(heading))
+            format!("--where {verb} {}, which is not in the column {}", quote_excerpt(value), quote_excerpt(heading))
         };
         values.map(describe_value).collect()
     }

@@ -13,6 +13,7 @@ use blindrelay_client::admin::Subscriber;
 use blindrelay_client::names::normalize_subscriber_name;
 use blindrelay_client::store::Record;
 use blindrelay_proto::PublicIdentity;
+use zeroize::Zeroizing;
 
 pub use self::filter::RowFilter;
 use self::filter::RowSelector;
@@ -57,6 +58,8 @@ pub struct Spreadsheet {
     pub filtered_count: usize,
     /// A description of each value of a negated filter that no row has.
     pub unused_exclusions: Vec<String>,
+    /// The same for the filters that are not negated.
+    pub unused_selections: Vec<String>,
     /// The number and defect of each invalid row.
     pub invalid_rows: Vec<String>,
     /// The number of a title row that mentions an address, such as that of the export's author.
@@ -65,6 +68,8 @@ pub struct Spreadsheet {
 
 /// Reads the subscribers in `text`. An error concerns the whole file; invalid rows are part of the result.
 pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spreadsheet, String> {
+    // Each of several concatenated files may start with a byte-order mark.
+    let text = &*Zeroizing::new(text.replace("\n\u{feff}", "\n"));
     let (delimiter, header) = detect_layout(text, options.column)?;
     let header = header.as_ref();
     let mut selector = RowSelector::new(options.filters, header, Rows::new(text, delimiter))?;
@@ -97,7 +102,11 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
         builder.add_row(&row, header)?;
     }
     selector.check_matches()?;
-    Ok(Spreadsheet { unused_exclusions: selector.list_unused_exclusions(), ..builder.spreadsheet })
+    Ok(Spreadsheet {
+        unused_exclusions: selector.list_unused_values(true),
+        unused_selections: selector.list_unused_values(false),
+        ..builder.spreadsheet
+    })
 }
 
 struct Builder {
@@ -147,7 +156,8 @@ impl Builder {
 
     /// Fails if `row`, which is above `header`, may name a subscriber.
     fn add_title(&mut self, row: &Row, header: &Header) -> Result<(), String> {
-        if !row.has_address() {
+        let mut words = row.cells.iter().flat_map(|cell| cell.split([' ', '<', '>', '(', ')', '"', ':']));
+        if !row.has_address() && !words.any(may_name_subscriber) {
             return Ok(());
         }
         let is_second = self.spreadsheet.address_title_number.replace(row.line_number).is_some();

@@ -202,6 +202,8 @@ fn enclosed_address_is_not_another_subscriber() {
         "“b@x.org”",
         "(b@x.org)",
         "[b@x.org]",
+        "「b@x.org」",
+        "‹b@x.org›",
         "#b@x.org",
         "# B <b@x.org>",
         "'b@x.org",
@@ -240,4 +242,41 @@ fn status_with_several_words_marks_a_former_member() {
         assert!(error.contains("former members"), "{status}: {error}");
     }
     assert_eq!(parse_filtered("email,job\na@x.org,Former editor\n", &[]).unwrap(), ["a@x.org"]);
+}
+
+#[test]
+fn title_with_an_address_heading_is_not_the_header() {
+    for text in ["Email addresses\nName,Email\nA,a@x.org\n", "Sorted by:,Email\nEmail,Referred by\na@x.org,r@x.org\n"] {
+        assert_eq!(parse_names(text, None).unwrap(), ["a@x.org"], "{text:?}");
+    }
+    let error = parse_names("email,contact by\n,Email\na@x.org,Phone\n", None).unwrap_err();
+    assert!(error.starts_with("row 2:"), "{error}");
+}
+
+#[test]
+fn concatenated_files_may_each_have_a_byte_order_mark() {
+    for header in ["", "\"email\"\r\n"] {
+        let text = format!("\u{feff}{header}a@x.org\r\n\u{feff}{header}b@x.org\r\n");
+        assert_eq!(parse_names(&text, None).unwrap(), ["a@x.org", "b@x.org"], "{text:?}");
+    }
+}
+
+#[test]
+fn address_above_the_header_is_never_skipped_silently() {
+    for title in ["b@x.org (B)", "'B <b@x.org>'", "(B <b@x.org>)", " \"b@x.org\"", "# b@x.org"] {
+        let result = parse_spreadsheet(&format!("{title}\nemail\na@x.org\n"), &ReadOptions::default());
+        assert!(!result.is_ok_and(|spreadsheet| spreadsheet.address_title_number.is_none()), "{title}");
+    }
+}
+
+#[test]
+fn filter_value_that_selects_nothing_is_reported() {
+    let text = "email,plan,paid\na@x.org,trial,yes\n";
+    for filter in ["plan=trial,paid=no", "plan=trial, paid != yes"] {
+        let error = parse_filtered(text, &[filter]).unwrap_err();
+        assert!(error.contains("its own --where"), "{filter}: {error}");
+    }
+    let filters = ["plan=trial,glod".parse().unwrap()];
+    let spreadsheet = parse_spreadsheet(text, &ReadOptions { filters: &filters, ..ReadOptions::default() }).unwrap();
+    assert_eq!(spreadsheet.unused_selections, [r#"--where selects "glod", which is not in the column "plan""#]);
 }
