@@ -32,3 +32,5 @@ contains "status": `status_with_several_words_marks_a_former_member`.
 | `b@x.org (Ben)` above the header gave no warning | Only whole cells were parsed | Words are too: `address_above_the_header_is_never_skipped_silently` |
 | `「b@x.org」` was another subscriber | The list of brackets was incomplete | `enclosed_address_is_not_another_subscriber` |
 | `--where plan=trial,paid=no` removed a paying member | The second condition was a value that matched nothing | It is refused, and any other such value gives a warning: `filter_value_that_selects_nothing_is_reported` |
+| `b@x.org_x000D_` and `b@x.org?subject=news` were other subscribers | A domain could hold any punctuation | `address_with_a_suffix_is_not_another_subscriber` |
+| The output lacked the column `Ticket #` | Its heading was compared with `ticket` without punctuation | `only_the_ticket_column_of_an_earlier_output_is_omitted` |

@@ -133,6 +133,10 @@ pub fn parse_address_cell(cell: &str) -> Result<String, String> {
     if is_enclosed || address.starts_with('#') || cell.trim_start().starts_with('#') {
         return Err(format!("{} is quoted, bracketed or commented out; leave only the address", quote_excerpt(cell)));
     }
+    // `_x000D_` is Excel's escape of a carriage return.
+    if domain.contains(['?', '/', '*', '!', '#']) || domain.contains("_x000") {
+        return Err(format!("{} has text after its domain; leave only the address", quote_excerpt(cell)));
+    }
     match address.contains('|') {
         true => Err(format!("{} is not an email address, since it contains the separator \"|\"", quote_excerpt(cell))),
         false => Ok(address),

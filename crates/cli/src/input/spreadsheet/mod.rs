@@ -127,7 +127,7 @@ impl Builder {
         }
         for (index, heading) in header.row.cells.iter().enumerate() {
             // The tickets of an earlier output are secrets, and a second address heading would make the output ambiguous.
-            if index != header.address_index && !heading.is_empty() && normalize_heading(heading) != "ticket" {
+            if index != header.address_index && !heading.is_empty() && !heading.eq_ignore_ascii_case("ticket") {
                 let prefix = if is_address_heading(heading) { "other " } else { "" };
                 builder.spreadsheet.other_headings.push(format!("{prefix}{heading}"));
                 builder.other_indexes.push(index);

@@ -280,3 +280,18 @@ fn filter_value_that_selects_nothing_is_reported() {
     let spreadsheet = parse_spreadsheet(text, &ReadOptions { filters: &filters, ..ReadOptions::default() }).unwrap();
     assert_eq!(spreadsheet.unused_selections, [r#"--where selects "glod", which is not in the column "plan""#]);
 }
+
+#[test]
+fn address_with_a_suffix_is_not_another_subscriber() {
+    for cell in ["b@x.org_x000D_", "mailto:b@x.org?subject=news", "b@x.org/", "b@x.org*"] {
+        let error = parse_names(&format!("email\na@x.org\n{cell}\n"), None).unwrap_err();
+        assert!(error.starts_with("row 3:") && error.ends_with("leave only the address"), "{cell}: {error}");
+    }
+    assert_eq!(parse_names("a_b/c?@mail_1.x.org\n", None).unwrap(), ["a_b/c?@mail_1.x.org"]);
+}
+
+#[test]
+fn only_the_ticket_column_of_an_earlier_output_is_omitted() {
+    let spreadsheet = parse_spreadsheet("email,ticket,Ticket #\na@x.org,secret,17\n", &ReadOptions::default()).unwrap();
+    assert_eq!(spreadsheet.other_headings, ["Ticket #"]);
+}
