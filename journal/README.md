@@ -287,6 +287,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-lossy-tcp](bug-lossy-tcp.md) | Joins over lossy TCP take over 3 s (open) |
 | [bug-hostile-relay-holds-viewers](bug-hostile-relay-holds-viewers.md) | A relay that serves badly keeps its viewers (open) |
 | [bug-isolated-relay-takes-uplink](bug-isolated-relay-takes-uplink.md) | One cut-off relay degraded a broadcast on a thin uplink (partly open) |
+| [bug-narrow-ingest-relay](bug-narrow-ingest-relay.md) | An ingest relay with a narrow link was not replaced (open) |
 | [bug-poll-in-cut-off-zone](bug-poll-in-cut-off-zone.md) | Waiting viewers polled their relay's cut-off zone |
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
 | [bug-pasted-invite-truncated](bug-pasted-invite-truncated.md) | The terminal truncated a long pasted ticket or invite |

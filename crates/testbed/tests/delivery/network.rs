@@ -56,7 +56,7 @@ pub struct Network {
     pub publisher: Impaired<PublisherNode>,
     pub viewer: Option<Impaired<ViewerNode>>,
     deployment: Deployment,
-    relays: Vec<RelayNode>,
+    relays: Vec<Impaired<RelayNode>>,
     roster: (RosterNode, MemoryStorage),
     ingest_address: Option<SocketAddr>,
     in_flight: Vec<Datagram>,
@@ -91,7 +91,7 @@ impl Network {
             };
             let mut relay = RelayNode::new(config, now, entropy.fork());
             relay.set_tap(Box::new(arrivals.clone()));
-            relay
+            Impaired::new(relay, seed)
         };
         let relays = (0..relay_count).map(create_relay).collect();
         let mut storage = MemoryStorage::default();
@@ -124,6 +124,11 @@ impl Network {
         let config =
             ViewerConfig { access: self.deployment.issue_ticket(0, 0), trust: None, zone: None, last_position: None };
         self.viewer = Some(Impaired::new(ViewerNode::new(config, self.now, Entropy::from_seed(!seed)), seed));
+    }
+
+    /// Applies `link` to all traffic of the relay at `address` in `direction`.
+    pub fn impair_relay(&mut self, address: SocketAddr, direction: Direction, link: LinkProfile) {
+        self.relays[usize::from(address.port()) - 1].set_default(direction, link);
     }
 
     /// Returns how many distinct frames have reached a relay.

@@ -1,0 +1,141 @@
+//! One direction of the ingest relay's link narrows, while the uplink and three other relays are unlimited.
+
+use blindrelay_client::LinkProfile;
+use blindrelay_client::node::{InputMode, ViewerEvent};
+use blindrelay_e2ee::{Frame, OutgoingFrame};
+use blindrelay_net::Direction;
+use blindrelay_proto::Track;
+use rayon::prelude::*;
+
+use crate::MAX_BACKLOG;
+use crate::network::Network;
+
+const INPUT_START_MS: u64 = 1000;
+const AUDIO_INTERVAL_MS: u64 = 20;
+/// Losses and rates are measured from this long after the fault.
+const SETTLING_MS: u64 = 20_000;
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    direction: Direction,
+    bandwidth_kbps: f64,
+    mode: InputMode,
+    video_kbps: &'static [usize],
+    fault_duration_ms: u64,
+}
+
+const OUTBOUND_CASE: Case = Case {
+    direction: Direction::Outbound,
+    bandwidth_kbps: 1000.0,
+    mode: InputMode::Live,
+    video_kbps: &[1200],
+    fault_duration_ms: 60_000,
+};
+const INBOUND_CASE: Case = Case { direction: Direction::Inbound, fault_duration_ms: 30_000, ..OUTBOUND_CASE };
+
+#[derive(Debug, Default)]
+struct Outcome {
+    max_video_gap_ms: u64,
+    /// The frames that the viewer lacks, and the rate of those that it gets, after `SETTLING_MS`.
+    missing_count: u64,
+    received_kbps: u64,
+    /// The last time after the fault at which the impaired relay was the ingest relay.
+    last_ingest_ms: u64,
+}
+
+impl Case {
+    /// Returns the audio frame at `index`, and at each even `index` a picture. A keyframe is five times as long as the mean.
+    fn build_inputs(&self, index: u64) -> Vec<Vec<OutgoingFrame>> {
+        let audio = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
+        let is_keyframe = index.is_multiple_of(100);
+        let picture = (1..).zip(self.video_kbps).map(|(rendition, kbps)| {
+            let payload = vec![0; if is_keyframe { kbps * 25 } else { kbps * 225 / 49 }].into();
+            let mut frame = OutgoingFrame::from(Frame { track: Track::Video, is_keyframe, payload });
+            frame.rendition = rendition;
+            frame
+        });
+        [vec![audio.into()]].into_iter().chain(index.is_multiple_of(2).then(|| picture.collect())).collect()
+    }
+
+    fn run_seed(&self, seed: u64) -> Outcome {
+        let uplink = LinkProfile { rtt_ms: (seed % 3 * 10) as f64, ..LinkProfile::default() };
+        let mut network = Network::new(4, uplink, seed);
+        network.start_viewer(seed);
+        let fault_ms = 8000 + seed * 130 % 2000;
+        let (mut outcome, mut impaired_relay) = (Outcome::default(), None);
+        let (mut index, mut last_video_ms, mut received_length) = (0, fault_ms, 0);
+        for time_ms in 0..fault_ms + self.fault_duration_ms {
+            network.run_step(None);
+            let (now, publisher) = (network.now, network.publisher.node_mut());
+            while INPUT_START_MS + index * AUDIO_INTERVAL_MS <= time_ms
+                && (self.mode == InputMode::Live || publisher.get_backlog(now.instant) <= MAX_BACKLOG)
+            {
+                self.build_inputs(index)
+                    .into_iter()
+                    .for_each(|frames| _ = publisher.send_input(now, frames, self.mode));
+                index += 1;
+            }
+            let relay = publisher.get_relay();
+            if time_ms == fault_ms {
+                impaired_relay = relay;
+                let link = LinkProfile { bandwidth_kbps: self.bandwidth_kbps, ..LinkProfile::default() };
+                // The queue of a token bucket with a latency of 50 ms and a burst of 5,000 bytes.
+                let queue_ms = 50.0 + 40_000.0 / self.bandwidth_kbps;
+                network.impair_relay(relay.unwrap(), self.direction, LinkProfile { queue_ms, ..link });
+            } else if time_ms > fault_ms && relay == impaired_relay {
+                outcome.last_ingest_ms = time_ms - fault_ms;
+            }
+            let is_settled = time_ms >= fault_ms + SETTLING_MS;
+            while let Some(event) = network.viewer.as_mut().unwrap().node_mut().poll_event() {
+                match event {
+                    ViewerEvent::Frame(received) => {
+                        if received.frame.track == Track::Video {
+                            last_video_ms = last_video_ms.max(time_ms);
+                        }
+                        received_length += if is_settled { received.frame.payload.len() as u64 } else { 0 };
+                    }
+                    ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } if is_settled => {
+                        outcome.missing_count += frame_count;
+                    }
+                    _ => {}
+                }
+            }
+            outcome.max_video_gap_ms = outcome.max_video_gap_ms.max(time_ms.saturating_sub(last_video_ms));
+        }
+        outcome.received_kbps = received_length * 8 / self.fault_duration_ms.saturating_sub(SETTLING_MS).max(1);
+        outcome
+    }
+
+    fn assert_outcomes(&self, seed_count: u64, message: &str, is_expected: fn(&Outcome) -> bool) {
+        let outcomes = (0..seed_count).into_par_iter().map(|seed| (seed, self.run_seed(seed)));
+        let failures: Vec<_> = outcomes.filter(|(_, outcome)| !is_expected(outcome)).collect();
+        assert!(failures.is_empty(), "{message} on {} seeds: {failures:?} in {self:?}", failures.len());
+    }
+}
+
+#[test]
+#[should_panic(expected = "frames are lost")]
+fn narrow_outbound_link_loses_no_frame_after_the_failover() {
+    OUTBOUND_CASE.assert_outcomes(12, "frames are lost", |outcome| outcome.missing_count == 0);
+}
+
+#[test]
+#[should_panic(expected = "video is absent")]
+fn video_resumes_within_3_s_despite_an_outbound_link_of_100_kbps() {
+    let case = Case { bandwidth_kbps: 100.0, fault_duration_ms: 12_000, ..OUTBOUND_CASE };
+    case.assert_outcomes(60, "video is absent", |outcome| outcome.max_video_gap_ms <= 3000);
+}
+
+#[test]
+#[should_panic(expected = "the input is throttled")]
+fn narrow_inbound_link_does_not_throttle_a_blocking_input() {
+    let case = Case { bandwidth_kbps: 400.0, mode: InputMode::Blocking, video_kbps: &[800], ..INBOUND_CASE };
+    case.assert_outcomes(12, "the input is throttled", |outcome| outcome.received_kbps >= 800);
+}
+
+#[test]
+#[should_panic(expected = "the highest rendition is absent")]
+fn narrow_inbound_link_does_not_remove_the_highest_rendition() {
+    let case = Case { bandwidth_kbps: 500.0, video_kbps: &[100, 300, 900], ..INBOUND_CASE };
+    case.assert_outcomes(12, "the highest rendition is absent", |outcome| outcome.received_kbps >= 900);
+}
