@@ -21,4 +21,20 @@ reachable. Rejected without a trial: reloading the page, which loses full screen
 certificate fails like a dead host.
 
 Measured: the failover takes 0.11 s. After network outages of 8, 15 and 40 s that include the site, playback resumes in 0.26, 0.39 and
-0.82 s. `browser-resume-after-outage`, whose site stays reachable, takes 4.0 s and still fails.
+0.82 s. `player/tests/handshakes.test.js` checks that the built page holds its handshakes back.
+
+## The expected failures
+
+`browser-resume-after-outage`, whose site stays reachable, used an outage of 15 s. That is where the fault begins: the page took 4.0 s
+after the first fix, and under 3 s in all seven attempts of a later CI run. After 30, 40 and 60 s it takes 9.5, 25 and 24 s (one run each),
+so the script now uses 60 s, with the same limits.
+
+Outages of 15 to 75 s that include the site took 0.5 to 6.9 s on a loaded machine. Traces of the handshakes show two causes, both open:
+
+- With many relays, an outage costs 7 penalties, so each handshake takes about 0.7 s. They run one at a time, oldest request first. In one
+  trace the third session was the first that the viewer used. Serving the newest first would also reverse the order of a join; it has no valid measurement.
+- If the site's packets were dropped and not refused, its first answer came up to 4.3 s after the network's return, with 4 relays too.
+  Presumably the probes wait for TCP connections that are in backoff.
+
+Penalties add up, so `browser-resume-in-large-cluster` has five outages. With 12 or 24 relays, 3 or 4 of them missed 3 s in each of five runs, and
+the worst took 4.2 to 15 s. With 4 relays the five took 1.0, 1.7, 2.0, 3.0 and 3.1 s.
