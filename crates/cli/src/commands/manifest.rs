@@ -66,6 +66,9 @@ pub struct SignOptions {
     /// Allow a change to the roster nodes' keys, number or order; the nodes that leave must be stopped first
     #[arg(long)]
     change_roster: bool,
+    /// Confirm that the organization has never had a manifest, although it has issued credentials
+    #[arg(long, conflicts_with = "change_roster")]
+    first_version: bool,
     #[command(flatten)]
     authority: AuthorityOptions,
 }
@@ -102,6 +105,14 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
         if let Some(warning) = describe_stranded_tickets(previous, &manifest) {
             context.output.print_warning(warning);
         }
+    } else if options.change_roster || !(options.first_version || authority.credentials.entries.is_empty()) {
+        // Version 1 has `roster_generation` 0, in which empty roster nodes serve without reporting a data loss.
+        return Err(failure!(
+            InvalidInput,
+            "{:?} is missing, and a manifest that is not signed from it can undo removals and revocations; copy it \
+             from any node or credential holder. Only if this organization has never had one, pass --first-version",
+            options.authority.manifest
+        ));
     }
     let manifest = authority.sign_manifest(manifest)?;
     drop(authority);

@@ -396,3 +396,18 @@ fn push_with_a_long_timeout_waits_for_the_first_answer() {
     send_signal(Signal::Continue);
     push.assert_exit(0);
 }
+
+#[test]
+fn sign_refuses_a_missing_manifest_of_an_organization_in_use() {
+    let cluster = Cluster::create(1, 1);
+    std::fs::remove_file(cluster.get_path("manifest")).unwrap();
+    let files = cluster.read_files();
+    for arguments in ["manifest sign hosts.txt", "manifest sign hosts.txt --change-roster"] {
+        cluster.assert_failure(arguments, 2, "copy it from any node or credential holder");
+    }
+    assert!(cluster.read_files() == files);
+    assert_eq!(cluster.copy_files().run_json("manifest sign hosts.txt --first-version")["version"], 1);
+
+    std::fs::remove_file(cluster.get_path("organization.credentials")).unwrap();
+    cluster.assert_failure("manifest sign hosts.txt --change-roster", 2, "is missing");
+}
