@@ -12,7 +12,7 @@ use serde_json::json;
 use super::companion::find_companion_list;
 use super::delivery::SecretDestination;
 use super::invite_store::InviteStore;
-use crate::context::{Context, MANIFEST_PATH};
+use crate::context::{Context, MANIFEST_PATH, read_trust, renew_expired_trust};
 use crate::expiry::{describe_state, format_time, parse_duration};
 use crate::failure::failure;
 use crate::input::names::{parse_label, quote_with_suggestion};
@@ -48,9 +48,18 @@ impl Reporter {
 }
 
 impl ReporterOptions {
-    /// Reads the credential, and verifies it with the manifest at `manifest_path`.
+    /// Reads the credential, and verifies it with the manifest at `manifest_path`. It contacts no node, since only
+    /// `call listen` has the interface and the relay budget that protect the reporter's address.
     pub fn open_reporter(&self, context: &Context, manifest_path: &Path) -> Result<Reporter> {
-        let (credential, trust) = context.load_credential(&self.credential, manifest_path, "reporter")?;
+        let trust = renew_expired_trust(read_trust(manifest_path)?, manifest_path, |_| {
+            Err(failure!(
+                Expired,
+                "the manifest {manifest_path:?} has expired; run `blindrelay call listen`, which fetches and stores a \
+                 newer one, or copy one from the operator"
+            ))
+        })?;
+        let file = context.load_secret(&self.credential)?;
+        let credential = context.verify_credential(file, &self.credential, &trust, manifest_path, &["reporter"])?;
         Ok(Reporter { invites: self.create_store(&credential)?, credential, trust })
     }
 

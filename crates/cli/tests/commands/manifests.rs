@@ -411,3 +411,17 @@ fn sign_refuses_a_missing_manifest_of_an_organization_in_use() {
     std::fs::remove_file(cluster.get_path("organization.credentials")).unwrap();
     cluster.assert_failure("manifest sign hosts.txt --change-roster", 2, "is missing");
 }
+
+#[test]
+fn invite_create_asks_no_node_for_the_successor_of_an_expired_manifest() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("manifest sign hosts.txt --valid-for 1s");
+    let reporter = cluster.copy_files();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    std::thread::sleep(Duration::from_secs(1));
+    reporter.assert_failure("invite create source", 5, "call listen");
+    let _listener = reporter.spawn_process("call listen");
+    wait_for_version(&reporter, 3);
+    reporter.run_command("invite create source");
+}
