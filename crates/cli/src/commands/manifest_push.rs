@@ -97,7 +97,9 @@ pub fn pull_manifest(context: &Context, path: &Path) -> Result<()> {
     }
     // A few nodes may have been started from a fork, so only the roster's answers show which manifest is in service.
     let forks = &trust.list_heads()[1..];
-    let can_discard = trust.manifest().is_some_and(|manifest| survey.has_roster_majority(manifest));
+    let can_discard = trust
+        .manifest()
+        .is_some_and(|manifest| survey.has_roster_majority(manifest) && survey.has_common_roster_majority(manifest));
     save_discarded_forks(path, if can_discard { forks } else { &[] })?;
     drop(lock);
 
@@ -114,8 +116,8 @@ pub fn pull_manifest(context: &Context, path: &Path) -> Result<()> {
     }
     if !forks.is_empty() && !can_discard {
         context.output.print_warning(
-            "no majority of the roster answered, so the next manifest does not replace a fork that a node applies; \
-             for that, pull again once the roster is reachable",
+            "no majority of the roster answered, or of its nodes that every fork lists, so the next manifest does not \
+             replace a fork that a node applies; for that, pull again once the roster is reachable",
         );
     }
     Ok(context.output.print_result(json!({ "version": version, "changed": is_changed }), text)?)

@@ -425,3 +425,43 @@ fn invite_create_asks_no_node_for_the_successor_of_an_expired_manifest() {
     wait_for_version(&reporter, 3);
     reporter.run_command("invite create source");
 }
+
+/// Pushes version 2 to `cluster`, which has one roster node. Returns a copy of version 1 that has then added two roster
+/// nodes, which run with its fork.
+fn grow_roster_from_fork(cluster: &mut Cluster) -> Workspace {
+    let backup = cluster.copy_files();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    cluster.roster.extend([(); 2].map(|()| Node::new("roster", Ipv4Addr::LOCALHOST.into())));
+    cluster.write_hosts();
+    backup.write_file("hosts.txt", cluster.read_file("hosts.txt"));
+    backup.run_command("manifest sign hosts.txt --change-roster");
+    for node in &mut cluster.roster[1..] {
+        node.workspace.write_file("manifest", backup.read_file("manifest"));
+        node.start_process("");
+    }
+    backup
+}
+
+#[test]
+fn new_roster_nodes_of_a_fork_do_not_outvote_the_confirmed_manifest() {
+    let mut cluster = Cluster::start(1, 1);
+    let backup = grow_roster_from_fork(&mut cluster);
+    backup.run_command("manifest pull");
+    assert_eq!(count_nodes(&backup), 2);
+    backup.run_command("manifest sign hosts.txt --change-roster");
+    backup.run_command("manifest push");
+    cluster.run_command("manifest pull");
+    cluster.wait_for_status(|status| status["healthy"] == true);
+}
+
+#[test]
+fn pull_discards_no_manifest_while_only_the_new_roster_nodes_of_a_fork_answer() {
+    let mut cluster = Cluster::start(1, 1);
+    let backup = grow_roster_from_fork(&mut cluster);
+    cluster.roster[0].kill_process();
+    let warning = backup.run_to_exit("manifest pull").1.get_stderr();
+    assert!(warning.contains("pull again"), "{warning}");
+    backup.run_command("manifest sign hosts.txt --change-roster");
+    backup.assert_failure("manifest push", 2, "manifest pull");
+}

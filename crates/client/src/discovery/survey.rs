@@ -1,6 +1,6 @@
 //! Asks the nodes of known manifests which manifest each applies, through their gateways if UDP gets no answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -60,21 +60,60 @@ impl NodeSurvey {
         has_roster_majority(&self.answers, manifest)
     }
 
-    /// Returns the applied manifest that most roster nodes, and then most relays, apply or would accept as a successor.
+    /// Returns whether a majority answered of the roster nodes that all applied manifests list, if there are any.
+    /// `manifest` supplies their addresses.
+    pub fn has_common_roster_majority(&self, manifest: &Manifest) -> bool {
+        let common = select_common_nodes(manifest, &self.list_candidates());
+        common.roster.is_empty() || self.has_roster_majority(&common)
+    }
+
+    /// Returns the applied manifest that a majority of its roster supports: applies, or would accept as a successor.
+    ///
+    /// Among several, the nodes that all of them list decide, since a node that a fork adds has never had another
+    /// manifest. Otherwise it is the one that most roster nodes, and then most relays, support.
     pub fn find_prevailing_id(&self) -> Option<ManifestId> {
-        self.list_applied_ids().max_by_key(|id| {
-            let mut trust = self.trust.clone();
-            trust.select_descendant(*id);
-            let node_counts = trust.manifest().map(|manifest| {
-                let is_ancestor = |other| trust.descends_from(other);
+        let candidates = self.list_candidates();
+        let prevailing = candidates.iter().max_by_key(|(id, trust)| {
+            let is_ancestor = |other| trust.descends_from(other);
+            let count_supporters = |manifest: &Manifest| {
                 (
                     count_nodes(&self.answers, &manifest.roster, is_ancestor),
                     count_nodes(&self.answers, &manifest.relays, is_ancestor),
                 )
+            };
+            let node_counts = trust.manifest().map(|manifest| {
+                let (roster_count, relay_count) = count_supporters(manifest);
+                let common_count = (roster_count > manifest.roster.len() / 2).then(|| {
+                    let (roster_count, relay_count) = count_supporters(&select_common_nodes(manifest, &candidates));
+                    roster_count + relay_count
+                });
+                (common_count, roster_count, relay_count)
             });
             (node_counts, id.version, id.digest)
-        })
+        });
+        prevailing.map(|(id, _)| *id)
     }
+
+    /// Returns each answer with a trust that applies its newest descendant.
+    fn list_candidates(&self) -> Vec<(ManifestId, Trust)> {
+        let create_candidate = |id| {
+            let mut trust = self.trust.clone();
+            trust.select_descendant(id);
+            (id, trust)
+        };
+        self.list_applied_ids().map(create_candidate).collect()
+    }
+}
+
+/// Returns `manifest` with only the nodes whose keys the manifests of all `candidates` list.
+fn select_common_nodes(manifest: &Manifest, candidates: &[(ManifestId, Trust)]) -> Manifest {
+    let mut common = manifest.clone();
+    for other in candidates.iter().filter_map(|(_, trust)| trust.manifest()) {
+        let keys: BTreeSet<_> = list_nodes(other).map(|node| node.signing_key).collect();
+        common.roster.retain(|node| keys.contains(&node.signing_key));
+        common.relays.retain(|relay| keys.contains(&relay.signing_key));
+    }
+    common
 }
 
 /// Counts the `nodes` that gave an answer for which `is_counted` holds, at any of their addresses.

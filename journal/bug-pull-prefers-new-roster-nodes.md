@@ -1,0 +1,16 @@
+# A fork's new roster nodes outvoted the confirmed manifest
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** A roster grew from one node to three with a manifest from an outdated copy. After the refused push, `manifest pull` kept the fork
+and discarded the confirmed manifest, so the next push dropped a relay.
+
+**Cause.** `find_prevailing_id` compared counts of roster nodes across different memberships.
+
+**Fix.** A manifest that a majority of its own roster supports wins. If several have one, the roster nodes and relays that all of them list decide.
+A pull discards nothing unless a majority of those roster nodes answered: while they are down it can still keep the fork, but it warns, and pushes stay refused.
+Comparing shares was rejected, since a fork's only node would beat two answers of three.
+
+**Cost.** Resolving a fork that changes the roster can need one more answer.
+
+**Tests.** `new_roster_nodes_of_a_fork_do_not_outvote_the_confirmed_manifest` and `pull_discards_no_manifest_while_only_the_new_roster_nodes_of_a_fork_answer`.
