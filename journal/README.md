@@ -294,6 +294,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-sign-without-manifest](bug-sign-without-manifest.md) | `manifest sign` without the previous manifest hid a data loss |
 | [bug-invite-create-contacts-relays](bug-invite-create-contacts-relays.md) | `invite create` showed the reporter's address to 12 relays |
 | [bug-pull-prefers-new-roster-nodes](bug-pull-prefers-new-roster-nodes.md) | A fork's new roster nodes outvoted the confirmed manifest |
+| [bug-last-relay-isolated](bug-last-relay-isolated.md) | `status` showed the only listed relay as `isolated` |
 | [bug-replayed-pause](bug-replayed-pause.md) | A relay held joiners with the heartbeats of an earlier pause |
 | [bug-invite-outlives-relay-limit](bug-invite-outlives-relay-limit.md) | A source does not ask its invite's last relay (open) |
 | [bug-call-returns-to-forging-relay](bug-call-returns-to-forging-relay.md) | A call stayed at a forging relay, and then returned to it |

@@ -209,6 +209,7 @@ impl RelayNode {
 
     fn handle_manifest_change(&mut self, now: Now) {
         self.manifest_messages = ManifestMessages::new(&self.config.trust);
+        self.capacity.handle_manifest_change(&self.config, &mut self.endpoint);
         let peers = self.peers.iter().map(|(link, peer)| (*link, peer.grant.role));
         let parents = self.parent_streams.keys().map(|link| (*link, PeerRole::Parent));
         // An administrator that pushes a manifest has it already.

@@ -465,3 +465,17 @@ fn pull_discards_no_manifest_while_only_the_new_roster_nodes_of_a_fork_answer() 
     backup.run_command("manifest sign hosts.txt --change-roster");
     backup.assert_failure("manifest push", 2, "manifest pull");
 }
+
+#[test]
+fn relay_is_not_isolated_after_its_dead_peer_is_dropped() {
+    let mut cluster = Cluster::create(2, 1);
+    let _dead_relay = cluster.relays.pop();
+    cluster.roster[0].start_process("");
+    cluster.relays[0].start_process("");
+    // The first probe of the dead relay times out after about 2 s.
+    std::thread::sleep(Duration::from_secs(4));
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt");
+    assert_eq!(cluster.run_json("manifest push")["nodes"][0]["state"], "serving");
+    cluster.run_command("status");
+}

@@ -163,6 +163,11 @@ impl Capacity {
         (samples.len(), samples.values().filter(|sample| sample.load.is_none()).count())
     }
 
+    /// Forgets the relays that the manifest of `config` no longer lists.
+    pub fn handle_manifest_change(&mut self, config: &RelayConfig, endpoint: &mut Endpoint) {
+        self.survey.drop_unlisted_relays(config, endpoint);
+    }
+
     /// Returns whether `event` belongs to a probe of another relay.
     pub fn handle_event(
         &mut self,

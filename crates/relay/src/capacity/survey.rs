@@ -81,6 +81,25 @@ impl Survey {
         true
     }
 
+    /// Drops the samples of relays that the manifest of `config` does not list, their probes, and outdated queue entries.
+    pub fn drop_unlisted_relays(&mut self, config: &RelayConfig, endpoint: &mut Endpoint) {
+        let relays = config.trust.manifest().into_iter().flat_map(|manifest| &manifest.relays);
+        let relays: BTreeMap<_, _> = relays.map(|relay| (relay.contact.key, relay)).collect();
+        self.samples.retain(|key, _| relays.contains_key(key));
+        self.probes.retain(|probe| {
+            let is_listed = relays.contains_key(&probe.key);
+            if !is_listed {
+                probe.links.iter().for_each(|link| endpoint.close(*link));
+            }
+            is_listed
+        });
+        for queue in &mut self.queues {
+            queue.retain(|contacts| {
+                relays.get(&contacts[0].key).is_some_and(|relay| relay.list_contacts().eq(contacts.iter().copied()))
+            });
+        }
+    }
+
     /// Ends the probes that have timed out, and drops old samples.
     pub fn expire(&mut self, now: Instant, own_load: u32, endpoint: &mut Endpoint) {
         while self.probes.front().is_some_and(|probe| now >= probe.deadline) {
