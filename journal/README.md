@@ -140,6 +140,9 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-listed-states](bug-listed-states.md) | Lists showed void tickets and revoked credentials as active |
 | [bug-recovery-omits-fork-revocation](bug-recovery-omits-fork-revocation.md) | The recovery did not restore a revocation from a fork |
 | [bug-failed-renewal-shows-active](bug-failed-renewal-shows-active.md) | A failed renewal made expired members `active` in other directories |
+| [bug-recovery-voids-migrated-readmission](bug-recovery-voids-migrated-readmission.md) | The recovery voided the readmission of a member whom 0.1.0 had removed |
+| [bug-removed-alias-shows-active](bug-removed-alias-shows-active.md) | A member whose alias 0.1.0 had removed was shown as active |
+| [bug-status-healthy-before-recovery](bug-status-healthy-before-recovery.md) | `status` was healthy after an accepted loss while removals were missing |
 | [bug-valid-ticket-listed-as-void](bug-valid-ticket-listed-as-void.md) | A member whose ticket played was listed as `expired` or `issuer-revoked` |
 | [bug-sync-omits-expired-members](bug-sync-omits-expired-members.md) | `sync` did not name expired members whose first ticket was from another list |
 | [bug-listener-error-discards-output](bug-listener-error-discards-output.md) | A listener that stopped for an error discarded confirmed frames |

@@ -194,7 +194,9 @@ fn describe_storage_error(path: &Path) -> impl Fn(StorageError) -> ServerError {
 fn accept_data_loss(context: &Context, path: &Path) -> Result<()> {
     let (mut storage, stored) = DiskStorage::open(path).map_err(describe_storage_error(path))?;
     storage.append(&stored.create_loss_acceptance(get_now().wall)).map_err(describe_storage_error(path))?;
-    let text = "Accepted the data loss. Start the node without this flag, then repeat every earlier removal.";
+    let text = "Accepted the data loss. Start the node without this flag, then run \
+                `subscriber sync --record-local-list` for each channel in every administrator's directory. Until then \
+                removed tickets play.";
     Ok(context.output.print_result(json!({ "database": path.display().to_string() }), text)?)
 }
 

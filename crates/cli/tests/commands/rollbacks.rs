@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindrelay_net::process::Signal;
 
-use crate::recovery::{is_ticket_admitted, issue_ticket, remove_subscriber};
+use crate::recovery::{is_ticket_admitted, issue_ticket, lose_database, record_local_list, remove_subscriber};
 use crate::support::{BINARY, Cluster, Node, Process, Workspace, is_tool_missing, wait_until};
 
 fn find_commit_marker(node: &Node) -> PathBuf {
@@ -97,6 +97,18 @@ fn status_reports_a_lost_removal_and_commands_for_other_names_restore_it() {
     }
     let _publisher = cluster.start_publisher("");
     assert_eq!(["ada", "ada-2"].map(|name| is_ticket_admitted(&cluster, name)), [false, true]);
+}
+
+#[test]
+fn status_reports_a_lost_removal_after_an_accepted_loss_until_the_list_is_recorded() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    remove_subscriber(&cluster, "ada");
+    lose_database(&mut cluster, None);
+    assert_eq!(cluster.list_states(), ["ada@example.org removal-lost"]);
+    cluster.assert_failure("status", 3, "--record-local-list");
+    record_local_list(&cluster, "ada");
+    cluster.run_command("status");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 #![cfg(target_os = "linux")]
 
 use std::net::TcpListener;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use blindrelay_client::store::{CredentialFile, Record, SubscriberList, TicketFile};
 use blindrelay_proto::{Serial, SubscriberId, Ticket};
@@ -14,16 +15,21 @@ use crate::support::{Process, Workspace, wait_until};
 
 /// The signed files fix the nodes' addresses, so concurrent runs take turns with a listener as their lock.
 const SAMPLE_IP: &str = "127.77.0.1";
+/// Serializes the tests of this process, so that their total duration does not count towards the listener's timeout.
+static SAMPLE_MUTEX: Mutex<()> = Mutex::new(());
+
+type SampleLock = (TcpListener, MutexGuard<'static, ()>);
 
 struct Deployment {
     workspace: Workspace,
     nodes: Vec<Process>,
     node_workspace: Workspace,
-    _lock: TcpListener,
+    _lock: SampleLock,
 }
 
 /// Returns the lock of the sample's addresses, and a copy of its files.
-fn copy_sample() -> (TcpListener, Workspace) {
+fn copy_sample() -> (SampleLock, Workspace) {
+    let guard = SAMPLE_MUTEX.lock().unwrap_or_else(PoisonError::into_inner);
     let mut lock = None;
     let acquire_lock = || {
         lock = TcpListener::bind((SAMPLE_IP, 7400)).ok();
@@ -35,7 +41,7 @@ fn copy_sample() -> (TcpListener, Workspace) {
         let entry = entry.unwrap();
         std::fs::copy(entry.path(), workspace.get_path(entry.file_name().to_str().unwrap())).unwrap();
     }
-    (lock.unwrap(), workspace)
+    ((lock.unwrap(), guard), workspace)
 }
 
 fn start_deployment() -> Deployment {
@@ -327,4 +333,130 @@ fn sync_confirms_no_suspension_that_would_void_the_ticket_of_another_spelling() 
     write_unrecorded_ticket(workspace, "spelled", SPELLING, Serial(1));
     let result = workspace.run_json(&prepare_sync(workspace, "ada fin", "--record-local-list --yes"));
     assert_eq!((&result["suspended"], &result["returning"]), (&json!([]), &json!(["fin@example.org"])));
+}
+
+/// The release stored this address under an alias of its canonical ID.
+const INTERNATIONAL_EMAIL: &str = "cy@bücher.example";
+const ASCII_EMAIL: &str = "cy@example.org";
+
+/// Returns a deployment whose list has removed `email` `removal_count` times under the release, and a directory without
+/// that name. The ticket file `old-N` has the serial N.
+fn start_with_release_removals(email: &str, removal_count: u32) -> (Deployment, Workspace, Workspace) {
+    let deployment =
+        start_changed_deployment(|workspace| append_release_removal(workspace, email, Serial(removal_count)));
+    for serial in 1..=3 {
+        write_unrecorded_ticket(&deployment.workspace, &format!("old-{serial}"), email, Serial(serial));
+    }
+    let [remover, other] = [(); 2].map(|()| deployment.workspace.copy_files());
+    let mut list = SubscriberList::load(remover.get_path("news.subscribers")).unwrap();
+    list.insert_entry(email).is_removed = true;
+    list.save(remover.get_path("news.subscribers")).unwrap();
+    (deployment, remover, other)
+}
+
+/// Runs `sync --record-local-list` with an export of the sample's subscribers and `email`, which may be empty.
+#[track_caller]
+fn record_list_with_member(workspace: &Workspace, email: &str, flags: &str) -> serde_json::Value {
+    let arguments = prepare_sync(workspace, "ada ben", &format!("--record-local-list {flags}"));
+    workspace.write_file("members.csv", workspace.read_file("members.csv") + "회@bücher.example\n" + email);
+    workspace.run_json(&arguments)
+}
+
+fn lose_roster_database(deployment: &mut Deployment) {
+    deployment.nodes.pop();
+    let workspace = &deployment.node_workspace;
+    std::fs::remove_file(workspace.get_path("roster.redb")).unwrap();
+    workspace.run_command("roster --key roster.key --accept-data-loss");
+    deployment.nodes.push(workspace.spawn_process("roster --key roster.key --metrics 127.0.0.1:0"));
+}
+
+/// Readmits `email` in `readmitter`, loses the database, and recovers it from `workspaces` in order.
+fn assert_recovery_keeps_readmission(
+    mut deployment: Deployment,
+    email: &str,
+    readmitter: &Workspace,
+    workspaces: &[&Workspace],
+) {
+    readmitter.run_command(&format!("subscriber readmit {email} --channel news -o readmitted"));
+    lose_roster_database(&mut deployment);
+    for workspace in workspaces {
+        let result = record_list_with_member(workspace, email, "");
+        assert_eq!((&result["removed_again"], &result["disputed"]), (&json!([]), &json!([])));
+    }
+    let _publisher = readmitter.spawn_process("publish");
+    assert_eq!(["old-1", "readmitted"].map(|name| is_ticket_admitted(readmitter, name)), [false, true]);
+}
+
+#[test]
+fn recovery_keeps_a_readmission_after_the_removal_of_an_alias() {
+    let (deployment, remover, readmitter) = start_with_release_removals(INTERNATIONAL_EMAIL, 1);
+    for workspace in [&readmitter, &remover] {
+        record_list_with_member(workspace, "", "--yes");
+    }
+    assert_recovery_keeps_readmission(deployment, INTERNATIONAL_EMAIL, &readmitter, &[&remover, &readmitter]);
+}
+
+#[test]
+fn recovery_keeps_a_readmission_after_a_dispute_in_either_order() {
+    for (email, is_reversed) in [ASCII_EMAIL, INTERNATIONAL_EMAIL].map(|email| [(email, false), (email, true)]).concat()
+    {
+        let (deployment, remover, readmitter) = start_with_release_removals(email, 2);
+        let workspaces = if is_reversed { [&remover, &readmitter] } else { [&readmitter, &remover] };
+        for workspace in workspaces {
+            record_list_with_member(workspace, email, "--yes");
+        }
+        assert_recovery_keeps_readmission(deployment, email, &readmitter, &workspaces.repeat(2));
+    }
+}
+
+#[test]
+fn recovery_keeps_a_readmission_from_a_list_that_lacked_the_suspension() {
+    let (deployment, remover, readmitter) = start_with_release_removals(ASCII_EMAIL, 2);
+    record_list_with_member(&remover, ASCII_EMAIL, "--yes");
+    std::fs::remove_file(readmitter.get_path("news.subscribers")).unwrap();
+    readmitter.run_command("channel create news");
+    assert_recovery_keeps_readmission(deployment, ASCII_EMAIL, &readmitter, &[&readmitter, &remover]);
+}
+
+#[test]
+fn recovery_of_a_dispute_admits_no_ticket_without_a_readmission() {
+    for email in [ASCII_EMAIL, INTERNATIONAL_EMAIL] {
+        let (mut deployment, remover, other) = start_with_release_removals(email, 2);
+        record_list_with_member(&remover, email, "--yes");
+        lose_roster_database(&mut deployment);
+        record_list_with_member(&remover, email, "--yes");
+        let publisher = other.spawn_process("publish");
+        assert!(!is_ticket_admitted(&other, "old-2"));
+        assert_suspension(&other, "old-3");
+        drop(publisher);
+
+        lose_roster_database(&mut deployment);
+        std::fs::remove_file(other.get_path("news.subscribers")).unwrap();
+        other.run_command("channel create news");
+        other.run_command(&format!("subscriber add {email} --channel news -o added"));
+        assert_eq!(record_list_with_member(&remover.copy_files(), email, "")["removed_again"], json!([email]));
+
+        // Only the list of `other` still records the ticket with the gap serial.
+        lose_roster_database(&mut deployment);
+        for workspace in [&remover, &other] {
+            record_list_with_member(workspace, email, "");
+        }
+        let _publisher = other.spawn_process("publish");
+        assert!(!is_ticket_admitted(&other, "added"), "{email}");
+    }
+}
+
+#[test]
+fn removal_of_an_alias_makes_a_listed_ticket_unverified_and_ends_its_own_key() {
+    let (_deployment, _, workspace) = start_with_release_removals(INTERNATIONAL_EMAIL, 1);
+    let mut list = SubscriberList::load(workspace.get_path("news.subscribers")).unwrap();
+    let template = list.find_entry("ben@example.org").unwrap().clone();
+    let entry = list.insert_entry(INTERNATIONAL_EMAIL);
+    (entry.expiry, entry.public_key) = (template.expiry, template.public_key);
+    list.save(workspace.get_path("news.subscribers")).unwrap();
+    record_list_with_member(&workspace, INTERNATIONAL_EMAIL, "--yes");
+    let is_unverified = workspace.list_states().contains(&format!("{INTERNATIONAL_EMAIL} unverified"));
+    workspace.run_command(&format!("subscriber add {INTERNATIONAL_EMAIL} --channel news --reissue -o renewed"));
+    let has_new_key = TicketFile::load(workspace.get_path("renewed")).unwrap().identity.is_some();
+    assert_eq!((is_unverified, has_new_key), (true, true));
 }

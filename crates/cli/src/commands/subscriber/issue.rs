@@ -45,7 +45,8 @@ struct Delivery<'a> {
     serial: Serial,
     gap_serial: Serial,
     public_key: Option<PublicIdentity>,
-    is_renewal: bool,
+    /// Whether the issue was a readmission that lifted a suspension.
+    has_lifted_suspension: bool,
     /// Whether an earlier issue since the last removal is recorded, even an interrupted one.
     has_earlier_issue: bool,
     /// The subscriber's serial in [`IssuedTickets::renewals`], if there is one.
@@ -137,8 +138,8 @@ impl Issuer {
             let issuer_index = list.insert_issuer(self.get_signing_key());
             for delivery in deliveries {
                 delivery.record_serial(list);
-                let suspension_key = delivery.id.get_suspension_key(delivery.register.get_next_serial());
-                if !delivery.is_renewal && list.registers.contains_key(&suspension_key) {
+                if delivery.has_lifted_suspension {
+                    let suspension_key = delivery.id.get_suspension_key(delivery.register.get_next_serial());
                     list.merge_register(suspension_key, SuspensionState::Lifted.to_register());
                 }
                 let revoked_serial = list.get_register(&delivery.id).revoked_serial;
@@ -176,8 +177,10 @@ impl Issuer {
     fn find_stored_key(&self, name: &str, record: &SubscriberRecord) -> Option<PublicIdentity> {
         let entry = self.list.find_entry(name).filter(|entry| !entry.is_removed)?;
         // An entry of an earlier format has no serial, so any removal may have followed its ticket.
-        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max().unwrap_or(Serial(1));
-        entry.public_key.filter(|_| max_serial > record.register.revoked_serial)
+        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max();
+        let may_be_void =
+            max_serial.map_or(record.has_revoked_serial(), |serial| serial <= record.register.revoked_serial);
+        entry.public_key.filter(|_| !may_be_void)
     }
 
     /// Gives the roster what it has lost about `subscribers`, and returns their records.
@@ -193,8 +196,13 @@ impl Issuer {
         // Otherwise the tickets from before a lost or interrupted removal would stay valid.
         let is_lost = |(_, record): &(_, &SubscriberRecord)| {
             let is_interrupted = record.register.state == SubscriberState::Removing;
+            // A list records a readmission only under a revoked serial of the canonical ID.
+            let lacks_serial = record.standing.requires_readmission() && record.register.revoked_serial == Serial(0);
             is_readmission
-                && (is_interrupted || record.standing == Standing::RemovalLost || record.repair == Repair::Removal)
+                && (is_interrupted
+                    || lacks_serial
+                    || record.standing == Standing::RemovalLost
+                    || record.repair == Repair::Removal)
         };
         let lost = subscribers.iter().zip(&comparison.records).filter(is_lost);
         let lost_names: Vec<_> = lost.map(|(subscriber, _)| subscriber.name.clone()).collect();
@@ -237,6 +245,8 @@ impl Issuer {
             let (file, record) = (tickets[index].as_ref()?, &records[index]);
             let renewal_serial = renewal_serials.get(&record.id).copied();
             let is_renewal = record.standing == Standing::Active;
+            let suspension_key = record.id.get_suspension_key(record.register.get_next_serial());
+            let has_suspension = record.has_suspension || self.list.registers.contains_key(&suspension_key);
             let delivery = Delivery {
                 name: &subscribers[index].name,
                 id: record.id,
@@ -244,7 +254,7 @@ impl Issuer {
                 serial: file.ticket.get_unverified().serial,
                 gap_serial: gap_serial.max(issue_gap_serial),
                 public_key: requests[index].public_key,
-                is_renewal,
+                has_lifted_suspension: is_readmission && has_suspension,
                 has_earlier_issue: is_renewal || (renewal_serial.is_some() && !record.standing.requires_readmission()),
                 renewal_serial,
             };

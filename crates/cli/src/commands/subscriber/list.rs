@@ -6,7 +6,6 @@ use anyhow::{Context as _, Result};
 use blindrelay_client::admin::{Admin, Renewal, SubscriberState};
 use blindrelay_client::store::{CredentialFile, SubscriberEntry, SubscriberList};
 use blindrelay_net::Blocking;
-use blindrelay_proto::Serial;
 use clap::Args;
 use serde::Serialize;
 
@@ -52,7 +51,7 @@ pub async fn list_subscribers(context: &Context, options: ListOptions) -> Result
         let checker = TicketChecker { list: &list, trust: trust.as_ref(), gap_serial: list.gap_serial };
         let get_state = |entry: &SubscriberEntry| {
             let state = if entry.is_removed { SubscriberState::Removed } else { SubscriberState::Active };
-            checker.get_state(entry, Standing::new(state, Some(entry)), Serial(0), Renewal::default())
+            checker.get_state(entry, Standing::new(state, Some(entry)), None, Renewal::default())
         };
         return print_list(context, &list, &list.entries.values().map(get_state).collect::<Vec<_>>(), options.csv);
     }
@@ -98,7 +97,7 @@ async fn query_roster(context: &Context, admin: &Admin, list: &SubscriberList) -
     let renewals = admin.read_renewals(list.get_channel(), &subscribers).await?;
     let checker = TicketChecker { list, trust: Some(&trust), gap_serial: comparison.gap_serial };
     let get_state = |((entry, record), renewal): ((_, &SubscriberRecord), _)| {
-        let state = checker.get_state(entry, record.standing, record.register.revoked_serial, renewal);
+        let state = checker.get_state(entry, record.standing, Some(record), renewal);
         let is_readmission_lost = record.is_history_lost() && record.standing != Standing::RemovalLost;
         if is_readmission_lost { EntryState { label: READMISSION_LOST, ..state } } else { state }
     };

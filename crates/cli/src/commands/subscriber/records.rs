@@ -11,7 +11,7 @@ use blindrelay_client::store::{SubscriberEntry, SubscriberList};
 use blindrelay_proto::{Serial, SubscriberId};
 
 use super::store::Standing;
-use super::suspensions::Suspensions;
+use super::suspensions::{Suspensions, has_listed_dispute};
 
 /// The gap serial of a roster that was upgraded from the release 0.1.0 and has lost no data.
 pub const UPGRADE_GAP_SERIAL: Serial = Serial(1);
@@ -36,6 +36,10 @@ pub struct SubscriberRecord {
     has_lost_alias: bool,
     /// Whether another directory may have undone the list's removal under the release 0.1.0.
     pub is_disputed: bool,
+    /// Whether the list shows a removal and records its serial.
+    has_removal_serial: bool,
+    /// Whether the roster has a suspension, in any state, of the next serial of `id`.
+    pub has_suspension: bool,
     /// The register of `id` in the roster, or the one that [`Repair::Merge`] writes.
     pub register: Register,
     pub standing: Standing,
@@ -78,16 +82,54 @@ impl SubscriberRecord {
             if is_removal_lost { Standing::RemovalLost } else { Standing::new(combine_states(&states), entry) };
         let mut repair = if register == stored { Repair::None } else { Repair::Merge };
 
-        // Lists of format versions 1 and 2 record a removal without its serial.
-        if listed.state != Removed && entry.is_some_and(|entry| entry.is_removed) {
-            if registers.iter().all(|register| register.revoked_serial < gap_serial.max(UPGRADE_GAP_SERIAL)) {
+        // Lists of format versions 1 and 2 record a removal without its serial, until `sync` repeats it or disputes
+        // the next serial.
+        let mut has_removal_serial = listed.state == Removed;
+        if !has_removal_serial && entry.is_some_and(|entry| entry.is_removed) {
+            // The dispute of an alias does not cover a ticket of the canonical ID that no readmission has issued.
+            let has_first_issue = register == Register { revoked_serial: Serial(0), state: Active };
+            let is_covered =
+                |(id, state): (_, &_)| has_listed_dispute(list, id) && (*state == Active || !has_first_issue);
+            has_removal_serial = ids.iter().zip(&states).any(is_covered);
+            let is_lost = if has_removal_serial {
+                standing == Standing::Unknown && (has_lost_alias || register != stored)
+            } else {
+                registers.iter().all(|register| register.revoked_serial < gap_serial.max(UPGRADE_GAP_SERIAL))
+            };
+            if is_lost {
                 standing = Standing::RemovalLost;
             }
-            if matches!(standing, Standing::RemovalLost | Standing::Unknown) {
-                repair = Repair::Removal;
+            match standing {
+                Standing::RemovalLost | Standing::Unknown if !has_removal_serial => repair = Repair::Removal,
+                // Only an alias is removed, so the canonical register has no serial for the list to record.
+                Standing::Removed if register.state != Removed => repair = Repair::Removal,
+                _ => {}
             }
         }
-        Self { id: ids[0], aliases, has_lost_alias, is_disputed: false, register, standing, repair }
+        let (is_disputed, has_suspension) = (false, false);
+        Self {
+            id: ids[0],
+            aliases,
+            has_lost_alias,
+            is_disputed,
+            has_removal_serial,
+            has_suspension,
+            register,
+            standing,
+            repair,
+        }
+    }
+
+    /// Returns whether any pseudonym was ever removed.
+    pub fn has_revoked_serial(&self) -> bool {
+        let registers = self.aliases.iter().map(|(_, register)| register);
+        registers.chain([&self.register]).any(|register| register.revoked_serial > Serial(0))
+    }
+
+    /// Returns whether `id` has a confirmed removal, which must cover every alias, whether or not a readmission followed.
+    pub fn has_canonical_removal(&self) -> bool {
+        self.register.revoked_serial > Serial(0)
+            && matches!(self.register.state, SubscriberState::Active | SubscriberState::Removed)
     }
 
     pub fn iterate_ids(&self) -> impl Iterator<Item = SubscriberId> {
@@ -133,36 +175,43 @@ impl Comparison {
         let mut records = Vec::with_capacity(names.len());
         let mut offset = 0;
         let mut suspensions = Suspensions::default();
-        let mut gap_issues = Vec::new();
+        let (mut gap_issues, mut uncovered_indices) = (Vec::new(), Vec::new());
         for (name, ids) in names.iter().zip(id_groups) {
             let entry = list.find_entry(name.as_ref());
             let stored = &registers[offset..][..ids.len()];
             if gap_serial > Serial(0) {
                 suspensions.add_candidates(records.len(), entry, &ids, stored);
             }
-            let mut record = SubscriberRecord::new(list, entry, &ids, stored, gap_serial);
+            let record = SubscriberRecord::new(list, entry, &ids, stored, gap_serial);
             if let Some(serial) = find_gap_issue(entry, list.get_register(&record.id), stored_gap_serial) {
                 gap_issues.push((record.id, serial));
                 // Another directory has restored a removal, and the roster may have lost this ticket's gap issue.
-                if record.register.state == SubscriberState::Unknown && serial > record.register.revoked_serial {
-                    record.repair = Repair::Removal;
+                if record.standing.requires_readmission()
+                    && matches!(record.register.state, SubscriberState::Absent | SubscriberState::Unknown)
+                    && serial > record.register.revoked_serial
+                {
+                    uncovered_indices.push(records.len());
                 }
             }
             records.push(record);
             offset += ids.len();
         }
         suspensions.read_states(admin, list, &mut records).await?;
+        for index in uncovered_indices {
+            if records[index].standing.requires_readmission() {
+                records[index].repair = Repair::Removal;
+            }
+        }
 
         // A directory that does not know of a lost removal may have issued a ticket since the loss.
         let is_unsettled = |record: &&mut SubscriberRecord| {
-            matches!(record.standing, Standing::RemovalLost | Standing::Unknown)
-                && list.get_register(&record.id).state == SubscriberState::Removed
+            matches!(record.standing, Standing::RemovalLost | Standing::Unknown) && record.has_removal_serial
         };
         let lost: Vec<_> = records.iter_mut().filter(is_unsettled).collect();
         let serials = admin.read_gap_issues(channel, lost.iter().map(|record| record.id).collect()).await?;
         for (record, serial) in lost.into_iter().zip(serials) {
             if serial > record.register.revoked_serial {
-                record.repair = Repair::Removal;
+                (record.repair, record.is_disputed) = (Repair::Removal, false);
             }
         }
         Ok(Self { records, gap_serial, suspensions, gap_issues })
@@ -202,11 +251,9 @@ impl Comparison {
         let is_lost = |(id, stored): &(_, Register)| list.get_register(id).revoked_serial > stored.revoked_serial;
         let mut lost_ids: BTreeSet<_> = ids.into_iter().zip(registers).filter(is_lost).map(|(id, _)| id).collect();
         // A removal from a directory that lacked a spelling has missed the tickets of the release 0.1.0 for it.
-        for SubscriberRecord { register, aliases, .. } in &self.records {
-            if register.revoked_serial.min(self.gap_serial) > Serial(0)
-                && matches!(register.state, SubscriberState::Active | SubscriberState::Removed)
-            {
-                let missed = aliases.iter().filter(|(_, register)| register.state != SubscriberState::Removed);
+        for record in &self.records {
+            if self.gap_serial > Serial(0) && record.has_canonical_removal() {
+                let missed = record.aliases.iter().filter(|(_, register)| register.state != SubscriberState::Removed);
                 lost_ids.extend(missed.map(|(id, _)| id));
             }
         }

@@ -1,4 +1,6 @@
-//! Finds and restores the removals of a subscriber list that the roster has lost without an accepted data loss.
+//! Finds the removals of a subscriber list that the roster has lost, and restores those since the last accepted loss.
+
+use std::collections::HashSet;
 
 use anyhow::Result;
 use blindrelay_client::admin::{Admin, Register, SubscriberState};
@@ -8,13 +10,19 @@ use blindrelay_proto::SubscriberId;
 use crate::context::Context;
 use crate::output::format_count;
 
-/// Returns the registers to write. Removals from before an accepted loss are left to `sync`, which may have to repeat them.
+/// Returns the registers of `list` whose revoked serial the roster lacks, whether or not the loss was accepted.
 pub async fn find_lost_registers(admin: &Admin, list: &SubscriberList) -> Result<Vec<(SubscriberId, Register)>> {
     if list.registers.is_empty() {
         return Ok(Vec::new());
     }
     let gap_serial = admin.read_gap_serial().await?;
-    let listed = list.registers.iter().filter(|(_, register)| register.revoked_serial >= gap_serial);
+    // After an accepted loss, `sync` does not restore the suspension of a serial that has since been revoked.
+    let subscribers = list.registers.iter().filter(|(id, _)| !id.is_suspension_key());
+    let keys = subscribers.map(|(id, register)| id.get_suspension_key(register.get_next_serial()));
+    let current_keys: HashSet<_> = keys.filter(|key| list.registers.contains_key(key)).collect();
+    let listed = list.registers.iter().filter(|(id, register)| {
+        !id.is_suspension_key() || current_keys.contains(id) || register.revoked_serial >= gap_serial
+    });
     let stored = admin.read_registers(list.get_channel(), listed.clone().map(|(id, _)| *id).collect()).await?;
     let lost = listed.zip(stored).filter(|((_, listed), stored)| listed.revoked_serial > stored.revoked_serial);
     let create_entry = |((id, listed), _): ((&SubscriberId, &Register), _)| match listed.state {
@@ -29,15 +37,20 @@ pub async fn find_lost_registers(admin: &Admin, list: &SubscriberList) -> Result
 pub fn describe_rollback(list: &SubscriberList, removal_count: usize) -> String {
     format!(
         "the roster has lost {} from {}, so removed tickets may play; run `subscriber sync` in every administrator's \
-         directory",
+         directory, with --record-local-list after an accepted data loss",
         format_count(removal_count, "removal"),
         list.channel_name
     )
 }
 
-/// Writes the result of [`find_lost_registers`] to the roster, and warns if there is any.
+/// Writes the result of [`find_lost_registers`] to the roster, and warns if there is any. Removals from before an
+/// accepted loss are left to `sync`, which may have to repeat them.
 pub async fn restore_lost_registers(context: &Context, admin: &Admin, list: &SubscriberList) -> Result<()> {
-    let registers = find_lost_registers(admin, list).await?;
+    let mut registers = find_lost_registers(admin, list).await?;
+    if !registers.is_empty() {
+        let gap_serial = admin.read_gap_serial().await?;
+        registers.retain(|(_, register)| register.revoked_serial >= gap_serial);
+    }
     if !registers.is_empty() {
         context.output.print_warning(describe_rollback(list, registers.len()));
         admin.restore_registers(list.get_channel(), list.gap_serial, registers).await?;

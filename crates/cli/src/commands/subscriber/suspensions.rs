@@ -59,6 +59,15 @@ impl Suspension {
     }
 }
 
+/// Returns whether `list` records a suspension of any serial of `id` as disputed or lifted.
+pub fn has_listed_dispute(list: &SubscriberList, id: &SubscriberId) -> bool {
+    let mut registers =
+        list.registers.range(id.get_suspension_key(Serial(0))..=id.get_suspension_key(Serial(u32::MAX)));
+    registers.any(|(key, register)| {
+        key.is_suspension_key() && matches!(SuspensionState::from_register(*register), Some(Disputed | Lifted))
+    })
+}
+
 /// The suspensions among some [`SubscriberRecord`]s.
 #[derive(Default)]
 pub struct Suspensions {
@@ -113,14 +122,17 @@ impl Suspensions {
             self.known_registers.push((candidate.get_key(), stored_state.to_register()));
             let (stored, listed) = (candidate.stored_register, list.get_register(&candidate.id));
             let record = &mut records[candidate.record_index];
+            record.has_suspension |= candidate.id == record.id;
             if matches!(record.standing, Standing::Removed | Standing::RemovalLost)
                 || record.register.state == SubscriberState::Removing
+                || (candidate.id != record.id && record.has_canonical_removal())
                 || listed.revoked_serial > stored.revoked_serial
             {
                 continue;
             }
             let state = match stored_state {
                 Lifted => Lifted,
+                _ if list.get_register(&candidate.get_key()) == Lifted.to_register() => Lifted,
                 // A readmission was interrupted, or a node had missed it when it migrated its database.
                 Undecided if stored.state == SubscriberState::Active => Lifted,
                 _ if candidate.is_removed == Some(true) => Disputed,

@@ -261,7 +261,9 @@ fn create_plan<'a>(
     }
     for (name, record) in names.iter().zip(records).skip(members.len()) {
         let (needs_removal, may_be_subscriber) = match record.standing {
-            Standing::Removed => (record.has_holding_alias(), false),
+            Standing::Removed => {
+                (record.has_holding_alias() || record.register.state != SubscriberState::Removed, false)
+            }
             Standing::RemovalLost => (true, false),
             Standing::Unknown => (true, list.find_entry(name).is_some_and(|entry| !entry.is_removed)),
             Standing::Active => (true, true),

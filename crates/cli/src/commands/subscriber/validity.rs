@@ -5,7 +5,7 @@ use blindrelay_client::admin::{Admin, Renewal};
 use blindrelay_client::store::{SubscriberEntry, SubscriberList};
 use blindrelay_proto::{Serial, Trust, UnixTime};
 
-use super::records::{Comparison, UPGRADE_GAP_SERIAL};
+use super::records::{Comparison, SubscriberRecord, UPGRADE_GAP_SERIAL};
 use super::store::Standing;
 use crate::expiry::is_expired;
 
@@ -30,17 +30,18 @@ pub struct TicketChecker<'a> {
 }
 
 impl TicketChecker<'_> {
-    /// `renewal` is what the roster has recorded for the subscriber.
+    /// `renewal` is what the roster has recorded for the subscriber. `record` is `None` if the roster was not read.
     pub fn get_state(
         &self,
         entry: &SubscriberEntry,
         standing: Standing,
-        revoked_serial: Serial,
+        record: Option<&SubscriberRecord>,
         renewal: Renewal,
     ) -> EntryState {
         if standing != Standing::Active {
             return EntryState { label: standing.get_label(), expiry: entry.expiry, needs_renewal: false };
         }
+        let revoked_serial = record.map_or(Serial(0), |record| record.register.revoked_serial);
         let is_revoked =
             |index| self.trust.zip(self.list.issuers.get(index)).is_some_and(|(trust, key)| trust.is_revoked(key));
         let tickets = || entry.tickets.iter().filter(|ticket| ticket.serial > revoked_serial);
@@ -49,7 +50,8 @@ impl TicketChecker<'_> {
         let recorded_expiry = expiries.chain(renewal.expiry).max();
         let expiry = recorded_expiry.max(migrated_expiry);
         // A ticket without a recorded serial may be from before a removal that another directory made.
-        let may_be_void = revoked_serial > Serial(0) && recorded_expiry.is_none_or(is_expired);
+        let may_be_void =
+            record.is_some_and(SubscriberRecord::has_revoked_serial) && recorded_expiry.is_none_or(is_expired);
         let may_be_renewed = renewal.unconfirmed_expiry.is_some_and(|time| !is_expired(time));
         let has_unexpired_ticket = expiry.is_some_and(|time| !is_expired(time));
         let label = match expiry {
@@ -92,7 +94,7 @@ pub async fn find_expired_names<'a>(
     let empty_entry = SubscriberEntry::default();
     let get_state = |index: usize, renewal| {
         let (entry, record) = (list.find_entry(names[index]).unwrap_or(&empty_entry), &records[index]);
-        checker.get_state(entry, record.standing, record.register.revoked_serial, renewal)
+        checker.get_state(entry, record.standing, Some(record), renewal)
     };
     let lacks_valid_ticket =
         |index: &usize| matches!(get_state(*index, Renewal::default()).label, EXPIRED | ISSUER_REVOKED | UNVERIFIED);
