@@ -166,8 +166,10 @@ fn count_address_rows(text: &str, delimiter: u8) -> usize {
 }
 
 /// Returns the first row that has no address and a cell for which `is_heading` holds, with the delimiter that yields
-/// the most addresses, and then the widest header. That row is a title if a later such row heads the first address.
+/// the most addresses, and then the widest header. That row is a title if a later such row heads the first address,
+/// and is wider or has the heading in another column.
 pub fn find_header_row(text: &str, is_heading: impl Fn(&str) -> bool) -> Option<(u8, Row)> {
+    let count_filled_cells = |row: &Row| find_cells(row, |cell| !cell.is_empty()).len();
     let find_row = |delimiter| {
         let mut rows = read_first_rows(text, delimiter);
         let first_row = rows.find(|row| row.cells.iter().any(&is_heading) && !row.has_address())?;
@@ -179,7 +181,11 @@ pub fn find_header_row(text: &str, is_heading: impl Fn(&str) -> bool) -> Option<
                 };
                 return later_rows.into_iter().rfind(has_address_below).or(Some(first_row));
             }
-            later_rows.push(row);
+            if find_cells(&row, &is_heading) != find_cells(&first_row, &is_heading)
+                || count_filled_cells(&row) > count_filled_cells(&first_row)
+            {
+                later_rows.push(row);
+            }
         }
         Some(first_row)
     };

@@ -246,11 +246,17 @@ fn status_with_several_words_marks_a_former_member() {
 
 #[test]
 fn title_with_an_address_heading_is_not_the_header() {
-    for text in ["Email addresses\nName,Email\nA,a@x.org\n", "Sorted by:,Email\nEmail,Referred by\na@x.org,r@x.org\n"] {
+    for text in [
+        "Email addresses\nName,Email\nA,a@x.org\n",
+        "Email addresses,\nEmail,Name\na@x.org,A\n",
+        "Sorted by:,Email\nEmail,Referred by\na@x.org,r@x.org\n",
+    ] {
         assert_eq!(parse_names(text, None).unwrap(), ["a@x.org"], "{text:?}");
     }
-    let error = parse_names("email,contact by\n,Email\na@x.org,Phone\n", None).unwrap_err();
-    assert!(error.starts_with("row 2:"), "{error}");
+    for text in ["email,contact by\n,Email\na@x.org,Phone\n", "name,email\nB,mail\nA,a@x.org\n"] {
+        let error = parse_names(text, None).unwrap_err();
+        assert!(error.starts_with("row 2:"), "{error}");
+    }
 }
 
 #[test]
