@@ -16,3 +16,4 @@ accepted. Both line ends now count. Test: `answers_end_with_a_line_feed_or_a_car
 
 A model tester of the documented commands found that `call listen 2>&1 | tee log` did not ask, since standard error can be redirected too. The test now uses
 the controlling terminal: `listener_in_a_terminal_asks_although_its_log_is_redirected`.
+A tester of that fix found that with `2> FILE` the question went only to the file. It now goes to the terminal too, so that `tee` shows it twice.

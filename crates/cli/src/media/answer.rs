@@ -1,7 +1,8 @@
 //! Asks the reporter at the terminal whether to accept a call.
 
 use std::fs::File;
-use std::io::{self, BufReader, IsTerminal, Read};
+use std::io::{self, BufReader, IsTerminal, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
@@ -54,6 +55,16 @@ pub fn read_answers() -> Result<mpsc::Receiver<bool>> {
     };
     std::thread::Builder::new().name("blindrelay-answer".into()).spawn(forward_answers)?;
     Ok(receiver)
+}
+
+/// Writes `question` to the terminal if standard error, which also gets it, is redirected.
+pub fn show_question(question: &str) {
+    // A terminal whose output is suspended must not block the listener.
+    if !io::stderr().is_terminal()
+        && let Ok(mut terminal) = File::options().write(true).custom_flags(nix::libc::O_NONBLOCK).open(TERMINAL_PATH)
+    {
+        let _ = writeln!(terminal, "{question}");
+    }
 }
 
 /// Discards an unfinished line at the terminal, which answers an earlier question.

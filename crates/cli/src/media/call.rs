@@ -18,7 +18,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::MEDIA_HELP;
-use super::answer::{AnswerChoice, discard_typed_input, read_answers};
+use super::answer::{AnswerChoice, discard_typed_input, read_answers, show_question};
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{Source, SourceOptions};
@@ -312,11 +312,12 @@ impl Party {
                 State::new("absent", "the relays answer, but the reporter is not listening; still trying")
             }
             CallState::Ringing { invite, .. } if is_listener => {
+                let question = format!("{} is calling; accept? Type y or n, and Enter", self.describe_party(invite));
                 if self.ringing_call.replace(self.incoming_call.get()) != self.incoming_call.get() {
                     discard_typed_input();
+                    show_question(&question);
                 }
-                let party = self.describe_party(invite);
-                State::new("ringing", format!("{party} is calling; accept? Type y or n, and Enter"))
+                State::new("ringing", question)
             }
             CallState::Ringing { .. } => State::new("ringing", "waiting for the reporter to accept the call"),
             CallState::Connected { invite, safety_code } => {

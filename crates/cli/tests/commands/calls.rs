@@ -214,6 +214,7 @@ fn listener_in_a_terminal_asks_although_its_input_is_a_pipe() {
 #[test]
 fn listener_in_a_terminal_asks_although_its_log_is_redirected() {
     assert_listener_asks(&format!("{BINARY} call listen 2>&1 | cat"));
+    assert_listener_asks(&format!("{BINARY} call listen 2> listener.log"));
     assert_listener_asks(&format!("sleep 60 | {BINARY} call listen --input - 2>&1 | cat"));
 }
 
