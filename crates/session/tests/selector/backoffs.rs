@@ -48,6 +48,50 @@ fn waiting_viewer_leaves_a_cut_off_zone_within_3_s_of_the_start() {
     }
 }
 
+/// Returns a viewer that has waited long enough to poll, and the index of its relay. Relays 0 to 2 are in its zone, and
+/// relays 3 to 5 in another.
+fn create_waiting_viewer(seed: u64) -> (Network, usize) {
+    let mut network = Network::new(VIEWER_POLICY, 6, seed);
+    network.set_zones(3);
+    network.relays.iter_mut().for_each(|relay| set_supply(relay, Supply::Stalled));
+    network.run_for_ms(25_000 + seed * 450);
+    let link = network.selector.active_links().next().unwrap();
+    let index = usize::from(network.selector.get_contact(link).unwrap().address.port());
+    (network, index)
+}
+
+#[test]
+#[should_panic(expected = "subscribed in another zone")]
+fn waiting_viewer_stays_in_its_zone_if_a_neighbor_has_the_stream() {
+    // A neighbor with the longer round trip answers after the remote relay.
+    for (seed, local_rtt_ms) in SEEDS.zip([40.0, 160.0].into_iter().cycle()) {
+        let (mut network, own_index) = create_waiting_viewer(seed);
+        for index in (0..6).filter(|index| *index != own_index) {
+            set_supply(&mut network.relays[index], Supply::Complete);
+            network.set_relay_link(index, create_profile(0.0, if index < 3 { local_rtt_ms } else { 40.0 }));
+        }
+        network.run_for_ms(3000);
+        assert!(
+            network.relays[3..].iter().all(|relay| relay.links.is_empty()),
+            "seed {seed} subscribed in another zone"
+        );
+        assert_eq!(network.get_healthy_links().len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "found no neighbor")]
+fn waiting_viewer_finds_a_neighbor_within_3_s_if_the_other_zone_is_cut_off() {
+    for seed in SEEDS {
+        let (mut network, own_index) = create_waiting_viewer(seed);
+        for index in (0..3).filter(|index| *index != own_index) {
+            set_supply(&mut network.relays[index], Supply::Complete);
+        }
+        network.run_for_ms(2500);
+        assert_eq!(network.get_healthy_links().len(), 1, "seed {seed} found no neighbor");
+    }
+}
+
 #[test]
 fn relay_that_has_restarted_replaces_a_draining_one_at_once() {
     for seed in SEEDS {

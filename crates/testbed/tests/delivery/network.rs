@@ -43,6 +43,8 @@ pub enum Fault {
     ViewerStall,
     /// All datagrams from and to the viewer are lost.
     ViewerOutage,
+    /// The relay at this address exchanges datagrams only with the viewer.
+    RelayPartition(SocketAddr),
 }
 
 struct Datagram {
@@ -159,6 +161,12 @@ impl Network {
         });
         if fault == Some(Fault::ViewerOutage) {
             arrivals.retain(|datagram| ![datagram.source, datagram.destination].contains(&get_address(VIEWER_PORT)));
+        }
+        if let Some(Fault::RelayPartition(relay_address)) = fault {
+            arrivals.retain(|datagram| {
+                let addresses = [datagram.source, datagram.destination];
+                !addresses.contains(&relay_address) || addresses.contains(&get_address(VIEWER_PORT))
+            });
         }
         let (roster, storage) = &mut self.roster;
         if storage.start_write(self.now, roster) {

@@ -247,3 +247,46 @@ fn slow_link_without_audio_is_no_pause() {
     assert_eq!(states[states.len() - 2], ViewerState::AudioOnly, "{states:?}");
     assert!(missing_count > 150, "{missing_count}");
 }
+
+/// Cuts the viewer's relay off `lead_ms` before the publisher stops, and asserts that the viewer reports the end within 3 s.
+fn assert_end_after_partition(lead_ms: u64) {
+    const STOP_TIME_MS: u64 = 7000;
+    let mut partition_count = 0;
+    for seed in 0..8 {
+        // A fourth relay would have no viewer, and would greet with `Supply::Complete` and fetch the end.
+        let mut network = Network::new(3, LinkProfile::default(), seed);
+        network.start_viewer(seed);
+        let mut fault = None;
+        for time_ms in 0..STOP_TIME_MS + 3000 {
+            let publisher = network.publisher.node_mut();
+            if (INPUT_PERIOD_MS.start..STOP_TIME_MS).contains(&time_ms) && time_ms.is_multiple_of(INPUT_INTERVAL_MS) {
+                let frame = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
+                publisher.send_frame(network.now, &frame).unwrap();
+            }
+            if time_ms == STOP_TIME_MS - lead_ms {
+                let relay_address = network.viewer.as_ref().unwrap().node().get_relay();
+                fault = relay_address.filter(|_| relay_address != publisher.get_relay()).map(Fault::RelayPartition);
+            } else if time_ms == STOP_TIME_MS {
+                publisher.stop(network.now);
+            }
+            network.run_step(fault);
+        }
+        partition_count += usize::from(fault.is_some());
+        let viewer = network.viewer.as_mut().unwrap().node_mut();
+        let has_ended = std::iter::from_fn(|| viewer.poll_event())
+            .any(|event| matches!(event, ViewerEvent::State(ViewerState::BroadcastEnded)));
+        assert!(has_ended, "the viewer did not report the end with seed {seed} and fault {fault:?}");
+    }
+    assert!(partition_count > 0, "every viewer used the ingest relay");
+}
+
+#[test]
+fn viewer_whose_relay_is_cut_off_2_s_before_the_end_reports_it() {
+    assert_end_after_partition(2000);
+}
+
+#[test]
+#[should_panic(expected = "did not report the end")]
+fn viewer_whose_relay_is_cut_off_100_ms_before_the_end_reports_it() {
+    assert_end_after_partition(100);
+}

@@ -1,0 +1,11 @@
+# Waiting viewers leave a zone that has the stream
+
+**Found by** a model tester of recent fixes, with the real commands.
+
+**How it showed.** 42 viewers with `--zone west` waited for 25 s, and one of three west relays was then cut off from the other nodes. The stream had 1 Mbit/s and the link from east 6 Mbit/s. Most of that relay's viewers went east, and lacked video for up to 12.8 s. Without the cut the longest wait was 0.3 s, although in one run 6 of 80 viewers went east even then, and one took 3.08 s.
+
+**Cause.** `start_poll` asks another zone, and the viewer subscribes there without asking a neighbor.
+
+**Fix.** None yet.
+
+**Test.** `waiting_viewer_stays_in_its_zone_if_a_neighbor_has_the_stream`, which is expected to fail.
