@@ -34,7 +34,7 @@ const UNCLAIMED_TIMEOUT_MS = 5000;
 /**
  * @typedef {object} ConnectRequest
  * @property {string} url
- * @property {Bytes | undefined} certificateHash
+ * @property {Bytes[]} certificateHashes The accepted certificates. If it is empty, a certificate authority decides.
  * @property {(transport: WebTransport | undefined) => void} handleResult Gets `undefined` if the handshake has failed.
  */
 
@@ -172,8 +172,9 @@ export class Connector {
    * @param {ConnectRequest} request
    * @param {number} now
    */
-  #startHandshake({ url, certificateHash }, now) {
-    const options = certificateHash && { serverCertificateHashes: [{ algorithm: "sha-256", value: certificateHash }] };
+  #startHandshake({ url, certificateHashes }, now) {
+    const serverCertificateHashes = certificateHashes.map((value) => ({ algorithm: "sha-256", value }));
+    const options = certificateHashes.length > 0 ? { serverCertificateHashes } : undefined;
     const transport = new WebTransport(url, options);
     this.#handshakes.set(url, { transport });
     this.#lastStartTime = now;

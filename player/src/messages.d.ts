@@ -8,7 +8,7 @@ export type AudioEvent = { type: "audio"; timestamp: number; config: AudioDecode
 export type VideoEvent = { type: "video"; timestamp: number; rendition: number; codec?: string; data: Bytes };
 
 export type TunnelEvent =
-  | { type: "open"; tunnel: number; url: string; certificateHash?: Bytes }
+  | { type: "open"; tunnel: number; url: string; certificateHashes: Bytes[] }
   | { type: "send"; tunnel: number; message: Bytes }
   | { type: "close"; tunnel: number };
 

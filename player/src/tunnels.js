@@ -21,13 +21,13 @@ export const connector = new Connector(probeSite);
 /**
  * Starts to connect. The listener is never called before this function returns.
  * @param {string} url
- * @param {Bytes | undefined} certificateHash
+ * @param {Bytes[]} certificateHashes
  * @param {TunnelListener} listener
  * @returns {Tunnel}
  */
-export function openTunnel(url, certificateHash, listener) {
+export function openTunnel(url, certificateHashes, listener) {
   try {
-    return url.startsWith("https:") ? openWebTransport(url, certificateHash, listener) : openWebSocket(url, listener);
+    return url.startsWith("https:") ? openWebTransport(url, certificateHashes, listener) : openWebSocket(url, listener);
   } catch {
     // The constructor throws for a URL that the page may not use, such as ws: from https:.
     queueMicrotask(listener.handleClosed);
@@ -36,7 +36,7 @@ export function openTunnel(url, certificateHash, listener) {
 }
 
 /** @type {typeof openTunnel} */
-function openWebTransport(url, certificateHash, listener) {
+function openWebTransport(url, certificateHashes, listener) {
   /** @type {WebTransport | undefined} */
   let transport;
   /** @type {WritableStreamDefaultWriter | undefined} */
@@ -68,7 +68,7 @@ function openWebTransport(url, certificateHash, listener) {
     }
     Promise.race([receiveDatagrams(transport), transport.closed]).then(listener.handleClosed, listener.handleClosed);
   };
-  const request = { url, certificateHash, handleResult };
+  const request = { url, certificateHashes, handleResult };
   connector.addRequest(request);
   return {
     send(message) {

@@ -82,7 +82,7 @@ function handleTunnelEvent(viewer, event) {
   } else if (event.type === "close") {
     closeTunnel(id);
   } else {
-    const tunnel = openTunnel(event.url, event.certificateHash, {
+    const tunnel = openTunnel(event.url, event.certificateHashes, {
       handleOpened() {
         viewer.handleOpened(id);
         scheduleTurn(0);

@@ -35,7 +35,7 @@ async function simulateOutage(context, { outageMs, isSiteReachable = true, hasTu
     for (const url of idleUrls.splice(0, 1)) {
       connector.addRequest({
         url,
-        certificateHash: undefined,
+        certificateHashes: [],
         handleResult: (transport) => (transport ? (resumeTime = now) : idleUrls.push(url)),
       });
     }

@@ -1,5 +1,7 @@
 // The built player in Chromium, which penalizes each failed WebTransport handshake.
 
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { PlayerPage, launchBrowser } from "./browser.js";
@@ -26,5 +28,30 @@ test("a network outage costs at most 2 failed handshakes, and the page then conn
     };
   }`;
   const player = await PlayerPage.open(browser, await cluster.createLink("ada"));
+  await player.waitForState("paused", "Paused");
+});
+
+test("a gateway's second pin costs no failed handshake", async (context) => {
+  const [browser, cluster] = [await launchBrowser(), new Cluster()];
+  context.after(() => Promise.all([browser.close(), cluster.stop()]));
+  await cluster.start(1);
+  const link = await cluster.createLink("ada");
+  const hostsPath = join(cluster.directory, "hosts.txt");
+  const hosts = await readFile(hostsPath, "utf8");
+  await writeFile(
+    hostsPath,
+    hosts.replace(/https:\S+#sha256=/, (prefix) => `${prefix}${"11".repeat(32)} ${prefix}`),
+  );
+  await cluster.runCommand("manifest sign hosts.txt");
+  // The worker has no WebSocket, and ends at the first failed handshake.
+  cluster.workerSuffix = `
+    globalThis.WebSocket = undefined;
+    globalThis.WebTransport = class extends WebTransport {
+      constructor(url, options) {
+        super(url, options);
+        this.ready.catch(() => self.close());
+      }
+    };`;
+  const player = await PlayerPage.open(browser, link);
   await player.waitForState("paused", "Paused");
 });

@@ -45,7 +45,7 @@ test("a WebTransport tunnel sends a whole burst, and drops what exceeds its queu
   }
   Object.assign(globalThis, { WebTransport: FakeWebTransport });
   const listener = { handleOpened() {}, handleMessage() {}, handleClosed: () => assert.fail("the tunnel closed") };
-  const tunnel = openTunnel("https://gateway.invalid/", undefined, listener);
+  const tunnel = openTunnel("https://gateway.invalid/", [], listener);
   for (const [burstCount, expectedCount] of /** @type {const} */ ([
     [10, 10],
     [1000, 74],

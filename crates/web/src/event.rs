@@ -20,7 +20,7 @@ pub enum Event {
     Open {
         tunnel: u32,
         url: String,
-        certificate_hash: Option<Bytes>,
+        certificate_hashes: Vec<Bytes>,
     },
     Send {
         tunnel: u32,
@@ -73,8 +73,9 @@ impl From<TunnelAction> for Event {
     fn from(action: TunnelAction) -> Self {
         match action {
             TunnelAction::Open { tunnel, gateway, .. } => {
-                let certificate_hash = gateway.certificate_hash.map(|hash| Bytes::copy_from_slice(&hash));
-                Self::Open { tunnel: tunnel.0, url: gateway.url, certificate_hash }
+                let certificate_hashes =
+                    gateway.certificate_hashes.iter().map(|hash| Bytes::copy_from_slice(hash)).collect();
+                Self::Open { tunnel: tunnel.0, url: gateway.url, certificate_hashes }
             }
             TunnelAction::Send { tunnel, message } => Self::Send { tunnel: tunnel.0, message: message.into() },
             TunnelAction::Close { tunnel } => Self::Close { tunnel: tunnel.0 },

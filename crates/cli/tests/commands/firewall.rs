@@ -171,6 +171,22 @@ fn every_client_falls_back_to_tcp_and_returns_to_udp() {
 }
 
 #[test]
+fn second_pin_of_a_gateway_is_accepted_without_a_certificate_warning() {
+    let blocked = BlockedCluster::start("127.0.0.1", true);
+    let mut hosts = blocked.cluster.read_file("hosts.txt");
+    for (_, _, port) in &blocked.gateways {
+        let prefix = format!("wss://127.0.0.1:{}/#sha256=", port.number);
+        hosts = hosts.replace(&prefix, &format!("{prefix}{} {prefix}", "11".repeat(32)));
+    }
+    blocked.cluster.write_file("hosts.txt", hosts);
+    blocked.cluster.run_command("manifest sign hosts.txt");
+    blocked.cluster.run_command("invite create source --output source.invite");
+    let listener = blocked.spawn_with_variables("call listen", &[]);
+    wait_for_carrier(&listener, "websocket");
+    assert!(!listener.get_stderr().contains("certificate"), "{}", listener.get_stderr());
+}
+
+#[test]
 fn proxy_gets_the_name_and_the_credentials_and_the_certificate_is_checked() {
     // No client of this test looks the name up: it goes to the proxy, or the client is bound to an interface.
     let blocked = BlockedCluster::start(GATEWAY_NAME, false);

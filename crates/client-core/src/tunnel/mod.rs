@@ -41,6 +41,32 @@ const MAX_PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(16);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TunnelId(pub u32);
 
+/// A gateway's URL, with every certificate that one handshake accepts there.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GatewayTarget {
+    /// The [`Gateway::url`].
+    pub url: String,
+    /// The [`Gateway::certificate_hash`] of each entry with `url`. If it is empty, a certificate authority decides.
+    pub certificate_hashes: Vec<[u8; 32]>,
+}
+
+/// Returns one target for all pins of a URL, in the order of `gateways`. An entry without a pin stays a separate target,
+/// because a browser's handshake checks either hashes or authorities.
+fn merge_pins<'a>(gateways: impl Iterator<Item = &'a Gateway>) -> Vec<GatewayTarget> {
+    let mut targets: Vec<GatewayTarget> = Vec::new();
+    for Gateway { url, certificate_hash } in gateways {
+        let pinned_target =
+            targets.iter_mut().find(|target| target.url == *url && !target.certificate_hashes.is_empty());
+        match pinned_target.zip(*certificate_hash) {
+            Some((target, hash)) => target.certificate_hashes.push(hash),
+            None => {
+                targets.push(GatewayTarget { url: url.clone(), certificate_hashes: Vec::from_iter(*certificate_hash) })
+            }
+        }
+    }
+    targets
+}
+
 /// What the driver of a [`TunnelRouter`] must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(clippy::exhaustive_enums, reason = "a driver must carry out every action")]
@@ -50,7 +76,7 @@ pub enum TunnelAction {
         /// The new tunnel.
         tunnel: TunnelId,
         /// Its gateway.
-        gateway: Gateway,
+        gateway: GatewayTarget,
         /// The UDP address of the node beside that gateway.
         node_address: SocketAddr,
     },
@@ -391,7 +417,7 @@ impl TunnelRouter {
             return;
         }
         let gateway_index = slot.gateway_index();
-        let gateways: Vec<_> = self.list_gateways(address, carrier).collect();
+        let gateways = merge_pins(self.list_gateways(address, carrier));
         let Some(gateway) = gateway_index.checked_rem(gateways.len()).map(|index| gateways[index].clone()) else {
             return;
         };

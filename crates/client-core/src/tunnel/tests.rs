@@ -91,7 +91,8 @@ impl Network {
     fn perform_action(&mut self, action: TunnelAction, sources: &mut BTreeSet<SocketAddr>) {
         match action {
             TunnelAction::Open { tunnel, gateway, .. } => {
-                let carrier = Carrier::of_gateway(&gateway).unwrap();
+                let carrier =
+                    Carrier::of_gateway(&Gateway { url: gateway.url.clone(), certificate_hash: None }).unwrap();
                 self.tunnels.insert(tunnel, (carrier, true));
                 if gateway.url.starts_with("ws:") {
                     self.tunnels.remove(&tunnel);
@@ -227,4 +228,35 @@ fn roster_client_falls_back_exactly_while_no_majority_answers_udp() {
     network.dead_hosts = vec![3];
     network.run(17_000, &[1, 2, 3]);
     assert_eq!(network.router.carrier(), Carrier::Udp);
+}
+
+#[test]
+fn one_attempt_has_all_pins_of_its_url_and_no_others() {
+    for (carrier, scheme) in [(Carrier::WebTransport, "https"), (Carrier::WebSocket, "wss")] {
+        let create_gateway = |(host, pin): (&str, Option<u8>)| {
+            let certificate_hash = pin.map(|byte| [byte; 32]);
+            NodeEndpoint::Gateway(Gateway { url: format!("{scheme}://{host}/"), certificate_hash })
+        };
+        let entries = [("a", Some(1)), ("b", None), ("a", None), ("b", Some(3)), ("a", Some(2))];
+        let relay = BootstrapRelay {
+            contact: Contact { address: get_address(1), key: ExchangeKey([1; 32]) },
+            alternatives: entries.map(create_gateway).into(),
+            zone: String::new(),
+        };
+        let bootstrap = Bootstrap { relays: vec![relay], names: Vec::new() };
+        let mut router = TunnelRouter::new(carrier, &bootstrap, Entropy::from_seed(1));
+        let mut now = Instant::ZERO;
+        for (host, pins) in [("a", &[1, 2][..]), ("b", &[]), ("a", &[]), ("b", &[3]), ("a", &[1, 2])] {
+            let mut outbox = Outbox::default();
+            outbox.push(get_address(1), b"ping");
+            router.route_outbox(now, &mut outbox);
+            let Some(TunnelAction::Open { tunnel, gateway, .. }) = router.poll_action() else {
+                panic!("the router opens no tunnel to {host}")
+            };
+            let certificate_hashes = pins.iter().map(|byte| [*byte; 32]).collect();
+            assert_eq!(gateway, GatewayTarget { url: format!("{scheme}://{host}/"), certificate_hashes });
+            router.handle_closed(now, tunnel);
+            now += MAX_RETRY_INTERVAL;
+        }
+    }
 }

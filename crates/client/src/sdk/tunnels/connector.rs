@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use blindrelay_net::tcp::configure_tunnel_socket;
 use blindrelay_net::{Interface, Socket};
-use blindrelay_proto::Gateway;
 use blindrelay_proto::gateway_message::MAX_MESSAGE_LENGTH;
-use futures_util::future::{Either, select_ok};
+use futures_util::future::{Either, select};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel as ProxyTunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
@@ -25,7 +24,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tower_service::Service;
 
 use super::tls::{create_pinned_connector, create_system_connector};
-use crate::node::tunnel::{CONNECT_TIMEOUT, TunnelFault};
+use crate::node::tunnel::{CONNECT_TIMEOUT, GatewayTarget, TunnelFault};
 
 /// A gateway's name that has given no connection after this long competes with its node's address.
 const NAME_TIMEOUT: Duration = Duration::from_millis(500);
@@ -80,7 +79,7 @@ impl Connector {
     /// Connects to `gateway`, which is beside the node at `node_address`.
     pub async fn connect_gateway(
         &self,
-        gateway: &Gateway,
+        gateway: &GatewayTarget,
         node_address: SocketAddr,
     ) -> Result<WebSocketStream<Box<dyn Stream>>, TunnelFault> {
         let url: Uri = gateway.url.parse().map_err(|_| TunnelFault::Handshake)?;
@@ -120,7 +119,7 @@ impl Connector {
 
     async fn open_web_socket(
         &self,
-        gateway: &Gateway,
+        gateway: &GatewayTarget,
         url: &Uri,
         stream: TcpStream,
     ) -> Result<WebSocketStream<Box<dyn Stream>>, TunnelFault> {
@@ -135,9 +134,9 @@ impl Connector {
         }
         let stream: Box<dyn Stream> = if has_tls {
             let name = ServerName::try_from(strip_brackets(host).to_owned()).map_err(|_| TunnelFault::Certificate)?;
-            let connector = match gateway.certificate_hash {
-                Some(hash) => create_pinned_connector(hash),
-                None => self.system_tls.get_or_init(create_system_connector).clone(),
+            let connector = match gateway.certificate_hashes.as_slice() {
+                [] => self.system_tls.get_or_init(create_system_connector).clone(),
+                hashes => create_pinned_connector(hashes.to_vec()),
             };
             Box::new(connector.connect(name, stream).await.map_err(classify_tls_error)?)
         } else {
@@ -185,6 +184,7 @@ impl Connector {
 
 /// Upgrades the connection `by_name`. If that fails or is slow, as with a silent resolver or a stale record, it also
 /// tries `by_address`. Another server may answer there, so the first successful upgrade decides.
+/// If both fail, the fault is that of `by_name`, unless it reached no server.
 async fn race_connections<S, T, U: Future<Output = Result<T, TunnelFault>>>(
     by_name: impl Future<Output = Result<S, TunnelFault>>,
     by_address: impl Future<Output = Result<S, TunnelFault>>,
@@ -192,11 +192,20 @@ async fn race_connections<S, T, U: Future<Output = Result<T, TunnelFault>>>(
 ) -> Result<T, TunnelFault> {
     let mut by_name = std::pin::pin!(async { upgrade(by_name.await?).await });
     let by_address = std::pin::pin!(async { upgrade(by_address.await?).await });
-    match timeout(NAME_TIMEOUT, &mut by_name).await {
-        Ok(Ok(connection)) => Ok(connection),
-        Ok(Err(TunnelFault::Connect)) => by_address.await,
-        Ok(Err(fault)) => by_address.await.or(Err(fault)),
-        Err(_) => Ok(select_ok([Either::Left(by_name), Either::Right(by_address)]).await?.0),
+    let first_result = match timeout(NAME_TIMEOUT, &mut by_name).await {
+        Ok(result) => Either::Left((result, by_address)),
+        Err(_) => select(by_name, by_address).await,
+    };
+    let select_fault =
+        |name_fault, address_fault| if name_fault == TunnelFault::Connect { address_fault } else { name_fault };
+    match first_result {
+        Either::Left((Ok(connection), _)) | Either::Right((Ok(connection), _)) => Ok(connection),
+        Either::Left((Err(name_fault), by_address)) => {
+            by_address.await.map_err(|fault| select_fault(name_fault, fault))
+        }
+        Either::Right((Err(address_fault), by_name)) => {
+            by_name.await.map_err(|fault| select_fault(fault, address_fault))
+        }
     }
 }
 
@@ -260,13 +269,23 @@ async fn address_replaces_a_name_that_leads_to_another_server() {
 }
 
 #[tokio::test]
+async fn name_that_times_out_does_not_hide_the_fault_at_the_address() {
+    let silent_name = async {
+        tokio::time::sleep(2 * NAME_TIMEOUT).await;
+        Err(TunnelFault::Connect)
+    };
+    let upgrade = |()| std::future::ready(Err::<(), _>(TunnelFault::Certificate));
+    assert_eq!(race_connections(silent_name, async { Ok(()) }, upgrade).await, Err(TunnelFault::Certificate));
+}
+
+#[tokio::test]
 #[cfg(target_os = "linux")]
 async fn confined_client_keeps_an_abandoned_connection_open() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let connector =
         Connector::new(Confinement { interface: Some(Interface::find("lo").unwrap()), local_address: None });
-    let gateway = Gateway { url: format!("ws://{address}/"), certificate_hash: None };
+    let gateway = GatewayTarget { url: format!("ws://{address}/"), certificate_hashes: Vec::new() };
     let accept_connection = async {
         let (stream, _) = listener.accept().await.unwrap();
         stream.peek(&mut [0]).await.unwrap();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use blindrelay_net::{Waker, get_now};
 use blindrelay_proto::manifest_fetch::ManifestFetcher;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Bootstrap, Counters, Entropy, Gateway, Instant, Node, Now, Outbox, Trust};
+use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Now, Outbox, Trust};
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use tokio::runtime::Runtime;
@@ -21,7 +21,7 @@ use tokio_tungstenite::tungstenite::Message;
 
 pub(crate) use self::connector::Confinement;
 use self::connector::Connector;
-use crate::node::tunnel::{Carrier, CarrierEvent, TunnelAction, TunnelFault, TunnelId, TunnelRouter};
+use crate::node::tunnel::{Carrier, CarrierEvent, GatewayTarget, TunnelAction, TunnelFault, TunnelId, TunnelRouter};
 
 /// The most messages that wait for a stalled TCP connection. The link treats further ones as lost.
 const MAX_QUEUED_MESSAGE_COUNT: usize = 512;
@@ -180,7 +180,12 @@ impl Tunnels {
         }
     }
 
-    fn open_tunnel(&mut self, tunnel: TunnelId, gateway: Gateway, node_address: SocketAddr) -> std::io::Result<()> {
+    fn open_tunnel(
+        &mut self,
+        tunnel: TunnelId,
+        gateway: GatewayTarget,
+        node_address: SocketAddr,
+    ) -> std::io::Result<()> {
         let (runtime, connector) = match &mut self.runtime {
             Some(runtime) => runtime,
             empty => {
@@ -204,7 +209,7 @@ impl Tunnels {
 async fn run_tunnel(
     tunnel: TunnelId,
     connector: &Connector,
-    gateway: &Gateway,
+    gateway: &GatewayTarget,
     node_address: SocketAddr,
     mut queue: mpsc::Receiver<Vec<u8>>,
     reporter: &Reporter,

@@ -1,4 +1,4 @@
-//! Authenticates a gateway by the system's certificate authorities, or by the hash in the manifest.
+//! Authenticates a gateway by the system's certificate authorities, or by a hash in the manifest.
 //!
 //! No promise depends on this: the link inside the tunnel authenticates the node.
 
@@ -21,8 +21,9 @@ pub fn create_system_connector() -> TlsConnector {
     finish_config(start_config().with_root_certificates(roots).with_no_client_auth())
 }
 
-pub fn create_pinned_connector(hash: [u8; 32]) -> TlsConnector {
-    let verifier = Arc::new(PinnedVerifier { hash, algorithms: default_provider().signature_verification_algorithms });
+pub fn create_pinned_connector(hashes: Vec<[u8; 32]>) -> TlsConnector {
+    let verifier =
+        Arc::new(PinnedVerifier { hashes, algorithms: default_provider().signature_verification_algorithms });
     finish_config(start_config().dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth())
 }
 
@@ -41,7 +42,7 @@ fn finish_config(mut config: ClientConfig) -> TlsConnector {
 
 #[derive(Debug)]
 struct PinnedVerifier {
-    hash: [u8; 32],
+    hashes: Vec<[u8; 32]>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -56,7 +57,7 @@ impl ServerCertVerifier for PinnedVerifier {
     ) -> Result<ServerCertVerified, Error> {
         let mut hasher = Sha256::default();
         hasher.update(certificate);
-        if hasher.finish() == self.hash {
+        if self.hashes.contains(&hasher.finish()) {
             Ok(ServerCertVerified::assertion())
         } else {
             Err(CertificateError::ApplicationVerificationFailure.into())
