@@ -298,6 +298,9 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-waiting-viewers-miss-neighbor](bug-waiting-viewers-miss-neighbor.md) | Waiting viewers need 9 s to find a neighbor with the stream (open) |
 | [bug-cut-off-relay-hides-end](bug-cut-off-relay-hides-end.md) | A relay that is cut off just before the end hides it from its viewers (open) |
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
+| [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) | A source took slides, or an encoder that was catching up, for a file (partly open) |
+| [bug-hold-blocks-caller-output](bug-hold-blocks-caller-output.md) | After a slow start, a source withheld the reporter's media for 5 s |
+| [bug-discard-resumes-without-keyframe](bug-discard-resumes-without-keyframe.md) | A source's length-prefixed video started without a keyframe |
 | [bug-pasted-invite-truncated](bug-pasted-invite-truncated.md) | The terminal truncated a long pasted ticket or invite |
 | [bug-sign-without-manifest](bug-sign-without-manifest.md) | `manifest sign` without the previous manifest hid a data loss |
 | [bug-invite-create-contacts-relays](bug-invite-create-contacts-relays.md) | `invite create` showed the reporter's address to 12 relays |

@@ -35,6 +35,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// After a stop signal, the output has this long to take the frames that were already received.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// With this many deferred updates, a caller reads no more until its input is released.
+const MAX_DEFERRED_UPDATE_COUNT: usize = 1024;
 
 #[derive(Args)]
 pub struct SessionOptions {
@@ -54,7 +56,7 @@ impl SessionOptions {
 }
 
 /// A client's state in plain terms.
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct State {
     #[serde(rename = "state")]
     pub name: &'static str,
@@ -170,6 +172,9 @@ struct Session<'a, C> {
     output: Output,
     totals: RefCell<Totals>,
     state: RefCell<State>,
+    /// A caller's `connected` state and the later updates, except frames and gaps, while its input is still held.
+    /// A keyframe that was requested during that time would be discarded.
+    deferred_updates: RefCell<Vec<Update>>,
     /// The rendition of the newest received picture.
     rendition: Cell<u8>,
     is_keyframe_requested: Cell<bool>,
@@ -204,6 +209,7 @@ pub async fn run_session(
         output,
         totals: RefCell::default(),
         state: RefCell::default(),
+        deferred_updates: RefCell::default(),
         rendition: Cell::new(0),
         is_keyframe_requested: Cell::new(false),
         is_established: Cell::new(false),
@@ -361,6 +367,7 @@ impl<C: Client> Session<'_, C> {
             drop(source.hold_input(discard_requests.recv(), &self.totals).await);
             discard_requests.close();
             drop(discard_requests.try_recv());
+            self.report_deferred_updates();
         }
         let (mut has_sent, mut paused_count) = (false, 0);
         loop {
@@ -445,56 +452,92 @@ impl<C: Client> Session<'_, C> {
         Ok(update.await)
     }
 
+    /// Counts and prints `update`.
+    fn report_update(&self, update: &Update) {
+        match update {
+            Update::State(state) => {
+                // A person reads the reason for a failure once, in the error line.
+                if self.output.is_json || state.failure_kind.is_none() {
+                    let text = format_args!("{}: {}", state.name, state.message);
+                    self.output.print_notice(Event { event: "state", fields: state }, text);
+                }
+                self.state.replace(state.clone());
+            }
+            Update::Frame(received) => {
+                if received.rendition > 0 && self.rendition.replace(received.rendition) != received.rendition {
+                    self.print_json_event("rendition", json!({ "rendition": received.rendition }));
+                }
+                self.totals.borrow_mut().received_frame_count += 1;
+                self.totals.borrow_mut().received_byte_count += received.frame.payload.len() as u64;
+            }
+            Update::Gap { frame_count } => {
+                // The other party of a call chooses `frame_count`.
+                let missing_count = self.totals.borrow().missing_frame_count.saturating_add(*frame_count);
+                self.totals.borrow_mut().missing_frame_count = missing_count;
+                self.print_json_event("gap", json!({ "frame_count": frame_count }));
+            }
+            Update::KeyframeRequested => {
+                self.is_keyframe_requested.set(true);
+                self.print_json_event("keyframe_requested", json!({}));
+            }
+            Update::Bitrate { bits_per_second } => {
+                self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
+            }
+            Update::Carrier(event) => print_carrier_event(self.output, *event),
+            Update::Unknown => {}
+            Update::Failover { reason } => self.print_json_event("failover", json!({ "reason": reason })),
+            Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),
+        }
+    }
+
+    fn report_deferred_updates(&self) {
+        self.deferred_updates.take().iter().for_each(|update| self.report_update(update));
+    }
+
+    /// Waits for the `completion` of a [`DiscardRequest`], and then reports the updates that were deferred for it.
+    async fn wait_for_discard(&self, completion: Option<oneshot::Receiver<()>>) {
+        if let Some(completion) = completion {
+            let _ = completion.await;
+        }
+        self.report_deferred_updates();
+    }
+
     /// Returns when the client has ended, with the failure of its last state.
     async fn handle_updates(
         &self,
         mut sink: Sink,
         discard_sender: mpsc::UnboundedSender<DiscardRequest>,
     ) -> Result<()> {
+        let mut discard_completion = None;
         while let Some(update) = self.wait_for_update(&mut sink).await? {
-            match update {
+            let mut is_deferred = !self.deferred_updates.borrow().is_empty();
+            match &update {
                 Update::State(state) => {
+                    self.is_established.set(self.is_established.get() || state.is_established);
                     // Exactly the input that follows the printed state reaches the new recipient.
                     if state.has_new_recipient {
                         let (request, completion) = oneshot::channel();
-                        drop(discard_sender.send(request));
-                        let _ = completion.await;
+                        is_deferred |= discard_sender.send(request).is_ok();
+                        discard_completion = Some(completion);
                     }
-                    self.is_established.set(self.is_established.get() || state.is_established);
-                    // A person reads the reason for a failure once, in the error line.
-                    if self.output.is_json || state.failure_kind.is_none() {
-                        let text = format_args!("{}: {}", state.name, state.message);
-                        self.output.print_notice(Event { event: "state", fields: &state }, text);
-                    }
-                    self.state.replace(state);
                 }
-                Update::Frame(received) => {
-                    if received.rendition > 0 && self.rendition.replace(received.rendition) != received.rendition {
-                        self.print_json_event("rendition", json!({ "rendition": received.rendition }));
-                    }
-                    self.totals.borrow_mut().received_frame_count += 1;
-                    self.totals.borrow_mut().received_byte_count += received.frame.payload.len() as u64;
-                    sink.write_frame(&received, &self.totals).await?;
+                Update::Frame(_) | Update::Gap { .. } => is_deferred = false,
+                _ => {}
+            }
+            if is_deferred {
+                self.deferred_updates.borrow_mut().push(update);
+                // A listener's state precedes the frames of its call, since it separates them from those of the last.
+                if !self.client.is_caller() || self.deferred_updates.borrow().len() >= MAX_DEFERRED_UPDATE_COUNT {
+                    self.wait_for_discard(discard_completion.take()).await;
                 }
-                Update::Gap { frame_count } => {
-                    // The other party of a call chooses `frame_count`.
-                    let missing_count = self.totals.borrow().missing_frame_count.saturating_add(frame_count);
-                    self.totals.borrow_mut().missing_frame_count = missing_count;
-                    self.print_json_event("gap", json!({ "frame_count": frame_count }));
-                }
-                Update::KeyframeRequested => {
-                    self.is_keyframe_requested.set(true);
-                    self.print_json_event("keyframe_requested", json!({}));
-                }
-                Update::Bitrate { bits_per_second } => {
-                    self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
-                }
-                Update::Carrier(event) => print_carrier_event(self.output, event),
-                Update::Unknown => {}
-                Update::Failover { reason } => self.print_json_event("failover", json!({ "reason": reason })),
-                Update::RelayChanged { address } => self.print_json_event("relay", json!({ "address": address })),
+                continue;
+            }
+            self.report_update(&update);
+            if let Update::Frame(received) = &update {
+                sink.write_frame(received, &self.totals).await?;
             }
         }
+        self.wait_for_discard(discard_completion).await;
         sink.close(&self.totals).await?;
         let State { name, failure_kind, message, .. } = self.state.take();
         ensure!(name == ENDED_STATE_NAME, "the client thread exited unexpectedly in the state {name:?}");
@@ -506,6 +549,8 @@ impl<C: Client> Session<'_, C> {
 mod tests {
     use std::io::Write;
 
+    use blindrelay_client::{Frame, Position, Track};
+    use blindrelay_proto::{Incarnation, VerifyingKey};
     use tokio::sync::Notify;
 
     use super::*;
@@ -570,6 +615,67 @@ mod tests {
         let (options, source) = (SessionOptions { duration: None, loss_percent: 0 }, Source::from_descriptor(reader));
         run_session(Output { is_json: true }, &options, &client, Some(source), Sink::default()).await.unwrap();
         assert_eq!(client.second_payloads.take(), b"f");
+    }
+
+    /// Reports its updates, and ends after its first sent frame.
+    struct ScriptedCaller {
+        updates: RefCell<std::vec::IntoIter<Update>>,
+        first_frame: Notify,
+    }
+
+    impl Client for ScriptedCaller {
+        fn get_unreached_message(&self) -> Option<&'static str> {
+            None
+        }
+
+        async fn next_update(&self) -> Option<Update> {
+            if self.updates.borrow().len() == 1 {
+                self.first_frame.notified().await;
+            }
+            self.updates.borrow_mut().next()
+        }
+
+        async fn close(&self) {}
+
+        async fn send_frames(&self, _: Vec<OutgoingFrame>, _: Option<Instant>) -> Result<(), Error> {
+            assert_eq!(self.updates.borrow().len(), 1, "the held input blocked the updates");
+            self.first_frame.notify_one();
+            Ok(())
+        }
+
+        async fn handle_progress(&self, totals: &Totals) {
+            assert_eq!(totals.received_frame_count, 1, "the held input blocked a received frame");
+        }
+
+        fn is_caller(&self) -> bool {
+            true
+        }
+    }
+
+    #[tokio::test]
+    async fn caller_receives_frames_while_its_input_is_held() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(EARLY_INPUT).unwrap();
+        let mut source = Source::from_descriptor(reader);
+        source.record_start_delay(Duration::from_secs(10));
+        let updates = vec![
+            Update::State(State { has_new_recipient: true, ..State::established("connected", "") }),
+            Update::KeyframeRequested,
+            Update::Frame(ReceivedFrame {
+                frame: Frame { track: Track::Data, is_keyframe: false, payload: "a".into() },
+                description: Default::default(),
+                rendition: 0,
+                position: Position {
+                    incarnation: Incarnation { number: 1, signing_key: VerifyingKey([0; 32]) },
+                    counter: 0,
+                },
+                timestamp_ms: 0,
+            }),
+            Update::State(State::ended("stopped", None)),
+        ];
+        let client = ScriptedCaller { updates: updates.into_iter().into(), first_frame: Notify::new() };
+        let options = SessionOptions { duration: None, loss_percent: 0 };
+        run_session(Output { is_json: true }, &options, &client, Some(source), Sink::default()).await.unwrap();
     }
 
     /// Reports its states, and then the end of its events.

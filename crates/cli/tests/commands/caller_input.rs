@@ -9,6 +9,8 @@ use crate::support::{BINARY, Cluster, Process, wait_until};
 
 const DATA_KIND: u8 = 0;
 const AUDIO_KIND: u8 = 1;
+const DELTA_KIND: u8 = 2;
+const KEYFRAME_KIND: u8 = 3;
 const FRAME_LENGTH: usize = 8;
 const FRAME_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -52,6 +54,24 @@ fn paced_audio_from_before_the_call_is_dropped_and_data_is_delivered() {
     assert_eq!(list_received_indexes(&listener, AUDIO_KIND), [100]);
     assert_eq!(list_received_indexes(&listener, DATA_KIND), Vec::from_iter(0..100));
     assert_eq!(get_frame_counts(&caller), [101, 100, 0]);
+}
+
+#[test]
+fn paced_video_resumes_at_a_keyframe_unless_it_marks_none() {
+    for (kinds, expected_indexes) in [(&[KEYFRAME_KIND, DELTA_KIND][..], &[103][..]), (&[DELTA_KIND], &[100, 103])] {
+        let cluster = Cluster::start(1, 1);
+        let mut caller = start_waiting_caller(&cluster, kinds, FRAME_INTERVAL);
+        let listener = cluster.spawn_process("call listen --input - --output -");
+        caller.wait_for_state("connected");
+        for (kind, index) in [(DELTA_KIND, 100), (DATA_KIND, 101), (KEYFRAME_KIND, 102), (DELTA_KIND, 103)] {
+            caller.write_stdin(&encode_frame(kind, index));
+        }
+        caller.assert_exit(0);
+        let frame_count = expected_indexes.len() + 2;
+        assert_eq!(get_frame_counts(&caller), [frame_count as u64, 100 * kinds.len() as u64, 0]);
+        wait_until(|| listener.get_stdout().len() >= frame_count * FRAME_LENGTH, || listener.get_stderr());
+        assert_eq!(list_received_indexes(&listener, DELTA_KIND), expected_indexes);
+    }
 }
 
 #[test]

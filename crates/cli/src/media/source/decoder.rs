@@ -25,6 +25,8 @@ pub struct InputDecoder {
     has_stream_bytes: bool,
     /// A bit for each rendition of the transport stream of which a picture since the last keyframe was not sent.
     broken_renditions: u8,
+    /// Whether the last length-prefixed keyframe was discarded.
+    is_keyframe_discarded: bool,
     /// Pictures that depended on one that was not sent.
     orphan_count: u64,
 }
@@ -40,6 +42,7 @@ impl InputDecoder {
             demultiplexer: Demultiplexer::default(),
             has_stream_bytes: false,
             broken_renditions: 0,
+            is_keyframe_discarded: false,
             orphan_count: 0,
         }
     }
@@ -132,6 +135,24 @@ impl InputDecoder {
         }
     }
 
+    /// Skips the pictures of any format that depend on `frames`, which are part of a discarded start of the input.
+    /// Length-prefixed video that marks no keyframes is not skipped, since it would never resume.
+    pub fn handle_discarded_frames(&mut self, frames: &[OutgoingFrame]) {
+        self.handle_unsent_frames(frames);
+        self.is_keyframe_discarded |= frames[0].frame.is_keyframe;
+    }
+
+    fn take_prefixed_frame(&mut self) -> Result<Option<Frame>> {
+        while let Some(frame) = self.parser.take_frame()? {
+            self.is_keyframe_discarded &= !frame.is_keyframe;
+            if !self.is_keyframe_discarded || frame.track != Track::Video {
+                return Ok(Some(frame));
+            }
+            self.orphan_count += 1;
+        }
+        Ok(None)
+    }
+
     /// Returns the next frame, or the renditions of the next picture.
     pub fn take_frames(&mut self) -> Result<Option<Vec<OutgoingFrame>>> {
         while let Some(mut units) = self.demultiplexer.poll_units() {
@@ -146,7 +167,7 @@ impl InputDecoder {
         }
         let frame = match self.opaque_datagrams.pop_front() {
             Some(payload) => Some(Frame { track: Track::Data, is_keyframe: false, payload: payload.into() }),
-            None => self.parser.take_frame()?,
+            None => self.take_prefixed_frame()?,
         };
         Ok(frame.map(|frame| vec![frame.into()]))
     }

@@ -12,12 +12,12 @@ use bytes::Bytes;
 const MAX_BYTE_COUNT: usize = 16 << 20;
 /// A track whose frames have arrived within less than this time is not paced.
 pub const MIN_PACED_DURATION: Duration = Duration::from_secs(1);
-/// The pace is measured over the second half of the arrivals, which omits an encoder's initial burst, up to this long.
+/// The recent pace is measured over the second half of the arrivals, which omits an encoder's start, up to this long.
 const MAX_WINDOW_DURATION: Duration = Duration::from_secs(3);
-/// ffmpeg's default multiplexing delay is 0.7 s.
+/// One longer pause is no evidence of pacing. ffmpeg's default multiplexing delay is 0.7 s.
 const MAX_ARRIVAL_INTERVAL: Duration = Duration::from_millis(900);
-/// How far presentation times may deviate from arrival times, in addition to a tenth of the window.
-const MAX_JITTER: Duration = Duration::from_millis(200);
+/// A frame is on time if its delay exceeds the least delay of its track by at most this much.
+const MAX_JITTER: Duration = Duration::from_millis(150);
 /// A track without presentation times is not paced above this rate.
 const MAX_FRAMES_PER_SECOND: f64 = 250.0;
 
@@ -53,6 +53,10 @@ impl HeldInput {
         self.byte_count >= MAX_BYTE_COUNT
     }
 
+    pub fn has_media_since(&self, start: Instant) -> bool {
+        self.entries.iter().any(|(time, frames)| *time >= start && frames[0].frame.track != Track::Data)
+    }
+
     /// Returns whether the audio or the video has arrived in real time.
     pub fn is_paced(&self) -> bool {
         self.has_discarded_media || self.is_track_paced(Track::Audio) || self.is_track_paced(Track::Video)
@@ -80,15 +84,26 @@ impl HeldInput {
         }
         let window_start = end_time - ((end_time - first_time) / 2).min(MAX_WINDOW_DURATION);
         let window = &samples[samples.partition_point(|(time, _)| *time <= window_start) - 1..];
-        let (duration, start_us) = (end_time - window[0].0, window[0].1);
-        let is_real_time = match start_us.zip(end_us) {
-            Some((start_us, end_us)) => {
-                Duration::from_micros(end_us.abs_diff(start_us)).abs_diff(duration) <= MAX_JITTER + duration / 10
-            }
-            None => window.len() as f64 <= MAX_FRAMES_PER_SECOND * duration.as_secs_f64(),
-        };
-        is_real_time && window.windows(2).all(|pair| pair[1].0 - pair[0].0 <= MAX_ARRIVAL_INTERVAL)
+        if end_us.is_some() {
+            return get_on_time_duration(&samples).max(get_on_time_duration(window)) >= MIN_PACED_DURATION;
+        }
+        window.len() as f64 <= MAX_FRAMES_PER_SECOND * (end_time - window[0].0).as_secs_f64()
+            && window.windows(2).all(|pair| pair[1].0 - pair[0].0 <= MAX_ARRIVAL_INTERVAL)
     }
+}
+
+/// Returns for how long `samples`, which are arrival and presentation times, kept their least delay between the two.
+///
+/// A live encoder cannot run ahead of the clock, so it returns to that delay after each burst, stall or backlog.
+/// An unpaced producer has it only once: at the end if it is faster than the clock, and at the start if it is slower.
+fn get_on_time_duration(samples: &[(Instant, Option<u64>)]) -> Duration {
+    let delays = samples.iter().filter_map(|&(time, presentation_us)| {
+        Some((time, (time - samples[0].0).as_micros() as i128 - i128::from(presentation_us?)))
+    });
+    let min_delay_us = delays.clone().map(|(_, delay_us)| delay_us).min().unwrap_or_default();
+    let on_time =
+        Vec::from_iter(delays.filter(|(_, delay_us)| delay_us.abs_diff(min_delay_us) <= MAX_JITTER.as_micros()));
+    on_time.windows(2).map(|pair| (pair[1].0 - pair[0].0).min(MAX_ARRIVAL_INTERVAL)).sum()
 }
 
 fn get_memory_size(frames: &[OutgoingFrame]) -> usize {
@@ -125,6 +140,25 @@ mod tests {
         assert!(!is_paced(Track::Audio, true, |index| index * 14), "a transcoder above real time");
         assert!(!is_paced(Track::Audio, true, |index| index * 30), "a transcoder below real time");
         assert!(!is_paced(Track::Data, false, |index| index * 20));
+    }
+
+    #[test]
+    fn timestamps_show_the_pace_despite_bursts_stalls_and_backlogs() {
+        assert!(is_paced(Track::Audio, true, |index| index / 50 * 1000), "one burst a second");
+        assert!(is_paced(Track::Audio, true, |index| index / 150 * 3000), "one burst in 3 s");
+        assert!(is_paced(Track::Audio, true, |index| index * 20 + index / 475 * 1000), "a late stall");
+        assert!(is_paced(Track::Audio, true, |index| index * 20 + index.min(1) * 1000), "an early stall");
+        assert!(is_paced(Track::Audio, true, |index| index * 20 + index.saturating_sub(400) * 20), "an overload");
+        assert!(is_paced(Track::Audio, true, |index| index * 5 + index.saturating_sub(440) * 15), "a backlog");
+        assert!(!is_paced(Track::Audio, true, |index| index / 100 * 1000), "bursts above real time");
+        assert!(!is_paced(Track::Audio, true, |index| index / 25 * 1000), "bursts below real time");
+    }
+
+    #[test]
+    #[should_panic(expected = "the backlog of a probing encoder is sent whole")]
+    fn live_input_that_starts_with_a_backlog_just_before_the_call_is_paced() {
+        let get_arrival_ms = |index: u64| index.saturating_sub(475) * 20;
+        assert!(is_paced(Track::Audio, true, get_arrival_ms), "the backlog of a probing encoder is sent whole");
     }
 
     #[test]

@@ -34,6 +34,10 @@ const MAX_DISCARD_DURATION: Duration = Duration::from_millis(1500);
 const MIN_DISCARD_CHUNK_COUNT: usize = 1024;
 /// How often the kernel's count of dropped datagrams is read while datagrams arrive.
 const DROP_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// After a slow start, a caller's input is observed for this long at a time, until it is paced or has no more media.
+const OBSERVATION_INTERVAL: Duration = Duration::from_secs(2);
+/// Covers `MAX_CATCH_UP_DURATION`, and then three bursts that are 1 s apart.
+const MAX_OBSERVATION_COUNT: u32 = 4;
 
 #[derive(Args)]
 pub struct SourceOptions {
@@ -89,8 +93,8 @@ pub struct Source {
     held_input: HeldInput,
     /// The error that follows the frames of `held_input`.
     held_error: Option<anyhow::Error>,
-    /// The input is held at least until this time, so that a backlog from before the start shows its pace.
-    min_hold_end: Instant,
+    /// The end of a slow start, which has left a backlog that hides the producer's pace.
+    slow_start_end: Option<Instant>,
 }
 
 pub fn count_payload_bytes(frames: &[OutgoingFrame]) -> u64 {
@@ -119,7 +123,7 @@ impl Source {
 
     fn new(producer: Producer, format: MediaFormat) -> Self {
         let (decoder, held_input) = (InputDecoder::new(format), HeldInput::default());
-        Self { producer, decoder, held_input, held_error: None, min_hold_end: Instant::now() }
+        Self { producer, decoder, held_input, held_error: None, slow_start_end: None }
     }
 
     /// Returns a source that reads `descriptor` like standard input.
@@ -141,7 +145,7 @@ impl Source {
         {
             input.record_blocked_producer(delay);
             if delay >= MIN_PACED_DURATION {
-                self.min_hold_end = Instant::now() + 2 * MIN_PACED_DURATION;
+                self.slow_start_end = Some(Instant::now());
             }
         }
     }
@@ -174,7 +178,7 @@ impl Source {
                 },
             }
         };
-        while Instant::now() < self.min_hold_end && self.hold_next_chunk(totals).await {}
+        self.hold_start_backlog(totals).await;
         self.discard_paced_media(totals);
         if self.held_input.is_paced() {
             // A suspension of this process leaves a backlog in the pipe and in the producer.
@@ -186,6 +190,18 @@ impl Source {
             self.discard_paced_media(totals);
         }
         Some(output)
+    }
+
+    /// Holds the input until a producer that a slow start has blocked has had the time to show its pace.
+    async fn hold_start_backlog(&mut self, totals: &RefCell<Totals>) {
+        let Some(mut start) = self.slow_start_end else { return };
+        for _ in 0..MAX_OBSERVATION_COUNT {
+            while start.elapsed() < OBSERVATION_INTERVAL && self.hold_next_chunk(totals).await {}
+            if self.held_input.is_paced() || !self.held_input.has_media_since(start) {
+                return;
+            }
+            start += OBSERVATION_INTERVAL;
+        }
     }
 
     /// Holds the frames of the next chunk. Returns `false` if nothing more can be held. It is cancel safe.
@@ -218,7 +234,7 @@ impl Source {
         self.held_input.discard_paced_media(|frames| {
             *frame_count += 1;
             totals.input_byte_count += count_payload_bytes(frames);
-            self.decoder.handle_unsent_frames(frames);
+            self.decoder.handle_discarded_frames(frames);
         });
     }
 
@@ -331,4 +347,27 @@ async fn read_next_chunk(input: &mut StandardInput, decoder: &mut InputDecoder) 
         Err(_) => decoder.handle_pause(),
     }
     Ok(false)
+}
+
+#[tokio::test]
+async fn backlog_of_a_slow_start_is_discarded_also_if_the_producer_catches_up_slowly() {
+    use std::io::Write;
+
+    const AUDIO_FRAME: &[u8] = b"\x01\0\0\0";
+    const BACKLOG_FRAME_COUNT: u64 = 1000;
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(AUDIO_FRAME).unwrap();
+    let (mut source, totals, start) = (Source::from_descriptor(reader), RefCell::default(), Instant::now());
+    source.record_start_delay(Duration::from_secs(10));
+    // It ends with the reader.
+    std::thread::spawn(move || {
+        (0u64..).try_for_each(|index| {
+            let write_time = Duration::from_millis(index * 2 + index.saturating_sub(BACKLOG_FRAME_COUNT) * 18);
+            std::thread::sleep(write_time.saturating_sub(start.elapsed()));
+            writer.write_all(AUDIO_FRAME)
+        })
+    });
+    source.hold_input(async {}, &totals).await;
+    assert_eq!(source.get_held_frame_count(), 0);
+    assert!(totals.borrow().late_frame_count > BACKLOG_FRAME_COUNT);
 }
