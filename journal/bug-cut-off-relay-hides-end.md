@@ -6,6 +6,8 @@
 
 **Cause.** A relay that holds the final bundle greets with `Supply::Stalled` once the heartbeats stop (`get_supply`), and `is_suitable` rejects such a relay while the viewer's own one answers. The greeting does not distinguish an end from a publisher's crash.
 
-**Fix.** None yet.
+**Failed attempt.** In each search, a viewer that had played subscribed at one relay despite a `Stalled` greeting. It then reported the end in the test below. But every absence of the publisher makes the whole audience subscribe twice, also across a congested zone link: `absent_publisher_moves_nobody_and_causes_few_handshakes` and `viewer_backs_off_while_remote_relays_answer_slowly` failed.
+
+**Not tried.** The greeting could state that the relay holds the end of its header's incarnation, so that only a viewer that lacks this end subscribes. That changes the protocol.
 
 **Test.** `viewer_whose_relay_is_cut_off_100_ms_before_the_end_reports_it`, which is expected to fail. Its control cuts the relay off 2 s before the end.

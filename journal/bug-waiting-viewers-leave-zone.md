@@ -6,6 +6,13 @@
 
 **Cause.** `start_poll` asks another zone, and the viewer subscribes there without asking a neighbor.
 
-**Fix.** None yet.
+**Attempt.** Each poll [also asked a neighbor](bug-waiting-viewers-miss-neighbor.md), and `get_window_end` held a remote answer for up to 300 ms until that neighbor had answered. The test below passed, but the real commands improved only on idle cores:
+
+| Cores | Viewers of 42 that went east | Longest time without video |
+| --- | --- | --- |
+| Idle, 2 runs | 2 and 5 | 2.2 and 2.4 s |
+| Saturated by tests, 4 runs | 10, 2, 8 and 10 | 13.9, 3.3, 11.5 and 12.9 s |
+
+Why some still went east was not traced. By the code, a viewer does so if the polled neighbor does not have the whole stream yet.
 
 **Test.** `waiting_viewer_stays_in_its_zone_if_a_neighbor_has_the_stream`, which is expected to fail.
