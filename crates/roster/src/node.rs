@@ -517,6 +517,10 @@ impl RosterNode {
             return Err(DropReason::MalformedMessage);
         }
         let max_number = get_max_incarnation_number(now.wall);
+        // On an unused channel a standby writes at once. The author of a lower write gets no acknowledgement, so it
+        // does not register and is not superseded: its next probe shows the higher incarnation, which it exceeds.
+        let is_outbid = !self.presence.has_registration(channel)
+            && matches!(update, Update::Incarnation(own) if Some(*own) < self.replica.get_incarnation(channel));
         let result = match self.trust().verify(batch, now.wall) {
             Ok(_) if matches!(update, Update::Incarnation(incarnation) if incarnation.number > max_number) => {
                 Err(Refusal::Untrusted(TrustError::Unauthorized))
@@ -524,13 +528,14 @@ impl RosterNode {
             Ok(_) if !needs_acknowledgement => {
                 self.replica.merge_update(*channel, update).ok_or(DropReason::Recovering)?
             }
+            Ok(_) if is_outbid => return Ok(()),
             Ok(_) => self.replica.start_write((link, tag), *channel, update).ok_or(DropReason::Recovering)?,
             Err(error) => Err(Refusal::Untrusted(error)),
         };
         if let (Ok(()), Update::Incarnation(incarnation)) = (result, update)
             && self.replica.get_incarnation(channel) == Some(*incarnation)
         {
-            self.presence.reserve_channel(now.instant, *channel);
+            self.presence.reserve_channel(now.instant, *channel, *incarnation);
         }
         result.map_err(|refusal| {
             send_message(&mut self.endpoint, link, &Reply::Acknowledgement { tag, result: Err(refusal) });

@@ -35,6 +35,8 @@ struct ChannelPresence {
     ready_time: Option<Instant>,
     /// Standbys wait until this time for the author of the highest incarnation to complete its registration.
     reservation_expiry: Instant,
+    /// The first incarnation that was written, and when. Until one has registered, a later write does not end its reservation.
+    first_write: Option<(IncarnationRank, Instant)>,
     /// Whether the registered publisher has been ready since the node began to serve, or there is none.
     has_reconnected: bool,
 }
@@ -71,9 +73,16 @@ impl Presence {
         }
     }
 
-    /// Records the write of the highest incarnation of `channel`, which a standby must not outbid at once.
-    pub fn reserve_channel(&mut self, now: Instant, channel: StreamId) {
-        self.channels.entry(channel).or_default().reservation_expiry = now + VACANCY_TIMEOUT;
+    /// Records the write of `incarnation`, the highest of `channel`, which a standby must not outbid at once.
+    pub fn reserve_channel(&mut self, now: Instant, channel: StreamId, incarnation: Incarnation) {
+        let presence = self.channels.entry(channel).or_default();
+        presence.reservation_expiry = now + VACANCY_TIMEOUT;
+        presence.first_write.get_or_insert((incarnation.into(), now));
+    }
+
+    /// Returns whether any registration on `channel` is known to be complete.
+    pub fn has_registration(&self, channel: &StreamId) -> bool {
+        self.channels.get(channel).is_some_and(|presence| presence.registered.is_some())
     }
 
     /// Records that the registration of `incarnation` is complete.
@@ -122,7 +131,10 @@ impl Presence {
         }
         let may_reconnect = !presence.has_reconnected && now < self.reconnect_deadline;
         let is_silent = request.is_ready && !may_reconnect && presence.silence >= VACANCY_TIMEOUT;
-        let is_vacant = is_unused || (is_silent && (has_reservation || now >= presence.reservation_expiry));
+        let is_contested = presence.registered.is_none()
+            && presence.first_write.is_some_and(|(first, time)| Some(first) != rank && now < time + VACANCY_TIMEOUT);
+        let is_vacant =
+            is_unused || (is_silent && !is_contested && (has_reservation || now >= presence.reservation_expiry));
         Occupancy { is_vacant, is_superseded: false }
     }
 

@@ -201,6 +201,9 @@ impl RosterWatcher {
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Acknowledgement { tag, result }, .. }) => {
                 self.registration.handle_acknowledgement(now, slot, tag, result);
+                if self.registration.needs_probe() {
+                    self.next_probe = now.instant;
+                }
             }
             // The nodes' clocks may be wrong, and the links try again.
             Some(LinkEvent::Refused(TrustError::Expired)) if now.wall < self.credential_expiry => {}

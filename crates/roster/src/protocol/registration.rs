@@ -74,6 +74,8 @@ pub struct Registration {
     replied: SlotSet,
     /// By slot, when the node's latest reply arrived, if that reported the channel as vacant.
     vacancy_times: Vec<Option<Instant>>,
+    /// The nodes whose latest reply had no incarnation, and thus says nothing about a concurrent write.
+    unused_slots: SlotSet,
     /// By slot, when the node's latest reply arrived.
     reply_times: Vec<Option<Instant>>,
     /// `None` while the owner does not allow the registration.
@@ -100,6 +102,7 @@ impl Registration {
             node_count,
             state: RegistrationState::Pending,
             replied: SlotSet::default(),
+            unused_slots: SlotSet::default(),
             highest: None,
             announced: None,
             vacancy_times: vec![None; node_count],
@@ -148,6 +151,7 @@ impl Registration {
         self.membership = membership;
         self.node_count = node_count;
         self.replied = SlotSet::default();
+        self.unused_slots = SlotSet::default();
         self.vacancy_times = vec![None; node_count];
         self.reply_times = vec![None; node_count];
         self.attempt = None;
@@ -171,6 +175,7 @@ impl Registration {
             self.vacancy_times.fill(None);
         }
         self.highest = self.highest.max(reply.incarnation);
+        self.unused_slots.set(slot, reply.incarnation.is_none());
         self.vacancy_times[slot] = reply.is_vacant.then_some(now.instant);
         self.update_state(now);
     }
@@ -210,8 +215,15 @@ impl Registration {
         self.attempt.as_ref().is_some_and(|attempt| !attempt.is_stored && attempt.start_time < time)
     }
 
-    fn is_vacant(&self, now: Instant) -> bool {
-        let fresh_reports = self.vacancy_times.iter().flatten().filter(|time| now < **time + VACANCY_VALIDITY);
+    /// Returns whether the write is stored, but a node's latest reply is from before the channel's first write.
+    pub fn needs_probe(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.is_stored) && self.unused_slots.len() > 0
+    }
+
+    fn is_vacant(&self, now: Instant, excluded_slots: SlotSet) -> bool {
+        let fresh_reports = self.vacancy_times.iter().enumerate().filter(|(slot, time)| {
+            !excluded_slots.contains(*slot) && time.is_some_and(|time| now < time + VACANCY_VALIDITY)
+        });
         fresh_reports.count() >= get_majority(self.node_count)
     }
 
@@ -223,13 +235,15 @@ impl Registration {
             self.conflict_count += 1;
         }
         let is_immediate = self.takeover == Some(Takeover::Immediate);
-        let is_eligible = self.is_ready(now.instant) && (is_immediate || self.is_vacant(now.instant));
+        let is_eligible =
+            self.is_ready(now.instant) && (is_immediate || self.is_vacant(now.instant, SlotSet::default()));
         if !is_eligible {
             self.attempt.take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT);
             return;
         }
+        let can_complete = is_immediate || self.is_vacant(now.instant, self.unused_slots);
         match &mut self.attempt {
-            &mut Some(Attempt { is_stored: true, incarnation, .. }) => {
+            &mut Some(Attempt { is_stored: true, incarnation, .. }) if can_complete => {
                 self.finish(RegistrationState::Registered(incarnation))
             }
             Some(attempt) => attempt.eligible_time = now.instant,

@@ -217,3 +217,21 @@ fn node_merges_only_its_own_unchanged_receipt_from_a_publisher_of_that_channel()
         assert_eq!(client.cluster.get_node(0).get_status().entry_count, expected_count, "{role:?}, serial {serial}");
     }
 }
+
+#[test]
+fn lower_write_before_the_first_registration_is_not_acknowledged() {
+    let mut client = RawClient::connect();
+    let signer = client.authenticate(Role::Publisher(CHANNEL));
+    let reply_counts = [2, 1, 2, 3].map(|number| {
+        let update = Update::Incarnation(Incarnation { number, signing_key: signer.identity.public().signing });
+        let batch = Box::new(signer.sign(Batch { membership: client.membership, channel: CHANNEL, update }));
+        let replies = client.send_request(&Request::Write { tag: WriteTag { operation: number, nonce: 0 }, batch });
+        let (now, machine) = (client.cluster.now, &mut client.cluster.machines[0]);
+        let node = machine.node.as_mut().unwrap().node_mut();
+        while machine.disk.start_write(now, node) {
+            machine.disk.finish_write(now, node);
+        }
+        replies.len() + client.collect_replies().len()
+    });
+    assert_eq!(reply_counts, [1, 0, 1, 1]);
+}

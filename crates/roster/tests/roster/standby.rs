@@ -171,7 +171,6 @@ fn standby_that_full_disks_cannot_register_has_no_majority() {
 }
 
 #[test]
-#[should_panic(expected = "the standby superseded the publisher")]
 fn standby_does_not_supersede_a_publisher_that_starts_with_it_on_an_unused_channel() {
     for seed in 0..20 {
         let mut cluster = Cluster::new(3, Impairment::Clean, seed);
@@ -181,5 +180,26 @@ fn standby_does_not_supersede_a_publisher_that_starts_with_it_on_an_unused_chann
         cluster.run_for(3_000);
         let last_event = &cluster.publishers[publisher].node().last_event;
         assert_ne!(*last_event, Some(WatcherEvent::Superseded), "seed {seed}: the standby superseded the publisher");
+    }
+}
+
+#[test]
+fn near_standby_does_not_supersede_a_distant_first_publisher_at_any_offset() {
+    for offset_ms in (0..1_000).step_by(2) {
+        let mut cluster = Cluster::new(1, Impairment::Clean, offset_ms);
+        cluster.start_all_nodes();
+        cluster.wait_until_serving();
+        let publisher = cluster.add_publisher();
+        for direction in Direction::BOTH {
+            cluster.publishers[publisher].set_default(
+                direction,
+                LinkProfile { rtt_ms: 200.0, jitter_ms: 20.0, loss_percent: 10.0, ..LinkProfile::default() },
+            );
+        }
+        cluster.run_for(offset_ms);
+        add_standby(&mut cluster);
+        cluster.run_for(3_000);
+        assert_eq!(cluster.publishers[publisher].node().last_event, None, "offset {offset_ms} ms");
+        cluster.wait_until(|cluster| has_view(cluster, publisher));
     }
 }
