@@ -9,6 +9,7 @@ use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::LinkId;
 
 use super::broadcast::{Broadcast, Obligation};
+use super::queue_comparison::{LONG_QUEUE_DELAY, QueueComparison};
 use super::subscription_requests::is_late;
 use crate::relay_connection::{RANKED_POLICY, RelayConnection};
 
@@ -33,6 +34,9 @@ pub struct Ingest {
     has_extra_links: bool,
     /// When the ingest relay may next be replaced because the uplink cannot carry two copies.
     next_choice: Instant,
+    /// Whether the ingest relay needed its own copy when it was chosen, because its predecessor did not supply it.
+    was_fed_as_standby: bool,
+    queue_comparison: QueueComparison,
 }
 
 impl Ingest {
@@ -49,7 +53,7 @@ impl Ingest {
     /// Makes the best healthy relay the ingest relay, and tells the selector how well that takes the stream.
     pub fn update(&mut self, now: Now, connection: &mut RelayConnection, mut broadcast: Option<&mut Broadcast>) {
         let healthy_links = connection.get_healthy_links(now.instant);
-        let Some(link) = healthy_links.first().copied() else {
+        let Some(link) = self.select_link(connection, &healthy_links) else {
             // The last choice may subscribe after it has begun to drain, and it still serves its viewers.
             if let Some((broadcast, link)) = broadcast.zip(self.link) {
                 broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice);
@@ -67,6 +71,7 @@ impl Ingest {
             connection.endpoint.send(link, &Message::SetPrimary(true));
             connection.selector.pin(Some(link));
             self.link = Some(link);
+            self.was_fed_as_standby = broadcast.as_ref().is_some_and(|it| it.outgoing.fanout.is_subscribed(link));
             self.obligation = None;
             connection.probe_supply(now.instant, false);
         }
@@ -89,9 +94,8 @@ impl Ingest {
             // A standby's copy shows that the ingest relay does not supply the others, and the uplink must choose.
             let is_fed_standby = |other: &LinkId| *other != link && fanout.is_subscribed(*other);
             let extra_copy_count = connection.selector.active_links().filter(is_fed_standby).count();
-            let lacks_room = !is_complete
-                || fanout.lacks_room_for_copy(link, &connection.endpoint)
-                || is_late(now.instant, link, fanout, &connection.endpoint);
+            let is_media_late = is_late(now.instant, link, fanout, &connection.endpoint);
+            let lacks_room = !is_complete || fanout.lacks_room_for_copy(link, &connection.endpoint) || is_media_late;
             if connection.probe_supply(now.instant, !lacks_room && !self.has_extra_links) {
                 self.stall_expiry = now.instant + REPORT_LIFETIME;
             }
@@ -102,8 +106,33 @@ impl Ingest {
                 broadcast.unsubscribe(link);
                 return connection.reject(now.instant, link, FailoverReason::WithheldFrames);
             }
+            // These limits leave the feed complete, so the selector sees no defect. A blocking input stays, because its
+            // backlog would overflow the narrow relay, which is still the parent of the others.
+            let is_limited = (is_media_late || broadcast.is_dropping_renditions()) && !fanout.has_hold();
+            let standby = healthy_links.iter().find(|other| **other != link && is_limited);
+            let links = standby.map(|standby| [link, *standby]);
+            if self.queue_comparison.detect_bottleneck(now.instant, links, &connection.endpoint) {
+                broadcast.unsubscribe(link);
+                return connection.reject(now.instant, link, FailoverReason::Delay);
+            }
         }
         self.check_obligation(now.instant, connection, link, obligation);
+    }
+
+    /// Returns the first of `healthy_links`, or the current link if the first is likely to serve worse.
+    ///
+    /// A relay with a full outbound link is silent at times. A return to it would end the subscription of the relay that
+    /// supplies the others, and its queue would delay the grant of a new one.
+    fn select_link(&self, connection: &RelayConnection, healthy_links: &[LinkId]) -> Option<LinkId> {
+        let best_link = *healthy_links.first()?;
+        let get_queue_delay = |link| connection.endpoint.get_status(link).map_or(Duration::ZERO, |it| it.queue_delay);
+        let is_retained = |link: &LinkId| {
+            *link != best_link
+                && healthy_links.contains(link)
+                && connection.selector.is_selected(*link)
+                && (self.was_fed_as_standby || get_queue_delay(best_link) > get_queue_delay(*link) + LONG_QUEUE_DELAY)
+        };
+        self.link.filter(is_retained).or(Some(best_link))
     }
 
     /// Records a standby's report that another relay has sent it invalid data, or that it has no parent.

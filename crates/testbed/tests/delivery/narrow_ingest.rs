@@ -32,6 +32,7 @@ const OUTBOUND_CASE: Case = Case {
     fault_duration_ms: 60_000,
 };
 const INBOUND_CASE: Case = Case { direction: Direction::Inbound, fault_duration_ms: 30_000, ..OUTBOUND_CASE };
+const RENDITION_CASE: Case = Case { bandwidth_kbps: 500.0, video_kbps: &[100, 300, 900], ..INBOUND_CASE };
 
 #[derive(Debug, Default)]
 struct Outcome {
@@ -114,13 +115,11 @@ impl Case {
 }
 
 #[test]
-#[should_panic(expected = "frames are lost")]
 fn narrow_outbound_link_loses_no_frame_after_the_failover() {
     OUTBOUND_CASE.assert_outcomes(12, "frames are lost", |outcome| outcome.missing_count == 0);
 }
 
 #[test]
-#[should_panic(expected = "video is absent")]
 fn video_resumes_within_3_s_despite_an_outbound_link_of_100_kbps() {
     let case = Case { bandwidth_kbps: 100.0, fault_duration_ms: 12_000, ..OUTBOUND_CASE };
     case.assert_outcomes(60, "video is absent", |outcome| outcome.max_video_gap_ms <= 3000);
@@ -134,8 +133,13 @@ fn narrow_inbound_link_does_not_throttle_a_blocking_input() {
 }
 
 #[test]
+fn publisher_leaves_an_inbound_link_that_carries_only_some_renditions() {
+    RENDITION_CASE.assert_outcomes(12, "the relay is not replaced", |outcome| outcome.last_ingest_ms <= 4000);
+}
+
+/// A viewer of the narrow relay stays there.
+#[test]
 #[should_panic(expected = "the highest rendition is absent")]
 fn narrow_inbound_link_does_not_remove_the_highest_rendition() {
-    let case = Case { bandwidth_kbps: 500.0, video_kbps: &[100, 300, 900], ..INBOUND_CASE };
-    case.assert_outcomes(12, "the highest rendition is absent", |outcome| outcome.received_kbps >= 900);
+    RENDITION_CASE.assert_outcomes(12, "the highest rendition is absent", |outcome| outcome.received_kbps >= 900);
 }
