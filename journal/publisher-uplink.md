@@ -19,7 +19,7 @@ With 100, 450 and 1,200 kbit/s, a 2 Mbit/s uplink carries all three, and 800 kbi
 the highest barely fit, the first version froze up to 38% of the video on six seeds: each step down looked like a faulty
 ingest relay, and every trial of another relay put a second copy on the same link. Without those trials the worst of eight seeds
 froze 2.2%, and fast viewers had the top rendition for at least 77% of the time. The price is that a narrow ingest relay is left only when it cannot carry the
-lowest rendition.
+lowest rendition, or [has a queue of its own](bug-narrow-ingest-relay.md).
 
 The same runs gave viewers one picture in two renditions, from overlapping bundles. A receiver now accepts one rendition of
 a picture, and reports a gap if the other was the keyframe that it would have switched at.

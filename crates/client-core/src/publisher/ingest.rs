@@ -106,8 +106,8 @@ impl Ingest {
                 broadcast.unsubscribe(link);
                 return connection.reject(now.instant, link, FailoverReason::WithheldFrames);
             }
-            // These limits leave the feed complete, so the selector sees no defect. A blocking input stays, because its
-            // backlog would overflow the narrow relay, which is still the parent of the others.
+            // These limits leave the feed complete, so the selector sees no defect. A blocking input stays, because a
+            // failover stalls its video for longer than the limit does (journal/bug-narrow-ingest-relay.md).
             let is_limited = (is_media_late || broadcast.is_dropping_renditions()) && !fanout.has_hold();
             let standby = healthy_links.iter().find(|other| **other != link && is_limited);
             let links = standby.map(|standby| [link, *standby]);

@@ -17,6 +17,8 @@ const SETTLING_MS: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug)]
 struct Case {
+    /// Whether the publisher's link narrows instead of the relay's.
+    impairs_publisher: bool,
     direction: Direction,
     bandwidth_kbps: f64,
     mode: InputMode,
@@ -25,6 +27,7 @@ struct Case {
 }
 
 const OUTBOUND_CASE: Case = Case {
+    impairs_publisher: false,
     direction: Direction::Outbound,
     bandwidth_kbps: 1000.0,
     mode: InputMode::Live,
@@ -79,10 +82,14 @@ impl Case {
             let relay = publisher.get_relay();
             if time_ms == fault_ms {
                 impaired_relay = relay;
-                let link = LinkProfile { bandwidth_kbps: self.bandwidth_kbps, ..LinkProfile::default() };
                 // The queue of a token bucket with a latency of 50 ms and a burst of 5,000 bytes.
                 let queue_ms = 50.0 + 40_000.0 / self.bandwidth_kbps;
-                network.impair_relay(relay.unwrap(), self.direction, LinkProfile { queue_ms, ..link });
+                let link = LinkProfile { bandwidth_kbps: self.bandwidth_kbps, queue_ms, ..LinkProfile::default() };
+                if self.impairs_publisher {
+                    network.publisher.set_default(self.direction, link);
+                } else {
+                    network.impair_relay(relay.unwrap(), self.direction, link);
+                }
             } else if time_ms > fault_ms && relay == impaired_relay {
                 outcome.last_ingest_ms = time_ms - fault_ms;
             }
@@ -142,4 +149,10 @@ fn publisher_leaves_an_inbound_link_that_carries_only_some_renditions() {
 #[should_panic(expected = "the highest rendition is absent")]
 fn narrow_inbound_link_does_not_remove_the_highest_rendition() {
     RENDITION_CASE.assert_outcomes(12, "the highest rendition is absent", |outcome| outcome.received_kbps >= 900);
+}
+
+#[test]
+fn publisher_keeps_its_relay_if_its_uplink_carries_only_some_renditions() {
+    let case = Case { impairs_publisher: true, direction: Direction::Outbound, ..RENDITION_CASE };
+    case.assert_outcomes(24, "the relay is replaced", |outcome| outcome.last_ingest_ms > SETTLING_MS);
 }
