@@ -32,7 +32,9 @@ takes up to 15% longer at a round trip of 100 ms, 45% at 600 ms, and twice as lo
 - The frames in flight at the start of an outage of over about 1.5 s become stale: up to 0.8 s of data, and 1.7 s of live audio. They could only be sealed again under
   new counters, and the receiver would have reported the gap.
 - Unpaced video is omitted like live video, because the documented video call passes its camera through standard input too. Holding it would delay that call without limit.
-- Unpaced audio is skipped like live audio. So is, on 1 of 4 seeds, the audio that has waited for the end of an outage.
+- Unpaced audio is skipped like live audio: 18 to 99% behind a shaper, 85 to 93% at a receiver's narrow link, and 97% at 100 kbit/s and 600 ms.
+  So is, on 1 of 4 seeds, the audio that has waited for the end of an outage: 6.3 to 8.4 s after one of 6 to 8 s.
+  The change that undid the audio fix also deleted 14 of these workloads from the tests. A model's review found that, and each is now an expected failure.
 - Before this fix, a model tester saw a file lose 2 to 166 of 300 frames at 256 kbit/s with 10% loss. That was not run again, and has no test of its own.
 - Behind a queue of 60 ms a file loses up to 20% at 100 kbit/s from a round trip of 300 ms on, and up to 9% at 300 to 1,000 kbit/s and 600 ms. It was up to 96%.
   A second repair comes too late for the 2 s in which a frame is fresh.

@@ -58,12 +58,22 @@ fn transfer_file(mut network: Network, track: Track, rate_kbps: usize) -> usize 
     frame_count - count_received_frames(&network)
 }
 
+fn connect_shaped_source(rate_kbps: usize, bucket_length: usize, seed: u64) -> Network {
+    connect_source(create_link(0.0, 100.0), Some(Shaper::new(rate_kbps, bucket_length, 100)), seed)
+}
+
+fn connect_narrow_listener(rate_kbps: usize, rtt_ms: f64) -> Network {
+    let mut network = connect_source(LinkProfile::default(), None, 0);
+    let link = create_link(rate_kbps as f64, rtt_ms);
+    Direction::BOTH.into_iter().for_each(|direction| network.parties[LISTENER].node.set_default(direction, link));
+    network
+}
+
 #[test]
 fn file_loses_no_frame_behind_a_shaper() {
     for (rate_kbps, bucket_length) in [(128, 3000), (300, 3000), (200, 16_000), (1000, 64_000), (2000, 64_000)] {
         for seed in 0..2 {
-            let network =
-                connect_source(create_link(0.0, 100.0), Some(Shaper::new(rate_kbps, bucket_length, 100)), seed);
+            let network = connect_shaped_source(rate_kbps, bucket_length, seed);
             assert_eq!(transfer_file(network, Track::Data, rate_kbps), 0, "{rate_kbps} kbit/s, seed {seed}");
         }
     }
@@ -73,11 +83,7 @@ fn file_loses_no_frame_behind_a_shaper() {
 fn file_waits_for_the_narrow_link_of_the_other_party() {
     for rate_kbps in [150, 300, 1000] {
         for rtt_ms in [20.0, 200.0] {
-            let mut network = connect_source(LinkProfile::default(), None, 0);
-            let link = create_link(rate_kbps as f64, rtt_ms);
-            Direction::BOTH
-                .into_iter()
-                .for_each(|direction| network.parties[LISTENER].node.set_default(direction, link));
+            let network = connect_narrow_listener(rate_kbps, rtt_ms);
             assert_eq!(transfer_file(network, Track::Data, rate_kbps), 0, "{rate_kbps} kbit/s, {rtt_ms} ms");
         }
     }
@@ -93,12 +99,45 @@ fn file_loses_no_frame_on_a_distant_link_with_a_short_queue() {
 }
 
 #[test]
+fn audio_file_loses_no_frame_at_300_kbps() {
+    let network = connect_source(create_link(300.0, 100.0), None, 0);
+    assert_eq!(transfer_file(network, Track::Audio, 300), 0);
+}
+
+#[test]
 #[should_panic(expected = "the audio was taken for live")]
-fn audio_file_loses_no_frame_on_a_narrow_link() {
-    for (rate_kbps, rtt_ms) in [(300, 100.0), (100, 600.0)] {
-        let network = connect_source(create_link(rate_kbps as f64, rtt_ms), None, 0);
-        assert_eq!(transfer_file(network, Track::Audio, rate_kbps), 0, "the audio was taken for live");
-    }
+fn audio_file_loses_no_frame_at_100_kbps() {
+    let network = connect_source(create_link(100.0, 600.0), None, 0);
+    assert_eq!(transfer_file(network, Track::Audio, 100), 0, "the audio was taken for live");
+}
+
+/// Defines one expected failure for each workload, so that no failure hides the result of another.
+macro_rules! define_audio_file_failures {
+    ($($name:ident: $connect:ident($rate_kbps:expr $(, $argument:expr)*);)*) => {$(
+        #[test]
+        #[should_panic(expected = "the audio was taken for live")]
+        fn $name() {
+            let network = $connect($rate_kbps $(, $argument)*);
+            assert_eq!(transfer_file(network, Track::Audio, $rate_kbps), 0, "the audio was taken for live");
+        }
+    )*};
+}
+
+define_audio_file_failures! {
+    audio_file_loses_no_frame_behind_a_shaper_of_128_kbps_seed_0: connect_shaped_source(128, 3000, 0);
+    audio_file_loses_no_frame_behind_a_shaper_of_128_kbps_seed_1: connect_shaped_source(128, 3000, 1);
+    audio_file_loses_no_frame_behind_a_shaper_of_300_kbps_seed_0: connect_shaped_source(300, 3000, 0);
+    audio_file_loses_no_frame_behind_a_shaper_of_300_kbps_seed_1: connect_shaped_source(300, 3000, 1);
+    audio_file_loses_no_frame_behind_a_shaper_of_200_kbps_seed_0: connect_shaped_source(200, 16_000, 0);
+    audio_file_loses_no_frame_behind_a_shaper_of_200_kbps_seed_1: connect_shaped_source(200, 16_000, 1);
+    audio_file_loses_no_frame_behind_a_shaper_of_1000_kbps_seed_0: connect_shaped_source(1000, 64_000, 0);
+    audio_file_loses_no_frame_behind_a_shaper_of_1000_kbps_seed_1: connect_shaped_source(1000, 64_000, 1);
+    audio_file_loses_no_frame_behind_a_shaper_of_2000_kbps_seed_0: connect_shaped_source(2000, 64_000, 0);
+    audio_file_loses_no_frame_behind_a_shaper_of_2000_kbps_seed_1: connect_shaped_source(2000, 64_000, 1);
+    audio_file_waits_for_a_listener_at_300_kbps_and_20_ms: connect_narrow_listener(300, 20.0);
+    audio_file_waits_for_a_listener_at_300_kbps_and_200_ms: connect_narrow_listener(300, 200.0);
+    audio_file_waits_for_a_listener_at_1000_kbps_and_20_ms: connect_narrow_listener(1000, 20.0);
+    audio_file_waits_for_a_listener_at_1000_kbps_and_200_ms: connect_narrow_listener(1000, 200.0);
 }
 
 #[test]
