@@ -245,3 +245,81 @@ fn live_media_of_a_blocking_input_keeps_its_timing() {
         }
     }
 }
+
+/// What a listener got of live audio with data.
+#[derive(Debug)]
+struct Delivery {
+    lost_audio_count: usize,
+    lost_data_count: usize,
+    max_delay_ms: usize,
+}
+
+/// Offers 1,000 audio frames in 20 s, and `data_length` bytes of data after every `data_interval` of them.
+fn send_audio_with_data(mut network: Network, data_length: usize, data_interval: usize) -> Delivery {
+    const FRAME_COUNT: usize = 1000;
+    let mut delivery =
+        Delivery { lost_audio_count: FRAME_COUNT, lost_data_count: FRAME_COUNT / data_interval, max_delay_ms: 0 };
+    let mut sent_count = 0;
+    for time_ms in 0..40_000 {
+        while sent_count < FRAME_COUNT && sent_count * 20 <= time_ms && !is_blocked(&network) {
+            let has_data = (sent_count + 1).is_multiple_of(data_interval);
+            for (track, length) in
+                [(Track::Audio, 80)].into_iter().chain(has_data.then_some((Track::Data, data_length)))
+            {
+                let mut payload = (sent_count * 20).to_le_bytes().to_vec();
+                payload.resize(length, 0);
+                let frame = Frame { track, is_keyframe: false, payload: payload.into() };
+                network.parties[SOURCE].node.node_mut().send_frame(network.now, frame).unwrap();
+            }
+            sent_count += 1;
+        }
+        network.run_for(1);
+        for event in network.events[LISTENER].drain(..) {
+            let CallEvent::Frame(received) = event else { continue };
+            let capture_ms = usize::from_le_bytes(*received.frame.payload.first_chunk().unwrap());
+            delivery.max_delay_ms = delivery.max_delay_ms.max(time_ms - capture_ms);
+            match received.frame.track {
+                Track::Data => delivery.lost_data_count -= 1,
+                _ => delivery.lost_audio_count -= 1,
+            }
+        }
+    }
+    delivery
+}
+
+/// Returns the result of each of eight seeds, for a listener whose downlink is shaped to `rate_kbps`.
+fn list_deliveries(rate_kbps: usize, data_length: usize, data_interval: usize) -> impl Iterator<Item = Delivery> {
+    (0..8).map(move |seed| {
+        let mut network = connect_source(LinkProfile::default(), None, seed);
+        network.parties[LISTENER].inbound_shaper = Some(Shaper::new(rate_kbps, 3000, 100));
+        send_audio_with_data(network, data_length, data_interval)
+    })
+}
+
+#[test]
+fn relay_skips_late_audio_and_keeps_the_data_between() {
+    for (rate_kbps, data_length, data_interval, max_lost_count) in
+        [(104, 20, 50, 500), (112, 20, 50, 50), (120, 20, 50, 50), (144, 300, 5, 200), (152, 8000, 250, 50)]
+    {
+        for delivery in list_deliveries(rate_kbps, data_length, data_interval) {
+            let is_delivered = delivery.lost_audio_count <= max_lost_count && delivery.lost_data_count == 0;
+            assert!(is_delivered, "{rate_kbps} kbit/s: {delivery:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "frequent data was lost")]
+fn frequent_data_beside_audio_survives_a_narrow_link() {
+    for delivery in list_deliveries(128, 300, 5) {
+        assert_eq!(delivery.lost_data_count, 0, "frequent data was lost");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the audio waited behind data")]
+fn live_audio_does_not_wait_behind_data_that_outweighs_it() {
+    for delivery in list_deliveries(152, 500, 5) {
+        assert!(delivery.max_delay_ms <= 3000, "the audio waited behind data: {delivery:?}");
+    }
+}

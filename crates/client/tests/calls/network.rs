@@ -30,9 +30,12 @@ pub struct Host<N> {
     pub address: SocketAddr,
     /// Limits the datagrams that the host sends.
     pub shaper: Option<Shaper>,
+    /// Limits the datagrams that the host receives.
+    pub inbound_shaper: Option<Shaper>,
     socket_buffer: Vec<(SocketAddr, Vec<u8>)>,
 }
 
+#[derive(Clone)]
 struct Datagram {
     source: SocketAddr,
     destination: SocketAddr,
@@ -85,6 +88,7 @@ impl<N: Node> Host<N> {
             destinations: BTreeSet::new(),
             address,
             shaper: None,
+            inbound_shaper: None,
             socket_buffer: Vec::new(),
         }
     }
@@ -92,7 +96,11 @@ impl<N: Node> Host<N> {
     fn run_turn(&mut self, now: Now, arrivals: &[Datagram], departures: &mut Vec<Datagram>) {
         let arrivals = arrivals.iter().filter(|datagram| datagram.destination == self.address && !self.is_partitioned);
         let arrivals = arrivals.filter(|datagram| !self.blocked_sources.contains(&datagram.source));
-        self.socket_buffer.extend(arrivals.map(|datagram| (datagram.source, datagram.payload.clone())));
+        let mut arrivals = Vec::from_iter(arrivals.cloned());
+        if let Some(shaper) = &mut self.inbound_shaper {
+            arrivals = shaper.forward_datagrams(arrivals);
+        }
+        self.socket_buffer.extend(arrivals.into_iter().map(|datagram| (datagram.source, datagram.payload)));
         if self.is_suspended {
             return;
         }

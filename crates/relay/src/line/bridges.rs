@@ -58,6 +58,7 @@ impl Direction {
     /// Returns when it must run next.
     fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         self.fanout.skip_late_bundles(context.now.instant, MAX_CALL_BACKLOG, context.endpoint);
+        self.fanout.skip_audio_between_data(context.now.instant, MAX_CALL_BACKLOG, context.endpoint);
         self.fanout.advance(context.now.instant, context.endpoint);
         self.fanout.discard_sent(context.now.instant);
         self.fanout.poll_timeout()

@@ -13,9 +13,9 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
-use self::feed::Feed;
 pub use self::feed::RenditionRequest;
 pub use self::feed::is_silent;
+use self::feed::{Feed, MAX_DATA_AGE, has_secondary_data};
 use crate::message::Start;
 use crate::stream_cache::{Cache, Hold, LayerRates, MAX_CACHED_LENGTH};
 
@@ -281,7 +281,8 @@ impl Fanout {
     /// Drops the bundles that every feed has sent and will not resend, for an owner that expects no more subscriptions.
     pub fn discard_sent(&mut self, now: Instant) {
         let end_index = self.feeds.values().map(Feed::get_retained_index).fold(self.cache.get_end_index(), u64::min);
-        let is_recent = |index: &u64| self.cache.get(*index).arrival + RESEND_DURATION >= now;
+        let resend_duration = if has_secondary_data(now, &self.cache) { MAX_DATA_AGE } else { RESEND_DURATION };
+        let is_recent = |index: &u64| self.cache.get(*index).arrival + resend_duration >= now;
         self.cache.discard_before((self.cache.first_index()..end_index).find(is_recent).unwrap_or(end_index));
     }
 
@@ -294,6 +295,18 @@ impl Fanout {
                 endpoint.abandon_media(*link);
                 endpoint.counters_mut().add("bundle_expired_unsent", count);
             }
+        }
+    }
+
+    /// Like [`skip_late_bundles`](Self::skip_late_bundles) for audio with some data, whose bundles are still sent. It is
+    /// for an owner that cannot make the source wait.
+    pub fn skip_audio_between_data(&mut self, now: Instant, max_wait: Duration, endpoint: &mut Endpoint) {
+        if !has_secondary_data(now, &self.cache) {
+            return;
+        }
+        for (link, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.has_base_layer_backlog(&self.cache)) {
+            let base_rtt = endpoint.get_status(*link).map_or(Duration::ZERO, |status| status.base_rtt);
+            feed.skip_audio_between_data(now, max_wait + base_rtt, *link, &self.cache, endpoint);
         }
     }
 

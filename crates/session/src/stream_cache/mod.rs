@@ -48,6 +48,8 @@ pub struct CachedBundle {
     pub keyframe_layers: LayerSet,
     /// See [`Bundle::get_switch_layers`].
     pub switch_layers: LayerSet,
+    /// Whether it has a frame of the data track.
+    pub has_data: bool,
     pub arrival: Instant,
     pub origin: Option<LinkId>,
     /// For each layer, the bytes of all earlier bundles, modulo 2^32. Headers count for layer 0.
@@ -119,7 +121,8 @@ impl Cache {
                 self.keyframe_indexes[usize::from(header.layer)] = Some(self.get_end_index());
             }
         }
-        if bundle.frames().any(|(header, _)| header.track == Track::Data) {
+        let has_data = bundle.frames().any(|(header, _)| header.track == Track::Data);
+        if has_data {
             self.last_data_arrival = Some(now);
         }
         lengths[0] = (bytes.len() as u32).saturating_sub(lengths.iter().sum());
@@ -130,6 +133,7 @@ impl Cache {
             sequence: bundle.sequence,
             keyframe_layers: bundle.get_keyframe_layers(),
             switch_layers: bundle.get_switch_layers(),
+            has_data,
             arrival: now,
             origin,
             offsets: self.end_offsets,

@@ -33,6 +33,11 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 const PHASE_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// In bytes per second.
 const MAX_LIVE_AUDIO_RATE: f32 = 24_000.0;
+/// An older bundle would reach a call's receiver stale, through a link that is behind.
+pub const MAX_DATA_AGE: Duration = Duration::from_millis(1500);
+/// Batches are abandoned for late audio only if the bundles with data are at most this share of the backlog's bytes.
+/// Resending more would take the rate that the skip saves.
+const MAX_RESENT_SHARE: f64 = 0.25;
 const TOP_LAYER: u8 = MAX_LAYER_COUNT as u8 - 1;
 
 /// Which rendition a viewer gets.
@@ -96,6 +101,8 @@ pub struct Feed {
     min_switch_index: u64,
     /// The peer holds the bundles up to this sequence number, which may not have reached the cache yet.
     held_sequence: u64,
+    /// Of the bundles before this index, only those with data are sent, up to `MAX_DATA_AGE`.
+    late_end_index: u64,
     interval_us: u32,
     join: Option<Box<Join>>,
     /// The cache index of the first keyframe that was sent and not abandoned.
@@ -142,6 +149,7 @@ impl Feed {
             step_down_index: 0,
             min_switch_index: 0,
             held_sequence: if let Start::After(sequence) = start { sequence } else { 0 },
+            late_end_index: 0,
             interval_us: 0,
             join: keyframe.map(create_join),
             first_keyframe_index: None,
@@ -167,16 +175,19 @@ impl Feed {
     /// Returns whether the feed has bundles that its link cannot take, and they are live audio. Data, and audio from a file
     /// that arrives as fast as the link allows, must wait instead of being skipped.
     pub fn has_audio_backlog(&self, now: Instant, cache: &Cache) -> bool {
+        self.has_base_layer_backlog(cache) && !has_recent_data(now, cache)
+    }
+
+    pub fn has_base_layer_backlog(&self, cache: &Cache) -> bool {
         self.is_behind
             && find_offered_layer(cache.cumulative_rates(), self.layer) == 0
             && cache.cumulative_rates()[0] <= MAX_LIVE_AUDIO_RATE
-            && !has_recent_data(now, cache)
     }
 
     /// Returns how many bundles it has skipped.
     pub fn skip_late_bundles(&mut self, now: Instant, max_wait: Duration, cache: &Cache) -> u64 {
         let index = self.pending_index.max(self.live_index).max(self.step_down_index).max(cache.first_index());
-        let has_picture = now < self.picture_deadline && self.first_keyframe_index >= Some(self.pending_index);
+        let has_picture = self.has_pending_picture(now);
         if has_picture || index >= cache.get_end_index() || now < cache.get(index).arrival + max_wait {
             return 0;
         }
@@ -184,6 +195,41 @@ impl Feed {
         self.next_index = self.next_index.max(newest_index);
         self.pending_index = self.next_index;
         newest_index - index
+    }
+
+    /// Skips the bundles without data before the newest, if one of them has waited for `max_wait`.
+    pub fn skip_audio_between_data(
+        &mut self,
+        now: Instant,
+        max_wait: Duration,
+        link: LinkId,
+        cache: &Cache,
+        endpoint: &mut Endpoint,
+    ) {
+        let pending_index = self.pending_index.max(cache.first_index());
+        let start_index = pending_index.max(self.live_index).max(self.step_down_index).max(self.late_end_index);
+        let newest_index = cache.get_end_index() - 1;
+        let oldest_audio = (start_index..newest_index).map(|index| cache.get(index)).find(|bundle| !bundle.has_data);
+        if self.has_pending_picture(now) || oldest_audio.is_none_or(|bundle| now < bundle.arrival + max_wait) {
+            return;
+        }
+        self.late_end_index = newest_index;
+        self.min_switch_index = self.min_switch_index.max(newest_index);
+        let get_length = |indexes| cache.get_length(indexes, self.get_layers()) as f64;
+        let data_indexes = (pending_index..newest_index).filter(|index| cache.get(*index).has_data);
+        let data_length: f64 = data_indexes.map(|index| get_length(index..index + 1)).sum();
+        // A link abandons all of its batches or none, so the feed goes back to resend those with data.
+        if data_length <= get_length(pending_index..newest_index) * MAX_RESENT_SHARE {
+            self.resend_bundles(link, cache, endpoint);
+        }
+    }
+
+    fn has_pending_picture(&self, now: Instant) -> bool {
+        now < self.picture_deadline && self.first_keyframe_index >= Some(self.pending_index)
+    }
+
+    fn is_late(&self, now: Instant, index: u64, cache: &Cache) -> bool {
+        index < self.late_end_index && (!cache.get(index).has_data || cache.get(index).arrival + MAX_DATA_AGE < now)
     }
 
     pub fn omits_video(&self) -> bool {
@@ -419,8 +465,12 @@ impl Feed {
         }
         while self.next_index < end_index
             && let bundle = cache.get(self.next_index)
-            && (bundle.origin == Some(link) || bundle.sequence <= self.held_sequence)
+            && let is_late = self.is_late(now, self.next_index, cache)
+            && (is_late || bundle.origin == Some(link) || bundle.sequence <= self.held_sequence)
         {
+            if is_late {
+                endpoint.counters_mut().increment("bundle_expired_unsent");
+            }
             self.next_index += 1;
         }
         self.next_index < end_index
@@ -461,10 +511,12 @@ impl Feed {
             end_index = start_index + 1;
         }
         let mut length = cache.get_length(start_index..end_index, layers);
-        if length > max_length || self.layer != target_layer || !self.is_selective {
+        if length > max_length || self.layer != target_layer || !self.is_selective || start_index < self.late_end_index
+        {
             let ends_batch = |index: &u64| {
                 cache.get_length(start_index..index + 1, layers) > max_length
                     || cache.get(*index).origin == Some(link)
+                    || self.is_late(now, *index, cache)
                     || self.get_layer_at(*index, target_layer, cache) != self.layer
             };
             let is_too_long = length > max_length;
@@ -489,6 +541,11 @@ impl Feed {
         self.next_index = end_index;
         batch.get_length()
     }
+}
+
+/// Returns whether the stream has data that is the smaller part of its media.
+pub fn has_secondary_data(now: Instant, cache: &Cache) -> bool {
+    has_recent_data(now, cache) && !cache.has_adaptive_source
 }
 
 fn has_recent_data(now: Instant, cache: &Cache) -> bool {

@@ -1,0 +1,32 @@
+# Data frames in a call harmed its live audio (partly open)
+
+**Found by** a model tester of this round's fixes. With live audio and one data frame of 20 bytes a second, a listener behind `tbf` at 120 kbit/s
+got under 70% of the audio in 14 of 18 runs. Without the data no run did, and on 308416a 1 of 15.
+
+**Cause.** Any data frame stopped a relay from skipping late audio for 3 s, and made the link repair every block for 1.8 s. A backlog then never
+ended, and the link carried frames that were stale on arrival, data too.
+
+**Fix.** Unless the sender's media is mostly data, a relay skips the late bundles that have no data frame. If those with data are at most a quarter of
+the backlog, it also abandons its batches, and resends their data up to an age of 1.5 s. The tester's case then got all 700 audio frames in 14 of 14
+runs, and 0 to 54 in four simultaneous runs without the fix.
+
+| Failed attempt | Result |
+| --- | --- |
+| Skip data like audio | Simulated, it lost data on links that had lost none |
+| Repair for only 400 ms unless the media is mostly data | The same: 59% of 25 small frames a second at 120 kbit/s |
+| Never abandon a batch with data | It passed in simulation, but 4 of 6 real runs failed |
+| Always abandon and resend | With ten data frames a second at 144 kbit/s, 56% of the audio was lost instead of 34%. The quarter makes it 9% |
+| Skip at the sender too | At 112 kbit/s it lost 5 to 45% of the audio, where waiting input lost none |
+| Never make input with audio wait for receipts, and skip instead | With 40 kbit/s of data at 152 kbit/s the delay stayed below 2 s, but 36% of the audio and 11% of the data were lost instead of none |
+
+**Cost.** A narrow link that would have caught up now skips audio, as it does without data: up to 2% on average in simulation.
+
+**Open.**
+
+- At 110 kbit/s, 3 of 8 real runs still get only 37 to 56% of the audio. Before, all of six got under 18%.
+- Ten data frames of 300 bytes a second at 150 kbit/s still lose most frames in real runs, on the uplink and the downlink. A relay cannot remove the audio from a bundle with data.
+- If live data outweighs the audio and exceeds the path, standard input waits, and the audio in that pipe was 7 to 11 s late after 26 s. Such input looks like
+  a file that is sent during a voice call, which must wait.
+
+**Tests.** `relay_skips_late_audio_and_keeps_the_data_between`. Expected to fail: `frequent_data_beside_audio_survives_a_narrow_link` and
+`live_audio_does_not_wait_behind_data_that_outweighs_it`.
