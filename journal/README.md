@@ -312,4 +312,5 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-joiners-wait-behind-readmission](bug-joiners-wait-behind-readmission.md) | Joiners waited behind the whole audience after a publisher's restart |
 | [bug-peak-failures](bug-peak-failures.md) | Failures at the peak take over 3 s (open) |
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited (partly open) |
+| [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio (partly open) |
 | [bug-live-input-waits-for-video](bug-live-input-waits-for-video.md) | A live publisher dropped audio to wait for its video (partly open) |

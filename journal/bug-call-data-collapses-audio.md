@@ -7,8 +7,8 @@ got under 70% of the audio in 14 of 18 runs. Without the data no run did, and on
 ended, and the link carried frames that were stale on arrival, data too.
 
 **Fix.** Unless the sender's media is mostly data, a relay skips the late bundles that have no data frame. If those with data are at most a quarter of
-the backlog, it also abandons its batches, and resends their data up to an age of 1.5 s. The tester's case then got all 700 audio frames in 14 of 14
-runs, and 0 to 54 in four simultaneous runs without the fix.
+the backlog, it also abandons its batches, and resends their data up to an age of 1.5 s. The tester's case then got all 700 audio frames in 16 of 17
+runs, and 453 in one, which still fails it. Four runs without the fix got 0 to 54.
 
 | Failed attempt | Result |
 | --- | --- |
