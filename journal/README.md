@@ -294,8 +294,8 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-isolated-relay-takes-uplink](bug-isolated-relay-takes-uplink.md) | One cut-off relay degraded a broadcast on a thin uplink (partly open) |
 | [bug-narrow-ingest-relay](bug-narrow-ingest-relay.md) | An ingest relay with a narrow link was not replaced (partly open) |
 | [bug-poll-in-cut-off-zone](bug-poll-in-cut-off-zone.md) | Waiting viewers polled their relay's cut-off zone |
-| [bug-waiting-viewers-leave-zone](bug-waiting-viewers-leave-zone.md) | Waiting viewers leave a zone that has the stream (open) |
-| [bug-waiting-viewers-miss-neighbor](bug-waiting-viewers-miss-neighbor.md) | Waiting viewers need 9 s to find a neighbor with the stream (open) |
+| [bug-waiting-viewers-leave-zone](bug-waiting-viewers-leave-zone.md) | Waiting viewers leave a zone that has the stream (partly open) |
+| [bug-waiting-viewers-miss-neighbor](bug-waiting-viewers-miss-neighbor.md) | Waiting viewers need 9 s to find a neighbor with the stream |
 | [bug-cut-off-relay-hides-end](bug-cut-off-relay-hides-end.md) | A relay that is cut off just before the end hides it from its viewers (open) |
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
 | [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) | A source took slides, or an encoder that was catching up, for a file (partly open) |

@@ -138,7 +138,15 @@ impl RelaySelector {
         (MAX_RESUME_DURATION - VIEWER_STALL_TIMEOUT).saturating_sub(rtt * JOIN_ROUND_TRIP_COUNT).max(TRIAL_DURATION)
     }
 
-    /// Asks one other relay whether it has the stream, which the viewer's relay has lacked for long. That relay may be cut
+    /// Returns whether a viewer's relay has lacked the stream for so long that polls replace the rounds for `goal`.
+    pub(super) fn is_polling(&self, now: Instant, goal: Goal) -> bool {
+        goal == Goal::Replacement
+            && !self.policy.prefers_earlier
+            && self.get_round_interval(now, goal) > self.get_poll_interval()
+            && self.selected_links().any(|link| link.monitor.is_stalled())
+    }
+
+    /// Asks other relays whether they have the stream, which the viewer's relay has lacked for long. That relay may be cut
     /// off, and would then not notice the stream's start. Returns false if no relay can be asked.
     fn start_poll(&mut self, now: Instant, endpoint: &mut Endpoint) -> bool {
         let find_candidate = |has_greeted: bool, is_eligible: &dyn Fn(&Contact) -> bool| {
@@ -148,21 +156,21 @@ impl RelaySelector {
                     && is_eligible(contact)
             })
         };
-        // The relay's whole zone may be cut off, so the viewer polls the other zones.
+        // Either the relay's whole zone or all other zones may be cut off, so each poll asks both.
         let is_colocated =
             |contact: &Contact| self.selected_links().any(|link| self.candidates.is_colocated(&link.contact, contact));
         let distant_candidate = find_candidate(true, &|contact| !is_colocated(contact));
         let polled_candidate = distant_candidate.or_else(|| find_candidate(true, &|_| true));
         let is_retry_due = polled_candidate.is_none() || now >= self.search.next_retry;
         let neighbor = distant_candidate.and_then(|_| find_candidate(true, &|contact| is_colocated(contact)));
-        let retried_candidates = [find_candidate(false, &|_| true), neighbor].map(|it| it.filter(|_| is_retry_due));
-        if retried_candidates.iter().any(Option::is_some) {
+        let retried_candidate = find_candidate(false, &|_| true).filter(|_| is_retry_due);
+        if retried_candidate.is_some() {
             self.search.next_retry = now + MAX_ROUND_INTERVAL;
         }
-        for (candidate, rank) in polled_candidate.into_iter().chain(retried_candidates.into_iter().flatten()) {
+        for (candidate, rank) in [polled_candidate, retried_candidate, neighbor].into_iter().flatten() {
             self.start_attempt(now, candidate, rank, RetryPolicy::SingleCopy, endpoint);
         }
-        polled_candidate.or(retried_candidates[0]).is_some()
+        polled_candidate.or(retried_candidate).is_some()
     }
 
     /// Returns the next candidate for `goal` of those for which `is_eligible` holds, with its rank.
@@ -240,10 +248,7 @@ impl RelaySelector {
 
     pub(super) fn start_round(&mut self, now: Instant, goal: Goal, missing_count: usize, endpoint: &mut Endpoint) {
         let (round_interval, poll_interval) = (self.get_round_interval(now, goal), self.get_poll_interval());
-        let is_polling = goal == Goal::Replacement
-            && !self.policy.prefers_earlier
-            && round_interval > poll_interval
-            && self.selected_links().any(|link| link.monitor.is_stalled());
+        let is_polling = self.is_polling(now, goal);
         self.search.round_count += 1;
         self.search.next_round = now + if is_polling { poll_interval } else { round_interval };
         if is_polling {

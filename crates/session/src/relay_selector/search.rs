@@ -17,7 +17,8 @@ use crate::train::TrainMeter;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After the first answer of a round, the others are awaited this long to compare their loads.
 const ANSWER_WINDOW: Duration = Duration::from_millis(25);
-/// They are awaited this long if the best answer so far comes from a relay that is full, distrusted or lacks part of the stream.
+/// They are awaited this long if the best answer so far comes from a relay that is full, distrusted or lacks part of the stream,
+/// or from another zone while a polled neighbor has not answered.
 const POOR_ANSWER_WINDOW: Duration = Duration::from_millis(300);
 /// Each compared load is raised by a random share of up to this, so that a crowd spreads over similar relays.
 const LOAD_DITHER: f64 = 0.25;
@@ -53,7 +54,7 @@ pub(super) struct Search {
     pub start: Instant,
     pub round_count: usize,
     pub next_round: Instant,
-    /// When a polling viewer next tries its own relay, or a further one beside the polled one.
+    /// When a polling viewer next tries its own relay, or one that was silent or full.
     pub next_retry: Instant,
     /// When a relay last answered a handshake.
     pub last_answer: Instant,
@@ -168,7 +169,7 @@ impl RelaySelector {
             return None;
         }
         if let Some(index) = self.find_best_answer(now, endpoint) {
-            let window_end = self.get_window_end(now, &self.search.attempts[index], endpoint);
+            let window_end = self.get_window_end(now, &self.search.attempts[index], goal, endpoint);
             if now < window_end {
                 return Some(window_end);
             }
@@ -181,13 +182,22 @@ impl RelaySelector {
     }
 
     /// Returns until when a better answer than `best_answer` is awaited.
-    fn get_window_end(&self, now: Instant, best_answer: &Attempt, endpoint: &Endpoint) -> Instant {
+    fn get_window_end(&self, now: Instant, best_answer: &Attempt, goal: Goal, endpoint: &Endpoint) -> Instant {
         let answer_times = || self.search.attempts.iter().map(|attempt| attempt.answered_at);
         if answer_times().all(|time| time.is_some()) {
             return now;
         }
         let is_full = endpoint.get_status(best_answer.link).is_some_and(|status| status.peer_load >= FULL_LOAD);
+        let is_pending_neighbor = |attempt: &Attempt| {
+            !self.is_remote(attempt.rank)
+                && attempt.answered_at.is_none()
+                && self.candidates.has_responded_with(&attempt.contact, Response::Greeting)
+        };
+        let awaits_neighbor = self.is_remote(best_answer.rank)
+            && self.is_polling(now, goal)
+            && self.search.attempts.iter().any(is_pending_neighbor);
         let is_poor = best_answer.greeting.supply != Supply::Complete
+            || awaits_neighbor
             || self.candidates.is_distrusted(now, &best_answer.contact)
             || (is_full && !self.policy.prefers_earlier);
         answer_times().flatten().min().unwrap_or(now) + if is_poor { POOR_ANSWER_WINDOW } else { ANSWER_WINDOW }

@@ -61,7 +61,6 @@ fn create_waiting_viewer(seed: u64) -> (Network, usize) {
 }
 
 #[test]
-#[should_panic(expected = "subscribed in another zone")]
 fn waiting_viewer_stays_in_its_zone_if_a_neighbor_has_the_stream() {
     // A neighbor with the longer round trip answers after the remote relay.
     for (seed, local_rtt_ms) in SEEDS.zip([40.0, 160.0].into_iter().cycle()) {
@@ -80,7 +79,6 @@ fn waiting_viewer_stays_in_its_zone_if_a_neighbor_has_the_stream() {
 }
 
 #[test]
-#[should_panic(expected = "found no neighbor")]
 fn waiting_viewer_finds_a_neighbor_within_3_s_if_the_other_zone_is_cut_off() {
     for seed in SEEDS {
         let (mut network, own_index) = create_waiting_viewer(seed);
@@ -89,6 +87,21 @@ fn waiting_viewer_finds_a_neighbor_within_3_s_if_the_other_zone_is_cut_off() {
         }
         network.run_for_ms(2500);
         assert_eq!(network.get_healthy_links().len(), 1, "seed {seed} found no neighbor");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left its zone")]
+fn waiting_viewer_stays_in_its_zone_if_its_neighbors_get_the_stream_500_ms_late() {
+    for seed in SEEDS {
+        let (mut network, own_index) = create_waiting_viewer(seed);
+        network.relays[3..].iter_mut().for_each(|relay| set_supply(relay, Supply::Complete));
+        network.run_for_ms(500);
+        for index in (0..3).filter(|index| *index != own_index) {
+            set_supply(&mut network.relays[index], Supply::Complete);
+        }
+        network.run_for_ms(2500);
+        assert!(network.relays[3..].iter().all(|relay| relay.links.is_empty()), "seed {seed} left its zone");
     }
 }
 
