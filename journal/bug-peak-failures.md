@@ -44,3 +44,18 @@ carries the stream for about 15. Its queue then stalls the survivor's own stream
 | The same only after a refusal | On `full-zone-survivor`, 1 seed of 8 instead of 6 has a viewer without a frame for over 3 s. Video is late on all 8, and for longer on some |
 
 **Test.** `viewers_resume_when_they_fill_the_last_relay_of_their_zone` is expected to fail. Its smaller scenario misses P5 on 8 of 8 seeds.
+
+## A whole zone's outage at the night's load
+
+`zoned-night-outage` kills a zone's three relays for 5 s. `308416a` and `93cfacc` alternated on a guest with 32 vCPUs:
+
+| Figure | 0.2.0 | Fixed |
+| --- | --- | --- |
+| Slowest resumption, ms | 2,464, 2,820, 2,592 | 3,756, 4,048, 3,096 |
+| Resumptions over 3 s | 0, 0, 0 | 2, 5, 1 |
+| Slowest resumption of the video, ms | Not judged | 7,364, 4,048, 4,048 |
+| Relay cores | 4.87, 4.68, 4.71 | 6.05, 5.86, 5.97 |
+| The vCPUs waited, s | 12, 4, 1 | 105, 4, 15 |
+| Generator's lag at p99, ms | 5, 4, 4 | 10, 6, 6 |
+
+So this is a regression. Its cause was not traced, and it has no test. The relays' higher CPU cost is the first lead.
