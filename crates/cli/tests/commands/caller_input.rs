@@ -153,8 +153,9 @@ fn paced_audio_from_a_delayed_start_does_not_reach_the_reporter() {
 
 /// Types `text` at the prompt of `call dial -`, checks that the terminal is restored, and returns its output.
 fn paste_text(cluster: &Cluster, text: &str) -> String {
-    let script =
-        format!("trap : INT; stty -g > before; {BINARY} call dial - --duration 3s; echo code $?; stty -g > after");
+    // A test run in a script's background inherits an ignored SIGINT.
+    let caller = format!("env --default-signal=INT {BINARY} call dial - --duration 3s");
+    let script = format!("trap : INT; stty -g > before; {caller}; echo code $?; stty -g > after");
     let mut command = cluster.create_command("script", "--quiet /dev/null --command");
     let mut terminal = Process::spawn(command.arg(script).env("SHELL", "/bin/sh"));
     wait_until(|| terminal.get_stdout_text().contains("Paste the text"), || terminal.get_stdout_text());
