@@ -12,7 +12,7 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 
-use super::subscriber::rollback::{describe_rollback, find_lost_registers};
+use super::subscriber::rollback::{count_lost_removals, describe_rollback};
 use super::subscriber::store::{SubscriberStore, create_unknown_channel_error, find_channel_names, get_list_path};
 use crate::context::{AdminOptions, AdminSession, Context};
 use crate::expiry::is_expired;
@@ -145,7 +145,7 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
 async fn find_rollback(session: &AdminSession) -> Result<Option<String>> {
     for name in find_channel_names().unwrap_or_default() {
         if let Ok(Some(list)) = SubscriberStore::for_credential(&session.credential, &name).load_optional()
-            && let count @ 1.. = find_lost_registers(&session.admin, &list).await?.len()
+            && let count @ 1.. = count_lost_removals(&session.admin, &list).await?
         {
             return Ok(Some(describe_rollback(&list, count)));
         }

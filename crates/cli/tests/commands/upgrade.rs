@@ -460,3 +460,13 @@ fn removal_of_an_alias_makes_a_listed_ticket_unverified_and_ends_its_own_key() {
     let has_new_key = TicketFile::load(workspace.get_path("renewed")).unwrap().identity.is_some();
     assert_eq!((is_unverified, has_new_key), (true, true));
 }
+
+#[test]
+fn status_reports_a_lost_removal_of_the_release() {
+    let (mut deployment, remover, _) = start_with_release_removals(ASCII_EMAIL, 1);
+    remover.run_command("status");
+    lose_roster_database(&mut deployment);
+    let get_error = || remover.run_to_exit("status").1.get_stderr();
+    wait_until(|| !get_error().contains("not serving"), get_error);
+    remover.assert_failure("status", 3, "the roster has lost");
+}

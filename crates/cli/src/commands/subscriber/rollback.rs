@@ -7,11 +7,13 @@ use blindrelay_client::admin::{Admin, Register, SubscriberState};
 use blindrelay_client::store::SubscriberList;
 use blindrelay_proto::SubscriberId;
 
+use super::records::Comparison;
+use super::store::{Standing, add_spellings};
 use crate::context::Context;
 use crate::output::format_count;
 
 /// Returns the registers of `list` whose revoked serial the roster lacks, whether or not the loss was accepted.
-pub async fn find_lost_registers(admin: &Admin, list: &SubscriberList) -> Result<Vec<(SubscriberId, Register)>> {
+async fn find_lost_registers(admin: &Admin, list: &SubscriberList) -> Result<Vec<(SubscriberId, Register)>> {
     if list.registers.is_empty() {
         return Ok(Vec::new());
     }
@@ -31,6 +33,25 @@ pub async fn find_lost_registers(admin: &Admin, list: &SubscriberList) -> Result
         _ => (*id, *listed),
     };
     Ok(lost.map(create_entry).collect())
+}
+
+/// Counts the result of [`find_lost_registers`], or else the lost removals that `list` records without a serial.
+pub async fn count_lost_removals(admin: &Admin, list: &SubscriberList) -> Result<usize> {
+    if let count @ 1.. = find_lost_registers(admin, list).await?.len() {
+        return Ok(count);
+    }
+    add_spellings(admin, list);
+    let mut names = Vec::new();
+    for (name, _) in list.entries.iter().filter(|(_, entry)| entry.is_removed) {
+        if !list.registers.contains_key(&admin.list_pseudonyms(name)?[0]) {
+            names.push(name);
+        }
+    }
+    if names.is_empty() {
+        return Ok(0);
+    }
+    let records = Comparison::read_records(admin, list, &names).await?.records;
+    Ok(records.iter().filter(|record| record.standing == Standing::RemovalLost).count())
 }
 
 /// Describes the loss of `removal_count` removals of `list`, with the remedy.
