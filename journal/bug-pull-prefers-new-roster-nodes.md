@@ -14,3 +14,10 @@ Comparing shares was rejected, since a fork's only node would beat two answers o
 **Cost.** Resolving a fork that changes the roster can need one more answer.
 
 **Tests.** `new_roster_nodes_of_a_fork_do_not_outvote_the_confirmed_manifest` and `pull_discards_no_manifest_while_only_the_new_roster_nodes_of_a_fork_answer`.
+
+A model tester of that fix found that a fork still won if it replaced two dead nodes of three, since the confirmed manifest had no living majority. The surviving
+nodes now vote for it. Changing only the choice left every push refused, so their answers also permit the discard.
+Test: `fork_that_replaces_the_roster_majority_does_not_outvote_the_confirmed_manifest`.
+
+**Open.** A fork that replaces the whole roster still wins. Relays alone must not decide, because one that was started from a fork would then discard the
+serving roster. `fork_that_replaces_the_whole_roster_does_not_outvote_the_confirmed_manifest` is expected to fail.

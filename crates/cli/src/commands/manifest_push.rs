@@ -97,9 +97,7 @@ pub fn pull_manifest(context: &Context, path: &Path) -> Result<()> {
     }
     // A few nodes may have been started from a fork, so only the roster's answers show which manifest is in service.
     let forks = &trust.list_heads()[1..];
-    let can_discard = trust
-        .manifest()
-        .is_some_and(|manifest| survey.has_roster_majority(manifest) && survey.has_common_roster_majority(manifest));
+    let can_discard = trust.manifest().is_some_and(|manifest| survey.has_common_roster_majority(manifest));
     save_discarded_forks(path, if can_discard { forks } else { &[] })?;
     drop(lock);
 

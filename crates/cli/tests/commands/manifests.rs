@@ -479,3 +479,42 @@ fn relay_is_not_isolated_after_its_dead_peer_is_dropped() {
     assert_eq!(cluster.run_json("manifest push")["nodes"][0]["state"], "serving");
     cluster.run_command("status");
 }
+
+#[test]
+fn fork_that_replaces_the_roster_majority_does_not_outvote_the_confirmed_manifest() {
+    assert_pull_drops_replacing_fork(2);
+}
+
+#[test]
+#[should_panic(expected = "the fork prevailed")]
+fn fork_that_replaces_the_whole_roster_does_not_outvote_the_confirmed_manifest() {
+    assert_pull_drops_replacing_fork(3);
+}
+
+/// Replaces `replaced_count` of three roster nodes from an outdated copy, and then from a pulled one.
+fn assert_pull_drops_replacing_fork(replaced_count: usize) {
+    let mut cluster = Cluster::start(1, 3);
+    let backup = cluster.copy_files();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    cluster.roster[..replaced_count].fill_with(|| Node::new("roster", Ipv4Addr::LOCALHOST.into()));
+    cluster.write_hosts();
+    backup.write_file("hosts.txt", cluster.read_file("hosts.txt"));
+    let start_new_nodes = |cluster: &mut Cluster| {
+        backup.run_command("manifest sign hosts.txt --change-roster");
+        for node in &mut cluster.roster[..replaced_count] {
+            node.workspace.write_file("manifest", backup.read_file("manifest"));
+            node.start_process("");
+        }
+    };
+    start_new_nodes(&mut cluster);
+    backup.run_command("manifest pull");
+    assert_eq!(
+        backup.run_json("manifest show")["nodes"],
+        cluster.run_json("manifest show")["nodes"],
+        "the fork prevailed"
+    );
+    cluster.roster[..replaced_count].iter_mut().for_each(Node::kill_process);
+    start_new_nodes(&mut cluster);
+    backup.run_command("manifest push");
+}

@@ -61,10 +61,11 @@ impl NodeSurvey {
     }
 
     /// Returns whether a majority answered of the roster nodes that all applied manifests list, if there are any.
-    /// `manifest` supplies their addresses.
+    /// Unless they are a minority of the roster of `manifest`, a majority of that must have answered too.
     pub fn has_common_roster_majority(&self, manifest: &Manifest) -> bool {
         let common = select_common_nodes(manifest, &self.list_candidates());
-        common.roster.is_empty() || self.has_roster_majority(&common)
+        self.has_roster_majority(select_voters(manifest, &common))
+            && (common.roster.is_empty() || self.has_roster_majority(&common))
     }
 
     /// Returns the applied manifest that a majority of its roster supports: applies, or would accept as a successor.
@@ -83,8 +84,10 @@ impl NodeSurvey {
             };
             let node_counts = trust.manifest().map(|manifest| {
                 let (roster_count, relay_count) = count_supporters(manifest);
-                let common_count = (roster_count > manifest.roster.len() / 2).then(|| {
-                    let (roster_count, relay_count) = count_supporters(&select_common_nodes(manifest, &candidates));
+                let common = select_common_nodes(manifest, &candidates);
+                let voters = select_voters(manifest, &common);
+                let common_count = (count_supporters(voters).0 > voters.roster.len() / 2).then(|| {
+                    let (roster_count, relay_count) = count_supporters(&common);
                     roster_count + relay_count
                 });
                 (common_count, roster_count, relay_count)
@@ -103,6 +106,11 @@ impl NodeSurvey {
         };
         self.list_applied_ids().map(create_candidate).collect()
     }
+}
+
+/// Returns `common` if it has some roster nodes of `manifest` but no majority, since replaced nodes may be dead.
+fn select_voters<'a>(manifest: &'a Manifest, common: &'a Manifest) -> &'a Manifest {
+    if (1..=manifest.roster.len() / 2).contains(&common.roster.len()) { common } else { manifest }
 }
 
 /// Returns `manifest` with only the nodes whose keys the manifests of all `candidates` list.
