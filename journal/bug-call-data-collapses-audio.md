@@ -30,3 +30,6 @@ runs, and 453 in one, which still fails it. Four runs without the fix got 0 to 5
 
 **Tests.** `relay_skips_late_audio_and_keeps_the_data_between`. Expected to fail: `frequent_data_beside_audio_survives_a_narrow_link` and
 `live_audio_does_not_wait_behind_data_that_outweighs_it`.
+
+A model tester of the fix measured its cost with the real commands: with data bursts of 6 kB at 150 kbit/s, a call loses 3.2% of its audio on average and up to 8%,
+against 0.3% before, in 9 runs each.

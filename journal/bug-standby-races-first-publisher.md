@@ -14,7 +14,8 @@ A probe by both between write and completion was rejected, since it adds a round
 
 **Cost.** On an unused channel a standby needs one more round trip, and several standbys that start together can wait a further 1 to 2 s (estimated). Messages are unchanged.
 
-**Not covered.** Used channels are unchanged. By reading, a publisher that restarts within a round trip of a standby's takeover can race in the same way; 84 attempts did not show it.
+**Open.** Used channels are unchanged. A model tester of the fix showed the same race in 9 of 510 restarts that were aimed at a standby's takeover. No fix was tried.
+`standby_does_not_supersede_a_publisher_that_restarts_during_the_takeover` is expected to fail.
 
 **Tests.** `standby_does_not_supersede_a_publisher_that_starts_with_it_on_an_unused_channel` and `near_standby_does_not_supersede_a_distant_first_publisher_at_any_offset`.
 The second also passes if the lower write is acknowledged, so `lower_write_before_the_first_registration_is_not_acknowledged` checks that rule directly.

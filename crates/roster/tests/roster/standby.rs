@@ -203,3 +203,33 @@ fn near_standby_does_not_supersede_a_distant_first_publisher_at_any_offset() {
         cluster.wait_until(|cluster| has_view(cluster, publisher));
     }
 }
+
+#[test]
+#[should_panic(expected = "the standby superseded the publisher")]
+fn standby_does_not_supersede_a_publisher_that_restarts_during_the_takeover() {
+    let add_delay = |cluster: &mut Cluster, index: usize| {
+        for direction in Direction::BOTH {
+            cluster.publishers[index]
+                .set_default(direction, LinkProfile { rtt_ms: 150.0, jitter_ms: 20.0, ..LinkProfile::default() });
+        }
+    };
+    for offset_ms in (300..1_400).step_by(2) {
+        let mut cluster = Cluster::new(3, Impairment::Clean, offset_ms);
+        cluster.start_all_nodes();
+        cluster.start_publisher();
+        let standby = add_standby(&mut cluster);
+        add_delay(&mut cluster, standby);
+        cluster.run_for(3_000);
+        set_outbound(&mut cluster, 0, Impairment::Blocked);
+        cluster.run_for(offset_ms);
+        let publisher = cluster.add_publisher();
+        add_delay(&mut cluster, publisher);
+        cluster.run_for(2_000);
+        let last_event = &cluster.publishers[publisher].node().last_event;
+        assert_ne!(
+            *last_event,
+            Some(WatcherEvent::Superseded),
+            "offset {offset_ms} ms: the standby superseded the publisher"
+        );
+    }
+}
