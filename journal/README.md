@@ -131,6 +131,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-gateway-name-at-wrong-server](bug-gateway-name-at-wrong-server.md) | A gateway's name that led to another server prevented the TCP fallback |
 | [bug-hang-up-ends-as-timeout](bug-hang-up-ends-as-timeout.md) | A hang-up ended as a timeout, and the source connected again |
 | [bug-second-pin](bug-second-pin.md) | A second pin of a gateway's URL delayed browsers by up to 26 s |
+| [bug-certificate-version](bug-certificate-version.md) | An X.509 version 1 certificate was reported as a wrong key |
 | [bug-resolver-hides-certificate-fault](bug-resolver-hides-certificate-fault.md) | With a silent resolver, a wrong pin was reported as a failed TCP connection |
 | [bug-hidden-tab-old-slide](bug-hidden-tab-old-slide.md) | The player showed an old slide after its tab was hidden |
 | [bug-incomplete-takeover](bug-incomplete-takeover.md) | A takeover that never completed ended the live publisher |

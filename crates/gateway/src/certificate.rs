@@ -12,6 +12,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use x509_parser::certificate::Validity;
+use x509_parser::x509::X509Version;
 use zeroize::Zeroizing;
 
 /// Why a certificate cannot be used.
@@ -24,6 +25,9 @@ pub enum CertificateError {
     /// The certificate file has no valid certificate.
     #[error("{0:?} has no valid certificate in PEM format")]
     InvalidChain(PathBuf),
+    /// The first certificate has an X.509 version below 3, which clients refuse.
+    #[error("the certificate in {0:?} is not X.509 version 3: create it with an extension, such as subjectAltName")]
+    UnsupportedVersion(PathBuf),
     /// The key file has no valid key.
     #[error("{0:?} has no unencrypted private key in PEM format")]
     InvalidKey(PathBuf),
@@ -98,6 +102,9 @@ fn read_certificate(chain_path: &Path, key_path: &Path) -> Result<LoadedCertific
     let chain = chain.map_err(|_| invalid_chain())?;
     let (_, leaf) =
         x509_parser::parse_x509_certificate(chain.first().ok_or_else(invalid_chain)?).map_err(|_| invalid_chain())?;
+    if leaf.version() != X509Version::V3 {
+        return Err(CertificateError::UnsupportedVersion(chain_path.to_owned()));
+    }
     let validity = leaf.validity().clone();
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?)
         .map_err(|_| CertificateError::InvalidKey(key_path.to_owned()))?;

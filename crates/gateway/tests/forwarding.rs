@@ -253,6 +253,26 @@ async fn reload_replaces_the_certificate_only_with_a_valid_one() {
 }
 
 #[tokio::test]
+async fn error_for_an_x509_version_1_certificate_names_its_file_and_the_remedy() {
+    // The output of `openssl x509 -req` without extensions.
+    const CERTIFICATE: &str = "-----BEGIN CERTIFICATE-----
+MIIBIzCByQIUXr/A5M4Gm90YqlpdMeXJU6DvY58wCgYIKoZIzj0EAwIwFDESMBAG
+A1UEAwwJbG9jYWxob3N0MB4XDTI3MDEwOTExMDkwMFoXDTI3MDExOTExMDkwMFow
+FDESMBAGA1UEAwwJbG9jYWxob3N0MFkwEwYHKoZIzj0CAQYIKoZIzj0DAQcDQgAE
+5TaLCFk90DiSov42QXmGnu1BBKN7uY2ulzfAqEiEak4M3dBw+4UxTuF89bcH76me
+Bu8xq2ZXPO1H9KsBAVLg/DAKBggqhkjOPQQDAgNJADBGAiEAgEXF06BahHN+Vod7
+Brsqk5tuKLET/x2KnbHLy64D6kwCIQCiWT4dMGZX31Gi0zjpXSB+n9CZ6b0TtAEd
+CidjZALMNw==
+-----END CERTIFICATE-----
+";
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let chain_path = fixture.files.get_path("version-1.pem");
+    std::fs::write(&chain_path, CERTIFICATE).unwrap();
+    let message = Certificate::load(&chain_path, &fixture.files.get_path("key.pem")).unwrap_err().to_string();
+    assert!(message.contains("version-1.pem") && message.contains("subjectAltName"), "{message}");
+}
+
+#[tokio::test]
 async fn certificate_outside_its_validity_does_not_replace_a_current_one() {
     let fixture = Fixture::start(Limits::DEFAULT).await;
     let [chain_path, key_path] = ["chain.pem", "key.pem"].map(|name| fixture.files.get_path(name));
