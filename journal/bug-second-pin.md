@@ -10,8 +10,9 @@ was not accepted before.
 
 Cost: `TunnelAction::Open` has another type. No format changes.
 
-Still open, by reading: an entry without a pin remains a separate attempt, because a browser checks either hashes or authorities. If it precedes or
+Still open, with no fix tried: an entry without a pin remains a separate attempt, because a browser checks either hashes or authorities. If it precedes or
 follows a pin of the same URL, and the first of the two fails, each relay still costs a penalty.
 
 Tests: `one_attempt_has_all_pins_of_its_url_and_no_others`, `second_pin_of_a_gateway_is_accepted_without_a_certificate_warning`, and
 "a gateway's second pin costs no failed handshake" in `player/tests/handshakes.test.js`.
+Expected to fail: `unusable_entry_without_a_pin_costs_one_failed_handshake_for_all_relays`.

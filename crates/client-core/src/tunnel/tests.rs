@@ -260,3 +260,37 @@ fn one_attempt_has_all_pins_of_its_url_and_no_others() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "each relay costs a failed handshake")]
+fn unusable_entry_without_a_pin_costs_one_failed_handshake_for_all_relays() {
+    let create_relay = |host| BootstrapRelay {
+        contact: Contact { address: get_address(host), key: ExchangeKey([host; 32]) },
+        alternatives: [None, Some([1; 32])]
+            .map(|certificate_hash| Gateway { url: format!("https://relay{host}/"), certificate_hash })
+            .map(NodeEndpoint::Gateway)
+            .into(),
+        zone: String::new(),
+    };
+    let bootstrap = Bootstrap { relays: [1, 2, 3].map(create_relay).into(), names: Vec::new() };
+    let mut router = TunnelRouter::new(Carrier::WebTransport, &bootstrap, Entropy::from_seed(1));
+    let (mut now, mut opened_count, mut failure_count) = (Instant::ZERO, 0, 0);
+    while opened_count < 3 {
+        assert!(now < Instant::ZERO + MAX_RETRY_INTERVAL * 10, "opened_count = {opened_count}");
+        let mut outbox = Outbox::default();
+        outbox.push(get_address(opened_count + 1), b"ping");
+        router.route_outbox(now, &mut outbox);
+        while let Some(action) = router.poll_action() {
+            let TunnelAction::Open { tunnel, gateway, .. } = action else { continue };
+            if gateway.certificate_hashes.is_empty() {
+                failure_count += 1;
+                router.handle_closed(now, tunnel);
+            } else {
+                opened_count += 1;
+                router.handle_opened(now, tunnel);
+            }
+        }
+        now += MAX_RETRY_INTERVAL;
+    }
+    assert!(failure_count <= 1, "each relay costs a failed handshake: failure_count = {failure_count}");
+}
