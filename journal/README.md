@@ -128,6 +128,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-fork-replaces-manifest](bug-fork-replaces-manifest.md) | A fork replaced a confirmed manifest |
 | [bug-fuse-directories](bug-fuse-directories.md) | On FUSE, a remount was a data loss, and gocryptfs took no file |
 | [bug-gap-issues-in-recovery](bug-gap-issues-in-recovery.md) | The recovery kept a removed member after two losses, and voided a readmission |
+| [bug-repeated-recovery-issues-tickets](bug-repeated-recovery-issues-tickets.md) | Repeating a step of the recovery issued tickets to removed members |
 | [bug-gateway-name-at-wrong-server](bug-gateway-name-at-wrong-server.md) | A gateway's name that led to another server prevented the TCP fallback |
 | [bug-hang-up-ends-as-timeout](bug-hang-up-ends-as-timeout.md) | A hang-up ended as a timeout, and the source connected again |
 | [bug-second-pin](bug-second-pin.md) | A second pin of a gateway's URL delayed browsers by up to 26 s |

@@ -126,11 +126,24 @@ fn lost_removal_voids_a_ticket_that_was_issued_since_the_loss() {
     remove_subscriber(&cluster, "ada");
     lose_database(&mut cluster, None);
     assert_eq!(record_local_list(&other, "ada")["deferred"], json!(["ada@example.org"]));
-    assert_eq!(record_local_list(&other, "ada")["issued_count"], 1);
+    assert_eq!(other.run_json(&prepare_sync(&other, "ada", ""))["issued_count"], 1);
     let result = record_local_list(&cluster, "ada");
     let _publisher = cluster.start_publisher("");
     assert!(!is_ticket_admitted(&other, "new.csv"));
     assert_eq!(result["removed_again"], json!(["ada@example.org"]));
+}
+
+#[test]
+fn repeated_recovery_issues_no_ticket_to_a_deferred_member() {
+    let mut cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    remove_subscriber(&cluster, "ada");
+    lose_database(&mut cluster, None);
+    for workspace in [&other, &other, &*cluster] {
+        assert_eq!(record_local_list(workspace, "ada ben")["issued_count"], 0);
+    }
+    assert_eq!(other.run_json(&prepare_sync(&other, "ada ben", ""))["new"], json!(["ben@example.org"]));
 }
 
 #[test]

@@ -63,7 +63,7 @@ pub struct SyncOptions {
 #[derive(Default)]
 struct Plan<'a> {
     new: Vec<&'a Member>,
-    /// Members without any record, of whom another directory may have one that the roster has lost.
+    /// Members without a known ticket, of whom another directory may have a record that the roster has lost.
     deferred: Vec<&'a Member>,
     /// Members who need a readmission.
     returning: Vec<&'a Member>,
@@ -111,9 +111,8 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
         comparison.suspensions.confirm_tickets(&mut comparison.records[..member_names.len()]);
     }
     let unnamed_removals = comparison.read_unnamed_removals(admin, &issuer.list).await.context(UNKNOWN_HOLDERS)?;
-    let is_recovery = options.record_local_list
-        && comparison.gap_serial > UPGRADE_GAP_SERIAL
-        && (!holders.is_complete || issuer.list.gap_serial < comparison.gap_serial);
+    // Only the omission of `--record-local-list` states that every directory has restored its removals.
+    let is_recovery = options.record_local_list && comparison.gap_serial > UPGRADE_GAP_SERIAL;
     let mut plan = create_plan(&issuer.list, &spreadsheet.members, &names, &comparison.records, &holders, is_recovery);
     plan.repeated_ids = comparison.find_lost_ids(admin, &issuer.list).await.context(UNKNOWN_HOLDERS)?;
     (plan.suspended_names, plan.disputed_names, plan.is_confirming) = (suspended_names, disputed_names, options.yes);
@@ -184,7 +183,8 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     }
     if !plan.deferred.is_empty() {
         context.output.print_warning(format_args!(
-            "{} got no ticket; run `subscriber sync` again once every directory has recorded its list",
+            "{} got no ticket; run `subscriber sync` without --record-local-list once every directory has \
+             recorded its list",
             format_count(plan.deferred.len(), "unrecorded member")
         ));
     }
@@ -248,7 +248,7 @@ fn create_plan<'a>(
             standing if standing.requires_readmission() => plan.returning.push(member),
             Standing::Active if record.register.state == SubscriberState::Active => plan.unchanged.push(member),
             Standing::Active if record.has_holding_alias() => plan.unchanged.push(member),
-            Standing::New if is_recovery => plan.deferred.push(member),
+            _ if is_recovery => plan.deferred.push(member),
             _ => plan.new.push(member),
         }
         if record.repair == Repair::Removal && !record.is_disputed {
