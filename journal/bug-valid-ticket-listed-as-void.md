@@ -11,9 +11,13 @@ same predicate. Remembering the standing of the failed attempt was rejected: ano
 **Cost.** After a repeated first issue, or a renewal that follows a data loss, an expired member is `unverified` in place of `expired` until a removal.
 [`sync` names them](bug-sync-omits-expired-members.md) too.
 
-**Open.** The roster [does not record first tickets](bug-listed-states.md). So two directories that both find no record of a name, at the same
-moment or during a recovery, each take their ticket for the only one. `issue_before_the_recovery_is_not_a_first_ticket` is expected to fail.
-Distrusting every first ticket after a loss would end the state `expired` for all later members, and would not cover the concurrent case.
+A directory that added a name between a data loss and its recovery also took its ticket for the only one. `sync --record-local-list` now records
+the list's unexpired tickets as renewals, for each member who has a later gap issue. That costs one more read, and writes only for those members.
+Distrusting every first ticket after a loss was rejected, since it would end the state `expired` for all later members.
+Test: `issue_before_the_recovery_is_not_a_first_ticket`.
+
+**Open.** The roster [does not record first tickets](bug-listed-states.md). So two directories that both find no record of a name at the same
+moment each take their ticket for the only one.
 
 **Tests.** `repeated_renewal_is_not_a_first_ticket`, `repeated_issue_is_not_a_first_ticket_if_another_directory_preceded_it` and
 `renewal_after_a_data_loss_does_not_hide_a_lost_renewal` in `crates/cli/tests/commands/states.rs`.

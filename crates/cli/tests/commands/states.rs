@@ -148,9 +148,7 @@ fn plain_subscriber_list_is_neither_used_nor_encrypted_without_a_confirmation() 
     issue_ticket(&cluster, "add --reissue", "ada-2");
 }
 
-/// See `journal/bug-valid-ticket-listed-as-void.md`.
 #[test]
-#[should_panic(expected = "the first directory's ticket is valid")]
 fn issue_before_the_recovery_is_not_a_first_ticket() {
     let mut cluster = Cluster::start(1, 1);
     let other = cluster.copy_files();
@@ -159,5 +157,5 @@ fn issue_before_the_recovery_is_not_a_first_ticket() {
     issue_expired_ticket(&other, "add", "ada-2");
     record_local_list(&cluster, "ada");
     record_local_list(&other, "ada");
-    assert_ne!(format_states(&other), "ada expired", "the first directory's ticket is valid");
+    assert_eq!(format_states(&other), "ada active", "the first directory's ticket is valid");
 }

@@ -229,6 +229,23 @@ impl Admin {
         self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), renewals, expiry, true).await
     }
 
+    /// Records tickets that `issuer` gave to `subscribers`, each with its next serial, before a data loss.
+    /// If `issuer` is `None`, it may have been revoked, so they are recorded as unconfirmed.
+    pub async fn restore_renewals(
+        &self,
+        channel: StreamId,
+        issuer: Option<&VerifyingKey>,
+        subscribers: &[(SubscriberId, Serial)],
+        expiry: UnixTime,
+    ) -> Result<(), AdminError> {
+        let key = issuer.unwrap_or(self.get_signing_key());
+        self.roster.record_renewals(self.timeout, channel, key, subscribers, expiry, false).await?;
+        if issuer.is_some() {
+            self.roster.record_renewals(self.timeout, channel, key, subscribers, expiry, true).await?;
+        }
+        Ok(())
+    }
+
     async fn create_confirmed_tickets(
         &self,
         channel: StreamId,

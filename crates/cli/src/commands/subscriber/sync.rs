@@ -18,7 +18,7 @@ use super::issue::{Issuer, LOCK_TIMEOUT};
 use super::records::{Comparison, Repair, SubscriberRecord, UPGRADE_GAP_SERIAL};
 use super::remove::{NOT_CONFIRMED, remove_names};
 use super::store::{Standing, create_unknown_channel_error};
-use super::validity::find_expired_names;
+use super::validity::{find_expired_names, restore_ticket_expiries};
 use crate::context::Context;
 use crate::expiry::format_time;
 use crate::failure::failure;
@@ -151,6 +151,9 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     if comparison.gap_serial > Serial(0) {
         let spellings: Vec<_> = issuer.list.entries.values().flat_map(|entry| &entry.spellings).collect();
         admin.record_spellings(channel, &spellings).await.context(NO_TICKETS)?;
+    }
+    if is_recovery {
+        restore_ticket_expiries(admin, &issuer.list, member_names, &comparison).await.context(NO_TICKETS)?;
     }
     if options.record_local_list {
         if !admin.restore_revocations().await.context(NO_TICKETS)? {

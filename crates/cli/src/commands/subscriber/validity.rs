@@ -1,5 +1,7 @@
 //! Whether a subscriber has a valid ticket, by the list's tickets and the roster's record of renewals.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use blindrelay_client::admin::{Admin, Renewal};
 use blindrelay_client::store::{SubscriberEntry, SubscriberList};
@@ -109,4 +111,34 @@ pub async fn find_expired_names<'a>(
         }
     }
     Ok((expired_names, unverified_names))
+}
+
+/// Records the list's tickets from before a data loss as renewals, for those of `names` who have had an issue since:
+/// that issue may have passed for a first one. `names` are the leading names of `comparison`.
+pub async fn restore_ticket_expiries(
+    admin: &Admin,
+    list: &SubscriberList,
+    names: &[&String],
+    comparison: &Comparison,
+) -> Result<()> {
+    let active = names.iter().zip(&comparison.records).filter(|(_, record)| record.standing == Standing::Active);
+    let holders: Vec<_> = active.filter_map(|(name, record)| Some((list.find_entry(name)?, record))).collect();
+    let ids = holders.iter().map(|(_, record)| record.id).collect();
+    let gap_issues = admin.read_gap_issues(list.get_channel(), ids).await?;
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for ((entry, record), gap_issue) in holders.into_iter().zip(gap_issues) {
+        let tickets =
+            entry.tickets.iter().map(|ticket| (ticket.serial, ticket.expiry, list.issuers.get(ticket.issuer_index)));
+        let migrated_ticket = get_migrated_expiry(entry).map(|expiry| (UPGRADE_GAP_SERIAL, expiry, None));
+        let next_serial = record.register.get_next_serial();
+        for (serial, expiry, issuer) in tickets.chain(migrated_ticket) {
+            if (next_serial..gap_issue).contains(&serial) && !is_expired(expiry) {
+                groups.entry((issuer, expiry)).or_default().push((record.id, next_serial));
+            }
+        }
+    }
+    for ((issuer, expiry), subscribers) in groups {
+        admin.restore_renewals(list.get_channel(), issuer, &subscribers, expiry).await?;
+    }
+    Ok(())
 }
