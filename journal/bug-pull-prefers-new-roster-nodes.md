@@ -19,5 +19,9 @@ A model tester of that fix found that a fork still won if it replaced two dead n
 nodes now vote for it. Changing only the choice left every push refused, so their answers also permit the discard.
 Test: `fork_that_replaces_the_roster_majority_does_not_outvote_the_confirmed_manifest`.
 
-**Open.** A fork that replaces the whole roster still wins. Relays alone must not decide, because one that was started from a fork would then discard the
-serving roster. `fork_that_replaces_the_whole_roster_does_not_outvote_the_confirmed_manifest` is expected to fail.
+A fork that replaced the whole roster still won. No vote can decide that case: relays that were restarted from a fork after a confirmed replacement
+give the same answers, with the opposite right result. So the pull now fails, and the operator selects a manifest with `--keep`. It also fails if the operator has
+already repeated the change from the confirmed manifest, whose roster the file then no longer shows, and no relay supports the winner. Without `--keep`, it never
+discards a fork with a disjoint roster, whose nodes may only have been unreachable. The cost is that manual step. Tests:
+`fork_that_replaces_the_whole_roster_does_not_outvote_the_confirmed_manifest`, `relay_with_a_fork_from_before_a_roster_replacement_does_not_outvote_the_roster`
+and `roster_of_a_fork_does_not_outvote_a_repetition_of_its_change_from_the_confirmed_manifest`.

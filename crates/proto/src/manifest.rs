@@ -146,6 +146,11 @@ impl Manifest {
         Signed::with_extensions(self, Vec::from_iter(extension), organization)
     }
 
+    /// Returns whether `other` lists the key of any of these roster nodes as a roster node.
+    pub fn has_common_roster_node(&self, other: &Self) -> bool {
+        self.roster.iter().any(|node| other.roster.iter().any(|other| other.signing_key == node.signing_key))
+    }
+
     /// Returns the relays in the rendezvous order of `stream`, best first.
     pub fn rank_relays(&self, stream: &StreamId) -> Vec<&RelayEntry> {
         let mut relays: Vec<_> = self.relays.iter().collect();

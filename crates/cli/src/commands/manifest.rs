@@ -53,6 +53,9 @@ Examples:
         /// The signed manifest
         #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
         manifest: PathBuf,
+        /// Keep this manifest and discard its forks; a pull that cannot decide between forks prints their hashes
+        #[arg(long, value_name = "HASH")]
+        keep: Option<String>,
     },
 }
 
@@ -79,7 +82,7 @@ impl ManifestCommand {
             Self::Sign(options) => sign_manifest(context, &options),
             Self::Show { manifest } => show_manifest(context, &manifest),
             Self::Push(options) => block_on(push_manifest(context, &options)),
-            Self::Pull { manifest } => pull_manifest(context, &manifest),
+            Self::Pull { manifest, keep } => pull_manifest(context, &manifest, keep.as_deref()),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! `manifest push` and `manifest pull`: the exchange of manifests between the operator's file and the nodes.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -81,10 +82,38 @@ pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<
     Err(failure!(Unavailable, "{count} of {node_count} nodes did not confirm manifest version {version}{cause}"))
 }
 
-pub fn pull_manifest(context: &Context, path: &Path) -> Result<()> {
+/// Describes each applied manifest by its version, its nodes' addresses and the option that selects it.
+fn describe_applied_manifests(survey: &NodeSurvey) -> String {
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (address, id) in survey.iterate_answers() {
+        groups.entry((id.version, id.hash())).or_default().push(address.to_string());
+    }
+    let descriptions = groups
+        .iter()
+        .map(|((version, hash), addresses)| format!("version {version} at {}: --keep {hash}", addresses.join(", ")));
+    descriptions.collect::<Vec<_>>().join("; ")
+}
+
+/// `kept_hash` selects an applied manifest in place of the nodes' vote.
+pub fn pull_manifest(context: &Context, path: &Path, kept_hash: Option<&str>) -> Result<()> {
     let survey = survey_cluster(context, &read_trust(path)?)?;
-    let Some(cluster_id) = survey.find_prevailing_id() else {
+    let Some(prevailing_id) = survey.find_prevailing_id() else {
         return Err(failure!(Unavailable, "no node of the manifest {path:?} answered; copy the file from any node"));
+    };
+    let selected_id = match kept_hash {
+        Some(hash) => survey.list_applied_ids().find(|id| id.hash().to_string().eq_ignore_ascii_case(hash)),
+        None => Some(prevailing_id).filter(|id| !survey.has_undecidable_fork(*id)),
+    };
+    let Some(cluster_id) = selected_id else {
+        let cause = match kept_hash {
+            Some(hash) => format!("no node that answered applies the manifest {hash:?}"),
+            None => "the nodes apply forks, and no common roster node can decide between them".to_owned(),
+        };
+        return Err(failure!(
+            InvalidInput,
+            "nothing was changed: {cause}; {}; pull again with the --keep of the one that `manifest push` last confirmed",
+            describe_applied_manifests(&survey)
+        ));
     };
     let lock = DirectoryLock::acquire(path)?;
     let mut trust = read_trust(path)?;
@@ -97,8 +126,12 @@ pub fn pull_manifest(context: &Context, path: &Path) -> Result<()> {
     }
     // A few nodes may have been started from a fork, so only the roster's answers show which manifest is in service.
     let forks = &trust.list_heads()[1..];
-    let can_discard = trust.manifest().is_some_and(|manifest| survey.has_common_roster_majority(manifest));
-    save_discarded_forks(path, if can_discard { forks } else { &[] })?;
+    let manifest = trust.manifest().expect("a manifest file has a manifest");
+    let can_discard = kept_hash.is_some() || survey.has_common_roster_majority(manifest);
+    let mut discarded = if can_discard { forks.to_vec() } else { Vec::new() };
+    // A fork with a disjoint roster may be the confirmed manifest, even if none of its nodes answered.
+    discarded.retain(|fork| kept_hash.is_some() || fork.get_unverified().has_common_roster_node(manifest));
+    save_discarded_forks(path, &discarded)?;
     drop(lock);
 
     let version = cluster_id.version;

@@ -486,7 +486,6 @@ fn fork_that_replaces_the_roster_majority_does_not_outvote_the_confirmed_manifes
 }
 
 #[test]
-#[should_panic(expected = "the fork prevailed")]
 fn fork_that_replaces_the_whole_roster_does_not_outvote_the_confirmed_manifest() {
     assert_pull_drops_replacing_fork(3);
 }
@@ -508,7 +507,11 @@ fn assert_pull_drops_replacing_fork(replaced_count: usize) {
         }
     };
     start_new_nodes(&mut cluster);
-    backup.run_command("manifest pull");
+    if replaced_count == cluster.roster.len() {
+        resolve_refused_pull(&backup, &cluster.relays[0]);
+    } else {
+        backup.run_command("manifest pull");
+    }
     assert_eq!(
         backup.run_json("manifest show")["nodes"],
         cluster.run_json("manifest show")["nodes"],
@@ -517,4 +520,56 @@ fn assert_pull_drops_replacing_fork(replaced_count: usize) {
     cluster.roster[..replaced_count].iter_mut().for_each(Node::kill_process);
     start_new_nodes(&mut cluster);
     backup.run_command("manifest push");
+}
+
+/// Asserts that a pull is refused and changes no file, and then keeps the manifest that the error shows for `node`.
+#[track_caller]
+fn resolve_refused_pull(workspace: &Workspace, node: &Node) {
+    let files = workspace.read_files();
+    let (exit_code, process) = workspace.run_to_exit("manifest pull");
+    assert_eq!(exit_code, 2, "the pull selected a manifest");
+    workspace.assert_failure("manifest pull --keep 00", 2, "no node that answered");
+    assert!(workspace.read_files() == files);
+    let stderr = process.get_stderr();
+    let hash = stderr.split_once(&format!("{}: --keep ", node.address)).unwrap().1.split(';').next().unwrap();
+    workspace.run_command(&format!("manifest pull --keep {hash}"));
+}
+
+/// Replaces the only roster node with a manifest that `workspace` signs, and starts the new node.
+fn replace_only_roster_node(cluster: &mut Cluster, workspace: &Workspace) {
+    cluster.roster[0] = Node::new("roster", Ipv4Addr::LOCALHOST.into());
+    cluster.write_hosts();
+    workspace.write_file("hosts.txt", cluster.read_file("hosts.txt"));
+    workspace.run_command("manifest sign hosts.txt --change-roster");
+    cluster.roster[0].workspace.write_file("manifest", workspace.read_file("manifest"));
+    cluster.roster[0].start_process("");
+}
+
+#[test]
+fn relay_with_a_fork_from_before_a_roster_replacement_does_not_outvote_the_roster() {
+    let mut cluster = Cluster::start(1, 1);
+    let operator = cluster.copy_files();
+    replace_only_roster_node(&mut cluster, &operator);
+    operator.run_command("manifest push");
+    cluster.run_command("credential revoke reporter");
+    cluster.relays[0].kill_process();
+    cluster.copy_manifest(&cluster.relays[0]);
+    cluster.relays[0].start_process("");
+    wait_for_revocation(&cluster.roster[0].workspace);
+    resolve_refused_pull(&operator, &cluster.roster[0]);
+    operator.run_command("manifest sign hosts.txt");
+    operator.run_command("manifest push");
+}
+
+#[test]
+fn roster_of_a_fork_does_not_outvote_a_repetition_of_its_change_from_the_confirmed_manifest() {
+    let mut cluster = Cluster::start(1, 1);
+    let backup = cluster.copy_files();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
+    replace_only_roster_node(&mut cluster, &backup);
+    cluster.run_command("manifest sign hosts.txt --change-roster");
+    resolve_refused_pull(&cluster, &cluster.relays[0]);
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
 }

@@ -55,6 +55,26 @@ impl NodeSurvey {
         self.answers.values().copied()
     }
 
+    /// Iterates over the address of each node that answered, with what it applies.
+    pub fn iterate_answers(&self) -> impl Iterator<Item = (SocketAddr, ManifestId)> {
+        self.answers.iter().map(|(address, id)| (*address, *id))
+    }
+
+    /// Returns whether a node applies a fork of `id` whose roster may have no node in common with that of `id`.
+    /// Then no roster node has had the choice between them, and the answers do not show which was confirmed.
+    pub fn has_undecidable_fork(&self, id: ManifestId) -> bool {
+        let mut trust = self.trust.clone();
+        trust.select_descendant(id);
+        let Some(manifest) = trust.manifest() else { return false };
+        let lacks_relay = count_nodes(&self.answers, &manifest.relays, |other| trust.descends_from(other)) == 0;
+        self.list_candidates().iter().filter(|(other, _)| !trust.descends_from(*other)).any(|(other, fork)| {
+            // Only a descendant of `other` is kept, which may have another roster.
+            let is_roster_unknown = fork.manifest_id().hash() != other.hash();
+            (is_roster_unknown && lacks_relay && manifest.roster_generation > 0)
+                || fork.manifest().is_some_and(|fork| !fork.has_common_roster_node(manifest))
+        })
+    }
+
     /// Returns whether a majority of the roster nodes of `manifest` answered.
     pub fn has_roster_majority(&self, manifest: &Manifest) -> bool {
         has_roster_majority(&self.answers, manifest)
