@@ -10,7 +10,11 @@
 **Fix.** A missing manifest is refused with `--change-roster`, or if the credential list has an entry. The manual now says to back it up.
 Signing with generation 1 instead was rejected: the result would still be a fork that lacks the revocations since the list's backup.
 
-**Cost.** Whoever issues credentials before the first manifest must pass `--first-version`. If the credential list is lost too and `--change-roster`
-is omitted, the files equal those of a new organization, and the command still signs.
+If the credential list was lost too, the files equaled those of a new organization, and the command still signed. It now needs evidence that the key is new:
+`organization create` writes `organization.first-version`, which contains its own birth time, and the first signature deletes it. An empty credential list as that evidence
+was rejected, since a backup from directly after the creation would have it. Such a backup still passes on a file system without birth times, or as a disk snapshot.
 
-**Test.** `sign_refuses_a_missing_manifest_of_an_organization_in_use`.
+**Cost.** Whoever issues credentials or copies the key before the first manifest must pass `--first-version`.
+
+**Tests.** `sign_refuses_a_missing_manifest_of_an_organization_in_use` and `only_the_directory_of_a_new_organization_signs_a_first_manifest_and_only_once`.
+`new_roster_accepts_a_data_loss_after_every_manifest_was_lost` shows the remedy that the error names.

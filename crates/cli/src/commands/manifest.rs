@@ -12,6 +12,7 @@ use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use super::authority::{Authority, AuthorityOptions};
+use super::first_version::FirstVersionMarker;
 use super::manifest_change::{check_roster_change, describe_stranded_tickets};
 use super::manifest_push::{pull_manifest, push_manifest};
 use crate::context::{AdminOptions, Context, MANIFEST_PATH, block_on, read_trust};
@@ -69,7 +70,7 @@ pub struct SignOptions {
     /// Allow a change to the roster nodes' keys, number or order; the nodes that leave must be stopped first
     #[arg(long)]
     change_roster: bool,
-    /// Confirm that the organization has never had a manifest, although it has issued credentials
+    /// Confirm that the organization has never had a manifest, although its key was copied or has issued credentials
     #[arg(long, conflicts_with = "change_roster")]
     first_version: bool,
     #[command(flatten)]
@@ -103,21 +104,29 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     let hosts = hosts.map_err(|cause| failure!(InvalidInput, "{:?}: {cause}", options.hosts))?;
     let manifest = create_manifest(hosts, options.valid_for);
     let mut authority = Authority::open(context, &options.authority)?;
+    let marker = FirstVersionMarker::for_key(&options.authority.key.organization);
+    let is_new = marker.is_valid() && authority.credentials.entries.is_empty();
     if let Some(previous) = authority.manifest() {
         check_roster_change(context, previous, &manifest, options.change_roster)?;
         if let Some(warning) = describe_stranded_tickets(previous, &manifest) {
             context.output.print_warning(warning);
         }
-    } else if options.change_roster || !(options.first_version || authority.credentials.entries.is_empty()) {
+    } else if options.change_roster || !(options.first_version || is_new) {
         // Version 1 has `roster_generation` 0, in which empty roster nodes serve without reporting a data loss.
         return Err(failure!(
             InvalidInput,
             "{:?} is missing, and a manifest that is not signed from it can undo removals and revocations; copy it \
-             from any node or credential holder. Only if this organization has never had one, pass --first-version",
+             from any node or credential holder. Pass --first-version only if this organization has never had one, or \
+             if every copy is lost: then run each roster node once with --accept-data-loss",
             options.authority.manifest
         ));
     }
     let manifest = authority.sign_manifest(manifest)?;
+    if marker.is_valid()
+        && let Err(cause) = std::fs::remove_file(&marker.path)
+    {
+        context.output.print_warning(format_args!("delete {:?}, which this command cannot: {cause}", marker.path));
+    }
     drop(authority);
     let (version, expiry) = (manifest.version, format_time(manifest.expiry));
     let (relay_count, roster_count) = (manifest.relays.len(), manifest.roster.len());

@@ -8,6 +8,7 @@ mod delivery;
 pub mod dev;
 mod dev_player;
 mod discarded_forks;
+mod first_version;
 pub mod invite;
 pub mod invite_store;
 pub mod key;

@@ -8,6 +8,7 @@ use blindrelay_proto::Entropy;
 use clap::Subcommand;
 use serde_json::json;
 
+use super::first_version::FirstVersionMarker;
 use crate::context::{Context, EncryptionOptions, ORGANIZATION_KEY_PATH, check_absent};
 
 #[derive(Subcommand)]
@@ -29,6 +30,15 @@ impl OrganizationCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         let Self::Create { output, encryption } = self;
         let organization = create_organization(&output, &encryption)?.public_key().to_string();
+        let marker = FirstVersionMarker::for_key(&output);
+        if !marker.is_valid()
+            && let Err(cause) = marker.create_file()
+        {
+            context.output.print_warning(format_args!(
+                "the first `manifest sign` needs --first-version, because {:?} cannot be created: {cause}",
+                marker.path
+            ));
+        }
         if context.passphrase_file.is_some() && !Envelope::load(&output)?.is_encrypted() {
             context.output.print_warning(format_args!(
                 "{output:?} is not encrypted: --passphrase-file only opens files, and a new one needs --new-passphrase-file"

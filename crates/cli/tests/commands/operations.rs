@@ -122,6 +122,32 @@ fn roster_change_is_corrected_by_a_second_signature() {
 }
 
 #[test]
+fn only_the_directory_of_a_new_organization_signs_a_first_manifest_and_only_once() {
+    let operator = crate::support::Workspace::new();
+    operator.write_file("hosts.txt", Cluster::create(1, 1).read_file("hosts.txt"));
+    operator.run_command("organization create");
+    // Birth times have the resolution of the kernel's tick.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    let backup = operator.copy_files();
+    operator.run_command("manifest sign hosts.txt");
+    for name in ["manifest", "organization.credentials"] {
+        std::fs::remove_file(operator.get_path(name)).unwrap();
+    }
+    for workspace in [backup, operator] {
+        workspace.assert_failure("manifest sign hosts.txt", 2, "--accept-data-loss");
+        workspace.run_command("manifest sign hosts.txt --first-version");
+    }
+}
+
+#[test]
+fn new_roster_accepts_a_data_loss_after_every_manifest_was_lost() {
+    let mut cluster = Cluster::create(1, 1);
+    cluster.roster[0].workspace.run_command("roster --accept-data-loss");
+    cluster.start_nodes("");
+    cluster.assert_failure(&crate::recovery::prepare_sync(&cluster, "ada", ""), 3, "--record-local-list");
+}
+
+#[test]
 fn pushed_manifest_adds_and_drops_relays_and_is_stored() {
     let mut cluster = Cluster::start(1, 1);
     let _publisher = cluster.start_publisher("");
