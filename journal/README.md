@@ -170,6 +170,8 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-overload-collapse](bug-overload-collapse.md) | An overloaded cluster collapsed and stayed down |
 | [bug-padding-outlives-call](bug-padding-outlives-call.md) | One audio frame enlarged the padding of all later calls |
 | [bug-passphrase-flags](bug-passphrase-flags.md) | A passphrase consumed the media, or encrypted nothing |
+| [bug-prompt-holds-lock](bug-prompt-holds-lock.md) | A passphrase prompt held the directory's lock |
+| [bug-secret-file-named-dash](bug-secret-file-named-dash.md) | `--output -` wrote tickets to a file named `-` |
 | [bug-paused-receiver-skips-frames](bug-paused-receiver-skips-frames.md) | A paused receiver skipped fresh frames |
 | [bug-piped-listener-answers](bug-piped-listener-answers.md) | A listener with piped input accepted calls without asking |
 | [bug-plain-subscriber-list](bug-plain-subscriber-list.md) | A plain subscriber list was accepted for an encrypted one |

@@ -369,9 +369,15 @@ pub fn load_optional<T: Record>(path: &Path) -> Result<Option<T>, FileError> {
     }
 }
 
-/// Fails if `path` exists. Commands call this before work that would otherwise be lost.
-pub fn check_absent(path: &Path) -> Result<(), FileError> {
-    if path.symlink_metadata().is_ok() { Err(FileError::Exists(path.to_owned())) } else { Ok(()) }
+/// Fails if `path` exists or is `-`. Commands call this before work that would otherwise be lost.
+pub fn check_absent(path: &Path) -> Result<()> {
+    if path == "-" {
+        return Err(failure!(
+            InvalidInput,
+            "this command does not write secrets to standard output; name a file in place of -"
+        ));
+    }
+    if path.symlink_metadata().is_ok() { Err(FileError::Exists(path.to_owned()).into()) } else { Ok(()) }
 }
 
 /// Reads the ticket or invite at `path`. One that is passed in place of a path is refused, without being repeated.

@@ -59,7 +59,11 @@ pub struct Authority {
 impl Authority {
     /// Reads the organization's files.
     pub fn open(context: &Context, options: &AuthorityOptions) -> Result<Self> {
-        let key: OrganizationKey = context.load_secret(&options.key.organization)?;
+        Self::with_key(context.load_secret(&options.key.organization)?, options)
+    }
+
+    /// Like [`open`](Self::open), with the `key` that was read from `options`.
+    pub fn with_key(key: OrganizationKey, options: &AuthorityOptions) -> Result<Self> {
         let credentials_path = options.key.find_list_path()?;
         let lock = DirectoryLock::acquire(&credentials_path)?;
         Ok(Self {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::store::{CredentialEntry, CredentialFile, OrganizationKey, Record, StagedFile};
+use blindrelay_client::store::{CredentialEntry, CredentialFile, CredentialList, OrganizationKey, Record, StagedFile};
 use blindrelay_net::get_now;
 use blindrelay_proto::{Entropy, Role};
 use clap::{Args, Subcommand, ValueEnum};
@@ -94,12 +94,15 @@ impl CredentialCommand {
 }
 
 fn run_create(context: &Context, options: CreateOptions) -> Result<()> {
-    let mut authority = Authority::open(context, &options.authority)?;
-    let role = resolve_role(&authority.key, options.role, options.channel.as_deref())?;
+    let key: OrganizationKey = context.load_secret(&options.authority.key.organization)?;
+    let role = resolve_role(&key, options.role, options.channel.as_deref())?;
     let name = options.name.unwrap_or_else(|| get_role_name(role).to_owned());
     let request = CredentialRequest { name: &name, role, channel_name: options.channel, validity: options.valid_for };
-    let expiry = format_time(create_credential(&mut authority, request, &options.encryption)?.credential().expiry);
-    drop(authority);
+    check_unused_name(&options.authority.key.load_credential_list()?, &name)?;
+    // The passphrase is read before the directory is locked, so that an open prompt blocks no removal or revocation.
+    let staged = StagedCredential::new(&key, request, &options.encryption)?;
+    let expiry = format_time(staged.entry.credential.expiry);
+    staged.commit(&mut Authority::with_key(key, &options.authority)?)?;
     let (role, path) = (get_role_name(role), get_credential_path(&name));
     let text = format!("Wrote the {role} credential {path:?}, valid until {expiry}.");
     Ok(context
@@ -133,26 +136,38 @@ pub struct CredentialRequest<'a> {
     pub validity: Duration,
 }
 
-/// Issues a credential, records it in the organization's list and writes its file.
-pub fn create_credential(
-    authority: &mut Authority,
-    request: CredentialRequest<'_>,
-    encryption: &EncryptionOptions,
-) -> Result<CredentialFile> {
-    let CredentialRequest { name, role, channel_name, validity } = request;
-    if authority.credentials.entries.contains_key(name) {
+fn check_unused_name(list: &CredentialList, name: &str) -> Result<()> {
+    if list.entries.contains_key(name) {
         return Err(failure!(InvalidInput, "a credential named {name:?} was already issued; choose another --name"));
     }
-    let path = get_credential_path(name);
-    check_absent(&path)?;
-    let file = authority.key.issue_credential(role, get_now().wall + validity, &mut Entropy::from_system());
-    let staged_file = StagedFile::with_line(&path, &encryption.encode_secret(&file, &path)?)?;
-    let entry = CredentialEntry { credential: file.credential().clone(), channel_name, is_revoked: false };
-    authority.credentials.entries.insert(name.to_owned(), entry);
-    // The list is committed first, so that no credential exists that cannot be revoked by name.
-    authority.credentials.save(&authority.credentials_path)?;
-    staged_file.create()?;
-    Ok(file)
+    Ok(())
+}
+
+/// A new credential whose file does not exist yet.
+pub struct StagedCredential<'a> {
+    name: &'a str,
+    entry: CredentialEntry,
+    file: StagedFile,
+}
+
+impl<'a> StagedCredential<'a> {
+    pub fn new(key: &OrganizationKey, request: CredentialRequest<'a>, encryption: &EncryptionOptions) -> Result<Self> {
+        let CredentialRequest { name, role, channel_name, validity } = request;
+        let path = get_credential_path(name);
+        check_absent(&path)?;
+        let file = key.issue_credential(role, get_now().wall + validity, &mut Entropy::from_system());
+        let entry = CredentialEntry { credential: file.credential().clone(), channel_name, is_revoked: false };
+        Ok(Self { name, entry, file: StagedFile::with_line(&path, &encryption.encode_secret(&file, &path)?)? })
+    }
+
+    /// Records the credential in the list of `authority`, and creates its file.
+    pub fn commit(self, authority: &mut Authority) -> Result<()> {
+        check_unused_name(&authority.credentials, self.name)?;
+        authority.credentials.entries.insert(self.name.to_owned(), self.entry);
+        // The list is committed first, so that no credential exists that cannot be revoked by name.
+        authority.credentials.save(&authority.credentials_path)?;
+        Ok(self.file.create()?)
+    }
 }
 
 fn list_credentials(context: &Context, options: &OrganizationOptions, manifest_path: &Path) -> Result<()> {

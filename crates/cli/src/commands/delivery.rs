@@ -21,7 +21,7 @@ impl SecretDestination {
     /// Fails if `path` is set and cannot be created. The path `-` stands for standard output.
     pub fn new(path: Option<PathBuf>) -> Result<Self> {
         let stage_file =
-            |path: PathBuf| check_absent(&path).and_then(|()| StagedFile::new(&path)).map(|file| (path, file));
+            |path: PathBuf| check_absent(&path).and_then(|()| Ok(StagedFile::new(&path)?)).map(|file| (path, file));
         Ok(Self { file: path.filter(|path| path != "-").map(stage_file).transpose()?, text: Zeroizing::default() })
     }
 

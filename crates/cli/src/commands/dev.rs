@@ -16,7 +16,7 @@ use serde_json::json;
 
 use super::authority::{Authority, AuthorityOptions, OrganizationOptions};
 use super::channel::create_channel;
-use super::credential::{CredentialRequest, create_credential};
+use super::credential::{CredentialRequest, StagedCredential};
 use super::delivery::SecretDestination;
 use super::dev_player::PlayerFiles;
 use super::invite::{ReporterOptions, create_invite};
@@ -130,7 +130,7 @@ fn create_credentials(context: &Context, hosts: Hosts) -> Result<Trust> {
     let publisher = (authority.key.get_publisher_role(CHANNEL_NAME), Some(CHANNEL_NAME.to_owned()));
     for (role, channel_name) in [(Role::Administrator, None), publisher, (Role::Reporter, None)] {
         let request = CredentialRequest { name: get_role_name(role), role, channel_name, validity: 2 * VALIDITY };
-        create_credential(&mut authority, request, &EncryptionOptions::default())?;
+        StagedCredential::new(&authority.key, request, &EncryptionOptions::default())?.commit(&mut authority)?;
     }
     read_trust(&options.manifest)
 }

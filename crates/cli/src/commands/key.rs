@@ -8,7 +8,7 @@ use blindrelay_proto::{Entropy, Identity};
 use clap::Subcommand;
 use serde_json::json;
 
-use crate::context::Context;
+use crate::context::{Context, check_absent};
 use crate::daemon::NODE_KEY_PATH;
 use crate::daemon::roster::mark_key_as_original;
 
@@ -37,6 +37,7 @@ impl KeyCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         let key = match self {
             Self::Create { file } => {
+                check_absent(&file)?;
                 let key = PrivateKey(Identity::generate(&mut Entropy::from_system()));
                 StagedFile::with_line(&file, &key.to_text())?.create()?;
                 mark_key_as_original(&file)?;

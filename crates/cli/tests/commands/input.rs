@@ -117,3 +117,35 @@ fn passphrase_that_does_not_encrypt_the_organization_key_causes_a_warning() {
     let (_, process) = workspace.run_to_exit("organization create --passphrase-file passphrase");
     assert!(process.get_stderr().contains("is not encrypted"));
 }
+
+#[test]
+fn secret_is_not_written_to_a_file_named_like_standard_output() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("members.csv", "ada@example.org\n");
+    let files = cluster.read_files();
+    for command in [
+        "subscriber import members.csv --channel news -o",
+        "subscriber sync members.csv --channel news -o",
+        "organization create -o",
+        "key create",
+    ] {
+        cluster.assert_failure(&format!("{command} -"), 2, "standard output");
+    }
+    assert!(cluster.read_files() == files);
+}
+
+#[test]
+fn directory_is_not_locked_while_a_new_passphrase_is_read() {
+    let cluster = Cluster::create(1, 1);
+    assert!(cluster.create_command("mkfifo", "passphrase").status().unwrap().success());
+    let mut process = cluster.spawn_process("credential create monitor --new-passphrase-file passphrase");
+    // This returns once the command has opened the pipe.
+    let mut pipe = std::fs::File::options().write(true).open(cluster.get_path("passphrase")).unwrap();
+    cluster.run_command("credential revoke reporter");
+    std::io::Write::write_all(&mut pipe, b"correct horse\n").unwrap();
+    drop(pipe);
+    process.assert_exit(0);
+    std::fs::remove_file(cluster.get_path("manifest")).unwrap();
+    let table = cluster.run_command("credential list");
+    assert!(table.contains("monitor") && table.contains("revoked"), "{table}");
+}
