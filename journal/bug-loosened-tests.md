@@ -18,6 +18,7 @@ A model review of the history listed them. Each is restored, replaced by one as 
 | The backoff from slow remote relays is tested at 1,200 ms, for 600 | Kept | The former test required staying with a stalled zone at 600 ms, against P5. `viewer_leaves_a_stalled_zone_for_a_distant_one` requires the move |
 | `e153422`: the lookahead saves two thirds of the reads, for three quarters | Three quarters again, without the 100 reads of the one case whose link allows no lookahead | Passes |
 | Three assertions went with the backoff | `c6e8cfe` had restored all three | Pass |
+| `2f3b8df` let schedules 7000448 and 5202438 miss any part of P5 | Their expected failure first asserts the decoded shares, the calls' waits and the end of the readmission | These pass |
 | `0fe2573` narrowed the false gap | Kept | The former check was wrong: missing video is reported when it resumes |
 
 Not restored:

@@ -93,6 +93,11 @@ fn audience_returns_after_a_restart_behind_a_distant_lossy_hop() {
     let reports = texts.map(|text| simulate(&Scenario::parse(text).unwrap(), &FaultConfig::default()).report);
     for report in &reports {
         assert!(report.list_failures().iter().all(|failure| failure.starts_with("P5")), "{report}");
+        // The rest of P5 holds, and the readmission that starts before 5 s ends within the run.
+        assert_eq!(report.misses.undecoded_link_count + report.misses.undecoded_viewer_count, 0, "{report}");
+        assert!(report.calls.setup_ms.max.max(report.calls.resume_ms.max) <= Some(3000), "{report}");
+        let resume_s = report.viewers.total.restart_resume_ms.max.unwrap() as f64 / 1000.0;
+        assert!(5.0 + resume_s < report.duration_s, "{report}");
     }
     assert_p5_holds(reports.into_iter());
 }
