@@ -38,6 +38,9 @@ or 3 s at 10 ms. The longest gap on 240 seeds is then 2.4 s. With renditions, th
   On 13 seeds video was then absent for 3.4 to 6 s, where the slowed stream has gaps of about 0.5 s. So the comparison excludes a blocking input,
   and an outbound link of 100 kbit/s is untested with one.
 - **The narrow relay keeps some of its viewers** at the lowest rendition. The viewer lacked the highest one after 20 s on 6 of 48 seeds, and was still at that relay in three of the four that were examined.
+- **The publisher can return and stay**, as a model tester of the fix found. After up to three restarts of the narrow relay's successors, 5 of 8 real runs ended at that relay, with about
+  200 kbit/s for the best viewer, and 0 of 4 without restarts. By the code, its idle link has no queue, so it returns by its rank, and within 30 s of a verdict no comparison starts.
+  No fix was attempted. `restart_of_another_relay_does_not_return_the_publisher_to_a_narrow_one` is expected to fail (6 of 12 seeds).
 - A policer at the relay builds no queue, so the comparison cannot see it.
 
 The two inbound tests of the table are expected to fail.

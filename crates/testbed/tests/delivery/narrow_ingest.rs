@@ -24,6 +24,8 @@ struct Case {
     mode: InputMode,
     video_kbps: &'static [usize],
     fault_duration_ms: u64,
+    /// The times after the fault at which the ingest relay drains and restarts, unless it is the impaired one.
+    restart_times_ms: &'static [u64],
 }
 
 const OUTBOUND_CASE: Case = Case {
@@ -33,6 +35,7 @@ const OUTBOUND_CASE: Case = Case {
     mode: InputMode::Live,
     video_kbps: &[1200],
     fault_duration_ms: 60_000,
+    restart_times_ms: &[],
 };
 const INBOUND_CASE: Case = Case { direction: Direction::Inbound, fault_duration_ms: 30_000, ..OUTBOUND_CASE };
 const RENDITION_CASE: Case = Case { bandwidth_kbps: 500.0, video_kbps: &[100, 300, 900], ..INBOUND_CASE };
@@ -92,7 +95,10 @@ impl Case {
                 }
             } else if time_ms > fault_ms && relay == impaired_relay {
                 outcome.last_ingest_ms = time_ms - fault_ms;
+            } else if time_ms > fault_ms && self.restart_times_ms.contains(&(time_ms - fault_ms)) {
+                network.drain_relay(relay.unwrap());
             }
+            network.restart_drained_relays();
             let is_settled = time_ms >= fault_ms + SETTLING_MS;
             while let Some(event) = network.viewer.as_mut().unwrap().node_mut().poll_event() {
                 match event {
@@ -142,6 +148,15 @@ fn narrow_inbound_link_does_not_throttle_a_blocking_input() {
 #[test]
 fn publisher_leaves_an_inbound_link_that_carries_only_some_renditions() {
     RENDITION_CASE.assert_outcomes(12, "the relay is not replaced", |outcome| outcome.last_ingest_ms <= 4000);
+}
+
+#[test]
+#[should_panic(expected = "the publisher stays at the narrow relay")]
+fn restart_of_another_relay_does_not_return_the_publisher_to_a_narrow_one() {
+    let case = Case { restart_times_ms: &[10_000, 18_000, 26_000], fault_duration_ms: 120_000, ..RENDITION_CASE };
+    case.assert_outcomes(12, "the publisher stays at the narrow relay", |outcome| {
+        outcome.last_ingest_ms < 119_000 || outcome.received_kbps >= 600
+    });
 }
 
 /// A viewer of the narrow relay stays there.

@@ -73,6 +73,21 @@ fn get_address(port: u16) -> SocketAddr {
     ([127, 0, 0, 1], port).into()
 }
 
+fn create_relay(deployment: &Deployment, arrivals: &ArrivalLog, index: u16, now: Now, entropy: Entropy) -> RelayNode {
+    let config = RelayConfig {
+        identity: deployment.derive_identity(Member::Relay(index.into())),
+        trust: deployment.trust.clone(),
+        worker_index: 0,
+        worker_count: 1,
+        local_address: get_address(index + 1),
+        max_viewer_count: 100,
+        max_egress_rate: None,
+    };
+    let mut relay = RelayNode::new(config, now, entropy);
+    relay.set_tap(Box::new(arrivals.clone()));
+    relay
+}
+
 impl Network {
     pub fn new(relay_count: u16, uplink: LinkProfile, seed: u64) -> Self {
         let mut entropy = Entropy::from_seed(seed);
@@ -81,21 +96,8 @@ impl Network {
         let deployment =
             Deployment::new(Topology { relays, rosters: vec![get_address(ROSTER_PORT)], zone_count: 1 }, seed);
         let (trust, arrivals) = (&deployment.trust, ArrivalLog::default());
-        let create_relay = |index: u16| {
-            let config = RelayConfig {
-                identity: deployment.derive_identity(Member::Relay(index.into())),
-                trust: trust.clone(),
-                worker_index: 0,
-                worker_count: 1,
-                local_address: get_address(index + 1),
-                max_viewer_count: 100,
-                max_egress_rate: None,
-            };
-            let mut relay = RelayNode::new(config, now, entropy.fork());
-            relay.set_tap(Box::new(arrivals.clone()));
-            Impaired::new(relay, seed)
-        };
-        let relays = (0..relay_count).map(create_relay).collect();
+        let start_relay = |index| Impaired::new(create_relay(&deployment, &arrivals, index, now, entropy.fork()), seed);
+        let relays = (0..relay_count).map(start_relay).collect();
         let mut storage = MemoryStorage::default();
         let config = RosterConfig::new(deployment.derive_identity(Member::Roster(0)), trust.clone());
         let roster = (RosterNode::new(config, storage.load(), now, entropy.fork()).unwrap(), storage);
@@ -131,6 +133,18 @@ impl Network {
     /// Applies `link` to all traffic of the relay at `address` in `direction`.
     pub fn impair_relay(&mut self, address: SocketAddr, direction: Direction, link: LinkProfile) {
         self.relays[usize::from(address.port()) - 1].set_default(direction, link);
+    }
+
+    pub fn drain_relay(&mut self, address: SocketAddr) {
+        self.relays[usize::from(address.port()) - 1].node_mut().start_drain(self.now);
+    }
+
+    /// Replaces each relay whose drain has ended with a new process.
+    pub fn restart_drained_relays(&mut self) {
+        for (index, relay) in (0..).zip(&mut self.relays).filter(|(_, relay)| relay.node().is_drained()) {
+            let entropy = Entropy::from_seed(self.now.instant.as_micros() + u64::from(index));
+            *relay.node_mut() = create_relay(&self.deployment, &self.arrivals, index, self.now, entropy);
+        }
     }
 
     /// Returns how many distinct frames have reached a relay.
