@@ -17,10 +17,9 @@ A track is now paced if it kept that delay, within 0.15 s, for 1 s. After a slow
 
 **Cost.** After a slow start, an unpaced pipe can wait for 8 s instead of 2 s. A transcoder that runs within 15% of real time for 1 s, when it is furthest ahead, counts as live and loses its start with a warning.
 
-**Open.**
+**Left open,** and since fixed in [bug-dial-sends-undecided-input](bug-dial-sends-undecided-input.md):
 
-- An encoder that has not written in real time for 1 s, or for three bursts, when the call connects is sent whole. `ffmpeg -i udp://...` probes for 5 s and then writes those 5 s, so an answer within about 6 s gets them.
-  `live_input_that_starts_with_a_backlog_just_before_the_call_is_paced` is expected to fail.
-- Length-prefixed frames that pause for over 0.9 s in the last 3 s of the wait are sent whole. `live_input_that_stalls_just_before_the_call_is_paced` is expected to fail.
+- An encoder that had not written in real time for 1 s, or for three bursts, when the call connected was sent whole. `ffmpeg -i udp://...` probes for 5 s and then writes those 5 s, so an answer within about 6 s got them.
+- Length-prefixed frames that paused for over 0.9 s in the last 3 s of the wait were sent whole.
 
 **Tests.** `timestamps_show_the_pace_despite_bursts_stalls_and_backlogs` and `backlog_of_a_slow_start_is_discarded_also_if_the_producer_catches_up_slowly`.

@@ -22,7 +22,7 @@ So do length-prefixed audio and video that trickle in at up to 250 frames a seco
 **Open.**
 
 - A wait below 1 s is too short to measure, so its input is sent.
-- Some live encoders still look like a file. [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) has the present rule and what it misses.
+- Some live encoders still look like a file. [bug-dial-sends-undecided-input](bug-dial-sends-undecided-input.md) has the present rule and what it misses.
 - `publish` still holds any standard input until it is first live. No person's answer delays that.
 
 **Tests.** `crates/cli/tests/commands/caller_input.rs`, `late_reporter_gets_an_unpaced_stream_whole_and_a_paced_one_from_a_keyframe`, which checks that each frame is in one counter, and those of `held_input.rs`.

@@ -368,6 +368,7 @@ impl<C: Client> Session<'_, C> {
             discard_requests.close();
             drop(discard_requests.try_recv());
             self.report_deferred_updates();
+            source.hold_first_frames(&self.totals).await;
         }
         let (mut has_sent, mut paused_count) = (false, 0);
         loop {

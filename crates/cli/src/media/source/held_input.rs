@@ -53,8 +53,26 @@ impl HeldInput {
         self.byte_count >= MAX_BYTE_COUNT
     }
 
-    pub fn has_media_since(&self, start: Instant) -> bool {
-        self.entries.iter().any(|(time, frames)| *time >= start && frames[0].frame.track != Track::Data)
+    pub fn get_last_media_time(&self) -> Option<Instant> {
+        self.entries.iter().rfind(|(_, frames)| frames[0].frame.track != Track::Data).map(|(time, _)| *time)
+    }
+
+    /// Returns the latest time at which a live encoder can have begun to capture the frames, if they have presentation times.
+    pub fn get_capture_start(&self) -> Option<Instant> {
+        let get_track_start = |track| {
+            let samples = self.list_samples(track);
+            let first_us = samples.first()?.1?;
+            let starts = samples.iter().filter_map(|&(time, presentation_us)| {
+                time.checked_sub(Duration::from_micros(presentation_us?.saturating_sub(first_us)))
+            });
+            starts.min()
+        };
+        [Track::Audio, Track::Video].into_iter().filter_map(get_track_start).min()
+    }
+
+    /// Makes the input count as paced regardless of its arrival times.
+    pub fn mark_as_paced(&mut self) {
+        self.has_discarded_media = true;
     }
 
     /// Returns whether the audio or the video has arrived in real time.
@@ -75,21 +93,31 @@ impl HeldInput {
         });
     }
 
-    fn is_track_paced(&self, track: Track) -> bool {
+    /// Returns the arrival and presentation times of `track`.
+    fn list_samples(&self, track: Track) -> Vec<(Instant, Option<u64>)> {
         let entries = self.entries.iter().filter(|(_, frames)| frames[0].frame.track == track);
-        let samples = Vec::from_iter(entries.map(|(time, frames)| (*time, frames[0].description.presentation_time_us)));
-        let [(first_time, _), .., (end_time, end_us)] = samples[..] else { return false };
-        if end_time - first_time < MIN_PACED_DURATION {
-            return false;
-        }
-        let window_start = end_time - ((end_time - first_time) / 2).min(MAX_WINDOW_DURATION);
-        let window = &samples[samples.partition_point(|(time, _)| *time <= window_start) - 1..];
-        if end_us.is_some() {
-            return get_on_time_duration(&samples).max(get_on_time_duration(window)) >= MIN_PACED_DURATION;
-        }
-        window.len() as f64 <= MAX_FRAMES_PER_SECOND * (end_time - window[0].0).as_secs_f64()
-            && window.windows(2).all(|pair| pair[1].0 - pair[0].0 <= MAX_ARRIVAL_INTERVAL)
+        entries.map(|(time, frames)| (*time, frames[0].description.presentation_time_us)).collect()
     }
+
+    fn is_track_paced(&self, track: Track) -> bool {
+        // Without presentation times, the parts between pauses are judged separately.
+        self.list_samples(track)
+            .chunk_by(|previous, next| next.1.is_some() || next.0 - previous.0 <= MAX_ARRIVAL_INTERVAL)
+            .any(are_samples_paced)
+    }
+}
+
+fn are_samples_paced(samples: &[(Instant, Option<u64>)]) -> bool {
+    let [(first_time, _), .., (end_time, end_us)] = samples[..] else { return false };
+    if end_time - first_time < MIN_PACED_DURATION {
+        return false;
+    }
+    let window_start = end_time - ((end_time - first_time) / 2).min(MAX_WINDOW_DURATION);
+    let window = &samples[samples.partition_point(|(time, _)| *time <= window_start) - 1..];
+    if end_us.is_some() {
+        return get_on_time_duration(samples).max(get_on_time_duration(window)) >= MIN_PACED_DURATION;
+    }
+    window.len() as f64 <= MAX_FRAMES_PER_SECOND * (end_time - window[0].0).as_secs_f64()
 }
 
 /// Returns for how long `samples`, which are arrival and presentation times, kept their least delay between the two.
@@ -155,14 +183,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the backlog of a probing encoder is sent whole")]
-    fn live_input_that_starts_with_a_backlog_just_before_the_call_is_paced() {
-        let get_arrival_ms = |index: u64| index.saturating_sub(475) * 20;
-        assert!(is_paced(Track::Audio, true, get_arrival_ms), "the backlog of a probing encoder is sent whole");
-    }
-
-    #[test]
-    #[should_panic(expected = "a live input that stalled is sent whole")]
     fn live_input_that_stalls_just_before_the_call_is_paced() {
         let get_arrival_ms = |index| index * 20 + index / 450 * 1000;
         assert!(is_paced(Track::Audio, false, get_arrival_ms), "a live input that stalled is sent whole");

@@ -4,6 +4,8 @@ mod decoder;
 mod held_input;
 mod standard_input;
 mod synthetic;
+#[cfg(test)]
+mod tests;
 mod udp;
 
 use std::cell::RefCell;
@@ -34,10 +36,14 @@ const MAX_DISCARD_DURATION: Duration = Duration::from_millis(1500);
 const MIN_DISCARD_CHUNK_COUNT: usize = 1024;
 /// How often the kernel's count of dropped datagrams is read while datagrams arrive.
 const DROP_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// After a slow start, a caller's input is observed for this long at a time, until it is paced or has no more media.
-const OBSERVATION_INTERVAL: Duration = Duration::from_secs(2);
+/// How often a caller judges an input that it observes.
+const OBSERVATION_INTERVAL: Duration = Duration::from_millis(300);
+/// An open input that is not paced counts as a file once it has supplied no audio or video for this long.
+const MEDIA_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers `MAX_CATCH_UP_DURATION`, and then three bursts that are 1 s apart.
-const MAX_OBSERVATION_COUNT: u32 = 4;
+const MAX_OBSERVATION_DURATION: Duration = Duration::from_secs(8);
+/// A producer is writing a backlog while its timestamps gain this much on the clock in each `OBSERVATION_INTERVAL`.
+const MIN_CATCH_UP_GAIN: Duration = Duration::from_millis(60);
 
 #[derive(Args)]
 pub struct SourceOptions {
@@ -95,6 +101,10 @@ pub struct Source {
     held_error: Option<anyhow::Error>,
     /// The end of a slow start, which has left a backlog that hides the producer's pace.
     slow_start_end: Option<Instant>,
+    /// When the command, and so the other commands of its pipeline, started.
+    start_time: Instant,
+    /// The time of a connection before which a pipe had supplied no frame for `MIN_PACED_DURATION` or more.
+    idle_connection_time: Option<Instant>,
 }
 
 pub fn count_payload_bytes(frames: &[OutgoingFrame]) -> u64 {
@@ -123,7 +133,15 @@ impl Source {
 
     fn new(producer: Producer, format: MediaFormat) -> Self {
         let (decoder, held_input) = (InputDecoder::new(format), HeldInput::default());
-        Self { producer, decoder, held_input, held_error: None, slow_start_end: None }
+        Self {
+            producer,
+            decoder,
+            held_input,
+            held_error: None,
+            slow_start_end: None,
+            start_time: Instant::now(),
+            idle_connection_time: None,
+        }
     }
 
     /// Returns a source that reads `descriptor` like standard input.
@@ -140,6 +158,7 @@ impl Source {
 
     /// Records that the command ran for `delay` before it opened the source, which may have blocked the producer.
     pub fn record_start_delay(&mut self, delay: Duration) {
+        self.start_time = Instant::now().checked_sub(delay).unwrap_or(self.start_time);
         if let Producer::Stdin { input, .. } = &mut self.producer
             && input.has_unread_bytes()
         {
@@ -178,7 +197,11 @@ impl Source {
                 },
             }
         };
-        self.hold_start_backlog(totals).await;
+        if self.start_time.elapsed() >= MIN_PACED_DURATION {
+            self.observe_input(totals).await;
+            let is_idle = self.get_held_frame_count() == 0 && !self.held_input.is_paced();
+            self.idle_connection_time = is_idle.then(Instant::now);
+        }
         self.discard_paced_media(totals);
         if self.held_input.is_paced() {
             // A suspension of this process leaves a backlog in the pipe and in the producer.
@@ -192,16 +215,54 @@ impl Source {
         Some(output)
     }
 
-    /// Holds the input until a producer that a slow start has blocked has had the time to show its pace.
-    async fn hold_start_backlog(&mut self, totals: &RefCell<Totals>) {
-        let Some(mut start) = self.slow_start_end else { return };
-        for _ in 0..MAX_OBSERVATION_COUNT {
-            while start.elapsed() < OBSERVATION_INTERVAL && self.hold_next_chunk(totals).await {}
-            if self.held_input.is_paced() || !self.held_input.has_media_since(start) {
+    /// Holds the first frames of a pipe that had none in [`hold_input`](Self::hold_input) while they are a backlog, as after
+    /// an encoder has probed its own input. Discards them if they are paced and began before the connection.
+    pub async fn hold_first_frames(&mut self, totals: &RefCell<Totals>) {
+        let Some(connection_time) = self.idle_connection_time else { return };
+        while self.get_held_frame_count() == 0 && self.hold_next_chunk(totals).await {}
+        let (deadline, mut previous_start) = (Instant::now() + MAX_OBSERVATION_DURATION, None);
+        while let Some(capture_start) = self.held_input.get_capture_start() {
+            // The margin admits the initial burst of an `ffmpeg -re` that was started after the connection.
+            if capture_start + MIN_PACED_DURATION <= connection_time {
+                self.observe_input(totals).await;
+                return self.discard_paced_media(totals);
+            }
+            let is_catching_up =
+                previous_start.replace(capture_start).is_none_or(|start| capture_start + MIN_CATCH_UP_GAIN <= start);
+            if !is_catching_up || Instant::now() >= deadline || !self.hold_next_interval(totals).await {
                 return;
             }
-            start += OBSERVATION_INTERVAL;
         }
+    }
+
+    /// Holds the input until it is paced, or until it ends, fills the queue or becomes idle, as a file does.
+    /// After `MAX_OBSERVATION_DURATION` it counts as paced, unless it has more media than can have been captured.
+    async fn observe_input(&mut self, totals: &RefCell<Totals>) {
+        let deadline = Instant::now() + MAX_OBSERVATION_DURATION;
+        while !self.held_input.is_paced()
+            && let Some(last_media_time) = self.held_input.get_last_media_time().max(self.slow_start_end)
+            && last_media_time.elapsed() < MEDIA_IDLE_TIMEOUT
+            && self.hold_next_interval(totals).await
+        {
+            if Instant::now() >= deadline {
+                if self.held_input.get_capture_start().is_none_or(|start| start + MIN_PACED_DURATION > self.start_time)
+                {
+                    self.held_input.mark_as_paced();
+                }
+                return;
+            }
+        }
+    }
+
+    /// Holds the frames of the next `OBSERVATION_INTERVAL`. Returns `false` as soon as nothing more can be held.
+    async fn hold_next_interval(&mut self, totals: &RefCell<Totals>) -> bool {
+        let deadline = Instant::now() + OBSERVATION_INTERVAL;
+        while self.hold_next_chunk(totals).await {
+            if Instant::now() >= deadline {
+                return true;
+            }
+        }
+        false
     }
 
     /// Holds the frames of the next chunk. Returns `false` if nothing more can be held. It is cancel safe.
