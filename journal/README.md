@@ -304,6 +304,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
 | [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) | A source took slides, or an encoder that was catching up, for a file |
 | [bug-dial-sends-undecided-input](bug-dial-sends-undecided-input.md) | A source sent input from before the call if its pace was not yet known (partly open) |
+| [bug-sighup-skips-hang-up](bug-sighup-skips-hang-up.md) | Closing the terminal killed a call without a hang-up or a report |
 | [bug-hold-blocks-caller-output](bug-hold-blocks-caller-output.md) | After a slow start, a source withheld the reporter's media for 5 s |
 | [bug-discard-resumes-without-keyframe](bug-discard-resumes-without-keyframe.md) | A source's length-prefixed video started without a keyframe |
 | [bug-pasted-invite-truncated](bug-pasted-invite-truncated.md) | The terminal truncated a long pasted ticket or invite |

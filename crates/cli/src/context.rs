@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{IsTerminal, Read};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
@@ -13,6 +14,7 @@ use blindrelay_client::discovery::{NodeSurvey, survey_nodes};
 use blindrelay_client::store::{
     CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text, save_trust,
 };
+use blindrelay_net::process::is_sighup_ignored;
 use blindrelay_net::{Blocking, get_now};
 use blindrelay_proto::credential::Delegable;
 use blindrelay_proto::{Bootstrap, Delegated, Reachable, Role, Trust, TrustError, UnixTime, VerifyingKey};
@@ -439,20 +441,24 @@ fn read_pasted_text(terminal: &File, settings: &Termios) -> Result<Option<Zeroiz
     Ok(Some(Zeroizing::new(String::from_utf8_lossy(&bytes).into_owned())))
 }
 
-/// SIGINT and SIGTERM.
-pub struct StopSignals([Signal; 2]);
+/// SIGINT, SIGTERM, and SIGHUP unless the process was started to ignore it.
+pub struct StopSignals(Vec<Signal>);
 
 impl StopSignals {
     pub fn register() -> std::io::Result<Self> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+        let mut signals = vec![signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        if !is_sighup_ignored()? {
+            signals.push(signal(SignalKind::hangup())?);
+        }
+        Ok(Self(signals))
     }
 
     pub async fn wait_for_signal(&mut self) {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
+        std::future::poll_fn(|context| {
+            let has_signal = self.0.iter_mut().any(|signal| signal.poll_recv(context).is_ready());
+            if has_signal { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
     }
 }
 

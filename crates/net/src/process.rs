@@ -42,6 +42,15 @@ pub enum Signal {
     Continue = libc::SIGCONT,
 }
 
+/// Returns whether this process ignores SIGHUP, as it does under `nohup`.
+pub fn is_sighup_ignored() -> io::Result<bool> {
+    // SAFETY: all zeros is a valid `sigaction`.
+    let mut action: libc::sigaction = unsafe { std::mem::zeroed() };
+    // SAFETY: a null action changes nothing, and `action` is valid for writes.
+    check_result(unsafe { libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut action) })?;
+    Ok(action.sa_sigaction == libc::SIG_IGN)
+}
+
 /// Sends `signal` to `child`. Does nothing if the child has exited, since its process ID may then be reused.
 pub fn send_signal(child: &mut std::process::Child, signal: Signal) -> io::Result<()> {
     if child.try_wait()?.is_none() {

@@ -1,5 +1,8 @@
 use std::net::{Ipv4Addr, UdpSocket};
 
+use nix::sys::signal::{SIGHUP, kill};
+use nix::unistd::Pid;
+
 use crate::support::{BINARY, Cluster, Node, Process, wait_until};
 
 fn get_safety_code(process: &Process) -> String {
@@ -24,6 +27,27 @@ fn call_carries_media_both_ways_and_the_listener_takes_the_next_one() {
     second_caller.wait_for_frames();
     listener.terminate();
     second_caller.assert_exit(0);
+}
+
+#[test]
+fn sighup_hangs_up_unless_it_is_ignored() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let send_sighup = |process: &Process| kill(Pid::from_raw(process.id() as i32), SIGHUP).unwrap();
+    for commands in [["listen", "dial source.invite"], ["dial source.invite", "listen"]] {
+        let [mut party, ignoring_party] =
+            [("default", commands[0]), ("ignore", commands[1])].map(|(action, command)| {
+                let arguments = format!("--{action}-signal=HUP {BINARY} --json call {command}");
+                Process::spawn(&mut cluster.create_command("env", &arguments))
+            });
+        ignoring_party.wait_for_state("connected");
+        send_sighup(&ignoring_party);
+        party.wait_for_frames();
+        send_sighup(&party);
+        party.assert_exit(0);
+        assert_eq!(party.get_events("summary").len(), 1);
+        ignoring_party.wait_for_stderr("hung up");
+    }
 }
 
 #[test]
