@@ -304,6 +304,8 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
 | [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) | A source took slides, or an encoder that was catching up, for a file |
 | [bug-dial-sends-undecided-input](bug-dial-sends-undecided-input.md) | A source sent input from before the call if its pace was not yet known (partly open) |
+| [bug-discard-blocks-listener-output](bug-discard-blocks-listener-output.md) | A listener withheld a source's media while it discarded its own input (partly open) |
+| [bug-answer-ignores-backspace](bug-answer-ignores-backspace.md) | A corrected answer to a ringing call was ignored |
 | [bug-sighup-skips-hang-up](bug-sighup-skips-hang-up.md) | Closing the terminal killed a call without a hang-up or a report |
 | [bug-hold-blocks-caller-output](bug-hold-blocks-caller-output.md) | After a slow start, a source withheld the reporter's media for 5 s |
 | [bug-discard-resumes-without-keyframe](bug-discard-resumes-without-keyframe.md) | A source's length-prefixed video started without a keyframe |

@@ -11,6 +11,6 @@ Printing them at once was rejected: input that follows `connected`, or a keyfram
 
 **Cost.** A caller's output can start before it prints `connected`.
 
-**Not changed.** A listener's output still waits for its discard, up to 5 s after it has blocked its producer, since its `connected` state separates one call's frames from the next's.
+A listener had [the same delay](bug-discard-blocks-listener-output.md).
 
 **Test.** `caller_receives_frames_while_its_input_is_held`.

@@ -15,6 +15,9 @@ use crate::failure::failure;
 
 const MAX_UNREAD_ANSWER_COUNT: usize = 16;
 const TERMINAL_PATH: &str = "/dev/tty";
+const BACKSPACE: u8 = 0x08;
+const CONTROL_U: u8 = 0x15;
+const DELETE: u8 = 0x7f;
 
 /// The unfinished line. A producer in the same pipeline, such as ffmpeg, may have turned off the terminal's line editing.
 static TYPED_LINE: Mutex<Vec<u8>> = Mutex::new(Vec::new());
@@ -82,8 +85,14 @@ fn lock_typed_line() -> MutexGuard<'static, Vec<u8>> {
 
 /// Appends `byte` to `line`, and returns the answer that it completes. In raw mode, Enter is a carriage return.
 fn push_byte(line: &mut Vec<u8>, byte: u8) -> Option<bool> {
-    line.push(byte);
-    if matches!(byte, b'\n' | b'\r') { parse_answer(&std::mem::take(line)) } else { None }
+    match byte {
+        b'\n' | b'\r' => return parse_answer(&std::mem::take(line)),
+        // A character starts at the last byte that is no UTF-8 continuation.
+        BACKSPACE | DELETE => line.truncate(line.iter().rposition(|byte| byte & 0xc0 != 0x80).unwrap_or(0)),
+        CONTROL_U => line.clear(),
+        _ => line.push(byte),
+    }
+    None
 }
 
 fn parse_answer(line: &[u8]) -> Option<bool> {
@@ -99,4 +108,11 @@ fn answers_end_with_a_line_feed_or_a_carriage_return() {
     let mut line = Vec::new();
     let answers = Vec::from_iter(b"y\rno\r\nmaybe\nyes\ny".iter().filter_map(|byte| push_byte(&mut line, *byte)));
     assert_eq!(answers, [true, false, true]);
+}
+
+#[test]
+fn erased_characters_are_no_part_of_an_answer() {
+    let (mut line, input) = (Vec::new(), "y\x7fn\r\x7fé\x08y\ryes\x15no\ry\x7f\r");
+    let answers = Vec::from_iter(input.bytes().filter_map(|byte| push_byte(&mut line, byte)));
+    assert_eq!(answers, [false, true, false]);
 }

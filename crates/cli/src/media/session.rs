@@ -35,7 +35,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// After a stop signal, the output has this long to take the frames that were already received.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
-/// With this many deferred updates, a caller reads no more until its input is released.
+/// With this many deferred updates, a call party reads no more until its input is released.
 const MAX_DEFERRED_UPDATE_COUNT: usize = 1024;
 
 #[derive(Args)]
@@ -172,7 +172,7 @@ struct Session<'a, C> {
     output: Output,
     totals: RefCell<Totals>,
     state: RefCell<State>,
-    /// A caller's `connected` state and the later updates, except frames and gaps, while its input is still held.
+    /// The `connected` state and the later updates, except frames and gaps, while the input is held or discarded.
     /// A keyframe that was requested during that time would be discarded.
     deferred_updates: RefCell<Vec<Update>>,
     /// The rendition of the newest received picture.
@@ -377,6 +377,9 @@ impl<C: Client> Session<'_, C> {
                 biased;
                 Some(_request) = tokio::task::unconstrained(discard_requests.recv()) => {
                     source.discard_backlog(&self.totals).await?;
+                    if discard_requests.is_empty() {
+                        self.report_deferred_updates();
+                    }
                     continue;
                 }
                 input = source.read_input(&self.totals) => input?,
@@ -509,8 +512,10 @@ impl<C: Client> Session<'_, C> {
         mut sink: Sink,
         discard_sender: mpsc::UnboundedSender<DiscardRequest>,
     ) -> Result<()> {
-        let mut discard_completion = None;
+        let (mut discard_completion, mut recipient_count) = (None, 0u64);
         while let Some(update) = self.wait_for_update(&mut sink).await? {
+            // A listener's later states precede the next frames, since they separate one call's frames from another's.
+            let mut is_call_boundary = false;
             let mut is_deferred = !self.deferred_updates.borrow().is_empty();
             match &update {
                 Update::State(state) => {
@@ -520,15 +525,16 @@ impl<C: Client> Session<'_, C> {
                         let (request, completion) = oneshot::channel();
                         is_deferred |= discard_sender.send(request).is_ok();
                         discard_completion = Some(completion);
+                        recipient_count += 1;
                     }
+                    is_call_boundary = !self.client.is_caller() && (!state.has_new_recipient || recipient_count > 1);
                 }
                 Update::Frame(_) | Update::Gap { .. } => is_deferred = false,
                 _ => {}
             }
             if is_deferred {
                 self.deferred_updates.borrow_mut().push(update);
-                // A listener's state precedes the frames of its call, since it separates them from those of the last.
-                if !self.client.is_caller() || self.deferred_updates.borrow().len() >= MAX_DEFERRED_UPDATE_COUNT {
+                if is_call_boundary || self.deferred_updates.borrow().len() >= MAX_DEFERRED_UPDATE_COUNT {
                     self.wait_for_discard(discard_completion.take()).await;
                 }
                 continue;
@@ -561,6 +567,7 @@ mod tests {
     struct SlowListener {
         first_frame: Notify,
         replacement: Notify,
+        has_first_recipient: Cell<bool>,
         has_second_recipient: Cell<bool>,
         /// Is closed, after `LATE_INPUT`, once the second recipient's state is printed.
         producer: RefCell<Option<std::io::PipeWriter>>,
@@ -577,12 +584,20 @@ mod tests {
         }
 
         async fn next_update(&self) -> Option<Update> {
+            let connection = Update::State(State { has_new_recipient: true, ..State::established("connected", "") });
+            if !self.has_first_recipient.replace(true) {
+                return Some(connection);
+            }
             if !self.has_second_recipient.get() {
+                // The session polls its input at least once within two turns, which completes the first discard.
+                tokio::task::yield_now().await;
+                tokio::task::yield_now().await;
+                self.producer.borrow_mut().as_mut()?.write_all(EARLY_INPUT).unwrap();
                 self.first_frame.notified().await;
                 self.producer.borrow_mut().as_mut()?.write_all(BLOCKED_INPUT).unwrap();
                 self.has_second_recipient.set(true);
                 self.replacement.notify_one();
-                return Some(Update::State(State { has_new_recipient: true, ..State::established("connected", "") }));
+                return Some(connection);
             }
             self.producer.take()?.write_all(LATE_INPUT).unwrap();
             self.first_frame.notified().await;
@@ -610,8 +625,7 @@ mod tests {
 
     #[tokio::test]
     async fn new_recipient_gets_only_the_input_that_follows_its_state() {
-        let (reader, mut writer) = std::io::pipe().unwrap();
-        writer.write_all(EARLY_INPUT).unwrap();
+        let (reader, writer) = std::io::pipe().unwrap();
         let client = SlowListener { producer: Some(writer).into(), ..SlowListener::default() };
         let (options, source) = (SessionOptions { duration: None, loss_percent: 0 }, Source::from_descriptor(reader));
         run_session(Output { is_json: true }, &options, &client, Some(source), Sink::default()).await.unwrap();
@@ -622,6 +636,7 @@ mod tests {
     struct ScriptedCaller {
         updates: RefCell<std::vec::IntoIter<Update>>,
         first_frame: Notify,
+        is_caller: bool,
     }
 
     impl Client for ScriptedCaller {
@@ -648,19 +663,47 @@ mod tests {
             assert_eq!(totals.received_frame_count, 1, "the held input blocked a received frame");
         }
 
+        fn has_fixed_recipients(&self) -> bool {
+            self.is_caller
+        }
+
         fn is_caller(&self) -> bool {
-            true
+            self.is_caller
         }
     }
 
     #[tokio::test]
     async fn caller_receives_frames_while_its_input_is_held() {
+        receive_frame_after_slow_start(true, 1).await;
+    }
+
+    #[tokio::test]
+    async fn listener_receives_its_first_call_while_it_discards_input() {
+        receive_frame_after_slow_start(false, 1).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the held input blocked a received frame")]
+    async fn listener_receives_a_later_call_while_it_discards_input() {
+        receive_frame_after_slow_start(false, 2).await;
+    }
+
+    async fn receive_frame_after_slow_start(is_caller: bool, recipient_count: usize) {
         let (reader, mut writer) = std::io::pipe().unwrap();
         writer.write_all(EARLY_INPUT).unwrap();
         let mut source = Source::from_descriptor(reader);
         source.record_start_delay(Duration::from_secs(10));
-        let updates = vec![
-            Update::State(State { has_new_recipient: true, ..State::established("connected", "") }),
+        if !is_caller {
+            // A listener sends only what follows its discard. The thread ends with the reader.
+            std::thread::spawn(move || {
+                while writer.write_all(EARLY_INPUT).is_ok() {
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+            });
+        }
+        let state = State { has_new_recipient: true, ..State::established("connected", "") };
+        let mut updates = Vec::from_iter(std::iter::repeat_n(state, recipient_count).map(Update::State));
+        updates.extend([
             Update::KeyframeRequested,
             Update::Frame(ReceivedFrame {
                 frame: Frame { track: Track::Data, is_keyframe: false, payload: "a".into() },
@@ -673,8 +716,8 @@ mod tests {
                 timestamp_ms: 0,
             }),
             Update::State(State::ended("stopped", None)),
-        ];
-        let client = ScriptedCaller { updates: updates.into_iter().into(), first_frame: Notify::new() };
+        ]);
+        let client = ScriptedCaller { updates: updates.into_iter().into(), first_frame: Notify::new(), is_caller };
         let options = SessionOptions { duration: None, loss_percent: 0 };
         run_session(Output { is_json: true }, &options, &client, Some(source), Sink::default()).await.unwrap();
     }
