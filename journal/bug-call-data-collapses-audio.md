@@ -33,3 +33,18 @@ runs, and 453 in one, which still fails it. Four runs without the fix got 0 to 5
 
 A model tester of the fix measured its cost with the real commands: with data bursts of 6 kB at 150 kbit/s, a call loses 3.2% of its audio on average and up to 8%,
 against 0.3% before, in 9 runs each.
+`audio_survives_data_bursts_that_the_link_can_carry` is expected to fail.
+
+The fix stays, because the old behavior was worse once the bursts were 3 s apart or less. These are runs of the real commands for 30 s behind `tbf` with a bucket of 3 kB,
+93cfacc (before) beside 7ab35de (after), on three cores that also ran a build:
+
+| Downlink and data | Runs each | Audio lost before | After | Data frames lost before | After |
+| --- | --- | --- | --- | --- | --- |
+| 150 kbit/s, 6 kB every 5 s | 9 | 1.6% | 3.1% | 0 of 54 | 0 |
+| Every 4 s | 6 | 2.9% | 2.5% | 0 of 48 | 0 |
+| Every 3 s | 9 | 25% | 5.5% | 21 of 90 | 0 |
+| Every 2 s | 9 | 43% | 13% | 59 of 135 | 2 |
+| Every second, which outweighs the audio | 3 | 8.1% | 13% | 8 of 90 | 10 |
+| 120 kbit/s, 20 bytes a second | 9 | 40% | 12% | 106 of 270 | 4 |
+
+A longer wait before the skip was not tried.

@@ -323,3 +323,11 @@ fn live_audio_does_not_wait_behind_data_that_outweighs_it() {
         assert!(delivery.max_delay_ms <= 3000, "the audio waited behind data: {delivery:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "audio was skipped behind a data burst")]
+fn audio_survives_data_bursts_that_the_link_can_carry() {
+    for delivery in list_deliveries(152, 6000, 150) {
+        assert_eq!(delivery.lost_audio_count, 0, "audio was skipped behind a data burst");
+    }
+}
