@@ -165,6 +165,18 @@ fn peer_detects_snapshots_from_before_a_change_of_the_roster() {
     assert_rollback_is_detected_after(replace_third_node);
 }
 
+/// The databases and the manifest equal those after a change that was corrected before any node applied it.
+#[test]
+fn snapshots_from_before_two_replacements_of_one_node_are_a_data_loss() {
+    let mut cluster = Cluster::start(3);
+    let snapshots = copy_two_disks(&cluster);
+    replace_third_node(&mut cluster);
+    cluster.remove_subscribers(0..1);
+    (0..3).for_each(|slot| cluster.cut_power(slot));
+    start_third_node_replacement(&mut cluster);
+    assert_rollback_is_detected(cluster, snapshots);
+}
+
 #[test]
 fn peer_detects_snapshots_from_before_an_accepted_loss() {
     assert_rollback_is_detected_after(lose_all_databases);
