@@ -16,7 +16,7 @@ other reports `active` if it knows a valid ticket, and otherwise `unverified`, a
 | --- | --- |
 | Local records only | `expired` could never be known, since any directory may have renewed |
 | The expiry in every register | It lengthens every read and sync, and one maximum cannot survive the revocation of its issuer |
-| Recording first tickets too | It halves the capacity of every roster |
+| Recording first tickets too | It halves the capacity of every roster. [A later fix](bug-valid-ticket-listed-as-void.md) accepted that |
 
 The cost, computed: a renewal or readmission is two more writes, and takes one roster entry for each subscriber and renewing credential. Roster
 nodes learn the expiry of renewals.

@@ -16,8 +16,13 @@ the list's unexpired tickets as renewals, for each member who has a later gap is
 Distrusting every first ticket after a loss was rejected, since it would end the state `expired` for all later members.
 Test: `issue_before_the_recovery_is_not_a_first_ticket`.
 
-**Open.** The roster [does not record first tickets](bug-listed-states.md). So two directories that both find no record of a name at the same
-moment each take their ticket for the only one.
+The roster [did not record first tickets](bug-listed-states.md), so two directories that found no record of a name at the same moment each took their ticket for
+the only one. About one in four pairs of simultaneous imports showed it. The roster now records every ticket. A new subscriber therefore takes two entries, as a renewed one
+already did, which halves the capacity to 4,500,000, and every channel with a ticket takes two tables. Nodes learn the expiry of first tickets. Importing 50,000 names took 3.1 to 3.6 s
+instead of 2.2 to 2.5 s (three alternating runs of debug builds, with three nodes on three shared cores). Tests: `concurrent_issues_are_not_first_tickets` and
+`first_ticket_is_known_in_another_directory`. Three tests that need an unrecorded ticket now get it from a data loss, with the same assertions.
+
+**Open.** Between a data loss and the recovery in the directory of the earlier ticket, only that directory knows it, and another can still list `expired`.
 
 **Tests.** `repeated_renewal_is_not_a_first_ticket`, `repeated_issue_is_not_a_first_ticket_if_another_directory_preceded_it` and
 `renewal_after_a_data_loss_does_not_hide_a_lost_renewal` in `crates/cli/tests/commands/states.rs`.

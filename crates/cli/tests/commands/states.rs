@@ -22,6 +22,12 @@ fn issue_expired_ticket(workspace: &Workspace, command: &str, ticket_name: &str)
     wait_until(|| get_now().wall >= expiry, || format!("{ticket_name} has not expired"));
 }
 
+/// Recovers from a data loss with the list of `issuer`. The roster then has the holders `names`, but no expiries.
+fn lose_expiries(cluster: &mut Cluster, issuer: &Workspace, names: &str) {
+    lose_database(cluster, None);
+    record_local_list(issuer, names);
+}
+
 /// Asserts that `list` and `sync` report the only member, Ada, as unverified and due for a renewal.
 #[track_caller]
 fn assert_unverified_and_due(workspace: &Workspace) {
@@ -49,9 +55,11 @@ fn failed_renewal_is_not_a_valid_ticket_in_another_directory() {
 
 #[test]
 fn repeated_renewal_is_not_a_first_ticket() {
-    let cluster = Cluster::start(1, 1);
+    let mut cluster = Cluster::start(1, 1);
     let other = cluster.copy_files();
     issue_ticket(&cluster, "add", "ada");
+    let issuer = cluster.copy_files();
+    lose_expiries(&mut cluster, &issuer, "ada");
     run_failing_renewal(&other, "1s");
     issue_expired_ticket(&other, "add --reissue", "ada-2");
     assert_unverified_and_due(&other);
@@ -60,7 +68,7 @@ fn repeated_renewal_is_not_a_first_ticket() {
 
 #[test]
 fn repeated_issue_is_not_a_first_ticket_if_another_directory_preceded_it() {
-    let cluster = Cluster::start(1, 1);
+    let mut cluster = Cluster::start(1, 1);
     let other = cluster.copy_files();
     // This is the list of an `add` that was killed before its first write to the roster.
     let mut list = SubscriberList::load(other.get_path("news.subscribers")).unwrap();
@@ -68,6 +76,8 @@ fn repeated_issue_is_not_a_first_ticket_if_another_directory_preceded_it() {
     let key = CredentialFile::load(other.get_path("administrator.key")).unwrap().derive_list_key();
     other.write_file("news.subscribers", list.to_sealed_text(&key).as_bytes());
     issue_ticket(&cluster, "add", "ada");
+    let issuer = cluster.copy_files();
+    lose_expiries(&mut cluster, &issuer, "ada");
     issue_expired_ticket(&other, "add", "ada-2");
     assert_unverified_and_due(&other);
 }
@@ -87,10 +97,11 @@ fn renewal_after_a_data_loss_does_not_hide_a_lost_renewal() {
 
 #[test]
 fn sync_names_unverified_members_whose_known_tickets_are_expired_or_void() {
-    let cluster = Cluster::start(1, 1);
+    let mut cluster = Cluster::start(1, 1);
     cluster.run_command("credential create administrator --name second");
     let other = cluster.copy_files();
     ["ada", "ben", "cy"].iter().for_each(|name| issue_ticket(&other, "add", name));
+    lose_expiries(&mut cluster, &other, "ada ben cy");
     issue_expired_ticket(&cluster, "add --reissue", "ada");
     issue_ticket(&cluster, "add --reissue --credential second.key", "ben");
     cluster.run_command("credential revoke second");
@@ -158,4 +169,31 @@ fn issue_before_the_recovery_is_not_a_first_ticket() {
     record_local_list(&cluster, "ada");
     record_local_list(&other, "ada");
     assert_eq!(format_states(&other), "ada active", "the first directory's ticket is valid");
+}
+
+#[test]
+fn first_ticket_is_known_in_another_directory() {
+    let cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    issue_expired_ticket(&other, "add --reissue", "ada-2");
+    assert_eq!(format_states(&other), "ada active");
+}
+
+#[test]
+fn concurrent_issues_are_not_first_tickets() {
+    let cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    // Both commands must read a register before either has written it, which not every attempt achieves.
+    for attempt_index in 0..12 {
+        let names: String = (0..500).map(|index| format!("member-{attempt_index}-{index}@example.org\n")).collect();
+        let imports = [(&*cluster, "1y"), (&other, "1s")].map(|(workspace, validity)| {
+            workspace.write_file("members.csv", &names);
+            let flags = format!("--channel news --reissue --valid-for {validity} -o {attempt_index}.csv");
+            workspace.spawn_process(&format!("subscriber import members.csv {flags}"))
+        });
+        imports.into_iter().for_each(|mut process| process.assert_exit(0));
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(!format_states(&other).contains("expired"), "a member with a valid ticket is listed as expired");
+    }
 }

@@ -27,7 +27,7 @@ const RENEWALS: &str = "blindrelay renewals";
 const SENTINEL: SubscriberId = SubscriberId([0; 16]);
 const HALF_ID_LENGTH: usize = 8;
 
-/// What the roster records about the renewals and the readmission of one subscriber.
+/// What the roster records about the tickets of one subscriber.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Renewal {
     /// The latest expiry of a ticket that is known to be delivered.

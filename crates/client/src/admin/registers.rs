@@ -52,7 +52,7 @@ impl Admin {
         self.roster.record_gap_issues(self.timeout, channel, tickets).await
     }
 
-    /// Returns the latest expiries among the renewals and the readmission of each of `subscribers`, given with its current
+    /// Returns the latest expiries among the recorded tickets of each of `subscribers`, given with its current
     /// register, since its last removal. Tickets of revoked administrators do not count.
     pub async fn read_renewals(
         &self,

@@ -18,8 +18,10 @@ pub struct IssuedTickets {
     pub registers: BTreeMap<SubscriberId, Register>,
     /// The gap serial that the issue read, or 0 if there is no ticket.
     pub gap_serial: Serial,
-    /// The pseudonym and next serial of each subscriber who was renewed or readmitted, for [`Admin::confirm_renewals`].
+    /// The pseudonym and next serial of each subscriber who got a ticket, for [`Admin::confirm_renewals`].
     pub renewals: Vec<(SubscriberId, Serial)>,
+    /// The pseudonyms of which the roster had a record before this issue.
+    pub recorded_ids: BTreeSet<SubscriberId>,
 }
 
 impl Admin {
@@ -183,18 +185,18 @@ impl Admin {
         } else {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?
         };
-        let (mut issued, mut renewed, mut readmitted_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let (mut issued, mut recorded_ids, mut readmitted_ids) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (id, issuance) in ids.iter().zip(&issuances) {
-            let subscriber = issuance.serial.map(|serial| (id.canonical, serial));
-            issued.extend(subscriber);
-            renewed.extend(subscriber.filter(|_| issuance.previous_state != SubscriberState::Absent));
+            issued.extend(issuance.serial.map(|serial| (id.canonical, serial)));
+            recorded_ids.extend((issuance.previous_state != SubscriberState::Absent).then_some(id.canonical));
             readmitted_ids.extend(issuance.previous_state.requires_readmission().then_some(id.canonical));
         }
         if is_readmission {
             self.lift_suspensions(channel, &issued).await?;
         }
         let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued, &readmitted_ids).await?;
-        self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &renewed, expiry, false).await?;
+        // First tickets are recorded too, because a concurrent issue may also have read `Absent`.
+        self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &issued, expiry, false).await?;
         let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {
             let serial = issuance.serial?.max(min_serial);
             Some(TicketRequest { id: id.canonical, serial, public_key: subscriber.public_key })
@@ -208,13 +210,14 @@ impl Admin {
             channel,
             expiry,
         };
-        let registers = issued.into_iter().map(|(id, next_serial)| {
+        let registers = issued.iter().map(|&(id, next_serial)| {
             (id, Register { revoked_serial: Serial(next_serial.0 - 1), state: SubscriberState::Active })
         });
         Ok(IssuedTickets {
             registers: registers.collect(),
             gap_serial: min_serial,
-            renewals: renewed,
+            renewals: issued,
+            recorded_ids,
             tickets: batch.sign_tickets().await?,
         })
     }

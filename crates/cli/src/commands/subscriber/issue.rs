@@ -235,7 +235,7 @@ impl Issuer {
         let requests: Vec<_> = subscribers.iter().zip(&records).map(apply_stored_key).collect();
         let admin = &self.session.admin;
         let channel = self.list.get_channel();
-        let IssuedTickets { tickets, registers, gap_serial: issue_gap_serial, renewals } =
+        let IssuedTickets { tickets, registers, gap_serial: issue_gap_serial, renewals, recorded_ids } =
             admin.create_tickets(channel, &requests, self.expiry, is_readmission).await.context(NO_TICKET)?;
         let renewal_serials = BTreeMap::from_iter(renewals);
         let player_url = self.player_url.as_ref();
@@ -255,7 +255,8 @@ impl Issuer {
                 gap_serial: gap_serial.max(issue_gap_serial),
                 public_key: requests[index].public_key,
                 has_lifted_suspension: is_readmission && has_suspension,
-                has_earlier_issue: is_renewal || (renewal_serial.is_some() && !record.standing.requires_readmission()),
+                has_earlier_issue: is_renewal
+                    || (recorded_ids.contains(&record.id) && !record.standing.requires_readmission()),
                 renewal_serial,
             };
             Some((text?, delivery))

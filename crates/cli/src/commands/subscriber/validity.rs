@@ -70,7 +70,7 @@ impl TicketChecker<'_> {
 
 /// Returns whether `entry` and the roster together record every ticket with a serial above `revoked_serial`.
 ///
-/// The roster records every ticket but a subscriber's first, unless it has lost data since that one.
+/// The roster records every ticket since the release 0.3.0, unless it has lost data.
 pub fn are_all_tickets_known(entry: &SubscriberEntry, revoked_serial: Serial, gap_serial: Serial) -> bool {
     let serials = entry.tickets.iter().map(|ticket| ticket.serial).filter(|serial| *serial > revoked_serial);
     let min_serial = serials.chain(get_migrated_expiry(entry).map(|_| UPGRADE_GAP_SERIAL)).min();
