@@ -25,3 +25,7 @@ already repeated the change from the confirmed manifest, whose roster the file t
 discards a fork with a disjoint roster, whose nodes may only have been unreachable. The cost is that manual step. Tests:
 `fork_that_replaces_the_whole_roster_does_not_outvote_the_confirmed_manifest`, `relay_with_a_fork_from_before_a_roster_replacement_does_not_outvote_the_roster`
 and `roster_of_a_fork_does_not_outvote_a_repetition_of_its_change_from_the_confirmed_manifest`.
+
+A model tester of the fixes found that the surviving nodes' vote had caused a new fault: after a growth from one node to three, the first node, restarted from a fork of
+its old manifest, outvoted the two others and all relays. A manifest now counts if either its own majority or the common nodes support it.
+Test: `former_only_roster_node_with_a_fork_does_not_outvote_the_grown_roster`.

@@ -467,6 +467,28 @@ fn pull_discards_no_manifest_while_only_the_new_roster_nodes_of_a_fork_answer() 
 }
 
 #[test]
+fn former_only_roster_node_with_a_fork_does_not_outvote_the_grown_roster() {
+    let mut cluster = Cluster::start(2, 1);
+    let backup = cluster.copy_files();
+    cluster.roster.extend([(); 2].map(|()| Node::new("roster", Ipv4Addr::LOCALHOST.into())));
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt --change-roster");
+    let manifest = cluster.read_file("manifest");
+    for node in &mut cluster.roster[1..] {
+        node.workspace.write_file("manifest", &manifest);
+        node.start_process("");
+    }
+    cluster.run_command("manifest push");
+    backup.run_command("manifest sign hosts.txt");
+    cluster.roster[0].kill_process();
+    cluster.roster[0].workspace.write_file("manifest", backup.read_file("manifest"));
+    std::fs::remove_file(cluster.roster[0].workspace.get_path("roster.redb")).unwrap();
+    cluster.roster[0].start_process("");
+    backup.run_command("manifest pull");
+    assert_eq!(count_nodes(&backup), 5, "the fork prevailed");
+}
+
+#[test]
 fn relay_is_not_isolated_after_its_dead_peer_is_dropped() {
     let mut cluster = Cluster::create(2, 1);
     let _dead_relay = cluster.relays.pop();

@@ -105,8 +105,9 @@ impl NodeSurvey {
             let node_counts = trust.manifest().map(|manifest| {
                 let (roster_count, relay_count) = count_supporters(manifest);
                 let common = select_common_nodes(manifest, &candidates);
-                let voters = select_voters(manifest, &common);
-                let common_count = (count_supporters(voters).0 > voters.roster.len() / 2).then(|| {
+                let has_majority = |voters: &Manifest| count_supporters(voters).0 > voters.roster.len() / 2;
+                let is_supported = has_majority(manifest) || has_majority(select_voters(manifest, &common));
+                let common_count = is_supported.then(|| {
                     let (roster_count, relay_count) = count_supporters(&common);
                     roster_count + relay_count
                 });
