@@ -52,7 +52,7 @@ impl GapCounter {
         Self { expected_indexes: Some([0; MAX_LAYER_COUNT]), ..Self::default() }
     }
 
-    /// Records that an earlier run has accepted frames. Its position states neither its rendition nor whether it had video.
+    /// Records that an earlier run may have accepted frames, so the first picture may lack its reference.
     pub fn record_earlier_run(&mut self) {
         self.has_video_gap = true;
     }

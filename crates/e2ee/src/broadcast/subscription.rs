@@ -330,7 +330,7 @@ impl Subscription {
                 opener.record_suspension(resumed_at);
             }
             opener.gaps = std::mem::take(&mut self.initial_gaps);
-            if last_counter.is_some() {
+            if last_counter.is_some() || first_timestamp_ms > 0 {
                 opener.gaps.record_earlier_run();
             }
             opener

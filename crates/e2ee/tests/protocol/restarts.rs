@@ -1,6 +1,6 @@
 //! A viewer that restarts without a position or with an outdated one, and the subscriber's other devices.
 
-use blindrelay_e2ee::{Refusal, SenderEvent};
+use blindrelay_e2ee::{Gap, Refusal, SenderEvent};
 
 use crate::harness::{Broadcast, get_send_time_ms};
 
@@ -175,4 +175,16 @@ fn crashed_device_with_stale_frames_costs_its_successor_no_keyframe() {
     let keyframe_ms = broadcast.time_ms - 500;
     let index = restart_after(&mut broadcast, 0, false);
     assert_eq!(get_send_time_ms(&broadcast.viewers[index].frames[0].frame.payload), keyframe_ms);
+}
+
+#[test]
+fn viewer_that_skips_the_keyframe_of_an_earlier_run_reports_a_gap() {
+    for has_crashed in [false, true] {
+        let mut broadcast = start_broadcast();
+        broadcast.viewers[0].has_crashed = has_crashed;
+        join_again(&mut broadcast);
+        let viewer = &broadcast.viewers[1];
+        assert_eq!(viewer.frames.iter().any(|frame| frame.frame.is_keyframe), !has_crashed);
+        assert_eq!(viewer.gaps, Vec::from_iter(has_crashed.then_some(Gap { frame_count: 0, is_video_only: false })));
+    }
 }
