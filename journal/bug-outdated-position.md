@@ -22,7 +22,8 @@ without the ID names no device, which is safe.
 
 ## What remains
 
-`Viewer::start` trusts `last_position`, which the application declares to be the last. A file also looks current if its run could neither
+`Viewer::start` trusts `last_position`, which the application declares to be the last, and so does `start_after_device`. A model tester of the SDK got 431 repeated
+frames from a run that stopped storing and played on. The SDK cannot see that failure, so docs/sdk.md now says to delete the record then, as `watch` does. A file also looks current if its run could neither
 write nor delete it, and the file system becomes writable again within the file's 90 s.
 
 ## Tests

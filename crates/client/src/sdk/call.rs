@@ -183,7 +183,8 @@ impl Call {
     }
 
     /// Like [`send_frame`](Self::send_frame), for all renditions of one picture, of which it sends the one that fits
-    /// the path. With a `capture_time` it behaves like [`send_live_frame`](Self::send_live_frame).
+    /// the path. The other party gets it as rendition 1, and a change of encoding starts with a keyframe.
+    /// With a `capture_time` it behaves like [`send_live_frame`](Self::send_live_frame).
     pub async fn send_renditions(
         &self,
         frames: Vec<OutgoingFrame>,

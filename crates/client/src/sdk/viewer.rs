@@ -23,8 +23,9 @@ impl Viewer {
     }
 
     /// Like [`start`](Self::start), after the exit of the run with [`device_id`](Self::get_device_id).
-    /// `config.last_position` is that run's, and may be `None` if its frames are stale. The viewer also skips what any
-    /// other exited run may have accepted, so it repeats no frame even if a later run could not store its position.
+    /// `config.last_position` must be that of the last frame which that run used, and may be `None` if its frames are
+    /// stale. The viewer also skips what any other exited run may have accepted, so it repeats no frame even if a later
+    /// run could not store its position.
     pub fn start_after_device(config: ViewerConfig, device_id: u64, options: &NetworkOptions) -> Result<Self, Error> {
         let bootstrap = config.access.bootstrap.clone();
         let create_node = |now, entropy| {

@@ -32,6 +32,7 @@ impl Record for Invite {
 }
 
 /// Returns a new invite to the line of `reporter`, and the entry with which the reporter's listener accepts it.
+/// The command `call listen` also needs [`insert_confirmation`](super::InviteRevocations::insert_confirmation).
 pub fn create_invite(
     reporter: &Signer,
     trust: &Trust,
