@@ -28,6 +28,7 @@ contains "status": `status_with_several_words_marks_a_former_member`.
 | Further finds of model testers | Cause | Fix and test |
 | --- | --- | --- |
 | `Sorted by:,Email` above the header selected the wrong column | The first row with an address heading was the header | A later one wins if it heads the first address. It must also be wider or use another column, since a tester showed that `Bob,mail` replaced the header: `title_with_an_address_heading_is_not_the_header` |
+| `Email addresses` above the only heading `Email` stopped the import | Neither row was wider | A heading directly below a row of one cell wins, in the same test. Two wider rows of equal shape stay refused, since either may name the other columns |
 | Concatenated files were refused | Only the first byte-order mark was dropped | `concatenated_files_may_each_have_a_byte_order_mark`. The file is held in memory twice |
 | `b@x.org (Ben)` above the header gave no warning | Only whole cells were parsed | Words are too: `address_above_the_header_is_never_skipped_silently` |
 | `「b@x.org」` was another subscriber | The list of brackets was incomplete | `enclosed_address_is_not_another_subscriber` |

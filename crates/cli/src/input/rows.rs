@@ -167,14 +167,14 @@ fn count_address_rows(text: &str, delimiter: u8) -> usize {
 
 /// Returns the first row that has no address and a cell for which `is_heading` holds, with the delimiter that yields
 /// the most addresses, and then the widest header. That row is a title if a later such row heads the first address,
-/// and is wider or has the heading in another column.
+/// and is wider, has the heading in another column, or directly follows a row of one cell.
 pub fn find_header_row(text: &str, is_heading: impl Fn(&str) -> bool) -> Option<(u8, Row)> {
     let count_filled_cells = |row: &Row| find_cells(row, |cell| !cell.is_empty()).len();
     let find_row = |delimiter| {
         let mut rows = read_first_rows(text, delimiter);
         let first_row = rows.find(|row| row.cells.iter().any(&is_heading) && !row.has_address())?;
         let mut later_rows: Vec<Row> = Vec::new();
-        for row in rows {
+        for (index, row) in rows.enumerate() {
             if row.has_address() {
                 let has_address_below = |header: &Row| {
                     find_cells(header, &is_heading).into_iter().any(|index| is_address_cell(row.get_cell(index)))
@@ -183,6 +183,7 @@ pub fn find_header_row(text: &str, is_heading: impl Fn(&str) -> bool) -> Option<
             }
             if find_cells(&row, &is_heading) != find_cells(&first_row, &is_heading)
                 || count_filled_cells(&row) > count_filled_cells(&first_row)
+                || (index == 0 && count_filled_cells(&first_row) == 1)
             {
                 later_rows.push(row);
             }

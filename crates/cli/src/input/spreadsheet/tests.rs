@@ -248,6 +248,8 @@ fn status_with_several_words_marks_a_former_member() {
 fn title_with_an_address_heading_is_not_the_header() {
     for text in [
         "Email addresses\nName,Email\nA,a@x.org\n",
+        "Email addresses\nEmail\na@x.org\n",
+        "Email addresses\n\nEmail\na@x.org\n",
         "Email addresses,\nEmail,Name\na@x.org,A\n",
         "Sorted by:,Email\nEmail,Referred by\na@x.org,r@x.org\n",
     ] {
