@@ -167,6 +167,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-orphaned-call-handshake](bug-orphaned-call-handshake.md) | A call changed relays for 60 s after a short outage |
 | [bug-outage-across-restart](bug-outage-across-restart.md) | An outage across a restart of the publisher was not counted |
 | [bug-outdated-position](bug-outdated-position.md) | An outdated position file repeated frames |
+| [bug-restart-gap-with-renditions](bug-restart-gap-with-renditions.md) | With renditions, a restarted viewer's gap has 0 frames |
 | [bug-sdk-upgrade-steps](bug-sdk-upgrade-steps.md) | The upgrade steps omitted SDK programs and earlier data losses |
 | [bug-restart-starts-without-keyframe](bug-restart-starts-without-keyframe.md) | A viewer that restarted without a position got delta frames and no gap |
 | [bug-overload-collapse](bug-overload-collapse.md) | An overloaded cluster collapsed and stayed down |

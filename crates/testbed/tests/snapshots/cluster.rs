@@ -51,7 +51,13 @@ impl Role {
     }
 
     /// Does the work of the node's driver, and returns the received frames.
-    fn drive_node(&mut self, now: Now, input: Option<&Frame>, unconfirmed_count: &mut u64) -> Vec<ReceivedFrame> {
+    fn drive_node(
+        &mut self,
+        now: Now,
+        input: Option<&Frame>,
+        unconfirmed_count: &mut u64,
+        gap_frame_count: &mut u64,
+    ) -> Vec<ReceivedFrame> {
         let mut frames = Vec::new();
         match self {
             Self::Relay(_) => {}
@@ -69,8 +75,12 @@ impl Role {
             }
             Self::Viewer(node) => {
                 while let Some(event) = node.poll_event() {
-                    if let ViewerEvent::Frame(frame) = event {
-                        frames.push(frame);
+                    match event {
+                        ViewerEvent::Frame(frame) => frames.push(frame),
+                        ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => {
+                            *gap_frame_count += frame_count
+                        }
+                        _ => {}
                     }
                 }
             }
@@ -127,6 +137,8 @@ pub struct Cluster {
     pub send_times_ms: BTreeMap<u16, Vec<u64>>,
     /// By the party's port, the frames that it has reported as unconfirmed.
     pub unconfirmed_counts: BTreeMap<u16, u64>,
+    /// The frames that viewers have reported as missing.
+    pub gap_frame_count: u64,
     /// Whether every sender gets an audio frame each 20 ms.
     pub has_audio: bool,
     /// The received video frames.
@@ -173,6 +185,7 @@ impl Cluster {
             recorded_datagrams: Vec::new(),
             send_times_ms: BTreeMap::new(),
             unconfirmed_counts: BTreeMap::new(),
+            gap_frame_count: 0,
             has_audio: true,
             pictures: Vec::new(),
         };
@@ -307,7 +320,12 @@ impl Cluster {
             for (source, _, datagram) in arrivals.iter_mut().filter(|(_, destination, _)| *destination == port) {
                 role.get_node().handle_datagram(now, get_address(*source), datagram);
             }
-            let mut frames = role.drive_node(now, input.as_ref(), self.unconfirmed_counts.entry(port).or_default());
+            let mut frames = role.drive_node(
+                now,
+                input.as_ref(),
+                self.unconfirmed_counts.entry(port).or_default(),
+                &mut self.gap_frame_count,
+            );
             self.pictures.extend(frames.extract_if(.., |received| received.rendition > 0));
             let send_times =
                 frames.iter().map(|received| u64::from_be_bytes(received.frame.payload[..].try_into().unwrap()));

@@ -52,3 +52,38 @@ fn keyframe_that_is_sealed_in_the_millisecond_of_another_picture_is_accepted() {
 fn rendition_changes_at_keyframes_that_span_several_bundles() {
     assert_gapless_changes([1000, 530_000, 600_000], 1);
 }
+
+/// Restarts the viewer at the position of the first of 100 pictures, and asserts that it reports those that it skips.
+fn assert_restart_reports_skipped_pictures(rendition_count: u8) {
+    let mut cluster = Cluster::start();
+    for index in 0..100_u64 {
+        let create_frame = |rendition| {
+            let is_keyframe = index.is_multiple_of(PICTURES_PER_KEYFRAME);
+            let mut frame =
+                OutgoingFrame::from(Frame { track: Track::Video, is_keyframe, payload: vec![0; 100].into() });
+            frame.rendition = rendition;
+            frame
+        };
+        cluster.send_picture((1..=rendition_count).map(create_frame).collect());
+        cluster.run_for(PICTURE_INTERVAL_MS);
+    }
+    let position = std::mem::take(&mut cluster.pictures)[0].position;
+    assert_eq!(cluster.gap_frame_count, 0);
+    cluster.restart_viewer(position);
+    cluster.run_for(1000);
+    let skipped_count = 99 - cluster.pictures.len() as u64;
+    assert!(skipped_count > 0);
+    let gap_frame_count = cluster.gap_frame_count;
+    assert!(gap_frame_count >= skipped_count, "the gap has {gap_frame_count} of {skipped_count} skipped pictures");
+}
+
+#[test]
+fn restarted_viewer_reports_skipped_pictures_of_one_rendition() {
+    assert_restart_reports_skipped_pictures(1);
+}
+
+#[test]
+#[should_panic(expected = "the gap has 0 of")]
+fn restarted_viewer_reports_skipped_pictures_of_two_renditions() {
+    assert_restart_reports_skipped_pictures(2);
+}
