@@ -32,15 +32,18 @@ or 3 s at 10 ms. The longest gap on 240 seeds is then 2.4 s. With renditions, th
 
 **Cost.** An uplink with a queue per flow should look the same, and cause one needless failover. That was not measured. The next comparison waits until the stream has been unlimited for 30 s.
 
+## A return after another relay's restart
+
+A model tester of that fix restarted the narrow relay's successors, and 5 of 8 real runs ended at the narrow relay, with about 200 kbit/s for the best viewer. Its idle link has
+no queue, so it returns by its rank, and a stream that stays limited never ended the wait of 30 s. That wait no longer applies to the relay of the last verdict, so the publisher leaves it
+again after a few seconds. Test: `restart_of_another_relay_does_not_return_the_publisher_to_a_narrow_one`, which failed on 6 of 12 seeds.
+
 ## What remains
 
 - **A blocking input is still slowed.** The same comparison restored its rate on 35 of 48 seeds. On the others the narrow relay came back by its rank and became the ingest relay again.
   On 13 seeds video was then absent for 3.4 to 6 s, where the slowed stream has gaps of about 0.5 s. So the comparison excludes a blocking input,
   and an outbound link of 100 kbit/s is untested with one.
 - **The narrow relay keeps some of its viewers** at the lowest rendition. The viewer lacked the highest one after 20 s on 6 of 48 seeds, and was still at that relay in three of the four that were examined.
-- **The publisher can return and stay**, as a model tester of the fix found. After up to three restarts of the narrow relay's successors, 5 of 8 real runs ended at that relay, with about
-  200 kbit/s for the best viewer, and 0 of 4 without restarts. By the code, its idle link has no queue, so it returns by its rank, and within 30 s of a verdict no comparison starts.
-  No fix was attempted. `restart_of_another_relay_does_not_return_the_publisher_to_a_narrow_one` is expected to fail (6 of 12 seeds).
 - A policer at the relay builds no queue, so the comparison cannot see it.
 
 The two inbound tests of the table are expected to fail.

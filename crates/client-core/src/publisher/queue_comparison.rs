@@ -1,5 +1,6 @@
 //! Distinguishes a bottleneck at the ingest relay from one on the uplink, which delays the standby's pings too.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
@@ -14,7 +15,7 @@ const THRESHOLDS: [(Duration, Duration); 2] =
 /// The links share no queue if the mean queue delay of the ingest link is this multiple of the standby's.
 const MIN_DELAY_RATIO: f64 = 10.0;
 /// An uplink with a queue per flow looks like a bottleneck at every relay. So after a verdict, the next measurement
-/// starts only once the stream has been unlimited for this long.
+/// starts only once the stream has been unlimited for this long, or has returned to the relay of that verdict.
 const RECOVERY_DURATION: Duration = Duration::from_secs(30);
 
 struct Measurement {
@@ -30,6 +31,8 @@ struct Measurement {
 pub struct QueueComparison {
     measurement: Option<Measurement>,
     next_start: Instant,
+    /// The ingest relay of the last verdict.
+    bottleneck_address: Option<SocketAddr>,
 }
 
 impl QueueComparison {
@@ -38,11 +41,11 @@ impl QueueComparison {
     pub fn detect_bottleneck(&mut self, now: Instant, links: Option<[LinkId; 2]>, endpoint: &Endpoint) -> bool {
         let previous = self.measurement.take();
         let Some(links) = links else { return false };
-        if now < self.next_start {
+        let [Some(ingest), Some(standby)] = links.map(|link| endpoint.get_status(link)) else { return false };
+        if now < self.next_start && self.bottleneck_address != Some(ingest.address) {
             self.next_start = now + RECOVERY_DURATION;
             return false;
         }
-        let [Some(ingest), Some(standby)] = links.map(|link| endpoint.get_status(link)) else { return false };
         let mut measurement = previous
             .filter(|previous| previous.links == links && now < previous.last_sample + TRIAL_DURATION)
             .unwrap_or(Measurement { links, start: now, last_sample: now, delay_integrals: [0.0; 2] });
@@ -58,6 +61,7 @@ impl QueueComparison {
         });
         let is_detected = is_significant && *ingest_integral >= *standby_integral * MIN_DELAY_RATIO;
         if is_detected {
+            self.bottleneck_address = Some(ingest.address);
             self.next_start = now + RECOVERY_DURATION;
         } else if duration < MAX_RESUME_DURATION {
             self.measurement = Some(measurement);

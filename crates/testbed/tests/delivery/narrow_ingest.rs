@@ -151,7 +151,6 @@ fn publisher_leaves_an_inbound_link_that_carries_only_some_renditions() {
 }
 
 #[test]
-#[should_panic(expected = "the publisher stays at the narrow relay")]
 fn restart_of_another_relay_does_not_return_the_publisher_to_a_narrow_one() {
     let case = Case { restart_times_ms: &[10_000, 18_000, 26_000], fault_duration_ms: 120_000, ..RENDITION_CASE };
     case.assert_outcomes(12, "the publisher stays at the narrow relay", |outcome| {
