@@ -292,6 +292,29 @@ fn renditions_with_different_b_frame_counts_are_grouped_by_picture() {
     }
 }
 
+/// At low frame rates, ffmpeg holds a picture's last rendition until the next picture.
+#[test]
+#[should_panic(expected = "a pause splits the renditions")]
+fn renditions_are_grouped_across_a_pause_of_the_input() {
+    assert!(!is_ffmpeg_missing(), "ffmpeg is needed to show that a pause splits the renditions");
+    // The start of a PES packet with PID 0x101, which is the second stream's.
+    const PACKET_PREFIX: [u8; 3] = [0x47, 0x41, 0x01];
+    let source = encode_stream(1, &format!("-map 0 -map 0 {H264_OPUS}"));
+    let count_groups = |has_pauses: bool| {
+        let mut demultiplexer = Demultiplexer::default();
+        for packet in source.chunks(PACKET_LENGTH) {
+            if has_pauses && packet.starts_with(&PACKET_PREFIX) {
+                demultiplexer.flush();
+            }
+            demultiplexer.push_bytes(packet);
+        }
+        demultiplexer.finish();
+        std::iter::from_fn(|| demultiplexer.poll_units()).count()
+    };
+    assert_eq!(count_groups(false), 30);
+    assert_eq!(count_groups(true), 30, "a pause splits the renditions");
+}
+
 /// A call sends every rendition as the first.
 #[test]
 fn change_of_rendition_in_a_call_omits_the_leading_pictures() {
