@@ -47,4 +47,5 @@ The fix stays, because the old behavior was worse once the bursts were 3 s apart
 | Every second, which outweighs the audio | 3 | 8.1% | 13% | 8 of 90 | 10 |
 | 120 kbit/s, 20 bytes a second | 9 | 40% | 12% | 106 of 270 | 4 |
 
-A longer wait before the skip was not tried.
+**A failed attempt.** Skipping only after 900 ms instead of 450 passes that test, but `relay_skips_late_audio_and_keeps_the_data_between` then loses 86 frames at 120 kbit/s, where it allows 50.
+The real commands gained nothing either: bursts every 5 s lost 4.2% against 2.4%, and every 3 s 4.8% against 5.4%, in 6 runs each.

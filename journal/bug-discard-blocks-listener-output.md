@@ -8,6 +8,8 @@
 
 **Fix.** A listener's first call has no predecessor, so its frames are written at once, as a caller's are. Any later state still waits for the discard. The same case now takes 0.00 s.
 
+**A failed attempt.** The first version printed the deferred `connected` only at the next state, which 13 tests of the commands showed.
+
 **Cost.** The first call's output can start before the listener prints `connected`.
 
 **Open.** A later call still waits, for 1 to 5 s, if the listener has just blocked its producer. Writing its frames first would let a program attribute them to the previous
