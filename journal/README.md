@@ -250,6 +250,8 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-pause-sheds-viewers](bug-pause-sheds-viewers.md) | A busy relay shed viewers after a pause |
 | [bug-pause-stops-degraded-roster](bug-pause-stops-degraded-roster.md) | A short pause stopped a roster that had a node down |
 | [bug-player-discards-media](bug-player-discards-media.md) | The web player discarded media that had arrived |
+| [bug-player-discards-slow-b-frames](bug-player-discards-slow-b-frames.md) | The web player took slow B-frames for a restarted encoder |
+| [bug-player-freezes-after-encoder-stall](bug-player-freezes-after-encoder-stall.md) | The web player froze for 20 s after an encoder caught up |
 | [bug-player-site-manifest](bug-player-site-manifest.md) | The web player ignored relays of the site's manifest |
 | [bug-player-states](bug-player-states.md) | The web player showed states that were not true |
 | [bug-preferred-source-address](bug-preferred-source-address.md) | Replies left from a new preferred address |

@@ -42,6 +42,10 @@ export class AudioTrack {
     return this.#output !== undefined && this.#output.context.state !== "running";
   }
 
+  get isQueueFull() {
+    return this.#decodingTimes.length + this.#queue.length >= MAX_QUEUED_COUNT;
+  }
+
   /** Must be called from a user's action. */
   unblockOutput() {
     this.#output?.context.resume();
@@ -62,7 +66,7 @@ export class AudioTrack {
       this.#configText = configText;
       this.unsupportedCodec = typeof AudioDecoder === "function" ? "" : config.codec;
     }
-    if (this.unsupportedCodec || this.#decodingTimes.length + this.#queue.length >= MAX_QUEUED_COUNT) {
+    if (this.unsupportedCodec || this.isQueueFull) {
       return;
     }
     // A decoder closes itself before it reports an error.

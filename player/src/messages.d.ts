@@ -4,8 +4,15 @@ export type Bytes = Uint8Array<ArrayBuffer>;
 
 /** `timestamp` is the presentation time in microseconds. */
 export type AudioEvent = { type: "audio"; timestamp: number; config: AudioDecoderConfig; data: Bytes };
-/** Exactly the keyframes have a `codec`. */
-export type VideoEvent = { type: "video"; timestamp: number; rendition: number; codec?: string; data: Bytes };
+/** Exactly the keyframes have a `codec`. `decodeTimestamp` is the decoding time in microseconds. */
+export type VideoEvent = {
+  type: "video";
+  timestamp: number;
+  decodeTimestamp: number;
+  rendition: number;
+  codec?: string;
+  data: Bytes;
+};
 
 export type TunnelEvent =
   | { type: "open"; tunnel: number; url: string; certificateHashes: Bytes[] }

@@ -6,7 +6,7 @@ import { AudioTrack } from "./audio-track.js";
 import { Timeline } from "./timeline.js";
 import { VideoTrack } from "./video-track.js";
 
-/** Steps of a track's presentation time beyond these mean a restarted encoder or a long pause. B-frames step back. */
+/** Steps of a track's decoding time beyond these mean a restarted encoder or a long pause. */
 const MAX_BACKWARD_STEP_MS = 1000;
 const MAX_FORWARD_STEP_MS = 5000;
 /** The video has stopped after this much audio without a picture. */
@@ -33,13 +33,15 @@ export class Playback {
 
   /** @param {AudioEvent | VideoEvent} frame */
   addFrame(frame) {
-    const time = frame.timestamp / 1000;
+    // The presentation times of B-frames step back and forth by several picture intervals.
+    const time = (frame.type === "video" ? frame.decodeTimestamp : frame.timestamp) / 1000;
     const { audio = -Infinity, video = -Infinity } = this.#lastTimes;
     // Video that resumes after a period of audio only is no step.
     const newestTime = Math.max(audio, video);
     if (time < (this.#lastTimes[frame.type] ?? time) - MAX_BACKWARD_STEP_MS) {
       this.discardMedia();
-    } else if (time > newestTime + MAX_FORWARD_STEP_MS) {
+    } else if (time > newestTime + MAX_FORWARD_STEP_MS || this[frame.type].isQueueFull) {
+      // A full queue cannot hold the timeline's delay, so playback skips ahead.
       // The video decoder stays, because the pictures after a pause may refer to those before it.
       this.#timeline = new Timeline();
       this.#audioOnlySince = undefined;

@@ -81,6 +81,10 @@ export class VideoTrack {
     return this.#streamCodec.startsWith("avc1") ? "H.264 whose keyframes the decoder rejects" : this.#streamCodec;
   }
 
+  get isQueueFull() {
+    return this.#queue.length >= MAX_QUEUED_COUNT;
+  }
+
   /**
    * A disabled track draws nothing, so that no old picture is shown when it is enabled again.
    * @param {boolean} isEnabled
@@ -103,8 +107,11 @@ export class VideoTrack {
   /** @param {VideoEvent} picture */
   addPicture(picture) {
     this.#statistics.receivedPictureCount += 1;
-    if (this.#queue.length >= MAX_QUEUED_COUNT) {
+    if (this.isQueueFull) {
+      const keyframeIndex = this.#queue.findLastIndex(({ codec }) => codec !== undefined);
+      const lastGop = keyframeIndex > 0 ? this.#queue.slice(keyframeIndex) : [];
       this.discardMedia();
+      this.#queue = lastGop;
     }
     this.#queue.push(picture);
   }

@@ -112,7 +112,14 @@ test("a slide that arrives while the page is hidden is drawn when the page is sh
   const canvas = /** @type {HTMLCanvasElement} */ (/** @type {unknown} */ ({ getContext: () => context }));
   const track = new VideoTrack(canvas, /** @type {import("../src/messages.js").Statistics} */ ({}));
   for (const timestamp of [0, 1000, 2000]) {
-    track.addPicture({ type: "video", timestamp, rendition: 1, codec: "vp8", data: new Uint8Array() });
+    track.addPicture({
+      type: "video",
+      timestamp,
+      decodeTimestamp: timestamp,
+      rendition: 1,
+      codec: "vp8",
+      data: new Uint8Array(),
+    });
     track.advance(timestamp);
     page.hidden = true;
   }

@@ -57,6 +57,7 @@ pub enum Event {
     },
     Video {
         timestamp: f64,
+        decode_timestamp: f64,
         rendition: u8,
         /// The WebCodecs codec string. Exactly the keyframes have one.
         codec: Option<String>,

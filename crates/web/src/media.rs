@@ -44,12 +44,11 @@ impl MediaConverter {
         };
         unit.payload = self.filter.prepare_payload(&unit)?;
         let timestamp = presentation_time_us as f64;
+        let decode_timestamp = unit.get_decode_time_us() as f64;
         let event = match parameters.program.video.filter(|_| is_video) {
-            Some(codec) => unit
-                .is_keyframe
-                .then(|| read_video_codec(codec, &unit.payload))
-                .transpose()
-                .map(|codec| Event::Video { timestamp, rendition: unit.rendition, codec, data: unit.payload }),
+            Some(codec) => unit.is_keyframe.then(|| read_video_codec(codec, &unit.payload)).transpose().map(|codec| {
+                Event::Video { timestamp, decode_timestamp, rendition: unit.rendition, codec, data: unit.payload }
+            }),
             None => read_audio_config(parameters.program, &unit.payload).map(|config| Event::Audio {
                 timestamp,
                 config,
