@@ -294,6 +294,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-viewer-totals](bug-viewer-totals.md) | A viewer did not count omitted video or a missed end |
 | [bug-viewer-states](bug-viewer-states.md) | A viewer named wrong causes |
 | [bug-slide-show-join](bug-slide-show-join.md) | A joiner got no key for the current slide |
+| [bug-waiting-page-ignores-recovered-gateway](bug-waiting-page-ignores-recovered-gateway.md) | A waiting page did not retry a gateway that had restarted |
 | [bug-webtransport-throttling](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |
 | [bug-zone-ignored](bug-zone-ignored.md) | With one relay down, calls and standby relays ignored zones |
 | [bug-stale-viewer-keeps-cut-off-relay](bug-stale-viewer-keeps-cut-off-relay.md) | After a minute behind a cut-off relay, a viewer never resumed |

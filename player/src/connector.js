@@ -30,6 +30,30 @@ const MAX_STALL_PENALTY_COUNT = 6;
 const SITE_PROBE_INTERVAL_MS = 500;
 /** A session that no request takes is closed after this long. */
 const UNCLAIMED_TIMEOUT_MS = 5000;
+const GATEWAY_PROBE_INTERVAL_MS = 2000;
+/** Chromium delays a WebSocket by up to 5 s after many failures. */
+const GATEWAY_PROBE_TIMEOUT_MS = 10_000;
+
+/**
+ * Returns whether the gateway at the WebTransport `url` accepts a WebSocket, which it serves on the same port.
+ * @param {string} url
+ * @returns {Promise<boolean>}
+ */
+async function probeGateway(url) {
+  try {
+    const socket = new WebSocket(url.replace("https:", "wss:"));
+    const timer = setTimeout(() => socket.close(), GATEWAY_PROBE_TIMEOUT_MS);
+    const isOpen = await new Promise((resolve) => {
+      socket.addEventListener("open", () => resolve(true));
+      socket.addEventListener("close", () => resolve(false));
+    });
+    clearTimeout(timer);
+    socket.close();
+    return isOpen;
+  } catch {
+    return false;
+  }
+}
 
 /**
  * @typedef {object} ConnectRequest
@@ -53,6 +77,11 @@ export class Connector {
   #urlFailures = new Map();
   /** @type {Map<string, number>} */
   #hostFailures = new Map();
+  /**
+   * By failed URL. An answer permits one handshake, and ends the probes until a handshake has succeeded.
+   * @type {Map<string, { nextTime: number, hasPermit: boolean }>}
+   */
+  #gatewayProbes = new Map();
   /** @type {number[]} */
   #penaltyTimes = [];
   #lastMessageTimes = { webtransport: -Infinity, websocket: -Infinity };
@@ -131,7 +160,7 @@ export class Connector {
     const isStalled =
       stallMs >= STALL_START_MS && stallMs < STALL_END_MS && this.#penaltyTimes.length < MAX_STALL_PENALTY_COUNT;
     if (hasWebTransport && !isStalled && this.#urlFailures.has(url)) {
-      return elapsedMs >= BACKGROUND_INTERVAL_MS;
+      return elapsedMs >= BACKGROUND_INTERVAL_MS || (stallMs >= STALL_START_MS && this.#takeProbePermit(url, now));
     }
     if (elapsedMs >= OFFLINE_INTERVAL_MS) {
       return true;
@@ -144,6 +173,29 @@ export class Connector {
     }
     this.#lastUrgentStartTime = now;
     return true;
+  }
+
+  /**
+   * Returns true once after the gateway at `url` has answered a probe, and until then probes it. That costs no penalty.
+   * @param {string} url
+   * @param {number} now
+   */
+  #takeProbePermit(url, now) {
+    if (this.#penaltyTimes.length + this.#handshakes.size >= MAX_PENALTY_COUNT) {
+      return false;
+    }
+    const probe = this.#gatewayProbes.get(url) ?? { nextTime: now + GATEWAY_PROBE_INTERVAL_MS, hasPermit: false };
+    this.#gatewayProbes.set(url, probe);
+    if (now >= probe.nextTime) {
+      probe.nextTime = Infinity;
+      probeGateway(url).then((isReachable) => {
+        probe.hasPermit = isReachable;
+        probe.nextTime = isReachable ? Infinity : performance.now() + GATEWAY_PROBE_INTERVAL_MS;
+      });
+    }
+    const { hasPermit } = probe;
+    probe.hasPermit = false;
+    return hasPermit;
   }
 
   /**
@@ -182,6 +234,7 @@ export class Connector {
       () => {
         this.#handshakes.set(url, { transport, readyTime: performance.now() });
         this.#urlFailures.delete(url);
+        this.#gatewayProbes.delete(url);
         this.#lastUrgentStartTime = -Infinity;
         this.advance();
       },

@@ -11,16 +11,24 @@ import { Connector } from "../src/connector.js";
  * from the end of the outage to a session.
  * @param {import("node:test").TestContext} context
  * @param {{ outageMs: number, isSiteReachable?: boolean, hasTunnel?: boolean, hostCount?: number,
- *   hasFrames?: (timeMs: number) => boolean }} options
+ *   hasFrames?: (timeMs: number) => boolean, acceptsWebSocket?: (timeMs: number) => boolean }} options
  */
-async function simulateOutage(context, { outageMs, isSiteReachable = true, hasTunnel = false, hostCount, hasFrames }) {
+async function simulateOutage(context, options) {
+  const { outageMs, isSiteReachable = true, hasTunnel = false, hostCount, hasFrames, acceptsWebSocket } = options;
   let [now, failureCount, resumeTime] = [0, 0, Infinity];
   const clock = context.mock.method(performance, "now", () => now);
   class FakeWebTransport {
     ready = now < outageMs ? Promise.reject(new Error(`failure ${++failureCount}`)) : Promise.resolve();
     closed = new Promise(() => {});
   }
-  Object.assign(globalThis, { WebTransport: FakeWebTransport });
+  class FakeWebSocket extends EventTarget {
+    constructor() {
+      super();
+      queueMicrotask(() => this.dispatchEvent(new Event(acceptsWebSocket?.(now) ? "open" : "close")));
+    }
+    close() {}
+  }
+  Object.assign(globalThis, { WebTransport: FakeWebTransport, WebSocket: FakeWebSocket });
   const connector = new Connector(async () => isSiteReachable || now >= outageMs);
   const idleUrls = hostCount
     ? Array.from({ length: hostCount }, (_, index) => `https://gateway-${index}.invalid/`)
@@ -76,6 +84,30 @@ test("frequent pauses beside dead gateways delay a later failover by less than 1
   const hasFrames = (/** @type {number} */ timeMs) => timeMs % 15_000 < 5000;
   const { throttleMs } = await simulateOutage(context, { outageMs: 290_000, hasTunnel: true, hasFrames });
   assert.ok(throttleMs < 1000, `${throttleMs} ms`);
+});
+
+test("a page that waits for a broadcast connects within 3 s to a gateway that has restarted", async (context) => {
+  for (const outageMs of [4000, 25_000, 250_000]) {
+    for (const hasFrames of [() => false, (/** @type {number} */ timeMs) => timeMs < 1000]) {
+      const acceptsWebSocket = (/** @type {number} */ timeMs) => timeMs >= outageMs;
+      const { resumeMs } = await simulateOutage(context, { outageMs, hasTunnel: true, hasFrames, acceptsWebSocket });
+      assert.ok(resumeMs < 3000, `${resumeMs} ms after ${outageMs} ms`);
+    }
+  }
+});
+
+test("gateways that answer only over TCP delay a later failover by less than 1 s", async (context) => {
+  const { throttleMs } = await simulateOutage(context, {
+    outageMs: 90_000,
+    hasTunnel: true,
+    acceptsWebSocket: () => true,
+  });
+  assert.ok(throttleMs < 1000, `${throttleMs} ms`);
+});
+
+test("expected failure: a waiting page connects within 3 s to a restarted gateway without TCP", async (context) => {
+  const { resumeMs } = await simulateOutage(context, { outageMs: 25_000, hasTunnel: true });
+  assert.ok(resumeMs > 3000, "the bug no longer shows");
 });
 
 test("expected failure: a page connects within 3 s of a long outage of only its gateways", async (context) => {

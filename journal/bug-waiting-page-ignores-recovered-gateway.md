@@ -1,0 +1,14 @@
+# A waiting page did not retry a gateway that had restarted
+
+A model tester of the player opened a page before the broadcast, restarted one of two gateways, and later cut the other relay off from
+the cluster. The page said "Paused" for 61 to 83 s of the broadcast.
+
+The [pacing of handshakes](bug-webtransport-throttling.md) retried a failed gateway only every 100 s while any tunnel carried pings,
+except in the 10 s after a frame. A page without frames now probes such a gateway with a WebSocket to the same port every 2 s. An answer
+permits one handshake. Shorter intervals between handshakes were rejected without a trial: they spend the penalties that a failover needs.
+
+Cost: up to one TCP connection every 2 s from each waiting page to each failed gateway. Chromium also throttles WebSockets after many
+failures, by up to 5 s, so a long wait beside a dead gateway can delay a later fallback to TCP by that much (not measured).
+
+Still open: a gateway with a pinned certificate, or without TCP on that port, answers no probe, and is retried every 100 s.
+The tests and the expected failure are in `player/tests/connector.test.js`.
