@@ -252,6 +252,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-player-discards-media](bug-player-discards-media.md) | The web player discarded media that had arrived |
 | [bug-player-discards-slow-b-frames](bug-player-discards-slow-b-frames.md) | The web player took slow B-frames for a restarted encoder |
 | [bug-player-freezes-after-encoder-stall](bug-player-freezes-after-encoder-stall.md) | The web player froze for 20 s after an encoder caught up |
+| [bug-player-refuses-valid-formats](bug-player-refuses-valid-formats.md) | The web player refused H.264 of level 1b, and called valid AAC invalid |
 | [bug-player-site-manifest](bug-player-site-manifest.md) | The web player ignored relays of the site's manifest |
 | [bug-player-states](bug-player-states.md) | The web player showed states that were not true |
 | [bug-preferred-source-address](bug-preferred-source-address.md) | Replies left from a new preferred address |

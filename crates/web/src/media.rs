@@ -9,6 +9,8 @@ use blindrelay_proto::Track;
 use crate::event::{AudioConfig, Event};
 
 const START_CODE: [u8; 3] = [0, 0, 1];
+const H264_LEVEL_1B: u8 = 9;
+const H264_LEVEL_1_1: u8 = 11;
 const OPUS_SAMPLE_RATE: u32 = 48_000;
 
 pub struct MediaConverter {
@@ -83,6 +85,8 @@ pub fn read_video_codec(codec: VideoCodec, keyframe: &[u8]) -> Result<String, &'
 
 fn read_h264_codec(unit: &[u8]) -> Option<String> {
     let &[header, profile, constraints, level] = unit.first_chunk()?;
+    // Chromium refuses level 1b, whose limits are within those of level 1.1.
+    let level = if level == H264_LEVEL_1B { H264_LEVEL_1_1 } else { level };
     (header & 0x1f == 7).then(|| format!("avc1.{profile:02x}{constraints:02x}{level:02x}"))
 }
 
@@ -106,7 +110,10 @@ pub fn read_audio_config(program: Program, packet: &[u8]) -> Result<AudioConfig,
             Ok(AudioConfig { codec: "opus".to_owned(), sample_rate: OPUS_SAMPLE_RATE, number_of_channels })
         }
         (Some(AudioCodec::Opus), _) => Err("Opus with more than two channels"),
-        (Some(AudioCodec::Aac), _) => read_adts_config(packet).ok_or("AAC with an invalid header"),
+        (Some(AudioCodec::Aac), _) => match read_adts_config(packet) {
+            Some(AudioConfig { number_of_channels: 0, .. }) => Err("AAC with a custom channel layout"),
+            config => config.ok_or("AAC with an invalid header"),
+        },
         (Some(AudioCodec::Mpeg1 | AudioCodec::Mpeg2), _) => Err("MP2 or MP3"),
         (Some(AudioCodec::AacLatm), _) => Err("AAC in LATM"),
         _ => Err("AC-3"),
@@ -116,7 +123,6 @@ pub fn read_audio_config(program: Program, packet: &[u8]) -> Result<AudioConfig,
 fn read_adts_config(frame: &[u8]) -> Option<AudioConfig> {
     let &[_, _, third, fourth] = frame.first_chunk()?;
     let number_of_channels = match (third & 1) << 2 | fourth >> 6 {
-        0 => return None,
         7 => 8,
         count => count,
     };
@@ -138,6 +144,18 @@ mod tests {
             assert_eq!(read_video_codec(codec, keyframe).unwrap(), expected);
             assert!((0..keyframe.len() - 1).all(|length| read_video_codec(codec, &keyframe[..length]).is_err()));
         }
+    }
+
+    #[test]
+    fn level_1b_is_stated_as_level_1_1() {
+        assert_eq!(read_video_codec(VideoCodec::H264, b"\0\0\x01\x67\x64\x00\x09").unwrap(), "avc1.64000b");
+    }
+
+    #[test]
+    #[should_panic(expected = "AAC with a custom channel layout")]
+    fn aac_with_a_program_config_element_has_a_configuration() {
+        let program = Program { audio: Some(AudioCodec::Aac), ..Program::default() };
+        read_audio_config(program, &[0xff, 0xf1, 0x4c, 0x00]).unwrap();
     }
 
     #[test]
