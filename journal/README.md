@@ -212,7 +212,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-slow-reader-confirms-frames](bug-slow-reader-confirms-frames.md) | A call party confirmed frames that it then dropped for a slow reader |
 | [bug-slow-viewer-misses-end](bug-slow-viewer-misses-end.md) | A viewer on a thin link never learned of the end |
 | [bug-snapshot-repeats-nonces](bug-snapshot-repeats-nonces.md) | A restored memory snapshot repeated keys and nonces |
-| [bug-standby-races-first-publisher](bug-standby-races-first-publisher.md) | On a new channel, a standby ended the publisher that started with it |
+| [bug-standby-races-first-publisher](bug-standby-races-first-publisher.md) | A standby ended the publisher that started or restarted with it |
 | [bug-spreadsheet-rows-skipped](bug-spreadsheet-rows-skipped.md) | Subscriber files and filters named the wrong people |
 | [bug-stale-signal-routes](bug-stale-signal-routes.md) | A live device counted as silent after a failover |
 | [bug-stalled-joiner-loses-video](bug-stalled-joiner-loses-video.md) | A joiner that stalls during a large keyframe waits for the next one (open) |

@@ -517,10 +517,10 @@ impl RosterNode {
             return Err(DropReason::MalformedMessage);
         }
         let max_number = get_max_incarnation_number(now.wall);
-        // On an unused channel a standby writes at once. The author of a lower write gets no acknowledgement, so it
+        // A publisher and a standby can write concurrently. The author of a lower write gets no acknowledgement, so it
         // does not register and is not superseded: its next probe shows the higher incarnation, which it exceeds.
-        let is_outbid = !self.presence.has_registration(channel)
-            && matches!(update, Update::Incarnation(own) if Some(*own) < self.replica.get_incarnation(channel));
+        let is_outbid =
+            matches!(update, Update::Incarnation(own) if Some(*own) < self.replica.get_incarnation(channel));
         let result = match self.trust().verify(batch, now.wall) {
             Ok(_) if matches!(update, Update::Incarnation(incarnation) if incarnation.number > max_number) => {
                 Err(Refusal::Untrusted(TrustError::Unauthorized))

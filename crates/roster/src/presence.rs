@@ -13,6 +13,11 @@ use crate::message::{Heartbeat, IncarnationRank, ProbeRequest, PublisherStatus};
 const VACANCY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A longer time without a probe of any ready publisher may be the node's own outage, so it does not count as silence.
 const MAX_PROBE_GAP: Duration = Duration::from_millis(500);
+/// A pending write keeps standbys from completing another for this long after its author's latest request. It is shorter
+/// than `WITHDRAWAL_TIMEOUT`, so that the highest of several standbys still has its attempt when the others have given up.
+const PENDING_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Further concurrent writes of a channel are not recorded. The recorded ones block every standby anyway.
+const MAX_PENDING_WRITE_COUNT: usize = 16;
 /// How long a node that begins to serve waits for the publisher to reconnect. One that takes longer has paused anyway.
 const RECONNECT_TIMEOUT: Duration = VIEW_LEASE;
 
@@ -35,8 +40,8 @@ struct ChannelPresence {
     ready_time: Option<Instant>,
     /// Standbys wait until this time for the author of the highest incarnation to complete its registration.
     reservation_expiry: Instant,
-    /// The first incarnation that was written, and when. Until one has registered, a later write does not end its reservation.
-    first_write: Option<(IncarnationRank, Instant)>,
+    /// The acknowledged writes whose authors may still complete them, each with the time of its latest write or probe.
+    pending_writes: BTreeMap<IncarnationRank, Instant>,
     /// Whether the registered publisher has been ready since the node began to serve, or there is none.
     has_reconnected: bool,
 }
@@ -77,12 +82,10 @@ impl Presence {
     pub fn reserve_channel(&mut self, now: Instant, channel: StreamId, incarnation: Incarnation) {
         let presence = self.channels.entry(channel).or_default();
         presence.reservation_expiry = now + VACANCY_TIMEOUT;
-        presence.first_write.get_or_insert((incarnation.into(), now));
-    }
-
-    /// Returns whether any registration on `channel` is known to be complete.
-    pub fn has_registration(&self, channel: &StreamId) -> bool {
-        self.channels.get(channel).is_some_and(|presence| presence.registered.is_some())
+        presence.pending_writes.retain(|_, time| now < *time + VACANCY_TIMEOUT);
+        if presence.pending_writes.len() < MAX_PENDING_WRITE_COUNT {
+            presence.pending_writes.insert(incarnation.into(), now);
+        }
     }
 
     /// Records that the registration of `incarnation` is complete.
@@ -129,10 +132,15 @@ impl Presence {
         if has_reservation {
             presence.reservation_expiry = now + VACANCY_TIMEOUT;
         }
+        if let Some(time) = rank.and_then(|rank| presence.pending_writes.get_mut(&rank)) {
+            *time = now;
+        }
         let may_reconnect = !presence.has_reconnected && now < self.reconnect_deadline;
         let is_silent = request.is_ready && !may_reconnect && presence.silence >= VACANCY_TIMEOUT;
-        let is_contested = presence.registered.is_none()
-            && presence.first_write.is_some_and(|(first, time)| Some(first) != rank && now < time + VACANCY_TIMEOUT);
+        let is_contested = presence
+            .pending_writes
+            .iter()
+            .any(|(other, time)| Some(*other) != rank && now < *time + PENDING_WRITE_TIMEOUT);
         let is_vacant =
             is_unused || (is_silent && !is_contested && (has_reservation || now >= presence.reservation_expiry));
         Occupancy { is_vacant, is_superseded: false }

@@ -74,8 +74,9 @@ pub struct Registration {
     replied: SlotSet,
     /// By slot, when the node's latest reply arrived, if that reported the channel as vacant.
     vacancy_times: Vec<Option<Instant>>,
-    /// The nodes whose latest reply had no incarnation, and thus says nothing about a concurrent write.
-    unused_slots: SlotSet,
+    /// By slot, the incarnation of the node's latest reply. A reply from before the own write says nothing about a
+    /// concurrent one.
+    reported_incarnations: Vec<Option<Incarnation>>,
     /// By slot, when the node's latest reply arrived.
     reply_times: Vec<Option<Instant>>,
     /// `None` while the owner does not allow the registration.
@@ -102,7 +103,7 @@ impl Registration {
             node_count,
             state: RegistrationState::Pending,
             replied: SlotSet::default(),
-            unused_slots: SlotSet::default(),
+            reported_incarnations: vec![None; node_count],
             highest: None,
             announced: None,
             vacancy_times: vec![None; node_count],
@@ -151,7 +152,7 @@ impl Registration {
         self.membership = membership;
         self.node_count = node_count;
         self.replied = SlotSet::default();
-        self.unused_slots = SlotSet::default();
+        self.reported_incarnations = vec![None; node_count];
         self.vacancy_times = vec![None; node_count];
         self.reply_times = vec![None; node_count];
         self.attempt = None;
@@ -175,7 +176,7 @@ impl Registration {
             self.vacancy_times.fill(None);
         }
         self.highest = self.highest.max(reply.incarnation);
-        self.unused_slots.set(slot, reply.incarnation.is_none());
+        self.reported_incarnations[slot] = reply.incarnation;
         self.vacancy_times[slot] = reply.is_vacant.then_some(now.instant);
         self.update_state(now);
     }
@@ -215,14 +216,18 @@ impl Registration {
         self.attempt.as_ref().is_some_and(|attempt| !attempt.is_stored && attempt.start_time < time)
     }
 
-    /// Returns whether the write is stored, but a node's latest reply is from before the channel's first write.
+    /// Returns whether the write is stored, but a node's latest reply is from before it.
     pub fn needs_probe(&self) -> bool {
-        self.attempt.as_ref().is_some_and(|attempt| attempt.is_stored) && self.unused_slots.len() > 0
+        self.attempt.as_ref().is_some_and(|attempt| {
+            attempt.is_stored && self.reported_incarnations.iter().any(|reported| *reported < Some(attempt.incarnation))
+        })
     }
 
-    fn is_vacant(&self, now: Instant, excluded_slots: SlotSet) -> bool {
+    /// Returns whether a majority has recently reported a vacancy together with at least `min_incarnation`.
+    fn is_vacant(&self, now: Instant, min_incarnation: Option<Incarnation>) -> bool {
         let fresh_reports = self.vacancy_times.iter().enumerate().filter(|(slot, time)| {
-            !excluded_slots.contains(*slot) && time.is_some_and(|time| now < time + VACANCY_VALIDITY)
+            self.reported_incarnations[*slot] >= min_incarnation
+                && time.is_some_and(|time| now < time + VACANCY_VALIDITY)
         });
         fresh_reports.count() >= get_majority(self.node_count)
     }
@@ -235,13 +240,12 @@ impl Registration {
             self.conflict_count += 1;
         }
         let is_immediate = self.takeover == Some(Takeover::Immediate);
-        let is_eligible =
-            self.is_ready(now.instant) && (is_immediate || self.is_vacant(now.instant, SlotSet::default()));
+        let is_eligible = self.is_ready(now.instant) && (is_immediate || self.is_vacant(now.instant, None));
         if !is_eligible {
             self.attempt.take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT);
             return;
         }
-        let can_complete = is_immediate || self.is_vacant(now.instant, self.unused_slots);
+        let can_complete = is_immediate || self.is_vacant(now.instant, self.get_incarnation());
         match &mut self.attempt {
             &mut Some(Attempt { is_stored: true, incarnation, .. }) if can_complete => {
                 self.finish(RegistrationState::Registered(incarnation))

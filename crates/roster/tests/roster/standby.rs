@@ -205,7 +205,6 @@ fn near_standby_does_not_supersede_a_distant_first_publisher_at_any_offset() {
 }
 
 #[test]
-#[should_panic(expected = "the standby superseded the publisher")]
 fn standby_does_not_supersede_a_publisher_that_restarts_during_the_takeover() {
     let add_delay = |cluster: &mut Cluster, index: usize| {
         for direction in Direction::BOTH {
@@ -231,5 +230,23 @@ fn standby_does_not_supersede_a_publisher_that_restarts_during_the_takeover() {
             Some(WatcherEvent::Superseded),
             "offset {offset_ms} ms: the standby superseded the publisher"
         );
+    }
+}
+
+#[test]
+fn one_of_three_concurrent_standbys_takes_over_within_2500_ms() {
+    for seed in 0..100 {
+        let mut cluster = Cluster::new(3, Impairment::Clean, seed);
+        cluster.start_all_nodes();
+        cluster.start_publisher();
+        let standbys = [(); 3].map(|()| add_standby(&mut cluster));
+        let link = LinkProfile { rtt_ms: 50.0 + seed as f64, jitter_ms: 20.0, ..LinkProfile::default() };
+        for index in standbys {
+            Direction::BOTH.into_iter().for_each(|direction| cluster.publishers[index].set_default(direction, link));
+        }
+        cluster.run_for(3_000);
+        set_outbound(&mut cluster, 0, Impairment::Blocked);
+        let delay = cluster.wait_until(|cluster| standbys.iter().any(|index| has_view(cluster, *index)));
+        assert!(delay < Duration::from_millis(2_500), "seed {seed} took {delay:?}");
     }
 }
