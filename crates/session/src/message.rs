@@ -153,6 +153,15 @@ pub struct Greeting {
     pub supply: Supply,
     /// The newest incarnation that it knows, so that a joiner's request can accompany its hello.
     pub header: Option<Box<Delegated<StreamHeader>>>,
+    /// Whether it holds the final bundle of that incarnation.
+    pub has_ended: bool,
+}
+
+impl Greeting {
+    /// Returns whether the worker states that it holds the final bundle of `incarnation`.
+    pub(crate) fn offers_end(&self, incarnation: Incarnation) -> bool {
+        self.has_ended && self.header.as_ref().is_some_and(|header| header.get_unverified().incarnation == incarnation)
+    }
 }
 
 /// How a broadcast arrives at a worker, best first.

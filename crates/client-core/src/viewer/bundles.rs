@@ -1,7 +1,7 @@
 //! The path of a bundle from a link to the receiver, directly or through the reorder buffer.
 
 use blindrelay_e2ee::BundleError;
-use blindrelay_proto::{Bundle, Now};
+use blindrelay_proto::{Bundle, Incarnation, Now};
 use blindrelay_session::message::Message;
 use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::LinkId;
@@ -65,13 +65,20 @@ impl ViewerNode {
         }
     }
 
+    fn has_seen_broadcast(&self) -> bool {
+        self.last_position.is_some() || self.first_admission.is_some() || !self.newest_bundle.is_empty()
+    }
+
+    /// Returns the incarnation whose final bundle the viewer lacks and would accept.
+    pub(super) fn get_unfinished_incarnation(&self) -> Option<Incarnation> {
+        self.receiver
+            .get_incarnation()
+            .filter(|current| self.has_seen_broadcast() && self.ended_incarnation != Some(*current))
+    }
+
     pub(super) fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
         // A broadcast that ended before the viewer saw any of it is not the one that it waits for.
-        if self.last_position.is_none()
-            && self.first_admission.is_none()
-            && self.newest_bundle.is_empty()
-            && is_final_bundle(&bytes)
-        {
+        if !self.has_seen_broadcast() && is_final_bundle(&bytes) {
             return;
         }
         let is_deferred = self.awaits_rendition(&bytes)

@@ -433,6 +433,7 @@ impl Node for ViewerNode {
                 self.use_held_bundle(now, bytes);
             }
             self.relay_monitor.check_shortages(now.instant, &mut self.connection);
+            self.connection.selector.set_unfinished_incarnation(self.get_unfinished_incarnation());
             self.connection.advance_selector(now.instant);
             self.process_events(now);
             self.follow_deferred_header(now);

@@ -300,7 +300,11 @@ impl Broadcast {
     }
 
     pub fn create_greeting(&self, now: Instant) -> Greeting {
-        Greeting { supply: self.get_supply(now), header: self.content.as_ref().map(|content| content.header.clone()) }
+        Greeting {
+            supply: self.get_supply(now),
+            header: self.content.as_ref().map(|content| content.header.clone()),
+            has_ended: self.content.as_ref().is_some_and(|content| content.final_arrival.is_some()),
+        }
     }
 
     /// Returns the link on which requests reach the publisher. A standby link is used too, so that no other relay can

@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY};
-use blindrelay_proto::{Contact, Delegated, ExchangeKey, Instant, StreamHeader, StreamId};
+use blindrelay_proto::{Contact, Delegated, ExchangeKey, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use self::backoff::Backoff;
@@ -111,6 +111,8 @@ pub struct RelaySelector {
     policy: SelectorPolicy,
     /// The broadcast that handshakes ask about.
     stream: Option<StreamId>,
+    /// The incarnation whose final bundle the owner lacks.
+    unfinished_incarnation: Option<Incarnation>,
     trial_rate: Option<f64>,
     is_sending_only: bool,
     candidates: CandidateList,
@@ -138,6 +140,7 @@ impl RelaySelector {
         let mut selector = Self {
             policy,
             stream: None,
+            unfinished_incarnation: None,
             trial_rate: None,
             is_sending_only: false,
             candidates: CandidateList::new(policy.prefers_earlier),
@@ -163,6 +166,11 @@ impl RelaySelector {
     /// A relay that lacks the stream too is then no reason for a trial.
     pub fn set_stream(&mut self, stream: StreamId) {
         self.stream = Some(stream);
+    }
+
+    /// Sets the `incarnation` whose final bundle the owner lacks. A stalled relay that holds it is a reason for a trial.
+    pub fn set_unfinished_incarnation(&mut self, incarnation: Option<Incarnation>) {
+        self.unfinished_incarnation = incarnation;
     }
 
     /// Sets the bytes per second that the own link must carry for a comparison of relays. With a `rate`, a train

@@ -284,6 +284,9 @@ impl RelaySelector {
     fn is_suitable(&self, attempt: &Attempt, goal: Goal, endpoint: &Endpoint) -> bool {
         let Some(status) = endpoint.get_status(attempt.link) else { return false };
         match goal {
+            Goal::Replacement if self.unfinished_incarnation.is_some_and(|own| attempt.greeting.offers_end(own)) => {
+                true
+            }
             Goal::Replacement => {
                 let is_usable = |link: &ActiveLink| !link.monitor.is_silent() && link.departure.is_none();
                 let is_return = !self.is_remote(attempt.rank) && !self.has_local_link();

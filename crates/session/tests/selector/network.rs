@@ -207,7 +207,7 @@ impl Network {
                 }
                 relay.endpoint.accept_handshake(now, &mut |_| {
                     relay.initiation_count += 1;
-                    codec::encode(&Greeting { supply: relay.stated_supply, header: None })
+                    codec::encode(&Greeting { supply: relay.stated_supply, ..Greeting::default() })
                 });
             }
         }

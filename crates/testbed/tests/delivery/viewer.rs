@@ -286,7 +286,6 @@ fn viewer_whose_relay_is_cut_off_2_s_before_the_end_reports_it() {
 }
 
 #[test]
-#[should_panic(expected = "did not report the end")]
 fn viewer_whose_relay_is_cut_off_100_ms_before_the_end_reports_it() {
     assert_end_after_partition(100);
 }
