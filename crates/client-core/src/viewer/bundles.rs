@@ -86,7 +86,11 @@ impl ViewerNode {
         if is_deferred && self.reorder_buffer.insert(now.instant, &bytes) {
             return;
         }
-        for earlier_bytes in self.reorder_buffer.take_earlier_bundles(&bytes) {
+        // The pictures before a joiner's first keyframe are undecodable, so the relay has omitted them.
+        let starts_join = self.last_position.is_none()
+            && self.relay_monitor.is_receiving_backfill(now.instant)
+            && Bundle::decode(&bytes).is_ok_and(|bundle| bundle.has_keyframe());
+        for earlier_bytes in self.reorder_buffer.take_earlier_bundles(&bytes).into_iter().filter(|_| !starts_join) {
             self.use_held_bundle(now, earlier_bytes);
         }
         let Some(current_incarnation) = self.receiver.get_incarnation() else { return };

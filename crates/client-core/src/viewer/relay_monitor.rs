@@ -32,6 +32,9 @@ pub const INITIAL_TRIAL_RATE: f64 = 200_000.0;
 /// A joiner starts with the audio alone only after this time, unless it knows that no other relay can send it a
 /// keyframe. The first accepted frame excludes every keyframe before it (I6), and the next one may be seconds away.
 const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(2);
+/// A worker without viewers fetches a backfill, which can begin between two keyframes. A keyframe that follows a joiner's
+/// first bundle within this time counts as a part of it.
+const BACKFILL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A link whose bundles the viewer cannot open.
 struct Shortage {
@@ -59,6 +62,8 @@ pub struct RelayMonitor {
     stale_links: BTreeSet<LinkId>,
     /// Until when a joiner waits for a keyframe, or `None` after its first bundle.
     keyframe_deadline: Option<Instant>,
+    /// Set by the first bundle that lacks a keyframe: until when a keyframe replaces it as the start of the join.
+    backfill_deadline: Option<Instant>,
 }
 
 impl RelayMonitor {
@@ -75,6 +80,7 @@ impl RelayMonitor {
             signal_link: None,
             stale_links: BTreeSet::new(),
             keyframe_deadline: Some(now + KEYFRAME_TIMEOUT),
+            backfill_deadline: None,
         }
     }
 
@@ -137,14 +143,29 @@ impl RelayMonitor {
         is_deferred
     }
 
-    /// Returns whether a join would start without video at the bundle `bytes`, while another relay may have a keyframe.
-    fn awaits_keyframe(&self, now: Instant, bytes: &[u8], selector: &mut RelaySelector) -> bool {
-        if Some(now) >= self.keyframe_deadline || !selector.can_compare(now) {
+    /// Returns whether a join would start without video at the bundle `bytes`, while a keyframe may still come with the
+    /// backfill or from another relay.
+    fn awaits_keyframe(&mut self, now: Instant, bytes: &[u8], selector: &mut RelaySelector) -> bool {
+        if Some(now) >= self.keyframe_deadline {
             return false;
         }
         let Ok(bundle) = Bundle::decode(bytes) else { return false };
-        selector.set_trial_rate(get_trial_rate(&bundle));
-        self.lacks_keyframe(&bundle)
+        let can_compare = selector.can_compare(now);
+        if can_compare {
+            selector.set_trial_rate(get_trial_rate(&bundle));
+        }
+        if !self.lacks_keyframe(&bundle) {
+            return false;
+        }
+        // A viewer that has missed no frame of the broadcast keeps those before the first keyframe.
+        let is_broadcast_start = bundle.get_preceding_counts().iter().all(|count| *count == 0);
+        self.backfill_deadline.get_or_insert(if is_broadcast_start { now } else { now + BACKFILL_TIMEOUT });
+        can_compare || self.is_receiving_backfill(now)
+    }
+
+    /// Returns whether a keyframe that arrives at `now` starts the join, in place of the deferred bundles before it.
+    pub fn is_receiving_backfill(&self, now: Instant) -> bool {
+        self.keyframe_deadline.is_some() && Some(now) < self.backfill_deadline
     }
 
     fn lacks_keyframe(&self, first_bundle: &Bundle<'_>) -> bool {

@@ -248,6 +248,30 @@ fn slow_link_without_audio_is_no_pause() {
     assert!(missing_count > 150, "{missing_count}");
 }
 
+/// A relay without viewers fetches a backfill, which can begin between two keyframes.
+#[test]
+fn first_viewer_of_a_relay_starts_at_a_keyframe_and_misses_nothing() {
+    for seed in 0..24 {
+        let mut network = Network::new(6, LinkProfile::default(), seed);
+        let (join_ms, mut outcome) = (6100 + seed * 50, Outcome::default());
+        for time_ms in 0..join_ms + 2000 {
+            if INPUT_PERIOD_MS.contains(&time_ms) && time_ms.is_multiple_of(INPUT_INTERVAL_MS) {
+                let track = if time_ms.is_multiple_of(2 * INPUT_INTERVAL_MS) { Track::Video } else { Track::Audio };
+                let payload = time_ms.to_le_bytes().repeat(40).into();
+                let frame = Frame { track, is_keyframe: time_ms.is_multiple_of(2000), payload };
+                network.publisher.node_mut().send_frame(network.now, &frame).unwrap();
+            }
+            if time_ms == join_ms {
+                network.start_viewer(seed);
+            }
+            network.run_step(None);
+        }
+        let viewer = network.viewer.as_mut().unwrap().node_mut();
+        std::iter::from_fn(|| viewer.poll_event()).for_each(|event| outcome.record_event(event));
+        assert_eq!((outcome.accepted_times_ms[0], outcome.missing_count), (6000, 0), "seed {seed}");
+    }
+}
+
 /// Cuts the viewer's relay off `lead_ms` before the publisher stops, and asserts that the viewer reports the end within 3 s.
 fn assert_end_after_partition(lead_ms: u64) {
     const STOP_TIME_MS: u64 = 7000;
