@@ -10,6 +10,6 @@
 
 **Fix.** The greeting states whether the relay holds the final bundle of its header's incarnation. Only a viewer that has seen a broadcast and lacks this end subscribes there despite the stall, so a publisher's absence still moves nobody. The flag is not authenticated, but a relay could as well claim `Supply::Complete`, and the viewer believes only the signed bundle.
 
-**Cost.** One byte in each greeting of wire version 3.
+**Cost.** A fourth value of the supply in wire version 3. With the flag in a byte of its own, which lengthens every handshake, `a_rolling_restart_leaves_the_load_balanced` and `a_relay_failure_at_a_datagram_limit_causes_no_collapse` changed their results.
 
 **Test.** `viewer_whose_relay_is_cut_off_100_ms_before_the_end_reports_it`. Its control cuts the relay off 2 s before the end.

@@ -148,13 +148,47 @@ pub struct JoinMessage {
 
 /// A worker's answer to a link handshake that names a broadcast. The initiator is still anonymous.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedGreeting", into = "EncodedGreeting")]
 pub struct Greeting {
     /// How the broadcast arrives at the worker.
     pub supply: Supply,
     /// The newest incarnation that it knows, so that a joiner's request can accompany its hello.
     pub header: Option<Box<Delegated<StreamHeader>>>,
-    /// Whether it holds the final bundle of that incarnation.
+    /// Whether it holds the final bundle of that incarnation. It is sent only with [`Supply::Stalled`].
     pub has_ended: bool,
+}
+
+type EncodedGreeting = (EncodedSupply, Option<Box<Delegated<StreamHeader>>>);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+enum EncodedSupply {
+    Complete,
+    Incomplete,
+    Stalled,
+    Ended,
+}
+
+impl From<Greeting> for EncodedGreeting {
+    fn from(greeting: Greeting) -> Self {
+        let supply = match greeting.supply {
+            Supply::Complete => EncodedSupply::Complete,
+            Supply::Incomplete => EncodedSupply::Incomplete,
+            Supply::Stalled if greeting.has_ended => EncodedSupply::Ended,
+            Supply::Stalled => EncodedSupply::Stalled,
+        };
+        (supply, greeting.header)
+    }
+}
+
+impl From<EncodedGreeting> for Greeting {
+    fn from((encoded_supply, header): EncodedGreeting) -> Self {
+        let supply = match encoded_supply {
+            EncodedSupply::Complete => Supply::Complete,
+            EncodedSupply::Incomplete => Supply::Incomplete,
+            EncodedSupply::Stalled | EncodedSupply::Ended => Supply::Stalled,
+        };
+        Self { supply, header, has_ended: encoded_supply == EncodedSupply::Ended }
+    }
 }
 
 impl Greeting {
@@ -165,7 +199,7 @@ impl Greeting {
 }
 
 /// How a broadcast arrives at a worker, best first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Supply {
     /// Whole and with its keys, as far as the worker knows. One without the stream fetches it for its first viewer.
     #[default]
