@@ -309,6 +309,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-waiting-viewers-leave-zone](bug-waiting-viewers-leave-zone.md) | Waiting viewers leave a zone that has the stream (partly open) |
 | [bug-waiting-viewers-miss-neighbor](bug-waiting-viewers-miss-neighbor.md) | Waiting viewers need 9 s to find a neighbor with the stream |
 | [bug-join-before-keyframe](bug-join-before-keyframe.md) | A worker's first viewer reported missing video on a lossless network |
+| [bug-status-counts-trials](bug-status-counts-trials.md) | `status` counts a stalled viewer several times (open) |
 | [bug-cut-off-relay-hides-end](bug-cut-off-relay-hides-end.md) | A relay that was cut off just before the end hid it from its viewers |
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
 | [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) | A source took slides, or an encoder that was catching up, for a file |

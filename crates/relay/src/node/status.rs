@@ -1,6 +1,6 @@
 //! What a worker reports to its operator and to administrators.
 
-use blindrelay_proto::Instant;
+use blindrelay_proto::{Instant, StreamId};
 use blindrelay_session::LinkRole;
 use blindrelay_session::message::RelayStatus;
 
@@ -37,6 +37,11 @@ impl RelayNode {
             utilization_percent: self.capacity.load_meter.get_utilization_percent(),
             counters: self.endpoint.counters().clone(),
         }
+    }
+
+    /// Returns the status that an administrator gets for the broadcast `channel`.
+    pub fn get_broadcast_status(&self, now: Instant, channel: StreamId) -> RelayStatus {
+        self.get_status(now, &StreamKey::Broadcast(channel))
     }
 
     pub(super) fn get_status(&self, now: Instant, stream: &StreamKey) -> RelayStatus {

@@ -147,6 +147,12 @@ impl Network {
         }
     }
 
+    /// Returns the channel's viewer count as `status` sums it.
+    pub fn count_viewers(&self) -> u64 {
+        let (now, channel) = (self.now.instant, self.deployment.get_channel(0));
+        self.relays.iter().map(|relay| relay.node().get_broadcast_status(now, channel).stream_viewer_count).sum()
+    }
+
     /// Returns how many distinct frames have reached a relay.
     pub fn count_arrived_frames(&self) -> u64 {
         self.arrivals.0.lock().unwrap().len() as u64

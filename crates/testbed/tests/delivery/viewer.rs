@@ -313,3 +313,22 @@ fn viewer_whose_relay_is_cut_off_2_s_before_the_end_reports_it() {
 fn viewer_whose_relay_is_cut_off_100_ms_before_the_end_reports_it() {
     assert_end_after_partition(100);
 }
+
+#[test]
+#[should_panic(expected = "the count was wrong")]
+fn status_counts_a_viewer_once_while_it_tries_other_relays() {
+    for seed in 0..8 {
+        let mut network = Network::new(6, LinkProfile::default(), seed);
+        network.start_viewer(seed);
+        (0..4000).for_each(|_| network.run_step(None));
+        let relay_address = network.viewer.as_ref().unwrap().node().get_relay().unwrap();
+        let fault = if seed % 2 == 0 { Fault::PublisherStall } else { Fault::RelayPartition(relay_address) };
+        let mut wrong_count_ms = 0;
+        for _ in 0..8000 {
+            network.run_step(Some(fault));
+            wrong_count_ms += u32::from(network.count_viewers() != 1);
+        }
+        // The messages of a failover reach the two relays at different times.
+        assert!(wrong_count_ms <= 100, "the count was wrong for {wrong_count_ms} ms with seed {seed}");
+    }
+}
