@@ -295,6 +295,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-viewer-totals](bug-viewer-totals.md) | A viewer did not count omitted video or a missed end |
 | [bug-viewer-states](bug-viewer-states.md) | A viewer named wrong causes |
 | [bug-slide-show-join](bug-slide-show-join.md) | A joiner got no key for the current slide |
+| [bug-successive-gateway-failures](bug-successive-gateway-failures.md) | Successive failures of gateways delayed a page's failovers |
 | [bug-waiting-page-ignores-recovered-gateway](bug-waiting-page-ignores-recovered-gateway.md) | A waiting page did not retry a gateway that had restarted |
 | [bug-webtransport-throttling](bug-webtransport-throttling.md) | Chromium throttled the player's WebTransport |
 | [bug-zone-ignored](bug-zone-ignored.md) | With one relay down, calls and standby relays ignored zones |

@@ -112,6 +112,14 @@ export class Connector {
     this.#lastMessageTimes[carrier] = performance.now();
   }
 
+  /**
+   * Counts the gateway at `url` as failed, which saves the penalty of the handshake that would show it.
+   * @param {string} url
+   */
+  recordLostSession(url) {
+    this.#urlFailures.set(url, performance.now());
+  }
+
   recordFrame() {
     this.#lastFrameTime = performance.now();
   }

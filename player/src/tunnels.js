@@ -43,6 +43,13 @@ function openWebTransport(url, certificateHashes, listener) {
   let writer;
   // The writer's `desiredSize` is no measure of congestion: in Chromium it is 0 after every write.
   let pendingCount = 0;
+  let isClosed = false;
+  const handleSessionEnd = () => {
+    if (!isClosed) {
+      connector.recordLostSession(url);
+    }
+    listener.handleClosed();
+  };
   const receiveDatagrams = async (/** @type {WebTransport} */ transport) => {
     /** @type {WebTransportDatagramDuplexStream & { createWritable?(): WritableStream }} */
     const datagrams = transport.datagrams;
@@ -66,7 +73,7 @@ function openWebTransport(url, certificateHashes, listener) {
     if (!transport) {
       return listener.handleClosed();
     }
-    Promise.race([receiveDatagrams(transport), transport.closed]).then(listener.handleClosed, listener.handleClosed);
+    Promise.race([receiveDatagrams(transport), transport.closed]).then(handleSessionEnd, handleSessionEnd);
   };
   const request = { url, certificateHashes, handleResult };
   connector.addRequest(request);
@@ -74,10 +81,11 @@ function openWebTransport(url, certificateHashes, listener) {
     send(message) {
       if (writer && pendingCount < MAX_OUTGOING_DATAGRAM_COUNT) {
         pendingCount += 1;
-        writer.write(message).then(() => (pendingCount -= 1), listener.handleClosed);
+        writer.write(message).then(() => (pendingCount -= 1), handleSessionEnd);
       }
     },
     close() {
+      isClosed = true;
       connector.removeRequest(request);
       transport?.close();
     },

@@ -5,6 +5,12 @@ import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
 import { Connector } from "../src/connector.js";
+import { connector as pageConnector, openTunnel } from "../src/tunnels.js";
+
+/** @param {number} failureCount */
+function getThrottleMs(failureCount) {
+  return Math.min(10 * 2 ** (failureCount - 2), 60_000);
+}
 
 /**
  * Retries 4 gateways on one host, or one on each of `hostCount`, which fail for `outageMs`. Returns the delay that Chromium then imposes, and the time
@@ -51,7 +57,7 @@ async function simulateOutage(context, options) {
     await setImmediate();
   }
   clock.mock.restore();
-  const throttleMs = Math.min(10 * 2 ** (failureCount - 2), 60_000);
+  const throttleMs = getThrottleMs(failureCount);
   return { throttleMs, resumeMs: resumeTime - outageMs + throttleMs };
 }
 
@@ -103,6 +109,33 @@ test("gateways that answer only over TCP delay a later failover by less than 1 s
     acceptsWebSocket: () => true,
   });
   assert.ok(throttleMs < 1000, `${throttleMs} ms`);
+});
+
+test("gateways that end their sessions in turn delay a later failover by less than 1 s", async (context) => {
+  let [now, failureCount, isGatewayDown] = [0, 0, false];
+  context.mock.method(performance, "now", () => now);
+  let endSession = () => {};
+  class FakeWebTransport {
+    ready = isGatewayDown ? Promise.reject(new Error(`failure ${++failureCount}`)) : Promise.resolve();
+    closed = new Promise((_, reject) => (endSession = reject));
+    datagrams = { writable: new WritableStream(), readable: new ReadableStream() };
+    close() {}
+  }
+  Object.assign(globalThis, { WebTransport: FakeWebTransport });
+  const listener = { handleOpened() {}, handleMessage() {}, handleClosed() {} };
+  for (let index = 0; index < 12; index++) {
+    for (isGatewayDown of [false, true]) {
+      now += 5000;
+      pageConnector.recordMessage("webtransport");
+      pageConnector.recordFrame();
+      const tunnel = openTunnel(`https://gateway-${index}.invalid/`, [], listener);
+      await setImmediate();
+      endSession();
+      await setImmediate();
+      tunnel.close();
+    }
+  }
+  assert.ok(getThrottleMs(failureCount) < 1000, `${failureCount} failed handshakes`);
 });
 
 test("expected failure: a waiting page connects within 3 s to a restarted gateway without TCP", async (context) => {
