@@ -450,8 +450,7 @@ impl Node for RelayNode {
         due_timers.into_iter().for_each(|(_, id)| self.advance_stream(now, id));
         self.manifest_responder.flush_responses(outbox);
         let utilization = self.capacity.load_meter.recent_utilization();
-        self.endpoint.record_utilization(now.instant, utilization);
-        self.endpoint.raise_send_interval(self.capacity.load_meter.take_catch_up_lateness());
+        self.capacity.update_send_interval(now.instant, &mut self.endpoint);
         self.call_load.record_send_interval(now.instant, self.endpoint.get_send_interval());
         self.call_load.record_utilization(now.instant, utilization, self.viewer_count);
         self.endpoint.advance(now, outbox);

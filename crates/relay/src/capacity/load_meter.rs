@@ -46,6 +46,8 @@ pub struct LoadMeter {
     catch_up_end: Instant,
     /// The time since a turn after which nothing but handshakes was due, without pauses and the catch-up from them.
     busy_duration: Duration,
+    /// The lateness of the latest broadcast that had a turn.
+    lateness: Duration,
     /// The highest values since they were last taken.
     max_busy_duration: Duration,
     max_lateness: Duration,
@@ -92,12 +94,18 @@ impl LoadMeter {
 
     /// Records that a subscriber has waited for `lateness` for its batch. A pause of the process does not count.
     pub fn record_lateness(&mut self, lateness: Duration) {
+        self.lateness = lateness.min(self.busy_duration);
         if self.is_catching_up() {
             let lateness = lateness.min(self.last_turn - self.last_pause_end);
             self.max_catch_up_lateness = self.max_catch_up_lateness.max(lateness);
         } else {
-            self.max_lateness = self.max_lateness.max(lateness.min(self.busy_duration));
+            self.max_lateness = self.max_lateness.max(self.lateness);
         }
+    }
+
+    /// Returns the latest recorded lateness, without what a pause explains.
+    pub fn lateness(&self) -> Duration {
+        self.lateness
     }
 
     /// Returns the highest lateness since the previous call that no pause explains.

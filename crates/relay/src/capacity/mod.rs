@@ -10,6 +10,7 @@
 
 mod balance;
 mod headroom;
+mod join_burst;
 mod load_meter;
 mod survey;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use blindrelay_transport::{Endpoint, Event};
 pub use self::balance::Plan;
 use self::balance::{Balancer, CRITICAL_LOAD, MAX_MOVED_SHARE};
 use self::headroom::{Headroom, ThreadSample};
+use self::join_burst::{BURST_SEND_INTERVAL, JoinBurst};
 pub use self::load_meter::{LoadMeter, Pressure};
 use self::survey::Survey;
 use crate::RelayConfig;
@@ -96,6 +98,7 @@ pub struct Capacity {
     late_update_count: u64,
     saturated_update_count: u64,
     headroom: Headroom,
+    join_burst: JoinBurst,
 }
 
 impl Capacity {
@@ -119,6 +122,7 @@ impl Capacity {
             late_update_count: 0,
             saturated_update_count: 0,
             headroom: Headroom::default(),
+            join_burst: JoinBurst::default(),
         }
     }
 
@@ -140,6 +144,24 @@ impl Capacity {
     /// Returns whether the thread's CPU time limits its viewers.
     pub fn is_thread_limited(&self) -> bool {
         self.is_cpu_bound || self.headroom.viewer_limit().is_some()
+    }
+
+    /// Adapts the send interval of `endpoint` to the thread's recent utilization, or to a burst of joins.
+    pub fn update_send_interval(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        let has_backlog = endpoint.has_handshake_backlog(now);
+        if has_backlog && !self.is_thread_limited() {
+            self.join_burst.record_backlog(now, endpoint.get_send_interval());
+        }
+        let utilization = self.load_meter.recent_utilization();
+        if self.join_burst.explains_utilization(now, self.load_meter.lateness()) {
+            endpoint.record_transient_utilization(now, utilization);
+            if has_backlog {
+                endpoint.raise_send_interval(BURST_SEND_INTERVAL);
+            }
+        } else {
+            endpoint.record_utilization(now, utilization);
+        }
+        endpoint.raise_send_interval(self.load_meter.take_catch_up_lateness());
     }
 
     /// Returns the share of the nearest configured limit that is in use, in millionths.

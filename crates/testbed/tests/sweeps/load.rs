@@ -4,7 +4,7 @@ use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
 
-use crate::SEED_COUNT;
+use crate::{SEED_COUNT, assert_seeds_pass, simulate_judged};
 
 fn create_scenario(duration_s: u32, cluster: &str, viewer_count: u32, remainder: &str) -> Scenario {
     let text = format!(
@@ -283,4 +283,22 @@ fn full_relay_keeps_its_viewers_through_keyframes() {
     assert!(mean_playing_count >= 335, "{mean_playing_count} viewers play:\n{report}");
     assert!(delivered_percent >= 92.0, "{delivered_percent}% of the frames arrive:\n{report}");
     assert!(report.calls.audio.deliveries.steady.delivered_percent >= Some(99.0), "{report}");
+}
+
+/// Two of three relays die. The third holds about 350 viewers, but the handshakes and backlogs keep it busy for 2 s.
+#[test]
+fn last_relay_takes_a_burst_of_resumptions_for_no_overload() {
+    let text = "name = 'survivor'\nseed = 1\nduration_s = 18\ncluster = { relay_count = 3, roster_count = 1 }
+        simulator = { relay_slowdown = 20 }\nmedia.m = { audio_kbps = 32, video_kbps = 1200 }
+        link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }
+        network = { backbone = 's', publisher = 's', clients = { s = 0.5, l = 0.5 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 5, viewer_count = 220 }]
+        event = [{ at_s = 11, action = 'kill', target = 'relay:random', count = 2 }]";
+    assert_seeds_pass(&Scenario::parse(text).unwrap(), SEED_COUNT, |scenario| {
+        let report = simulate_judged(scenario, &FaultConfig::default());
+        for counter in ["video_suspended", "peer_shed"] {
+            assert_eq!(report.counters["relay"].get(counter), None, "{counter}:\n{report}");
+        }
+        report
+    });
 }

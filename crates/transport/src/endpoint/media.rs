@@ -64,6 +64,12 @@ impl Endpoint {
         self.send_interval.record_utilization(now, utilization, self.batched_count);
     }
 
+    /// Like [`record_utilization`](Self::record_utilization), for a `utilization` that includes work which a longer send
+    /// interval would not reduce. It can only shorten the interval.
+    pub fn record_transient_utilization(&mut self, now: Instant, utilization: f64) {
+        self.send_interval.record_transient_utilization(now, utilization, self.batched_count);
+    }
+
     /// Raises the send interval to `min_interval` at once, up to its maximum. It then follows the utilization again.
     pub fn raise_send_interval(&mut self, min_interval: std::time::Duration) {
         self.send_interval.raise_interval(min_interval.as_secs_f64());

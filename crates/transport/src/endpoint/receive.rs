@@ -114,6 +114,11 @@ impl Endpoint {
         self.responder.as_ref().is_some_and(Responder::has_urgent_initiation)
     }
 
+    /// Returns whether the handshakes of viewers wait for longer than a few turns of the owner explain.
+    pub fn has_handshake_backlog(&self, now: Instant) -> bool {
+        self.responder.as_ref().is_some_and(|responder| responder.has_viewer_backlog(now))
+    }
+
     /// Runs the next waiting handshake. If it has a [request](Self::connect_with_request), the response carries what
     /// `answer_request` returns for that, up to [`MAX_ANSWER_LENGTH`](crate::MAX_ANSWER_LENGTH) bytes.
     ///
@@ -127,9 +132,9 @@ impl Endpoint {
             return;
         }
         match responder.accept_initiation(now, local_id, answer_request, &mut self.entropy) {
-            Ok((source, response, link)) => {
+            Ok((source, response, link, copy_count)) => {
                 self.insert_link(State::Responded(link));
-                self.replies.push((source, response));
+                self.replies.extend(std::iter::repeat_n((source, response), copy_count));
             }
             Err(reason) => self.counters.increment(reason),
         }

@@ -8,7 +8,7 @@ use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
 use super::{
     Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH,
-    RefusalHint, ResponsePayload, encode_prologue,
+    RefusalHint, ResponsePayload, TOTAL_COPY_COUNT, encode_prologue,
 };
 use crate::DropReason;
 use crate::cipher::LinkSecrets;
@@ -20,9 +20,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// cause of an early silence, and a queue that of a long one.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(70);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(350);
-/// The handshakes of an endpoint share this many copies in each attempt, which outlast a run of losses on its access
-/// link. More would fill a narrow or overloaded path with responses.
-const TOTAL_COPY_COUNT: usize = 4;
 /// Each of them has this many in its first attempt, so that most of a race's responses arrive together. On an
 /// overloaded path no attempt has more.
 const MIN_FIRST_COPY_COUNT: usize = 2;

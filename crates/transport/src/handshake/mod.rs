@@ -21,6 +21,9 @@ use crate::packet::{ConnectionId, PROTOCOL_VERSION};
 pub const MAX_ANSWER_LENGTH: usize = 520;
 /// A response is at most this many times as long as its initiation, whose source address may be forged.
 const MAX_AMPLIFICATION: usize = 3;
+/// The handshakes of an endpoint share this many copies in each attempt, which outlast a run of losses on its access
+/// link. More would fill a narrow or overloaded path with responses.
+const TOTAL_COPY_COUNT: usize = 4;
 /// The most bytes of a response that are not its answer.
 const RESPONSE_OVERHEAD: usize = 68;
 /// An initiation with a request is padded to this length, which allows an answer of `MAX_ANSWER_LENGTH`.

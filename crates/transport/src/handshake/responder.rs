@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use super::queue::{InitiationKey, InitiationQueue, QueuedInitiation};
 use super::{
     Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, MAX_ANSWER_LENGTH, REFUSAL_ECHO_LENGTH,
-    RESPONSE_OVERHEAD, RefusalHint, ResponsePayload, encode_prologue,
+    RESPONSE_OVERHEAD, RefusalHint, ResponsePayload, TOTAL_COPY_COUNT, encode_prologue,
 };
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
@@ -53,6 +53,16 @@ pub(crate) enum Verdict {
     RefuseViewer(Vec<u8>),
 }
 
+/// The state of a recent initiation.
+enum ResponseState {
+    /// It is queued. `copy_count` of its copies have got no reply, and each permits a response of `max_response_length`.
+    Pending {
+        copy_count: usize,
+        max_response_length: usize,
+    },
+    Sent(Vec<u8>),
+}
+
 fn create_cookie_reply(initiator_id: ConnectionId, cookie: &Cookie) -> Verdict {
     Verdict::Reply([&encode_prefix(PacketType::Cookie, initiator_id)[..], cookie].concat())
 }
@@ -63,8 +73,8 @@ pub(crate) struct Responder {
     rate_limit: RateLimit,
     source_limits: Vec<RateLimit>,
     queue: InitiationQueue,
-    /// The responses to recent initiations by source and ephemeral key, or `None` while one is queued.
-    responses: HashMap<InitiationKey, Option<Vec<u8>>>,
+    /// The responses to recent initiations by source and ephemeral key.
+    responses: HashMap<InitiationKey, ResponseState>,
     response_expiries: VecDeque<(Instant, InitiationKey)>,
     /// Stated in responses, so that initiators can pick the less loaded of two responders.
     pub load: u32,
@@ -137,10 +147,10 @@ impl Responder {
         }
         let key = (source, *ephemeral_key);
         match self.responses.get(&key) {
-            Some(Some(response)) if response.len() <= max_response_length => {
+            Some(ResponseState::Sent(response)) if response.len() <= max_response_length => {
                 return Ok(Verdict::Reply(response.clone()));
             }
-            Some(Some(_)) => return Err(DropReason::MalformedDatagram),
+            Some(ResponseState::Sent(_)) => return Err(DropReason::MalformedDatagram),
             _ => {}
         }
         let is_queued = self.responses.contains_key(&key);
@@ -158,6 +168,11 @@ impl Responder {
             if is_busy && initiation.cookie == Cookie::default() {
                 return Ok(create_cookie_reply(initiation.initiator_id, &self.create_cookie(now, source)));
             }
+            if let Some(ResponseState::Pending { copy_count, max_response_length: length }) =
+                self.responses.get_mut(&key)
+            {
+                *copy_count = (*copy_count + usize::from(max_response_length >= *length)).min(TOTAL_COPY_COUNT);
+            }
             return if is_queued { Ok(Verdict::Queued) } else { Err(DropReason::HandshakeRateExceeded) };
         }
         if self.rate_limit.get_usage(now) > 0.5 {
@@ -174,7 +189,7 @@ impl Responder {
         if !self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE) {
             return Err(DropReason::HandshakeRateExceeded);
         }
-        self.responses.insert(key, None);
+        self.responses.insert(key, ResponseState::Pending { copy_count: 1, max_response_length });
         let Initiation { initiator_id, is_viewer, noise_message, .. } = initiation;
         let noise_message = noise_message.to_vec();
         self.queue
@@ -192,6 +207,11 @@ impl Responder {
         self.queue.has_urgent()
     }
 
+    /// Returns whether a viewer's initiation has waited for `BUSY_QUEUE_DELAY`.
+    pub fn has_viewer_backlog(&self, now: Instant) -> bool {
+        self.queue.get_delay(now, true) >= BUSY_QUEUE_DELAY
+    }
+
     /// Drops the initiations that have waited too long, and returns their number. A repeated one is queued again.
     pub fn expire_initiations(&mut self, now: Instant) -> u64 {
         let mut expired_count = 0;
@@ -202,7 +222,8 @@ impl Responder {
         expired_count
     }
 
-    /// Runs the handshake of the next queued initiation, and returns its source, the response and the link.
+    /// Runs the handshake of the next queued initiation, and returns its source, the response, the link, and how many copies
+    /// of the response to send.
     /// `local_id` is for the new link, and `None` if there is no room for one.
     pub fn accept_initiation(
         &mut self,
@@ -210,12 +231,18 @@ impl Responder {
         local_id: Option<ConnectionId>,
         answer_request: &mut dyn FnMut(&[u8]) -> Vec<u8>,
         entropy: &mut Entropy,
-    ) -> Result<(SocketAddr, Vec<u8>, Box<Link>), DropReason> {
+    ) -> Result<(SocketAddr, Vec<u8>, Box<Link>, usize), DropReason> {
         let initiation = self.queue.pop().ok_or(DropReason::UnexpectedHandshake)?;
         let QueuedInitiation { key, max_response_length, .. } = initiation;
         let (source, _) = key;
         // After a failure, a repeated initiation is queued again.
-        self.responses.remove(&key);
+        let copy_count = match self.responses.remove(&key) {
+            // The initiator's repeats are far apart by now, so each lost response would cost a tenth of P5's bound.
+            Some(ResponseState::Pending { copy_count, .. }) if now >= initiation.arrival + BUSY_QUEUE_DELAY => {
+                copy_count
+            }
+            _ => 1,
+        };
         let responder_id = local_id.ok_or(DropReason::LinkLimitReached)?;
         let pattern = Pattern::NkResponder { identity: &self.identity, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(initiation.initiator_id), entropy);
@@ -231,11 +258,11 @@ impl Responder {
         let noise_message =
             handshake.write_message(&codec::encode(&payload)).map_err(|_| DropReason::UnauthenticatedDatagram)?;
         let response = [&encode_prefix(PacketType::Response, initiation.initiator_id)[..], &noise_message].concat();
-        self.responses.insert(key, Some(response.clone()));
+        self.responses.insert(key, ResponseState::Sent(response.clone()));
         self.response_expiries.push_back((now + RESPONSE_LIFETIME, key));
         let secrets = LinkSecrets::new(handshake.split());
         let link = Link::new(now, &secrets, source, initiation.initiator_id, INITIAL_RTT, false);
-        Ok((source, response, Box::new(link)))
+        Ok((source, response, Box::new(link), copy_count))
     }
 
     /// An IPv6 source is its /64 prefix, since one host commonly has all of it.

@@ -116,3 +116,20 @@ fn crowd_of_viewers_neither_excludes_a_server_nor_wastes_the_few_handshakes() {
         assert!(!responder.has_urgent_initiation(), "at {now:?}");
     }
 }
+
+#[test]
+fn delayed_response_has_a_copy_for_each_unanswered_initiation_of_full_length() {
+    for (repeat_count, removed_length, delay_ms, expected_count) in
+        [(2, 0, 1000, 3), (9, 0, 1000, TOTAL_COPY_COUNT), (0, 0, 1000, 1), (9, 1, 1000, 1), (9, 0, 10, 1)]
+    {
+        let (_, mut responder, initiation) = start_handshake(b"stream");
+        let body = &initiation[PREFIX_LENGTH..];
+        for body in [body].into_iter().chain(std::iter::repeat_n(&body[..body.len() - removed_length], repeat_count)) {
+            assert!(matches!(responder.handle_initiation(Instant::ZERO, SOURCE, body), Ok(Verdict::Queued)));
+        }
+        let (now, local_id) = (Instant::from_micros(delay_ms * 1000), Some(ConnectionId::default()));
+        let (.., copy_count) =
+            responder.accept_initiation(now, local_id, &mut |_| Vec::new(), &mut Entropy::from_seed(2)).unwrap();
+        assert_eq!(copy_count, expected_count, "repeat_count = {repeat_count}, delay_ms = {delay_ms}");
+    }
+}
