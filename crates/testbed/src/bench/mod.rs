@@ -130,7 +130,7 @@ impl BenchArgs {
     fn create_options(&self, scenario_text: String) -> anyhow::Result<Options> {
         let workload =
             Workload { scenario_text, seed: self.seed, viewer_count: self.viewers, is_impaired: !self.no_impairment };
-        let scenario = workload.parse_scenario()?;
+        let mut scenario = workload.parse_scenario()?;
         self.output.check_paths()?;
         OutputArgs { report: self.record.clone(), html: None, json: false }.check_paths()?;
         placement::list_other_cpus(&self.relay_cpus)?;
@@ -159,6 +159,8 @@ impl BenchArgs {
             }
         };
         layout.validate(&scenario)?;
+        // The target `relay:zone` needs the zones that the layout implies.
+        scenario.cluster.zone_count = layout.create_topology(&scenario).zone_count;
         Ok(Options {
             workload,
             scenario,
@@ -219,4 +221,12 @@ pub(crate) fn convert_result(result: anyhow::Result<anyhow::Result<ExitCode>>) -
 /// Runs `bench` or `bench merge`. Call it on the main thread of a binary that also mounts [`run_worker`].
 pub fn run(arguments: &BenchArgs) -> ExitCode {
     convert_result(arguments.run_command())
+}
+
+#[test]
+fn fault_targets_know_that_each_host_is_a_zone() {
+    let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"].map(String::from).into();
+    let args = BenchArgs { shard: Some((0, 3)), hosts, publisher_host: true, base_port: 7400, ..BenchArgs::default() };
+    let text = "name = 'zones'\nseed = 1\nduration_s = 5\ncluster = { relay_count = 6, roster_count = 1 }";
+    assert_eq!(args.create_options(text.into()).unwrap().scenario.cluster.zone_count, 2);
 }
