@@ -65,6 +65,14 @@ fn viewers_resume_when_they_fill_the_last_relay_of_their_zone() {
 }
 
 #[test]
+#[should_panic(expected = "audio resumes late")]
+fn audio_resumes_through_the_narrow_link_of_a_dead_zone() {
+    for report in simulate_seeds(include_str!("known-issues/dead-zone.toml")) {
+        assert!(report.viewers.total.resume_ms.max <= Some(3000), "audio resumes late:\n{report}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "P5 is violated")]
 fn viewers_on_distant_links_keep_p5() {
     assert_p5_holds(simulate_seeds(include_str!("../../../scenarios/far-links.toml")));

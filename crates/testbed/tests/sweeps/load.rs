@@ -302,3 +302,18 @@ fn last_relay_takes_a_burst_of_resumptions_for_no_overload() {
         report
     });
 }
+
+/// The host withholds the thread's CPU for 100 of every 250 ms, which leaves the time for about 210 viewers.
+#[test]
+#[should_panic(expected = "viewers play")]
+fn full_relay_on_a_contended_host_keeps_half_of_the_viewers_that_fit() {
+    let format_pause = |index| {
+        format!("{{ at_s = {}, action = 'pause', target = 'relay:all', duration_s = 0.1 }}", f64::from(index) / 4.0)
+    };
+    let events = format!("event = [{}]", Vec::from_iter((64..128).map(format_pause)).join(", "));
+    for seed in 1..=20 {
+        let report = simulate_slow_relay(seed, 35, "ramp_s = 10, viewer_count = 600", &events);
+        let playing_counts: Vec<_> = (22..32).map(|time_s| get_playing_count(&report, time_s)).collect();
+        assert!(playing_counts.iter().all(|count| *count >= 105), "{playing_counts:?} viewers play");
+    }
+}
