@@ -329,6 +329,8 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-invite-outlives-relay-limit](bug-invite-outlives-relay-limit.md) | A source does not ask its invite's last relay (open) |
 | [bug-call-returns-to-forging-relay](bug-call-returns-to-forging-relay.md) | A call stayed at a forging relay, and then returned to it |
 | [bug-joiners-wait-behind-readmission](bug-joiners-wait-behind-readmission.md) | Joiners waited behind the whole audience after a publisher's restart |
+| [bug-join-burst-taken-for-overload](bug-join-burst-taken-for-overload.md) | A zone's last relay took its new viewers for an overload |
+| [bug-zone-target-ignores-hosts](bug-zone-target-ignores-hosts.md) | `relay:zone` hit random relays, which hid the cost of a dead zone (open) |
 | [bug-peak-failures](bug-peak-failures.md) | Failures at the peak take over 3 s (open) |
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited (partly open) |
 | [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio (partly open) |

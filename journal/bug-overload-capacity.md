@@ -102,4 +102,4 @@ Call setups at 1.2 times the limit stay below 3 s. The collapse with [200,000 vi
 - `calls_lengthen_their_bundles_before_a_full_thread_refuses_viewers`, `full_thread_suspends_video_and_sheds_only_while_its_batches_are_late` and
   `limit_does_not_grow_while_video_is_suspended` in the relay
 - `everyone_plays_within_3_s_of_the_end_of_a_twofold_network_overload` and `fifteen_calls_a_second_start_in_a_full_network` in `sweeps`
-- Expected to fail: `viewers_join_during_a_twofold_network_overload`
+- Expected to fail: `viewers_join_during_a_twofold_network_overload` and `full_relay_on_a_contended_host_keeps_half_of_the_viewers_that_fit`

@@ -45,9 +45,9 @@ carries the stream for about 15. Its queue then stalls the survivor's own stream
 
 **Test.** `viewers_resume_when_they_fill_the_last_relay_of_their_zone` is expected to fail. Its smaller scenario misses P5 on 8 of 8 seeds.
 
-## A whole zone's outage at the night's load
+## Three relays' death at the night's load
 
-`zoned-night-outage` kills a zone's three relays for 5 s. `308416a` and `93cfacc` alternated on a guest with 32 vCPUs:
+`zoned-night-outage` was meant to kill a zone's three relays for 5 s, but [killed two of one zone and one of another](bug-zone-target-ignores-hosts.md). `308416a` and `93cfacc` alternated on a guest with 32 vCPUs:
 
 | Figure | 0.2.0 | Fixed |
 | --- | --- | --- |
@@ -58,4 +58,4 @@ carries the stream for about 15. Its queue then stalls the survivor's own stream
 | The vCPUs waited, s | 12, 4, 1 | 105, 4, 15 |
 | Generator's lag at p99, ms | 5, 4, 4 | 10, 6, 6 |
 
-So this is a regression. Its cause was not traced, and it has no test. The relays' higher CPU cost is the first lead.
+This regression is [fixed](bug-join-burst-taken-for-overload.md), apart from the relays' [CPU cost](cost-of-fixes.md).
