@@ -306,6 +306,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-hostile-relay-holds-viewers](bug-hostile-relay-holds-viewers.md) | A relay that serves badly keeps its viewers (open) |
 | [bug-isolated-relay-takes-uplink](bug-isolated-relay-takes-uplink.md) | One cut-off relay degraded a broadcast on a thin uplink (partly open) |
 | [bug-narrow-ingest-relay](bug-narrow-ingest-relay.md) | An ingest relay with a narrow link was not replaced (partly open) |
+| [bug-drain-on-narrow-link](bug-drain-on-narrow-link.md) | A relay's drain cost viewers on narrow links seconds of video |
 | [bug-poll-in-cut-off-zone](bug-poll-in-cut-off-zone.md) | Waiting viewers polled their relay's cut-off zone |
 | [bug-waiting-viewers-leave-zone](bug-waiting-viewers-leave-zone.md) | Waiting viewers leave a zone that has the stream (partly open) |
 | [bug-waiting-viewers-miss-neighbor](bug-waiting-viewers-miss-neighbor.md) | Waiting viewers need 9 s to find a neighbor with the stream |

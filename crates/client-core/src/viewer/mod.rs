@@ -249,6 +249,9 @@ impl ViewerNode {
                     {
                         self.connection.endpoint.send(link, &Message::ReceiveRate(rate as u32));
                     }
+                    if let Some(previous) = self.media_link {
+                        self.relay_monitor.unsubscribe_draining_link(previous, &mut self.connection);
+                    }
                     self.send_subscription(link);
                     self.send_key_cursor(link);
                 }

@@ -8,7 +8,8 @@ use blindrelay_proto::timeouts::{
     MAX_SEND_INTERVAL, VIEWER_KEY_TIMEOUT, VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT,
 };
 use blindrelay_proto::{Bundle, Instant, Now};
-use blindrelay_session::{FailoverReason, RelaySelector, SelectorPolicy, StreamMonitor, VideoNeed};
+use blindrelay_session::message::Message;
+use blindrelay_session::{FailoverReason, MessageEndpoint, RelaySelector, SelectorPolicy, StreamMonitor, VideoNeed};
 use blindrelay_transport::LinkId;
 
 use crate::relay_connection::RelayConnection;
@@ -64,6 +65,8 @@ pub struct RelayMonitor {
     keyframe_deadline: Option<Instant>,
     /// Set by the first bundle that lacks a keyframe: until when a keyframe replaces it as the start of the join.
     backfill_deadline: Option<Instant>,
+    /// The bytes per second that two subscriptions to the highest rendition need.
+    overlap_rate: f64,
 }
 
 impl RelayMonitor {
@@ -78,6 +81,7 @@ impl RelayMonitor {
             last_supplier: None,
             oldest_deferred: None,
             signal_link: None,
+            overlap_rate: 0.0,
             stale_links: BTreeSet::new(),
             keyframe_deadline: Some(now + KEYFRAME_TIMEOUT),
             backfill_deadline: None,
@@ -217,6 +221,7 @@ impl RelayMonitor {
             self.source_lost_since = None;
             self.last_supplier = Some(link);
             connection.selector.set_trial_rate(get_trial_rate(bundle));
+            self.overlap_rate = get_overlap_rate(bundle);
         }
         let delivery = self.stream.record_bundle(now, link, bundle, &mut connection.selector);
         if self.keyframe_deadline.take().is_some() {
@@ -321,6 +326,22 @@ impl RelayMonitor {
         let Some(best_link) = best_link else { return false };
         self.signal_link.replace(best_link).is_some_and(|previous_link| previous_link != best_link)
     }
+
+    /// Ends the subscription on `link` if its relay drains and the own link may lack room for the successor's copy too.
+    /// The successor would take that congestion for a narrow link, and omit the video.
+    pub fn unsubscribe_draining_link(&self, link: LinkId, connection: &mut RelayConnection) {
+        if connection.selector.is_draining(link)
+            && connection.endpoint.get_status(link).is_some_and(|status| status.receive_rate < self.overlap_rate)
+        {
+            connection.endpoint.send(link, &Message::Unsubscribe);
+        }
+    }
+}
+
+fn get_overlap_rate(bundle: &Bundle<'_>) -> f64 {
+    let mut rates_kbps = bundle.layers.iter().map(|layer| f64::from(layer.kbps));
+    let base_kbps = rates_kbps.next().unwrap_or(0.0);
+    2.0 * (base_kbps + rates_kbps.fold(0.0, f64::max)) * TRIAL_HEADROOM * 1000.0 / 8.0
 }
 
 /// Returns the bytes per second that a trial needs for the stream of `bundle`.

@@ -302,7 +302,7 @@ impl Broadcast {
                     context.endpoint.send(link, &content.create_receipt(&start));
                 }
             }
-            (Parent | Child, Message::Unsubscribe) => {
+            (Parent | Child | Viewer, Message::Unsubscribe) => {
                 if let Some(content) = &mut self.content {
                     content.fanout.unsubscribe(link);
                 }

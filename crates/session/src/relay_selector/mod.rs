@@ -179,6 +179,12 @@ impl RelaySelector {
         self.trial_rate = Some(rate);
     }
 
+    /// Returns whether the relay of `link` has announced its shutdown.
+    pub fn is_draining(&self, link: LinkId) -> bool {
+        self.find_index(link)
+            .is_some_and(|index| matches!(self.links[index].departure, Some((FailoverReason::Draining, _))))
+    }
+
     /// Declares that the relays send no media to the owner, as for a publisher. A silence is then judged by more pings.
     pub fn set_sending_only(&mut self) {
         self.is_sending_only = true;

@@ -2,6 +2,7 @@
 
 mod bitrate;
 mod live_audio;
+mod narrow_drain;
 mod narrow_ingest;
 mod network;
 mod outages;
