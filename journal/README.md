@@ -159,6 +159,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-missing-keyframe-requests](bug-missing-keyframe-requests.md) | Video stayed undecodable for want of a keyframe request |
 | [bug-missing-sequence-header](bug-missing-sequence-header.md) | A joiner of MPEG-2 video lacked the sequence header |
 | [bug-pause-splits-renditions](bug-pause-splits-renditions.md) | At low frame rates, a change of rendition repeats a picture |
+| [bug-intermittent-last-picture-test](bug-intermittent-last-picture-test.md) | A test failed whenever its clip ended at the end of a packet |
 | [bug-multicast-input-loses-bursts](bug-multicast-input-loses-bursts.md) | A multicast input lost large bursts |
 | [bug-node-ignores-new-port](bug-node-ignores-new-port.md) | A node stayed on its old port and reported `serving` |
 | [bug-node-reverts-copied-manifest](bug-node-reverts-copied-manifest.md) | A node overwrote a manifest that was being copied to it |

@@ -34,7 +34,7 @@ pub struct WatchOptions {
     /// Prefer the relays of this zone
     #[arg(long, value_parser = parse_label)]
     zone: Option<String>,
-    /// Take no higher rendition of the video than this; 1 is the lowest [default: the best that the link carries]
+    /// Take no higher rendition of the video than this, unless only higher ones are left; 1 is the lowest [default: the best that the link carries]
     #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u8).range(1..=7))]
     max_rendition: Option<u8>,
     #[command(flatten)]

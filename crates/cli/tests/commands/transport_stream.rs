@@ -19,6 +19,24 @@ fn encode_source(workspace: &Workspace, duration_s: u32) -> Vec<String> {
     decode_pictures(workspace, "source.ts")
 }
 
+/// Removes each last picture of `source.ts` that may fill its last packet, and returns the hashes of the others.
+/// A UDP input has no end, so it cannot tell such a picture from a truncated one, and waits for its successor.
+fn trim_source(workspace: &Workspace, mut hashes: Vec<String>) -> Vec<String> {
+    /// An adaptation field with flags and a clock reference has this length without stuffing.
+    const MAX_UNSTUFFED_FIELD_LENGTH: u8 = 7;
+    loop {
+        let source = std::fs::read(workspace.get_path("source.ts")).unwrap();
+        let packet = source.chunks(188).rfind(|packet| [packet[1] & 0x1f, packet[2]] == [1, 0]).unwrap();
+        if packet[3] & 0x20 != 0 && packet[4] > MAX_UNSTUFFED_FIELD_LENGTH {
+            return hashes;
+        }
+        workspace.write_file("untrimmed.ts", source);
+        let arguments = format!("-y -i untrimmed.ts -c copy -frames:v {} source.ts", hashes.len() - 1);
+        workspace.spawn_ffmpeg(&arguments).assert_exit(0);
+        hashes = decode_pictures(workspace, "source.ts");
+    }
+}
+
 /// Returns the hashes of the pictures of the file `name`, and asserts that its audio and video have no error.
 #[track_caller]
 fn decode_pictures(workspace: &Workspace, name: &str) -> Vec<String> {
@@ -54,7 +72,7 @@ fn joiner_gets_no_decoder_error_from_an_encoder_with_default_datagrams() {
         return;
     }
     let (cluster, port) = (Cluster::start(1, 1), Port::reserve());
-    let expected = encode_source(&cluster, 10);
+    let expected = trim_source(&cluster, encode_source(&cluster, 10));
     let input = format!("udp://127.0.0.1:{}", port.number);
     let mut encoder = cluster.spawn_ffmpeg(&format!("-re -i source.ts -c copy -f mpegts {input}"));
     std::thread::sleep(Duration::from_millis(700));

@@ -54,7 +54,7 @@ impl Viewer {
     }
 
     /// Limits the video to the rendition with this [`number`](Rendition::number), from its next keyframe on. `Some(0)`
-    /// stops the video, and `None` removes the limit.
+    /// stops the video, and `None` removes the limit. If only higher renditions are left, the viewer gets the lowest.
     pub async fn set_max_rendition(&self, rendition: Option<u8>) -> Result<(), Error> {
         self.0.call(move |node, _| node.set_max_rendition(rendition)).await
     }
