@@ -3,6 +3,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 #![warn(clippy::exhaustive_enums)]
 
+mod bitrate;
 mod call;
 mod manifest_download;
 mod publisher;

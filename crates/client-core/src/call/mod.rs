@@ -226,9 +226,10 @@ impl CallNode {
             self.sender.renditions.record_other_frame(now.instant, payload_length);
         }
         let counter = self.session.seal_frame(now, frame)?;
+        let sealed_length = self.session.get_last_sealed_length();
+        self.sender.encoder_rate.record_frame(now.instant, sealed_length.saturating_sub(payload_length));
         if self.has_blocking_input {
             let is_link_full = self.get_link_backlog(now.instant) > FULL_LINK_BACKLOG;
-            let sealed_length = self.session.get_last_sealed_length();
             self.sender.window.record_frame(now.instant, counter, track, sealed_length, is_link_full);
         }
         self.sender.record_frame(now.instant, track, payload_length, &mut self.session);

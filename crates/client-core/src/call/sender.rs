@@ -14,6 +14,7 @@ use super::data_pacing::DataPacing;
 use super::renditions::RenditionSelector;
 use super::send_window::SendWindow;
 use super::standby_probe::Shortfall;
+use crate::bitrate::EncoderRate;
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
@@ -43,6 +44,7 @@ const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
 
 pub struct MediaSender {
     pub renditions: RenditionSelector,
+    pub encoder_rate: EncoderRate,
     /// It has frames only if the input is blocking.
     pub window: SendWindow,
     outgoing: Outgoing,
@@ -69,6 +71,7 @@ impl MediaSender {
         Self {
             outgoing: Outgoing::new(stream, MIN_BUNDLE_INTERVAL),
             renditions: RenditionSelector::default(),
+            encoder_rate: EncoderRate::default(),
             window: SendWindow::default(),
             data_pacing: DataPacing::default(),
             path_rate: None,
@@ -187,6 +190,7 @@ impl MediaSender {
         self.replace_link(Some(link));
         self.path_rate = None;
         self.peer_rate = None;
+        self.encoder_rate.clear_history();
         // The audio may still wait in the queues of the previous path.
         let start = Start::Recent(MAX_REPLAY_DURATION.as_millis() as u16);
         self.outgoing.fanout.subscribe_from_next_keyframe(now, link, start);
@@ -286,7 +290,11 @@ impl MediaSender {
     pub fn update_bitrate(&mut self, now: Instant, connection: &RelayConnection) -> Option<u64> {
         let path_rate = self.outgoing.fanout.get_media_rate(self.link?, &connection.endpoint)?.min(self.peer_rate?);
         self.path_rate = Some(path_rate);
-        self.outgoing.update_bitrate(now, path_rate)
+        let status = connection.endpoint.get_status(self.link?)?;
+        // While the link is congested, `path_rate` follows the offered rate down, far below what the link carries.
+        let link_rate = status.get_media_rate().min(self.peer_rate?);
+        let rate = self.encoder_rate.update_rate(now, link_rate, status.is_rate_measured, path_rate);
+        self.outgoing.update_bitrate(now, rate)
     }
 
     pub fn advance(&mut self, now: Instant, session: &mut CallSession, connection: &mut RelayConnection) {

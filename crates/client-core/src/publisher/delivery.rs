@@ -8,6 +8,9 @@ use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::DELIVERY_TIMEOUT;
 use blindrelay_session::receipt::{FrameCounts, Receipt};
 use blindrelay_session::{Hold, get_cache_share};
+use blindrelay_transport::LinkStatus;
+
+use crate::bitrate::EncoderRate;
 
 /// A receipt is requested at this interval while bundles are unconfirmed.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,9 +26,6 @@ const FULL_WINDOW_BACKLOG: Duration = Duration::from_millis(600);
 /// An uplink counts as saturated for `SATURATION_DURATION` after a receipt that leaves a bundle of this age unconfirmed.
 const SATURATED_AGE: Duration = Duration::from_secs(1);
 const SATURATION_DURATION: Duration = Duration::from_secs(4);
-/// A train that fits a shaper's bucket inflates the link's rate until the bucket is empty. So an estimate counts only
-/// once it has lasted this long.
-const RATE_HOLD_DURATION: Duration = Duration::from_secs(3);
 /// Above the bytes that sealing adds to a payload.
 const FRAME_OVERHEAD: usize = 64;
 
@@ -80,8 +80,7 @@ pub struct DeliveryTracker {
     /// The time over which they were confirmed, with the same decay.
     confirmed_duration_s: f64,
     last_receipt: Instant,
-    /// The link's rates within `RATE_HOLD_DURATION` that no later one is below, with the time when each last applied.
-    link_rates: VecDeque<(Instant, f64)>,
+    encoder_rate: EncoderRate,
     sealed_counts: FrameCounts,
     settled_counts: FrameCounts,
     last_request: Instant,
@@ -98,6 +97,7 @@ pub struct DeliveryTracker {
 impl DeliveryTracker {
     /// Records a sealed frame of the open bundle.
     pub fn record_frame(&mut self, now: Instant, frame: &OutgoingFrame, mode: InputMode) {
+        self.encoder_rate.record_frame(now, FRAME_OVERHEAD);
         self.sealed_counts[usize::from(frame.get_layer())] += 1;
         self.open_length += frame.get_content_length() + FRAME_OVERHEAD;
         self.hold.record_frame(now, mode);
@@ -169,14 +169,11 @@ impl DeliveryTracker {
         self.sealed_counts.iter().sum::<u64>() - self.settled_counts.iter().sum::<u64>()
     }
 
-    /// Records the link's present `link_rate`. Returns its recent minimum, or the confirmed bytes per second if those are
-    /// fewer and the uplink is saturated.
-    pub fn estimate_rate(&mut self, now: Instant, link_rate: f64) -> f64 {
-        while self.link_rates.pop_back_if(|(_, rate)| *rate >= link_rate).is_some() {}
-        self.link_rates.push_back((now, link_rate));
-        while self.link_rates.pop_front_if(|(time, _)| *time + RATE_HOLD_DURATION < now).is_some() {}
-        let rate = self.link_rates.front().map_or(link_rate, |(_, rate)| *rate);
-        if now < self.saturation_end { rate.min(self.confirmed_length / self.confirmed_duration_s) } else { rate }
+    /// Returns the payload bytes per second for a link with `status`. On a saturated uplink the confirmed rate limits them.
+    pub fn estimate_rate(&mut self, now: Instant, status: &LinkStatus) -> f64 {
+        let is_saturated = now < self.saturation_end;
+        let max_rate = if is_saturated { self.confirmed_length / self.confirmed_duration_s } else { f64::INFINITY };
+        self.encoder_rate.update_rate(now, status.get_media_rate(), status.is_rate_measured, max_rate)
     }
 
     pub fn has_unconfirmed_end(&self) -> bool {

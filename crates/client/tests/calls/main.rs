@@ -1,5 +1,6 @@
 //! Call parties and relays on virtual time.
 
+mod bitrate;
 mod blocking_input;
 mod network;
 mod outages;

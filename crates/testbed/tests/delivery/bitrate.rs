@@ -1,4 +1,4 @@
-//! The `Bitrate` events of a publisher behind a token bucket, whose trains arrive at the line rate.
+//! The `Bitrate` events of a publisher behind a narrow uplink. The trains of a token bucket arrive at the line rate.
 
 use blindrelay_client::node::{InputMode, PublisherEvent, PublisherState};
 use blindrelay_client::{LinkProfile, QueueKind};
@@ -54,4 +54,51 @@ fn later_bitrates_stay_near_the_rate_of_a_token_bucket() {
 fn first_bitrate_fits_the_uplink() {
     let kbps = list_bitrates(16_000.0, 1)[0];
     assert!(kbps <= UPLINK_KBPS, "the first bitrate is {kbps} kbit/s");
+}
+
+/// Sends 60 s of live audio and video whose payloads add up to the last event. Returns the percentage of the pictures
+/// after the first 15 s that reach a relay, and the kbit/s of the last event.
+fn follow_bitrate(uplink: LinkProfile, seed: u64) -> (usize, usize) {
+    const PICTURE_COUNT: usize = 1500;
+    // `first_bitrate_fits_the_uplink` covers the start.
+    const START_INDEX: usize = 375;
+    let count_pictures =
+        |network: &Network| network.count_arrived_frames() as usize - network.count_arrived_base_frames();
+    let mut network = Network::new(1, uplink, seed);
+    while network.publisher.node().get_status(network.now).state != PublisherState::Live {
+        network.run_step(None);
+    }
+    let (mut kbps, mut needs_keyframe, mut start_count) = (200, false, 0);
+    for index in 0..PICTURE_COUNT {
+        if index == START_INDEX {
+            start_count = count_pictures(&network);
+        }
+        while let Some(event) = network.publisher.node_mut().poll_event() {
+            needs_keyframe |= matches!(event, PublisherEvent::KeyframeRequested);
+            if let PublisherEvent::Bitrate { bits_per_second } = event {
+                kbps = bits_per_second as usize / 1000;
+            }
+        }
+        let is_keyframe = std::mem::take(&mut needs_keyframe) || index.is_multiple_of(25);
+        let audio = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
+        let payload = vec![0; (kbps * 5).saturating_sub(2 * audio.payload.len())].into();
+        let picture = Frame { track: Track::Video, is_keyframe, payload };
+        for frames in [vec![audio.clone().into(), picture.into()], vec![audio.into()]] {
+            _ = network.publisher.node_mut().send_input(network.now, frames, InputMode::Live);
+            (0..20).for_each(|_| network.run_step(None));
+        }
+    }
+    (0..1000).for_each(|_| network.run_step(None));
+    ((count_pictures(&network) - start_count) * 100 / (PICTURE_COUNT - START_INDEX), kbps)
+}
+
+#[test]
+fn video_at_the_reported_rate_fits_a_narrow_uplink() {
+    for (rate_kbps, seed) in [300, 500, 1000].into_iter().flat_map(|rate| (1..=3).map(move |seed| (rate, seed))) {
+        let uplink =
+            LinkProfile { bandwidth_kbps: rate_kbps as f64, rtt_ms: 20.0 * seed as f64, ..LinkProfile::default() };
+        let (arrived_percent, kbps) = follow_bitrate(uplink, seed);
+        let is_expected = arrived_percent >= 99 && kbps >= rate_kbps * 45 / 100;
+        assert!(is_expected, "{arrived_percent}% arrived at {kbps} of {rate_kbps} kbit/s");
+    }
 }

@@ -1,0 +1,66 @@
+//! The rate that `Bitrate` events state. journal/bug-bitrate-loses-video.md has the measurements behind the constants.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::{BitrateEstimator, Instant};
+
+/// The share of a bottleneck for sealed frames. The rest covers bundle headers, partly filled packets and keyframes.
+const MAX_UTILIZATION: f64 = 0.8;
+/// The share of a bottleneck that is reported however large the overhead of the frames is.
+const MIN_PAYLOAD_SHARE: f64 = 0.25;
+/// A new link assumes more bytes per second than this, so a lower rate shows a bottleneck.
+const MIN_ASSUMED_RATE: f64 = 200_000.0;
+/// So does a rate below this share of the previous one.
+const DECREASE_RATIO: f64 = 0.9;
+/// A train that fits a shaper's bucket inflates the link's rate. So at `t` after any rate, the estimate is at most that
+/// rate doubled `(t / GROWTH_S)²` times, until `t` is `HISTORY_DURATION`.
+const GROWTH_S: f64 = 10.0;
+const HISTORY_DURATION: Duration = Duration::from_secs(30);
+/// Rates within this factor share an entry of `min_rates`, which bounds its length.
+const RATE_RESOLUTION: f64 = 1.02;
+
+/// Derives from a path's rate the payload that an encoder can send without losing video. Rates are in bytes per second.
+#[derive(Default)]
+pub struct EncoderRate {
+    overhead: BitrateEstimator,
+    /// The path's rates within `HISTORY_DURATION` that no later one is below, with the time when each last applied.
+    min_rates: VecDeque<(Instant, f64)>,
+    /// When the path last showed a bottleneck.
+    bottleneck_time: Option<Instant>,
+}
+
+impl EncoderRate {
+    /// Counts a frame to which padding and sealing have added `overhead_length` bytes.
+    pub fn record_frame(&mut self, now: Instant, overhead_length: usize) {
+        self.overhead.record_frame(now, overhead_length);
+    }
+
+    /// Forgets the rates of the previous path.
+    pub fn clear_history(&mut self) {
+        self.min_rates.clear();
+    }
+
+    /// Records `path_rate`, which `is_measured` if it is known to be near a bottleneck. Returns the payload rate of at
+    /// most `max_rate` of it. `max_rate` does not affect later results.
+    pub fn update_rate(&mut self, now: Instant, path_rate: f64, is_measured: bool, max_rate: f64) -> f64 {
+        let has_decreased = self.min_rates.back().is_some_and(|(_, rate)| path_rate < rate * DECREASE_RATIO);
+        if is_measured || has_decreased || path_rate.min(max_rate) < MIN_ASSUMED_RATE {
+            self.bottleneck_time = Some(now);
+        }
+        while self.min_rates.pop_back_if(|(_, rate)| *rate >= path_rate).is_some() {}
+        match self.min_rates.back_mut() {
+            Some((time, rate)) if path_rate < *rate * RATE_RESOLUTION => *time = now,
+            _ => self.min_rates.push_back((now, path_rate)),
+        }
+        while self.min_rates.pop_front_if(|(time, _)| *time + HISTORY_DURATION < now).is_some() {}
+        let get_limit = |(time, rate): &(Instant, f64)| rate * ((now - *time).as_secs_f64() / GROWTH_S).powi(2).exp2();
+        let rate = self.min_rates.iter().map(get_limit).fold(max_rate, f64::min);
+        // Without a bottleneck the link's rate is a lower bound, which grows only when the media fills it.
+        if self.bottleneck_time.is_none_or(|time| time + HISTORY_DURATION < now) {
+            return rate;
+        }
+        let overhead_rate = f64::from(self.overhead.get_kbps()) * 125.0;
+        (rate * MAX_UTILIZATION - overhead_rate).max(rate * MIN_PAYLOAD_SHARE)
+    }
+}
