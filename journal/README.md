@@ -268,6 +268,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-false-overload](bug-false-overload.md) | Narrow links and short outages counted as overloads |
 | [bug-all-relays-draining](bug-all-relays-draining.md) | A publisher stopped sending while all relays were draining |
 | [bug-bitrate-behind-shaper](bug-bitrate-behind-shaper.md) | Behind a token bucket, `Bitrate` exceeded the uplink |
+| [bug-bitrate-loses-video](bug-bitrate-loses-video.md) | An encoder that followed `Bitrate` lost most of its video |
 | [bug-timeout-shrinks-with-round-trip](bug-timeout-shrinks-with-round-trip.md) | A publisher left a healthy relay when its round trip fell |
 | [bug-redundancy-displaces-admissions](bug-redundancy-displaces-admissions.md) | Redundancy filled a narrow uplink during a crowd |
 | [bug-relay-limits](bug-relay-limits.md) | Limits refused viewers that fitted, or were exceeded |

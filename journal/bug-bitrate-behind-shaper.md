@@ -8,7 +8,7 @@
 reported those peaks.
 
 **Fix.** The event states the least rate of the last 3 s, and on a saturated uplink at most the rate that the relay has confirmed.
-The cost is that it rises 3 s later.
+The cost is that it rises 3 s later. [A limit on its growth](bug-bitrate-loses-video.md) has since replaced the 3 s.
 
 **Test.** `later_bitrates_stay_near_the_rate_of_a_token_bucket`.
 

@@ -101,7 +101,7 @@ pub enum CallEvent {
     KeyframeRequested,
     /// The media rate to send: what the path to the other party carries.
     Bitrate {
-        /// The estimate, after headers and repair.
+        /// The estimate for the payloads of all tracks together.
         bits_per_second: u64,
     },
     /// The call now passes through another relay.

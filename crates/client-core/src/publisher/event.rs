@@ -55,7 +55,7 @@ pub enum PublisherEvent {
     KeyframeRequested,
     /// The media that the link to the relay carries. Until the media has filled a token-bucket shaper, it can be too high.
     Bitrate {
-        /// The estimate, after headers and repair.
+        /// The estimate for the payloads of all tracks together.
         bits_per_second: u64,
     },
 }
