@@ -14,7 +14,10 @@ If the credential list was lost too, the files equaled those of a new organizati
 `organization create` writes `organization.first-version`, which contains its own birth time, and the first signature deletes it. An empty credential list as that evidence
 was rejected, since a backup from directly after the creation would have it. Such a backup still passes on a file system without birth times, or as a disk snapshot.
 
-**Cost.** Whoever issues credentials or copies the key before the first manifest must pass `--first-version`.
+A model tester of that fix restored an old key over a new one, and kept a directory whose key had signed only from a copy. Both passed for new, so the file now names
+the public key, and expires after a day (`first_version_marker_is_invalid_for_another_key_or_after_a_day`).
+
+**Cost.** Whoever issues credentials, copies the key or waits for a day before the first manifest must pass `--first-version`.
 
 **Tests.** `sign_refuses_a_missing_manifest_of_an_organization_in_use` and `only_the_directory_of_a_new_organization_signs_a_first_manifest_and_only_once`.
 `new_roster_accepts_a_data_loss_after_every_manifest_was_lost` shows the remedy that the error names.

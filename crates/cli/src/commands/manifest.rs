@@ -70,7 +70,7 @@ pub struct SignOptions {
     /// Allow a change to the roster nodes' keys, number or order; the nodes that leave must be stopped first
     #[arg(long)]
     change_roster: bool,
-    /// Confirm that the organization has never had a manifest, although its key was copied or has issued credentials
+    /// Confirm that the organization has never had a manifest, although its key was copied, is a day old or has issued credentials
     #[arg(long, conflicts_with = "change_roster")]
     first_version: bool,
     #[command(flatten)]
@@ -104,7 +104,7 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     let hosts = hosts.map_err(|cause| failure!(InvalidInput, "{:?}: {cause}", options.hosts))?;
     let manifest = create_manifest(hosts, options.valid_for);
     let mut authority = Authority::open(context, &options.authority)?;
-    let marker = FirstVersionMarker::for_key(&options.authority.key.organization);
+    let marker = FirstVersionMarker::for_key(&options.authority.key.organization, authority.key.public_key());
     let is_new = marker.is_valid() && authority.credentials.entries.is_empty();
     if let Some(previous) = authority.manifest() {
         check_roster_change(context, previous, &manifest, options.change_roster)?;

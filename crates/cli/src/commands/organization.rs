@@ -29,11 +29,10 @@ pub enum OrganizationCommand {
 impl OrganizationCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         let Self::Create { output, encryption } = self;
-        let organization = create_organization(&output, &encryption)?.public_key().to_string();
-        let marker = FirstVersionMarker::for_key(&output);
-        if !marker.is_valid()
-            && let Err(cause) = marker.create_file()
-        {
+        let public_key = create_organization(&output, &encryption)?.public_key();
+        let organization = public_key.to_string();
+        let marker = FirstVersionMarker::for_key(&output, public_key);
+        if let Err(cause) = marker.create_file() {
             context.output.print_warning(format_args!(
                 "the first `manifest sign` needs --first-version, because {:?} cannot be created: {cause}",
                 marker.path

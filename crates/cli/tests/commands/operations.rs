@@ -140,6 +140,24 @@ fn only_the_directory_of_a_new_organization_signs_a_first_manifest_and_only_once
 }
 
 #[test]
+fn first_version_marker_is_invalid_for_another_key_or_after_a_day() {
+    let cluster = Cluster::create(1, 1);
+    let exit_codes = [false, true].map(|is_key_restored| {
+        let operator = crate::support::Workspace::new();
+        operator.write_file("hosts.txt", cluster.read_file("hosts.txt"));
+        operator.run_command("organization create");
+        if is_key_restored {
+            operator.write_file("organization.key", cluster.read_file("organization.key"));
+        } else {
+            let marker = std::fs::File::open(operator.get_path("organization.first-version")).unwrap();
+            marker.set_modified(std::time::SystemTime::now() - std::time::Duration::from_secs(25 * 3600)).unwrap();
+        }
+        operator.run_to_exit("manifest sign hosts.txt").0
+    });
+    assert_eq!(exit_codes, [2, 2]);
+}
+
+#[test]
 fn new_roster_accepts_a_data_loss_after_every_manifest_was_lost() {
     let mut cluster = Cluster::create(1, 1);
     cluster.roster[0].workspace.run_command("roster --accept-data-loss");
