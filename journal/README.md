@@ -335,6 +335,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-join-burst-taken-for-overload](bug-join-burst-taken-for-overload.md) | A zone's last relay took its new viewers for an overload |
 | [bug-zone-target-ignores-hosts](bug-zone-target-ignores-hosts.md) | `relay:zone` hit random relays, which hid the cost of a dead zone (open) |
 | [bug-peak-failures](bug-peak-failures.md) | Failures at the peak take over 3 s (open) |
+| [bug-call-loses-frames-at-drain](bug-call-loses-frames-at-drain.md) | A call lost frames when a distant relay drained, or in a rolling restart |
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited (partly open) |
 | [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio (partly open) |
 | [bug-live-input-waits-for-video](bug-live-input-waits-for-video.md) | A live publisher dropped audio to wait for its video (partly open) |

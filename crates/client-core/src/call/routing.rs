@@ -9,7 +9,7 @@ use blindrelay_session::{Candidate, FailoverReason, ZoneId};
 use blindrelay_transport::{Event, LinkId};
 
 use super::listener::request_bridge;
-use super::paths::record_path_change;
+use super::paths::{get_answer_deadline, record_path_change};
 use super::{CallEnd, CallEvent, CallNode, Phase, Role};
 use crate::relay_connection::{ConnectionEvent, RANKED_POLICY};
 
@@ -210,10 +210,20 @@ impl CallNode {
         self.events.push_back(CallEvent::KeyframeRequested);
     }
 
+    /// Returns whether the current relay is draining, still bridges the call, and the source's proposal is not overdue.
+    /// A reporter stays until then. Both parties learn of a drain at once, and each would follow the other's proposal.
+    fn is_proposal_expected(&self, now: Instant) -> bool {
+        let Some(path) = self.paths.get_current().filter(|path| path.is_bridged) else { return false };
+        let Some(drain_time) = self.connection.selector.get_drain_time(path.link) else { return false };
+        now < get_answer_deadline(drain_time, path.link, &self.connection)
+            && Some(now) < self.paths.get_failure_time(&self.session, &self.connection)
+    }
+
     /// Leaves a failed path, and directs the media to the current one.
     pub(super) fn advance_paths(&mut self, now: Now) {
         let is_source = matches!(self.role, Role::Caller(_));
-        if (is_source || self.session.has_call())
+        self.sender.record_link_state(&self.connection);
+        if (is_source || (self.session.has_call() && !self.is_proposal_expected(now.instant)))
             && let Some(link) = self.paths.find_replacement(now.instant, is_source, &self.session, &mut self.connection)
         {
             self.paths.record_move(now.instant, link, &self.connection);
@@ -242,7 +252,9 @@ impl CallNode {
         self.paths.ping_standbys(now.instant, self.sender.get_added_ping_delay(), &mut self.connection);
         let link = self.paths.get_current().filter(|path| path.is_bridged).map(|path| path.link);
         // The relay holds the bundles that precede its bridge only briefly, so the first ones of a session wait for it.
-        let early_link = self.paths.get_current().filter(|_| self.sender.has_had_link()).map(|path| path.link);
+        // So do those after a drain, whose replay must start anew with each bridge.
+        let can_send_early = self.sender.has_had_link() && self.sender.get_recent_drain_time(now.instant).is_none();
+        let early_link = self.paths.get_current().filter(|_| can_send_early).map(|path| path.link);
         self.sender.set_link(now.instant, link.or(early_link), self.last_frame, &self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);

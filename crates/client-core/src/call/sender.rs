@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::timeouts::{MAX_CALL_BACKLOG, MAX_RESUME_DURATION};
+use blindrelay_proto::timeouts::{MAX_CALL_BACKLOG, MAX_RESUME_DURATION, MAX_ROUND_TRIP};
 use blindrelay_proto::{Instant, StreamId, Track};
 use blindrelay_session::RenditionRequest;
 use blindrelay_session::message::Start;
@@ -41,6 +41,8 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const FIRST_PICTURE_DURATION: Duration = Duration::from_secs(2);
 /// The first path of a session gets all frames that can still arrive fresh.
 const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
+/// For this long after its relay has announced a drain, a party repeats all frames since then on each new path.
+const DRAIN_REPLAY_DURATION: Duration = Duration::from_millis(1500);
 
 pub struct MediaSender {
     pub renditions: RenditionSelector,
@@ -52,6 +54,10 @@ pub struct MediaSender {
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
     path_rate: Option<f64>,
     link: Option<LinkId>,
+    /// The lowest round trip of `link`, or of the previous link while there is none.
+    base_rtt: Duration,
+    /// When a relay that carried the media last announced a drain.
+    drain_time: Option<Instant>,
     /// When the session first had a link.
     start_time: Option<Instant>,
     next_repeat: Option<Instant>,
@@ -76,6 +82,8 @@ impl MediaSender {
             data_pacing: DataPacing::default(),
             path_rate: None,
             link: None,
+            base_rtt: Duration::ZERO,
+            drain_time: None,
             start_time: None,
             next_repeat: None,
             next_keep_alive: None,
@@ -151,6 +159,20 @@ impl MediaSender {
         !is_refused
     }
 
+    /// Updates `base_rtt` and `drain_time` from `link`, which may be closed before the next replay.
+    pub fn record_link_state(&mut self, connection: &RelayConnection) {
+        let Some(link) = self.link else { return };
+        self.drain_time = self.drain_time.max(connection.selector.get_drain_time(link));
+        if let Some(status) = connection.endpoint.get_status(link) {
+            self.base_rtt = status.base_rtt.min(MAX_ROUND_TRIP);
+        }
+    }
+
+    /// Returns `drain_time` if it is within `DRAIN_REPLAY_DURATION` of `now`.
+    pub fn get_recent_drain_time(&self, now: Instant) -> Option<Instant> {
+        self.drain_time.filter(|time| now < *time + DRAIN_REPLAY_DURATION)
+    }
+
     /// Sends on `link` from now on. The previous link failed at about the peer's `last_frame` in both directions.
     pub fn set_link(&mut self, now: Instant, link: Option<LinkId>, last_frame: Instant, connection: &RelayConnection) {
         if link == self.link {
@@ -160,13 +182,16 @@ impl MediaSender {
         if let Some(link) = link {
             // What a party sent in the round trip before it could know of the failure is lost too.
             let round_trip = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
-            let added_margin = round_trip.saturating_sub(COVERED_ROUND_TRIP);
+            // A replay on a shorter path also overtakes the frames that are in flight on the previous one.
+            let added_margin = round_trip.max(self.base_rtt).saturating_sub(COVERED_ROUND_TRIP);
             let age = match now - last_frame + REPLAY_MARGIN {
                 _ if self.start_time.is_none() => MAX_FIRST_REPLAY_DURATION,
                 age if age <= MAX_REPLAY_DURATION => age + added_margin,
                 age if age >= IDLE_DURATION => MAX_REPLAY_DURATION + added_margin,
                 _ => MIN_BUNDLE_INTERVAL,
             };
+            let drain_age = self.get_recent_drain_time(now).map(|time| now - time + REPLAY_MARGIN + added_margin);
+            let age = age.max(drain_age.unwrap_or_default());
             let data_age = self.data_pacing.get_replay_duration(now).max(self.window.get_replay_duration(now));
             self.data_pacing.start_repair(now);
             let start = Start::Recent(age.max(data_age).as_millis() as u16);

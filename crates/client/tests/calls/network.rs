@@ -126,6 +126,25 @@ impl<N: Node> Host<N> {
     }
 }
 
+fn create_relay(
+    identity: &Identity,
+    trust: &Trust,
+    local_address: SocketAddr,
+    now: Now,
+    entropy: &mut Entropy,
+) -> Host<RelayNode> {
+    let config = RelayConfig {
+        identity: identity.clone(),
+        trust: trust.clone(),
+        worker_index: 0,
+        worker_count: 1,
+        local_address,
+        max_viewer_count: 10,
+        max_egress_rate: None,
+    };
+    Host::new(RelayNode::new(config, now, entropy.fork()), local_address, LinkProfile::default(), entropy)
+}
+
 pub struct Network {
     pub now: Now,
     pub relays: Vec<Host<RelayNode>>,
@@ -136,6 +155,7 @@ pub struct Network {
     /// The events of each party.
     pub events: Vec<Vec<CallEvent>>,
     pub publishers: Vec<Host<PublisherNode>>,
+    relay_identities: Vec<Identity>,
     organization: OrganizationKey,
     invite: Invite,
     reporter: (Signer, Trust),
@@ -164,20 +184,8 @@ impl Network {
         let relays = (0..).zip(&identities).map(create_entry).collect();
         let manifest = Manifest { version: 1, expiry: EXPIRY, relays, ..Manifest::default() };
         let trust = organization.sign_manifest(manifest).to_trust(now.wall).unwrap();
-        let create_relay = |(index, identity)| {
-            let local_address = get_address(index);
-            let config = RelayConfig {
-                identity,
-                trust: trust.clone(),
-                worker_index: 0,
-                worker_count: 1,
-                local_address,
-                max_viewer_count: 10,
-                max_egress_rate: None,
-            };
-            Host::new(RelayNode::new(config, now, entropy.fork()), local_address, LinkProfile::default(), &mut entropy)
-        };
-        let relays = (0..).zip(identities).map(create_relay).collect();
+        let start_relay = |(index, identity)| create_relay(identity, &trust, get_address(index), now, &mut entropy);
+        let relays = (0..).zip(&identities).map(start_relay).collect();
         let signer = Signer::issue(&organization.identity, Identity::generate(&mut entropy), Role::Reporter, EXPIRY);
         let (invite, entry) = create_invite(&signer, &trust, EXPIRY, &mut entropy);
         let line = StreamId::for_line(&signer.identity.public().signing);
@@ -192,6 +200,7 @@ impl Network {
             parties: vec![],
             events: vec![],
             publishers: vec![],
+            relay_identities: identities,
             organization,
             reporter,
             invite,
@@ -201,6 +210,12 @@ impl Network {
         network.add_party(listener, LinkProfile::default());
         network.run_for(1000);
         network
+    }
+
+    /// Replaces the relay at `index` with a new process.
+    pub fn restart_relay(&mut self, index: usize) {
+        let (identity, address) = (&self.relay_identities[index], self.relays[index].address);
+        self.relays[index] = create_relay(identity, &self.reporter.1, address, self.now, &mut self.entropy);
     }
 
     fn add_party(&mut self, node: CallNode, link: LinkProfile) -> usize {

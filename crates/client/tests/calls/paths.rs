@@ -1,6 +1,8 @@
 //! A call leaves relays that no longer serve it.
 
 use blindrelay_client::{CallEvent, Frame, LinkProfile, Track};
+use blindrelay_net::Direction;
+use blindrelay_proto::Entropy;
 
 use crate::network::{LISTENER, Network};
 
@@ -88,4 +90,59 @@ fn distant_party_loses_no_frame_when_its_relay_drains() {
         assert_ne!(find_relay_index(&network, CALLER), index, "rtt_ms {rtt_ms}");
         assert_eq!(count_frames(&network), [350; 2], "rtt_ms {rtt_ms}");
     }
+}
+
+#[test]
+fn call_loses_no_frame_when_a_distant_relay_drains() {
+    for (seed, rtt_ms) in (0..).zip([200.0, 280.0, 400.0]) {
+        let mut network = Network::new(2, seed);
+        let link = LinkProfile { rtt_ms, ..LinkProfile::default() };
+        network.restart_relay(0);
+        Direction::BOTH.into_iter().for_each(|direction| network.relays[0].node.set_default(direction, link));
+        network.relays[1].is_partitioned = true;
+        network.run_for(5000);
+        network.add_caller(LinkProfile::default());
+        network.run_for(5000);
+        network.restart_relay(1);
+        network.run_for(20_000);
+        send_frames(&mut network, 100);
+        assert_eq!(find_relay_index(&network, CALLER), 0, "rtt_ms {rtt_ms}");
+        network.relays[0].node.node_mut().start_drain(network.now);
+        send_frames(&mut network, 250);
+        network.run_for(1000);
+        assert_eq!(find_relay_index(&network, CALLER), 1, "rtt_ms {rtt_ms}");
+        assert_eq!(count_frames(&network), [350; 2], "rtt_ms {rtt_ms}");
+    }
+}
+
+/// Restarts 30 random relays, one at a time, and returns how many frames each party lacks.
+fn count_restart_losses(seed: u64, rtt_ms: f64) -> [usize; 2] {
+    let mut entropy = Entropy::from_seed(seed);
+    let mut network = Network::with_zones(6, 3, seed);
+    network.add_caller(LinkProfile { rtt_ms, ..LinkProfile::default() });
+    network.run_for(3000);
+    let mut sent_count = 100;
+    send_frames(&mut network, sent_count);
+    for _ in 0..30 {
+        let index = entropy.generate_u64() as usize % network.relays.len();
+        network.relays[index].node.node_mut().start_drain(network.now);
+        while !network.relays[index].node.node().is_drained() {
+            send_frames(&mut network, 1);
+            sent_count += 1;
+        }
+        network.restart_relay(index);
+        let frame_count = 25 + entropy.generate_u64() as usize % 25;
+        send_frames(&mut network, frame_count);
+        sent_count += frame_count;
+    }
+    network.run_for(2000);
+    count_frames(&network).map(|received_count| sent_count - received_count)
+}
+
+#[test]
+fn call_loses_no_frame_in_a_rolling_restart() {
+    let seeds = (0..90).zip([20.0, 80.0, 160.0].into_iter().cycle());
+    let results = seeds.map(|(seed, rtt_ms)| (seed, count_restart_losses(seed, rtt_ms)));
+    let losses = Vec::from_iter(results.filter(|(_, lost_counts)| *lost_counts != [0; 2]));
+    assert!(losses.is_empty(), "lost frames by seed: {losses:?}");
 }

@@ -402,6 +402,12 @@ impl RelaySelector {
         }
     }
 
+    /// Returns when the relay at `link` announced its drain, if it has.
+    pub fn get_drain_time(&self, link: LinkId) -> Option<Instant> {
+        let (reason, time) = self.find_link(link)?.departure?;
+        (reason == FailoverReason::Draining).then_some(time)
+    }
+
     /// Replaces `link`. A proven link of a draining relay stays until its replacement is proven.
     pub fn handle_refusal(&mut self, now: Instant, link: LinkId, refusal: Refusal, endpoint: &mut Endpoint) {
         let Some(index) = self.find_index(link) else { return };
@@ -411,7 +417,9 @@ impl RelaySelector {
             _ => {}
         }
         if refusal == Refusal::Draining && self.links[index].monitor.is_proven() {
-            self.links[index].departure = Some((FailoverReason::Draining, now));
+            // A repeated refusal must not extend the timeouts that start at `drain_time`.
+            let drain_time = self.get_drain_time(link).unwrap_or(now);
+            self.links[index].departure = Some((FailoverReason::Draining, drain_time));
             self.next_check = now;
         } else {
             self.reject(now, link, FailoverReason::Refused, endpoint);
