@@ -337,5 +337,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-peak-failures](bug-peak-failures.md) | Failures at the peak take over 3 s (open) |
 | [bug-call-loses-frames-at-drain](bug-call-loses-frames-at-drain.md) | A call lost frames when a distant relay drained, or in a rolling restart |
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited (partly open) |
+| [bug-narrow-call-after-outage](bug-narrow-call-after-outage.md) | An audio call on a narrow link stayed silent after an outage (partly open) |
+| [bug-call-link-rate-understated](bug-call-link-rate-understated.md) | A call failed at the documented 80 kbit/s (open) |
 | [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio (partly open) |
 | [bug-live-input-waits-for-video](bug-live-input-waits-for-video.md) | A live publisher dropped audio to wait for its video (partly open) |

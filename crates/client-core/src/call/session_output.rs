@@ -13,6 +13,10 @@ use super::{CallEnd, CallEvent, CallNode, CallState, Phase, Role};
 
 /// A keyframe request is a single signal, so it is repeated if no keyframe follows within this time plus the queue delay.
 const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(1);
+/// Of a source's signals, only a `Hello` with its ML-KEM key has this many bytes.
+const MIN_HELLO_LENGTH: usize = 1184;
+/// Below this pacing rate in bytes per second, repeated handshakes displace the audio.
+const MAX_NARROW_RATE: f64 = 24_000.0;
 
 impl CallNode {
     pub(super) fn process_session_output(&mut self, now: Now) {
@@ -38,6 +42,9 @@ impl CallNode {
     fn send_signals(&mut self) {
         while let Some((mut route, payload)) = self.session.poll_signal() {
             let link = route.0.pop().map(LinkId).or(self.paths.get_current().map(|path| path.link));
+            if link.is_some_and(|link| self.is_redundant_hello(link, &payload)) {
+                continue;
+            }
             let message = match self.role {
                 Role::Caller(_) => Message::Request { route, payload },
                 Role::Listener(_) => Message::Reply { route, payload },
@@ -46,6 +53,17 @@ impl CallNode {
                 self.connection.endpoint.send(link, &message);
             }
         }
+    }
+
+    /// Returns whether `signal` is a `Hello` of an interrupted call, and the narrow `link` has yet to deliver the previous
+    /// one. A link is reliable, so all handshakes of an outage and their replies would otherwise pass at its end.
+    fn is_redundant_hello(&self, link: LinkId, signal: &[u8]) -> bool {
+        matches!(self.role, Role::Caller(_))
+            && self.session.has_call()
+            && signal.len() >= MIN_HELLO_LENGTH
+            && self.connection.endpoint.get_status(link).is_some_and(|status| {
+                status.rate < MAX_NARROW_RATE && status.unacknowledged_control_length >= MIN_HELLO_LENGTH
+            })
     }
 
     fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {

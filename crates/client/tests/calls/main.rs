@@ -2,6 +2,7 @@
 
 mod bitrate;
 mod blocking_input;
+mod narrow_links;
 mod network;
 mod outages;
 mod paths;

@@ -15,7 +15,7 @@ use crate::packet::BASE_DATAGRAM_LENGTH;
 
 pub const INITIAL_RATE: f64 = 250_000.0;
 const MAX_HINTED_RATE: f64 = 1_500_000.0;
-const MIN_RATE: f64 = 6_000.0;
+pub const MIN_RATE: f64 = 6_000.0;
 const MAX_RATE: f64 = 125_000_000.0;
 /// A burst fills half of a common drop-tail queue, and fits a default socket buffer.
 const MAX_BURST_DURATION_S: f64 = 0.1;

@@ -141,6 +141,11 @@ impl LayerSelector {
         self.find_layer(self.max_layer(), f64::INFINITY) == 0
     }
 
+    /// Returns whether the link sends no video, no data frames, and nothing from a source that follows its rate.
+    pub fn has_only_live_audio(&self) -> bool {
+        self.get_source_rate() <= self.get_base_rate() && !self.demand.has_data && !self.demand.is_adaptive
+    }
+
     pub fn get_base_rate(&self) -> f64 {
         self.get_rate(0)
     }

@@ -67,6 +67,13 @@ impl LossEstimator {
         self.total.add_sample(sample, LOSS_WINDOW_S);
     }
 
+    /// Halves `link_loss`, because a full queue may have caused it.
+    pub fn halve_link_loss(&mut self) {
+        self.baseline.lost /= 2.0;
+        self.baseline.tail_lost /= 2.0;
+        self.update_link_loss();
+    }
+
     /// Starts the test for an overflow anew, after a decrease.
     pub fn restart_test(&mut self) {
         self.recent = Counts::default();

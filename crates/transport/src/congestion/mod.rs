@@ -56,6 +56,12 @@ pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
 const BASE_LAYER_HEADROOM: f64 = 1.25;
 /// Layer 0 has that floor only up to this demand, because a data track may use any rate.
 const MAX_PROTECTED_DEMAND: f64 = 24_000.0;
+/// On a call's narrow link, redundancy adds to a queue of this delay, so each sample halves the loss that gets repair.
+const MAX_REDUNDANCY_DELAY_S: f64 = 0.2;
+/// Such a link sends at `MIN_RATE` once its queue delay exceeds the first of these, until it is below the second. At the
+/// floor of layer 0 the queue would stand, and make every frame stale.
+const DRAIN_START_DELAY_S: f64 = 0.5;
+const DRAIN_END_DELAY_S: f64 = 0.3;
 
 /// What the controller allows a link to send.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,6 +106,8 @@ pub(crate) struct Controller {
     sampler: Sampler,
     voter: Voter,
     overload_end: Instant,
+    /// Whether the link sends less than its audio needs, so that its queue shrinks.
+    is_draining_queue: bool,
 }
 
 impl Controller {
@@ -130,6 +138,7 @@ impl Controller {
             sampler: Sampler::new(now),
             voter: Voter::new(now),
             overload_end: Instant::ZERO,
+            is_draining_queue: false,
         }
     }
 
@@ -260,6 +269,10 @@ impl Controller {
         self.round_trip.record_report(now, &report.totals, report_timestamp);
         let mut sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
         self.loss.record_sample(&sample);
+        let is_audio_call = config.is_interactive && self.layers.has_only_live_audio();
+        if is_audio_call && self.bucket.rate() < MAX_PROTECTED_DEMAND {
+            sample.discard_outage_loss();
+        }
         sample.previous_link_rate = self.bucket.last_train_rate();
         sample.max_link_rate = self.bucket.get_max_link_rate(&sample);
         self.has_queue = sample.min_delay_s > TARGET_DELAY_S;
@@ -267,6 +280,7 @@ impl Controller {
         let is_limited = self.is_limited;
         self.is_limited &= !self.bucket.has_usable_train(&sample);
         let change = self.update_bucket(&mut sample, is_limited);
+        self.limit_audio_queue(&sample, is_audio_call);
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
         if has_shared_queue || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
@@ -318,6 +332,16 @@ impl Controller {
         change
     }
 
+    /// Reduces the redundancy, and then the audio, of a call that has filled the queue of a narrow path.
+    fn limit_audio_queue(&mut self, sample: &Sample, is_audio_call: bool) {
+        let is_narrow = is_audio_call && sample.get_link_rate().max(sample.previous_link_rate) < MAX_PROTECTED_DEMAND;
+        if is_narrow && sample.min_delay_s > MAX_REDUNDANCY_DELAY_S {
+            self.loss.halve_link_loss();
+        }
+        let max_delay_s = if self.is_draining_queue { DRAIN_END_DELAY_S } else { DRAIN_START_DELAY_S };
+        self.is_draining_queue = is_narrow && sample.min_delay_s > max_delay_s;
+    }
+
     fn apply_rate_floor(&mut self, sample: &Sample, backlog_length: f64, config: &LinkConfig) {
         let base_demand = self.layers.get_base_rate() / self.media_share;
         let mut floor = base_demand.min(MAX_PROTECTED_DEMAND) * BASE_LAYER_HEADROOM;
@@ -342,7 +366,7 @@ impl Controller {
         let probe_target =
             self.layers.get_probed_rate(now).map(|rate| self.bucket.get_padding_target(rate / self.media_share));
         self.policy = SendPolicy {
-            pacing_rate: self.bucket.rate(),
+            pacing_rate: if self.is_draining_queue { bucket::MIN_RATE } else { self.bucket.rate() },
             burst_length: self.bucket.get_burst_length(),
             repair_loss,
             max_layer: self.layers.max_layer(),

@@ -17,6 +17,8 @@ const MIN_DECISIVE_TRAIN_MS: u16 = 50;
 /// A greater rise of the delay is a stall of either end, unless the next report confirms it.
 const MAX_DELAY_STEP_S: f64 = 1.0;
 const HEAVY_LOSS: f64 = 0.4;
+/// A sample with heavy loss that is longer than this, which is two intervals of reports, spans an outage.
+const MIN_OUTAGE_DURATION_S: f64 = 1.0;
 
 /// What the peer received between two reports.
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,6 +80,15 @@ impl Sample {
     /// Returns whether the sample lost far more than a link's own loss explains.
     pub fn has_heavy_loss(&self) -> bool {
         self.lost_count > self.expected_count * HEAVY_LOSS
+    }
+
+    /// Removes all loss from a sample that spans an outage. The first packets of an outage otherwise count as lost, which
+    /// dominates the estimate of a link with few packets.
+    pub fn discard_outage_loss(&mut self) {
+        if self.duration_s > MIN_OUTAGE_DURATION_S && self.has_heavy_loss() {
+            self.expected_count = (self.expected_count - self.lost_count).max(1.0);
+            (self.lost_count, self.tail_loss_count) = (0.0, 0.0);
+        }
     }
 
     /// Returns a rate that the path has. Packets that a stall held arrive together, so after one a train proves only

@@ -82,6 +82,8 @@ pub struct LinkStatus {
     pub delivered: PacketCounts,
     /// The bytes of media that the pacer holds back.
     pub queued_media_length: usize,
+    /// The bytes of [`Flow::Control`] that are queued or in flight.
+    pub unacknowledged_control_length: usize,
     /// The load that the responder stated in the handshake.
     pub peer_load: u32,
     /// The UDP payload bytes sent so far.
@@ -127,6 +129,7 @@ impl Link {
             received: self.arrivals.totals().into(),
             delivered: (&controller.last_report().totals).into(),
             queued_media_length: self.get_queued_length(Flow::Media),
+            unacknowledged_control_length: self.senders[Flow::Control as usize].get_unacknowledged_length(),
             peer_load: self.peer_load,
             sent_length: self.sent_length,
             bulk: BulkProgress {

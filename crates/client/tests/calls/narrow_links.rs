@@ -1,0 +1,73 @@
+//! Live audio on a link that has little room beside it.
+
+use blindrelay_client::{CallEvent, Frame, LinkProfile, Track};
+
+use crate::network::{LISTENER, Network, Shaper};
+
+const CALLER: usize = 1;
+const FRAMES_PER_SECOND: usize = 50;
+
+/// Sends audio in both directions for `duration_s`, and returns the percentage that arrives in the worse one.
+fn exchange_audio(network: &mut Network, duration_s: usize) -> usize {
+    network.events.iter_mut().for_each(Vec::clear);
+    let frame_count = duration_s * FRAMES_PER_SECOND;
+    for _ in 0..frame_count {
+        for party in &mut network.parties {
+            let frame = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
+            // A frame that is refused counts as lost.
+            party.node.node_mut().send_frame(network.now, frame).ok();
+        }
+        network.run_for(1000 / FRAMES_PER_SECOND as u64);
+    }
+    let count_frames =
+        |index: usize| network.events[index].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count();
+    count_frames(LISTENER).min(count_frames(CALLER)) * 100 / frame_count
+}
+
+/// Returns a network whose caller is behind `rate_kbps` in each direction, after 12 s of audio.
+fn start_call(rate_kbps: usize, queue_ms: usize, seed: u64) -> Network {
+    let mut network = Network::new(3, seed);
+    network.add_caller(LinkProfile { rtt_ms: 40.0, jitter_ms: 2.0, ..LinkProfile::default() });
+    network.parties[CALLER].shaper = Some(Shaper::new(rate_kbps, 3072, queue_ms));
+    network.parties[CALLER].inbound_shaper = Some(Shaper::new(rate_kbps, 3072, queue_ms));
+    network.run_for(seed * 7);
+    exchange_audio(&mut network, 12);
+    network
+}
+
+/// Returns for each of 24 calls the percentage of the audio that arrives in the 10 s that begin `delay_s` after an outage.
+fn measure_recoveries(delay_s: usize) -> impl Iterator<Item = usize> {
+    let cases = [(128, 1000, 3), (128, 1000, 8), (128, 500, 3), (160, 1000, 3)];
+    cases.into_iter().flat_map(move |(rate_kbps, queue_ms, outage_s)| {
+        (0..6).map(move |seed| {
+            let mut network = start_call(rate_kbps, queue_ms, seed);
+            network.parties[CALLER].is_partitioned = true;
+            exchange_audio(&mut network, outage_s);
+            network.parties[CALLER].is_partitioned = false;
+            exchange_audio(&mut network, delay_s);
+            exchange_audio(&mut network, 10)
+        })
+    })
+}
+
+#[test]
+fn most_calls_resume_within_10_seconds_of_an_outage() {
+    let percentages = Vec::from_iter(measure_recoveries(10));
+    let resumed_count = percentages.iter().filter(|percentage| **percentage >= 80).count();
+    assert!(resumed_count >= 20, "percentages is {percentages:?}");
+}
+
+#[test]
+#[should_panic(expected = "of the audio arrives")]
+fn every_call_resumes_within_3_seconds_of_an_outage() {
+    for percentage in measure_recoveries(3) {
+        assert!(percentage >= 80, "only {percentage}% of the audio arrives");
+    }
+}
+
+#[test]
+#[should_panic(expected = "of the audio arrives")]
+fn audio_arrives_at_80_kbps() {
+    let percentage = exchange_audio(&mut start_call(80, 200, 0), 10);
+    assert!(percentage >= 50, "only {percentage}% of the audio arrives");
+}
