@@ -7,8 +7,10 @@ The [pacing of handshakes](bug-webtransport-throttling.md) retried a failed gate
 except in the 10 s after a frame. A page without frames now probes such a gateway with a WebSocket to the same port every 2 s. An answer
 permits one handshake. Shorter intervals between handshakes were rejected without a trial: they spend the penalties that a failover needs.
 
-Cost: up to one TCP connection every 2 s from each waiting page to each failed gateway. Chromium also throttles WebSockets after many
-failures, by up to 5 s, so a long wait beside a dead gateway can delay a later fallback to TCP by that much (not measured).
+Cost: up to one TCP connection every 2 s from each waiting page to each failed gateway.
+
+A model tester of the fix found that these probes delayed a later fallback to TCP, from 1.2 s to between 3.3 and 5.6 s: Chromium throttles WebSockets by their failures per success.
+Every sixth failure is now followed by a probe of a working gateway. The fallback then took 1.2 and 2.1 s, and lost no frame.
 
 Still open: a gateway with a pinned certificate, or without TCP on that port, answers no probe, and is retried every 100 s.
 The tests and the expected failure are in `player/tests/connector.test.js`.

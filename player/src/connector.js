@@ -33,6 +33,8 @@ const UNCLAIMED_TIMEOUT_MS = 5000;
 const GATEWAY_PROBE_INTERVAL_MS = 2000;
 /** Chromium delays a WebSocket by up to 5 s after many failures. */
 const GATEWAY_PROBE_TIMEOUT_MS = 10_000;
+/** That delay doubles with each failure per success, so a working gateway is probed after this many failures. */
+const MAX_PROBE_FAILURE_COUNT = 6;
 
 /**
  * Returns whether the gateway at the WebTransport `url` accepts a WebSocket, which it serves on the same port.
@@ -82,6 +84,12 @@ export class Connector {
    * @type {Map<string, { nextTime: number, hasPermit: boolean }>}
    */
   #gatewayProbes = new Map();
+  #probeFailureCount = 0;
+  /**
+   * The URLs at which a handshake has succeeded.
+   * @type {Set<string>}
+   */
+  #connectedUrls = new Set();
   /** @type {number[]} */
   #penaltyTimes = [];
   #lastMessageTimes = { webtransport: -Infinity, websocket: -Infinity };
@@ -197,6 +205,9 @@ export class Connector {
     if (now >= probe.nextTime) {
       probe.nextTime = Infinity;
       probeGateway(url).then((isReachable) => {
+        if (!isReachable) {
+          this.#recordProbeFailure();
+        }
         probe.hasPermit = isReachable;
         probe.nextTime = isReachable ? Infinity : performance.now() + GATEWAY_PROBE_INTERVAL_MS;
       });
@@ -204,6 +215,15 @@ export class Connector {
     const { hasPermit } = probe;
     probe.hasPermit = false;
     return hasPermit;
+  }
+
+  #recordProbeFailure() {
+    const roundCount = ++this.#probeFailureCount / MAX_PROBE_FAILURE_COUNT;
+    const workingUrls = [...this.#connectedUrls].filter((url) => !this.#urlFailures.has(url));
+    const url = Number.isInteger(roundCount) && workingUrls[roundCount % workingUrls.length];
+    if (url) {
+      probeGateway(url);
+    }
   }
 
   /**
@@ -243,6 +263,7 @@ export class Connector {
         this.#handshakes.set(url, { transport, readyTime: performance.now() });
         this.#urlFailures.delete(url);
         this.#gatewayProbes.delete(url);
+        this.#connectedUrls.add(url);
         this.#lastUrgentStartTime = -Infinity;
         this.advance();
       },

@@ -138,6 +138,43 @@ test("gateways that end their sessions in turn delay a later failover by less th
   assert.ok(getThrottleMs(failureCount) < 1000, `${failureCount} failed handshakes`);
 });
 
+test("probes of a dead gateway delay a later WebSocket by less than 100 ms", async (context) => {
+  let [now, failureCount, successCount] = [0, 0, 0];
+  context.mock.method(performance, "now", () => now);
+  class FakeWebTransport {
+    closed = new Promise(() => {});
+    /** @param {string} url */
+    constructor(url) {
+      this.ready = url.includes("dead") ? Promise.reject(new Error("refused")) : Promise.resolve();
+    }
+  }
+  class FakeWebSocket extends EventTarget {
+    /** @param {string} url */
+    constructor(url) {
+      super();
+      const isDead = url.includes("dead");
+      failureCount += Number(isDead);
+      successCount += Number(!isDead);
+      queueMicrotask(() => this.dispatchEvent(new Event(isDead ? "close" : "open")));
+    }
+    close() {}
+  }
+  Object.assign(globalThis, { WebTransport: FakeWebTransport, WebSocket: FakeWebSocket });
+  const connector = new Connector(async () => true);
+  const idleUrls = ["https://working.invalid/", "https://dead.invalid/"];
+  for (; now < 100_000; now += 50) {
+    connector.recordMessage("webtransport");
+    for (const url of idleUrls.splice(0)) {
+      connector.addRequest({ url, certificateHashes: [], handleResult: (result) => result ?? idleUrls.push(url) });
+    }
+    connector.advance();
+    await setImmediate();
+  }
+  assert.ok(failureCount > 16, `${failureCount} probes`);
+  const delayMs = 5000 * 2 ** (Math.min(failureCount / (successCount + 1), 16) - 16);
+  assert.ok(delayMs < 100, `${delayMs} ms`);
+});
+
 test("expected failure: a waiting page connects within 3 s to a restarted gateway without TCP", async (context) => {
   const { resumeMs } = await simulateOutage(context, { outageMs: 25_000, hasTunnel: true });
   assert.ok(resumeMs > 3000, "the bug no longer shows");
