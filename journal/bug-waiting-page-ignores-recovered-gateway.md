@@ -13,4 +13,5 @@ A model tester of the fix found that these probes delayed a later fallback to TC
 Every sixth failure is now followed by a probe of a working gateway. The fallback then took 1.2 and 2.1 s, and lost no frame.
 
 Still open: a gateway with a pinned certificate, or without TCP on that port, answers no probe, and is retried every 100 s.
-The tests and the expected failure are in `player/tests/connector.test.js`.
+So is one that answered a probe while it had no UDP, which cost that tester's page 65 s. No fix was tried: further handshakes would spend the penalties.
+The tests and the expected failures are in `player/tests/connector.test.js`.

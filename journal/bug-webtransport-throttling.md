@@ -38,6 +38,3 @@ Outages of 15 to 75 s that include the site took 0.5 to 6.9 s on a loaded machin
 
 Penalties add up, so `browser-resume-in-large-cluster` has five outages. With 12 or 24 relays, 3 or 4 of them missed 3 s in each of five runs, and
 the worst took 4.2 to 15 s. With 4 relays the five took 1.0, 1.7, 2.0, 3.0 and 3.1 s.
-
-A model tester of the player showed another trigger, for which no fix was tried: with only `https://` gateways, whose processes were killed in turn every 15 s, the fifth failover
-took over 3 s and later ones up to 15 s (2 of 2 runs). With `wss://` too, 44 faults took at most 1.9 s.

@@ -180,6 +180,37 @@ test("expected failure: a waiting page connects within 3 s to a restarted gatewa
   assert.ok(resumeMs > 3000, "the bug no longer shows");
 });
 
+test("expected failure: a waiting page connects within 3 s to a gateway that had lost only UDP", async (context) => {
+  const options = { outageMs: 40_000, hasTunnel: true, acceptsWebSocket: () => true };
+  const { resumeMs } = await simulateOutage(context, options);
+  assert.ok(resumeMs > 3000, "the bug no longer shows");
+});
+
+test("expected failure: a failover tries a gateway that has worked before one that never has", async (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const [deadUrl, restartedUrl] = ["https://gateway.invalid:1/", "https://gateway.invalid:2/"];
+  /** @type {string[]} */
+  const attemptedUrls = [];
+  class FakeWebTransport {
+    closed = new Promise(() => {});
+    /** @param {string} url */
+    constructor(url) {
+      attemptedUrls.push(url);
+      this.ready = url === deadUrl || now === 3000 ? Promise.reject(new Error("refused")) : Promise.resolve();
+    }
+  }
+  Object.assign(globalThis, { WebTransport: FakeWebTransport });
+  const connector = new Connector(async () => true);
+  for (const urls of [[deadUrl], [restartedUrl], [restartedUrl], [deadUrl, restartedUrl]]) {
+    now += 1000;
+    urls.forEach((url) => connector.addRequest({ url, certificateHashes: [], handleResult() {} }));
+    await setImmediate();
+  }
+  connector.advance();
+  assert.deepEqual(attemptedUrls, [deadUrl, restartedUrl, restartedUrl, deadUrl], "the bug no longer shows");
+});
+
 test("expected failure: a page connects within 3 s of a long outage of only its gateways", async (context) => {
   const { resumeMs } = await simulateOutage(context, { outageMs: 40_000 });
   assert.ok(resumeMs > 3000, "the bug no longer shows");

@@ -233,20 +233,31 @@ fn standby_does_not_supersede_a_publisher_that_restarts_during_the_takeover() {
     }
 }
 
-#[test]
-fn one_of_three_concurrent_standbys_takes_over_within_2500_ms() {
+/// Asserts that one of three standbys, at round trips from `min_rtt_ms` on, takes over within `max_delay_ms`.
+fn assert_concurrent_takeover(min_rtt_ms: f64, max_delay_ms: u64) {
     for seed in 0..100 {
         let mut cluster = Cluster::new(3, Impairment::Clean, seed);
         cluster.start_all_nodes();
         cluster.start_publisher();
         let standbys = [(); 3].map(|()| add_standby(&mut cluster));
-        let link = LinkProfile { rtt_ms: 50.0 + seed as f64, jitter_ms: 20.0, ..LinkProfile::default() };
+        let link = LinkProfile { rtt_ms: min_rtt_ms + seed as f64, jitter_ms: 20.0, ..LinkProfile::default() };
         for index in standbys {
             Direction::BOTH.into_iter().for_each(|direction| cluster.publishers[index].set_default(direction, link));
         }
         cluster.run_for(3_000);
         set_outbound(&mut cluster, 0, Impairment::Blocked);
         let delay = cluster.wait_until(|cluster| standbys.iter().any(|index| has_view(cluster, *index)));
-        assert!(delay < Duration::from_millis(2_500), "seed {seed} took {delay:?}");
+        assert!(delay < Duration::from_millis(max_delay_ms), "the takeover is late: seed {seed} took {delay:?}");
     }
+}
+
+#[test]
+fn one_of_three_concurrent_standbys_takes_over_within_2500_ms() {
+    assert_concurrent_takeover(50.0, 2_500);
+}
+
+#[test]
+#[should_panic(expected = "the takeover is late")]
+fn one_of_three_distant_standbys_takes_over_within_3500_ms() {
+    assert_concurrent_takeover(500.0, 3_500);
 }
