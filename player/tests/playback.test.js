@@ -93,3 +93,14 @@ test("the picture continues when an encoder catches up by more than the queue ho
     assert.ok(pictures.length > 0 && maxGapMs < 500, `no picture for ${maxGapMs} ms after a stall of ${stallMs} ms`);
   }
 });
+
+test("expected failure: skipping a backlog keeps the decoder, which an open GOP needs", (context) => {
+  const close = context.mock.method(FakeVideoDecoder.prototype, "close");
+  const frames = Array.from({ length: 700 }, (_, index) => createPicture(index * 16, index * 16, index % 120 === 0));
+  const pictures = listDrawnPictures(
+    context,
+    frames.map((frame, index) => ({ arrivalMs: index && 100, frame })),
+  );
+  assert.ok(pictures.length < 600);
+  assert.equal(close.mock.callCount(), 1, "the bug no longer shows");
+});
