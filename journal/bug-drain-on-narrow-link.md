@@ -7,6 +7,9 @@ A model tester of the core restarted relays under viewers with 2 Mbit/s and a st
 **Fix.** If the old link's measured rate is below what two copies of the highest rendition need, the viewer first ends its subscription at the draining relay.
 The successor continues after the last bundle. The tester's script then lost nothing in 33 moves, and the simulator nothing on 96 seeds.
 
-**Cost.** If the successor then fails to deliver, such a viewer stalls as after a relay's death. Moves from a relay that keeps running, such as an unlisted one, still overlap.
+**Cost.** If the successor then fails to deliver, such a viewer stalls as after a relay's death.
+
+**Open, with no fix tried.** Moves from a relay that keeps running still overlap, since the viewer may return to it. A model tester of the fix saw 11 of 12 viewers lose 3 to 279 frames
+under continuous rebalancing. `rebalancing_loses_no_frame_on_links_with_room_for_one_copy` is expected to fail. On a link of 1.4 Mbit/s, 1 of 10 drains also lost video.
 
 **Test.** `drain_loses_no_frame_on_a_link_with_room_for_one_copy`, which failed on 3 of its first 24 seeds.

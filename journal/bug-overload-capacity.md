@@ -77,6 +77,9 @@ Six more runs on new seeds, at `93cfacc`, show that the aim is not reliably met,
 A time with an asterisk includes one run of another zoned scenario. In those, P5 held in `faults` and `layers`. It was violated in `real-networks`, by up to 9.8 s without a picture,
 and in `outage`, which ran on the contended host, by a join of 40 s. The causes were not traced.
 
+Three more alternating pairs with 13,300 viewers all missed the aim, without a collapse and with all call audio. The minima were 7,863, 8,772 and 8,499 at `7ab35de`, and 6,676, 8,489
+and 8,282 at `f00e1b9`, whose relays hold their send interval in a burst of joins. The vCPUs waited for 74 s in the lowest run, and for at most 6 s in the others.
+
 In the simulator, 600 viewers and 12 calls at one slow thread gave these ranges over five seeds:
 
 | Build | Playing, minimum | Mean | Frames |

@@ -317,3 +317,25 @@ fn full_relay_on_a_contended_host_keeps_half_of_the_viewers_that_fit() {
         assert!(playing_counts.iter().all(|count| *count >= 105), "{playing_counts:?} viewers play");
     }
 }
+
+#[test]
+#[should_panic(expected = "rebalancing disrupts narrow links")]
+fn rebalancing_loses_no_frame_on_links_with_room_for_one_copy() {
+    let count_false_failovers = |bandwidth_kbps: u32| {
+        let text = format!(
+            "name = 'load'\nseed = 1\nduration_s = 24
+            cluster = {{ roster_count = 1, relay_count = 4, max_viewers_per_relay = 30 }}
+            media.m = {{ audio_kbps = 32, video_kbps = 1200 }}\nlink.l = {{ rtt_ms = 40 }}
+            link.v = {{ rtt_ms = 40, bandwidth_kbps = {bandwidth_kbps}, queue_ms = 200 }}
+            network = {{ backbone = 'l', publisher = 'l', clients = {{ v = 1 }} }}
+            broadcast = [{{ name = 'b', media = 'm', ramp_s = 2, viewer_count = 56 }}]
+            event = [{{ at_s = 4, action = 'kill', target = 'relay:random', count = 2, duration_s = 3 }}]"
+        );
+        let viewers = simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report.viewers;
+        assert!(viewers.planned_move_count > 0);
+        viewers.false_failover_count
+    };
+    assert_eq!(count_false_failovers(20_000), 0);
+    let false_failover_count: u64 = [1800, 2000, 2200].into_iter().map(count_false_failovers).sum();
+    assert_eq!(false_failover_count, 0, "rebalancing disrupts narrow links");
+}
