@@ -318,6 +318,10 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
 | [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) | A source took slides, or an encoder that was catching up, for a file |
 | [bug-dial-sends-undecided-input](bug-dial-sends-undecided-input.md) | A source sent input from before the call if its pace was not yet known (partly open) |
+| [bug-suspended-dial-sends-backlog](bug-suspended-dial-sends-backlog.md) | A suspended source sent everything from before the answer |
+| [bug-dial-fails-after-early-hang-up](bug-dial-fails-after-early-hang-up.md) | A hang-up during the observation made a live pipeline exit with 3 |
+| [bug-dial-drops-initial-burst](bug-dial-drops-initial-burst.md) | A recording that begins with a burst loses its start (partly open) |
+| [bug-call-sends-encoder-delay](bug-call-sends-encoder-delay.md) | A call party sends what is inside its encoder at the answer (open) |
 | [bug-discard-blocks-listener-output](bug-discard-blocks-listener-output.md) | A listener withheld a source's media while it discarded its own input (partly open) |
 | [bug-answer-ignores-backspace](bug-answer-ignores-backspace.md) | A corrected answer to a ringing call was ignored |
 | [bug-sighup-skips-hang-up](bug-sighup-skips-hang-up.md) | Closing the terminal killed a call without a hang-up or a report |

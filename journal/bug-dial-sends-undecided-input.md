@@ -26,5 +26,6 @@ its start with a warning, and one above it waits for up to 8 s. MPEG-TS that sta
 - One or two bursts, or length-prefixed frames for less than 1 s at a time, that are followed by 2 s of silence are sent whole. A recording in an open pipe has the same arrival times,
   so no rule separates them. `single_burst_of_a_live_input_is_discarded` is expected to fail.
 - Less than 1 s from before the answer can still be sent, as can a length-prefixed backlog that is first written after it, which has no capture times.
+- [The encoder's own delay](bug-call-sends-encoder-delay.md) is sent in addition, and [a recording that begins with a burst](bug-dial-drops-initial-burst.md) loses its start.
 
 **Tests.** `crates/cli/src/media/source/tests.rs` and `live_input_that_stalls_just_before_the_call_is_paced`.

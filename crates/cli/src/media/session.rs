@@ -39,6 +39,7 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DEFERRED_UPDATE_COUNT: usize = 1024;
 
 #[derive(Args)]
+#[cfg_attr(test, derive(Default))]
 pub struct SessionOptions {
     /// Stop after this long [default: run until Ctrl-C]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
@@ -248,7 +249,14 @@ pub async fn run_session(
     drop(input);
     if has_updates_ended {
         // A live input always has frames that follow the other party's hang-up.
-        let is_live = source.as_ref().is_some_and(Source::is_live);
+        let is_live = match &mut source {
+            Some(source) => tokio::select! {
+                biased;
+                is_live = source.finish_observation(&session.totals) => is_live,
+                () = signals.wait_for_signal() => false,
+            },
+            None => false,
+        };
         let held_count = source.as_ref().map_or(0, Source::get_held_frame_count);
         unsent_count =
             if is_live { session.skipped_count.get() } else { session.totals.borrow().unsent_frame_count + held_count };

@@ -53,10 +53,6 @@ impl HeldInput {
         self.byte_count >= MAX_BYTE_COUNT
     }
 
-    pub fn get_last_media_time(&self) -> Option<Instant> {
-        self.entries.iter().rfind(|(_, frames)| frames[0].frame.track != Track::Data).map(|(time, _)| *time)
-    }
-
     /// Returns the latest time at which a live encoder can have begun to capture the frames, if they have presentation times.
     pub fn get_capture_start(&self) -> Option<Instant> {
         let get_track_start = |track| {

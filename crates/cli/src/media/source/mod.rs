@@ -14,7 +14,7 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::OutgoingFrame;
+use blindrelay_client::{OutgoingFrame, Track};
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 use clap::Args;
 use tokio::time::timeout;
@@ -99,12 +99,17 @@ pub struct Source {
     held_input: HeldInput,
     /// The error that follows the frames of `held_input`.
     held_error: Option<anyhow::Error>,
-    /// The end of a slow start, which has left a backlog that hides the producer's pace.
-    slow_start_end: Option<Instant>,
+    /// For how long the pipe has been read into `held_input`. It excludes suspensions of this process.
+    read_duration: Duration,
+    /// The `read_duration` at the last audio or video frame, or at the end of a slow start that has left a backlog.
+    last_media_offset: Option<Duration>,
     /// When the command, and so the other commands of its pipeline, started.
     start_time: Instant,
     /// The time of a connection before which a pipe had supplied no frame for `MIN_PACED_DURATION` or more.
+    /// It is cleared once the first frames are classified.
     idle_connection_time: Option<Instant>,
+    /// The frames that followed `idle_connection_time` and were discarded.
+    discarded_start_frame_count: u64,
 }
 
 pub fn count_payload_bytes(frames: &[OutgoingFrame]) -> u64 {
@@ -138,9 +143,11 @@ impl Source {
             decoder,
             held_input,
             held_error: None,
-            slow_start_end: None,
+            read_duration: Duration::ZERO,
+            last_media_offset: None,
             start_time: Instant::now(),
             idle_connection_time: None,
+            discarded_start_frame_count: 0,
         }
     }
 
@@ -164,13 +171,13 @@ impl Source {
         {
             input.record_blocked_producer(delay);
             if delay >= MIN_PACED_DURATION {
-                self.slow_start_end = Some(Instant::now());
+                self.last_media_offset = Some(self.read_duration);
             }
         }
     }
 
     /// Returns whether the input is an open stream that is read as fast as it is produced.
-    pub fn is_live(&self) -> bool {
+    fn is_live(&self) -> bool {
         !matches!(&self.producer, Producer::Stdin { input, has_ended } if *has_ended || input.is_waiting())
             && (self.get_held_frame_count() == 0 || self.held_input.is_paced())
     }
@@ -198,6 +205,10 @@ impl Source {
             }
         };
         if self.start_time.elapsed() >= MIN_PACED_DURATION {
+            // After a suspension, the connection can precede the read of media that was written before it.
+            if matches!(&self.producer, Producer::Stdin { input, .. } if input.has_unread_bytes()) {
+                self.hold_next_chunk(totals).await;
+            }
             self.observe_input(totals).await;
             let is_idle = self.get_held_frame_count() == 0 && !self.held_input.is_paced();
             self.idle_connection_time = is_idle.then(Instant::now);
@@ -219,20 +230,33 @@ impl Source {
     /// an encoder has probed its own input. Discards them if they are paced and began before the connection.
     pub async fn hold_first_frames(&mut self, totals: &RefCell<Totals>) {
         let Some(connection_time) = self.idle_connection_time else { return };
+        let earlier_late_count = totals.borrow().late_frame_count;
         while self.get_held_frame_count() == 0 && self.hold_next_chunk(totals).await {}
         let (deadline, mut previous_start) = (Instant::now() + MAX_OBSERVATION_DURATION, None);
         while let Some(capture_start) = self.held_input.get_capture_start() {
             // The margin admits the initial burst of an `ffmpeg -re` that was started after the connection.
             if capture_start + MIN_PACED_DURATION <= connection_time {
                 self.observe_input(totals).await;
-                return self.discard_paced_media(totals);
+                self.discard_paced_media(totals);
+                break;
             }
             let is_catching_up =
                 previous_start.replace(capture_start).is_none_or(|start| capture_start + MIN_CATCH_UP_GAIN <= start);
             if !is_catching_up || Instant::now() >= deadline || !self.hold_next_interval(totals).await {
-                return;
+                break;
             }
         }
+        self.idle_connection_time = None;
+        self.discarded_start_frame_count = totals.borrow().late_frame_count - earlier_late_count;
+    }
+
+    /// Classifies the frames of a canceled [`hold_first_frames`](Self::hold_first_frames), if any. Returns whether the input is live.
+    pub async fn finish_observation(&mut self, totals: &RefCell<Totals>) -> bool {
+        if self.idle_connection_time.take().is_none() {
+            return self.is_live();
+        }
+        self.observe_input(totals).await;
+        self.held_input.is_paced() && matches!(self.producer, Producer::Stdin { has_ended: false, .. })
     }
 
     /// Holds the input until it is paced, or until it ends, fills the queue or becomes idle, as a file does.
@@ -240,8 +264,7 @@ impl Source {
     async fn observe_input(&mut self, totals: &RefCell<Totals>) {
         let deadline = Instant::now() + MAX_OBSERVATION_DURATION;
         while !self.held_input.is_paced()
-            && let Some(last_media_time) = self.held_input.get_last_media_time().max(self.slow_start_end)
-            && last_media_time.elapsed() < MEDIA_IDLE_TIMEOUT
+            && self.last_media_offset.is_some_and(|offset| self.read_duration < offset + MEDIA_IDLE_TIMEOUT)
             && self.hold_next_interval(totals).await
         {
             if Instant::now() >= deadline {
@@ -256,9 +279,9 @@ impl Source {
 
     /// Holds the frames of the next `OBSERVATION_INTERVAL`. Returns `false` as soon as nothing more can be held.
     async fn hold_next_interval(&mut self, totals: &RefCell<Totals>) -> bool {
-        let deadline = Instant::now() + OBSERVATION_INTERVAL;
+        let deadline = self.read_duration + OBSERVATION_INTERVAL;
         while self.hold_next_chunk(totals).await {
-            if Instant::now() >= deadline {
+            if self.read_duration >= deadline {
                 return true;
             }
         }
@@ -274,10 +297,16 @@ impl Source {
         if self.held_input.is_full() || self.held_error.is_some() {
             return false;
         }
+        let read_start = Instant::now();
         let read_frames = async {
             *has_ended = read_next_chunk(input, &mut self.decoder).await?;
             let arrival_time = Instant::now();
+            // A read exceeds `PAUSE_TIMEOUT` only while this process does not run.
+            self.read_duration += (arrival_time - read_start).min(PAUSE_TIMEOUT);
             while let Some(frames) = self.decoder.take_frames()? {
+                if frames[0].frame.track != Track::Data {
+                    self.last_media_offset = Some(self.read_duration);
+                }
                 self.held_input.push_frames(arrival_time, frames);
             }
             anyhow::Ok(())
@@ -355,6 +384,20 @@ impl Source {
         result
     }
 
+    /// Fails if standard input, which has ended, was invalid, or may have been a recording that lost its start.
+    fn check_end(&self) -> Result<()> {
+        self.decoder.check_end()?;
+        match self.discarded_start_frame_count {
+            0 => Ok(()),
+            frame_count => Err(failure!(
+                Unavailable,
+                "standard input was not delivered whole: its first {frame_count} frames were dropped, because they \
+                 began with a burst that may have been captured before the call; before playing a recording, wait \
+                 after `connected` for the duration of its initial burst"
+            )),
+        }
+    }
+
     /// Waits for the next input, or returns `None` at its end. Adds the input's losses to `totals`. It is cancel safe.
     pub async fn read_input(&mut self, totals: &RefCell<Totals>) -> Result<Option<Input>> {
         if let Some(frames) = self.held_input.take_frames() {
@@ -369,7 +412,7 @@ impl Source {
             match (&mut self.producer, frames) {
                 (Producer::Synthetic(source), _) => return Ok(Some(source.read_input().await)),
                 (Producer::Stdin { .. }, Some(frames)) => return Ok(Some(Input { frames, capture_time: None })),
-                (Producer::Stdin { has_ended: true, .. }, None) => return self.decoder.check_end().map(|()| None),
+                (Producer::Stdin { has_ended: true, .. }, None) => return self.check_end().map(|()| None),
                 (Producer::Stdin { input, has_ended }, None) => {
                     *has_ended = read_next_chunk(input, &mut self.decoder).await?;
                 }
