@@ -17,3 +17,6 @@ source, and printing `connected` first would discard input that follows it. Neit
 
 **Tests.** `listener_receives_its_first_call_while_it_discards_input`. Expected to fail: `listener_receives_a_later_call_while_it_discards_input`.
 The mock of `new_recipient_gets_only_the_input_that_follows_its_state` had announced only its second recipient, and now announces both.
+
+This fix made `new_recipient_gets_only_the_input_that_follows_its_state` hang in 8 of 40 runs. Its client yielded twice to await the first discard, but `wait_for_update`
+polls twice in one turn, so the input could precede the discard. With a third yield, 300 of 300 runs passed.

@@ -597,6 +597,8 @@ mod tests {
                 return Some(connection);
             }
             if !self.has_second_recipient.get() {
+                // `wait_for_update` polls this future twice in its first turn.
+                tokio::task::yield_now().await;
                 // The session polls its input at least once within two turns, which completes the first discard.
                 tokio::task::yield_now().await;
                 tokio::task::yield_now().await;
