@@ -38,6 +38,9 @@ stay below 520 kbit/s.
 After a bottleneck has ended, media without bursts no longer fills the link's rate, so the event stays low. Keyframes of 5 times a
 picture raise it. This is a regression of the fix, kept because it loses no frames. `bitrate_recovers_without_large_keyframes` is expected to fail.
 
+A model tester of the fix found that the slow growth also followed a stall of 1.5 s on an unlimited link, for 35 to 40 s from about 100 kbit/s, and a drain. The history is now cleared
+5 s after a wide path's fall. The event was then above 1,900 kbit/s after 10 s in 8 of 8 stalled calls. Test: `only_a_lasting_fall_of_a_wide_path_slows_the_growth`.
+
 **Tests.** `video_at_the_reported_rate_fits_a_narrow_link`, `later_bitrates_stay_below_the_rate_of_a_token_bucket` and
 `video_at_the_reported_rate_fits_a_narrow_uplink`.
 

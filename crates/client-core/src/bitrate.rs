@@ -19,6 +19,9 @@ const GROWTH_S: f64 = 10.0;
 const HISTORY_DURATION: Duration = Duration::from_secs(30);
 /// Rates within this factor share an entry of `min_rates`, which bounds its length.
 const RATE_RESOLUTION: f64 = 1.02;
+/// A stall or a move lowers the rate for less than this. So if a path has been wide for this long, the rates of its
+/// next fall are forgotten after this long, and only a lasting bottleneck slows the growth.
+const TRANSIENT_DURATION: Duration = Duration::from_secs(5);
 
 /// Derives from a path's rate the payload that an encoder can send without losing video. Rates are in bytes per second.
 #[derive(Default)]
@@ -28,6 +31,9 @@ pub struct EncoderRate {
     min_rates: VecDeque<(Instant, f64)>,
     /// When the path last showed a bottleneck.
     bottleneck_time: Option<Instant>,
+    /// Since when the payload rate has been at least `MIN_ASSUMED_RATE`.
+    wide_since: Option<Instant>,
+    reset_time: Option<Instant>,
 }
 
 impl EncoderRate {
@@ -44,6 +50,20 @@ impl EncoderRate {
     /// Records `path_rate`, which `is_measured` if it is known to be near a bottleneck. Returns the payload rate of at
     /// most `max_rate` of it. `max_rate` does not affect later results.
     pub fn update_rate(&mut self, now: Instant, path_rate: f64, is_measured: bool, max_rate: f64) -> f64 {
+        if self.reset_time.take_if(|time| now >= *time).is_some() {
+            self.clear_history();
+            self.bottleneck_time = None;
+        }
+        let rate = self.estimate_rate(now, path_rate, is_measured, max_rate);
+        if rate >= MIN_ASSUMED_RATE {
+            self.wide_since.get_or_insert(now);
+        } else if self.wide_since.take().is_some_and(|time| now >= time + TRANSIENT_DURATION) {
+            self.reset_time = Some(now + TRANSIENT_DURATION);
+        }
+        rate
+    }
+
+    fn estimate_rate(&mut self, now: Instant, path_rate: f64, is_measured: bool, max_rate: f64) -> f64 {
         let has_decreased = self.min_rates.back().is_some_and(|(_, rate)| path_rate < rate * DECREASE_RATIO);
         if is_measured || has_decreased || path_rate.min(max_rate) < MIN_ASSUMED_RATE {
             self.bottleneck_time = Some(now);
@@ -63,4 +83,19 @@ impl EncoderRate {
         let overhead_rate = f64::from(self.overhead.get_kbps()) * 125.0;
         (rate * MAX_UTILIZATION - overhead_rate).max(rate * MIN_PAYLOAD_SHARE)
     }
+}
+
+#[test]
+fn only_a_lasting_fall_of_a_wide_path_slows_the_growth() {
+    let get_final_rate = |fall_duration_ms: u64| {
+        let (mut encoder_rate, mut rate) = (EncoderRate::default(), 0.0);
+        for time_ms in (0..15_000 + fall_duration_ms).step_by(100) {
+            let is_low = (10_000..10_000 + fall_duration_ms).contains(&time_ms);
+            let path_rate = if is_low { 20_000.0 } else { 1e6 };
+            rate = encoder_rate.update_rate(Instant::from_micros(time_ms * 1000), path_rate, is_low, f64::INFINITY);
+        }
+        rate
+    };
+    assert_eq!(get_final_rate(1500), 1e6);
+    assert!(get_final_rate(8000) < 40_000.0);
 }
