@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL, PathProposal};
-use blindrelay_proto::timeouts::{FAST_PING_DELAY, MAX_SEND_INTERVAL, PING_INTERVAL};
+use blindrelay_proto::timeouts::{FAST_PING_DELAY, MAX_ROUND_TRIP, MAX_SEND_INTERVAL, PING_INTERVAL};
 use blindrelay_proto::{ExchangeKey, Instant, ManifestHash, Route};
 use blindrelay_session::FailoverReason;
 use blindrelay_session::message::Presence;
@@ -199,6 +199,13 @@ impl PathSet {
         connection.selector.pin(Some(link));
         if let Some(path) = self.get_mut(link) {
             path.answer_deadline = get_answer_deadline(now, link, connection);
+        }
+    }
+
+    /// Extends the current path's `answer_deadline` to cover a peer whose link has `MAX_ROUND_TRIP`.
+    pub fn extend_answer_deadline(&mut self, now: Instant) {
+        if let Some(path) = self.current.and_then(|link| self.get_mut(link)) {
+            path.answer_deadline = path.answer_deadline.max(now + ANSWER_MARGIN + MAX_ROUND_TRIP);
         }
     }
 

@@ -149,6 +149,10 @@ impl CallNode {
     /// Sends on the path at `link`, and asks the peer to follow.
     pub(super) fn select_path(&mut self, now: Now, link: LinkId) {
         self.paths.select_link(now.instant, link, &mut self.connection);
+        // The replay after a drain covers a longer wait, whereas a second move before a distant peer's answer loses frames.
+        if self.sender.get_recent_drain_time(now.instant).is_some() {
+            self.paths.extend_answer_deadline(now.instant);
+        }
         if let Some(path) = self.paths.get_current() {
             self.session.propose_path(now, path.route.clone(), path.create_proposal(true));
             // A peer that is idle would not be heard on the new path in time.

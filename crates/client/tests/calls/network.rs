@@ -171,6 +171,11 @@ impl Network {
 
     /// Like [`new`](Self::new), with each relay in the zone of its index modulo `zone_count`.
     pub fn with_zones(relay_count: u8, zone_count: u8, seed: u64) -> Self {
+        Self::with_listener_link(relay_count, zone_count, LinkProfile::default(), seed)
+    }
+
+    /// Like [`with_zones`](Self::with_zones), with the listener behind `link`.
+    pub fn with_listener_link(relay_count: u8, zone_count: u8, link: LinkProfile, seed: u64) -> Self {
         let mut entropy = Entropy::from_seed(seed);
         let mut now = Now::default();
         now.instant += Duration::from_secs(100);
@@ -207,7 +212,7 @@ impl Network {
             entropy,
             in_flight: vec![],
         };
-        network.add_party(listener, LinkProfile::default());
+        network.add_party(listener, link);
         network.run_for(1000);
         network
     }

@@ -146,3 +146,31 @@ fn call_loses_no_frame_in_a_rolling_restart() {
     let losses = Vec::from_iter(results.filter(|(_, lost_counts)| *lost_counts != [0; 2]));
     assert!(losses.is_empty(), "lost frames by seed: {losses:?}");
 }
+
+/// Restarts each of 3 relays twice, 5 s apart, and returns how many frames each party lacks.
+fn count_distant_reporter_losses(seed: u64, rtt_ms: f64) -> [usize; 2] {
+    let mut network = Network::with_listener_link(3, 1, LinkProfile { rtt_ms, ..LinkProfile::default() }, seed);
+    network.add_caller(LinkProfile::default());
+    network.run_for(8000 + seed * 7);
+    let mut sent_count = 500;
+    send_frames(&mut network, sent_count);
+    for index in (0..3).cycle().take(6) {
+        network.relays[index].node.node_mut().start_drain(network.now);
+        while !network.relays[index].node.node().is_drained() {
+            send_frames(&mut network, 1);
+            sent_count += 1;
+        }
+        network.restart_relay(index);
+        send_frames(&mut network, 250);
+        sent_count += 250;
+    }
+    network.run_for(2000);
+    count_frames(&network).map(|received_count| sent_count - received_count)
+}
+
+#[test]
+fn distant_reporter_loses_no_frame_in_a_rolling_restart() {
+    for (seed, rtt_ms) in (0..12).zip([500.0, 600.0, 400.0].into_iter().cycle()) {
+        assert_eq!(count_distant_reporter_losses(seed, rtt_ms), [0; 2], "seed {seed}, rtt_ms {rtt_ms}");
+    }
+}
