@@ -340,6 +340,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-zone-target-ignores-hosts](bug-zone-target-ignores-hosts.md) | `relay:zone` hit random relays, which hid the cost of a dead zone (open) |
 | [bug-peak-failures](bug-peak-failures.md) | Failures at the peak take over 3 s (open) |
 | [bug-call-loses-frames-at-drain](bug-call-loses-frames-at-drain.md) | A call lost frames when a distant relay drained, or in a rolling restart |
+| [bug-drain-with-distant-reporter](bug-drain-with-distant-reporter.md) | A drain cost a call with a distant reporter more frames (partly open) |
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited (partly open) |
 | [bug-narrow-call-after-outage](bug-narrow-call-after-outage.md) | An audio call on a narrow link stayed silent after an outage (partly open) |
 | [bug-call-link-rate-understated](bug-call-link-rate-understated.md) | A call failed at the documented 80 kbit/s (open) |

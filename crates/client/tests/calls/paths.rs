@@ -174,3 +174,20 @@ fn distant_reporter_loses_no_frame_in_a_rolling_restart() {
         assert_eq!(count_distant_reporter_losses(seed, rtt_ms), [0; 2], "seed {seed}, rtt_ms {rtt_ms}");
     }
 }
+
+/// The answer timeout omits the peer's round trip: see `journal/bug-drain-with-distant-reporter.md`.
+#[test]
+#[should_panic(expected = "lost frames at rtt_ms 600")]
+fn distant_reporter_loses_no_frame_in_a_failover() {
+    for (rtt_ms, seed) in [300.0, 600.0].into_iter().flat_map(|rtt_ms| (0..4).map(move |seed| (rtt_ms, seed))) {
+        let mut network = Network::with_listener_link(3, 1, LinkProfile { rtt_ms, ..LinkProfile::default() }, seed);
+        network.add_caller(LinkProfile::default());
+        network.run_for(8000 + seed * 7);
+        send_frames(&mut network, 500);
+        let index = find_relay_index(&network, CALLER);
+        network.relays[index].is_partitioned = true;
+        send_frames(&mut network, 250);
+        network.run_for(2000);
+        assert_eq!(count_frames(&network)[LISTENER], 750, "lost frames at rtt_ms {rtt_ms}, seed {seed}");
+    }
+}
