@@ -3,6 +3,7 @@
 mod bitrate;
 mod blocking_input;
 mod narrow_links;
+mod narrow_moves;
 mod network;
 mod outages;
 mod paths;
