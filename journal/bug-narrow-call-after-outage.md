@@ -14,6 +14,7 @@ silent after a minute. Release 0.2.0 fails too.
 
 **Fix.** It applies only to a call's link below 192 kbit/s. If that carries only live audio, a sample that spans an outage adds no loss,
 a queue of 200 ms halves the loss estimate, and a queue of 500 ms lowers the pacing rate to 48 kbit/s until it is below 300 ms.
+Those two limits hold [only for 40 s after an outage](bug-download-displaces-call-audio.md); the figures below predate that.
 A source queues no `Hello` behind an unacknowledged one.
 
 **Cost.** Such a link drops audio while it drains its queue, and has less redundancy behind one. With 20% loss at 192 kbit/s, a

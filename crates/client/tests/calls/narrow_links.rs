@@ -51,6 +51,16 @@ fn measure_recoveries(delay_s: usize) -> impl Iterator<Item = usize> {
 }
 
 #[test]
+fn audio_does_not_yield_to_a_download() {
+    let percentages = Vec::from_iter((0..6).map(|seed| {
+        let mut network = start_call(176, 800, seed);
+        network.parties[CALLER].inbound_shaper.as_mut().unwrap().download_segment_count = 4;
+        exchange_audio(&mut network, 30)
+    }));
+    assert!(percentages.iter().all(|percentage| *percentage >= 95), "percentages is {percentages:?}");
+}
+
+#[test]
 fn most_calls_resume_within_10_seconds_of_an_outage() {
     let percentages = Vec::from_iter(measure_recoveries(10));
     let resumed_count = percentages.iter().filter(|percentage| **percentage >= 80).count();

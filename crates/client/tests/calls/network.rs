@@ -1,7 +1,7 @@
 //! Relays, a listener and its callers, which exchange datagrams once in a millisecond.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use blindrelay_client::PublisherConfig;
@@ -16,6 +16,7 @@ use blindrelay_relay::{RelayConfig, RelayNode};
 
 pub const LISTENER: usize = 0;
 const EXPIRY: UnixTime = UnixTime(1 << 40);
+const DOWNLOAD_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 0, 4, 0)), 1);
 
 pub struct Host<N> {
     pub node: Impaired<N>,
@@ -49,30 +50,45 @@ pub struct Shaper {
     max_queued_length: usize,
     token_count: usize,
     queue: VecDeque<Datagram>,
+    /// The number of segments that a competing download keeps in the queue.
+    pub download_segment_count: usize,
 }
 
 impl Shaper {
     pub fn new(rate_kbps: usize, bucket_length: usize, latency_ms: usize) -> Self {
         let bytes_per_ms = rate_kbps / 8;
         let max_queued_length = bucket_length + bytes_per_ms * latency_ms;
-        Self { bytes_per_ms, bucket_length, max_queued_length, token_count: bucket_length, queue: VecDeque::new() }
+        Self {
+            bytes_per_ms,
+            bucket_length,
+            max_queued_length,
+            token_count: bucket_length,
+            queue: VecDeque::new(),
+            download_segment_count: 0,
+        }
     }
 
     /// Queues the `arrivals` that fit, and returns the datagrams that leave in this millisecond.
     fn forward_datagrams(&mut self, arrivals: Vec<Datagram>) -> Vec<Datagram> {
         const HEADER_LENGTH: usize = 42;
         let get_length = |datagram: &Datagram| datagram.payload.len() + HEADER_LENGTH;
-        for datagram in arrivals {
+        let queued_count = self.queue.iter().filter(|datagram| datagram.source == DOWNLOAD_ADDRESS).count();
+        let create_segment =
+            |_| Datagram { source: DOWNLOAD_ADDRESS, destination: DOWNLOAD_ADDRESS, payload: vec![0; 1472] };
+        for datagram in arrivals.into_iter().chain((queued_count..self.download_segment_count).map(create_segment)) {
             if self.queue.iter().chain([&datagram]).map(get_length).sum::<usize>() <= self.max_queued_length {
                 self.queue.push_back(datagram);
             }
         }
         self.token_count = (self.token_count + self.bytes_per_ms).min(self.bucket_length);
-        Vec::from_iter(std::iter::from_fn(|| {
-            let datagram = self.queue.pop_front_if(|datagram| get_length(datagram) <= self.token_count)?;
-            self.token_count -= get_length(&datagram);
-            Some(datagram)
-        }))
+        Vec::from_iter(
+            std::iter::from_fn(|| {
+                let datagram = self.queue.pop_front_if(|datagram| get_length(datagram) <= self.token_count)?;
+                self.token_count -= get_length(&datagram);
+                Some(datagram)
+            })
+            .filter(|datagram| datagram.source != DOWNLOAD_ADDRESS),
+        )
     }
 }
 

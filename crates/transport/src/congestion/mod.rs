@@ -62,6 +62,10 @@ const MAX_REDUNDANCY_DELAY_S: f64 = 0.2;
 /// floor of layer 0 the queue would stand, and make every frame stale.
 const DRAIN_START_DELAY_S: f64 = 0.5;
 const DRAIN_END_DELAY_S: f64 = 0.3;
+/// Both apply only for this long after an outage. Any other queue may be a competing flow's, which takes the freed rate.
+const RECOVERY_DURATION: Duration = Duration::from_secs(40);
+/// A longer queue delay of the round trip makes frames stale. It counts as an outage, which not every link observes.
+const MAX_ROUND_TRIP_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 
 /// What the controller allows a link to send.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -106,6 +110,8 @@ pub(crate) struct Controller {
     sampler: Sampler,
     voter: Voter,
     overload_end: Instant,
+    /// `RECOVERY_DURATION` after the latest sample that indicated an outage.
+    recovery_end: Instant,
     /// Whether the link sends less than its audio needs, so that its queue shrinks.
     is_draining_queue: bool,
 }
@@ -138,6 +144,7 @@ impl Controller {
             sampler: Sampler::new(now),
             voter: Voter::new(now),
             overload_end: Instant::ZERO,
+            recovery_end: Instant::ZERO,
             is_draining_queue: false,
         }
     }
@@ -269,6 +276,9 @@ impl Controller {
         self.round_trip.record_report(now, &report.totals, report_timestamp);
         let mut sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
         self.loss.record_sample(&sample);
+        if sample.spans_outage() || self.get_queue_delay() > MAX_ROUND_TRIP_QUEUE_DELAY {
+            self.recovery_end = now + RECOVERY_DURATION;
+        }
         let is_audio_call = config.is_interactive && self.layers.has_only_live_audio();
         if is_audio_call && self.bucket.rate() < MAX_PROTECTED_DEMAND {
             sample.discard_outage_loss();
@@ -280,7 +290,7 @@ impl Controller {
         let is_limited = self.is_limited;
         self.is_limited &= !self.bucket.has_usable_train(&sample);
         let change = self.update_bucket(&mut sample, is_limited);
-        self.limit_audio_queue(&sample, is_audio_call);
+        self.limit_audio_queue(&sample, is_audio_call && now < self.recovery_end);
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
         if has_shared_queue || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
@@ -332,9 +342,9 @@ impl Controller {
         change
     }
 
-    /// Reduces the redundancy, and then the audio, of a call that has filled the queue of a narrow path.
-    fn limit_audio_queue(&mut self, sample: &Sample, is_audio_call: bool) {
-        let is_narrow = is_audio_call && sample.get_link_rate().max(sample.previous_link_rate) < MAX_PROTECTED_DEMAND;
+    /// Reduces the redundancy, and then the audio, of an audio call that `is_recovering` behind a narrow path's queue.
+    fn limit_audio_queue(&mut self, sample: &Sample, is_recovering: bool) {
+        let is_narrow = is_recovering && sample.get_link_rate().max(sample.previous_link_rate) < MAX_PROTECTED_DEMAND;
         if is_narrow && sample.min_delay_s > MAX_REDUNDANCY_DELAY_S {
             self.loss.halve_link_loss();
         }

@@ -82,10 +82,15 @@ impl Sample {
         self.lost_count > self.expected_count * HEAVY_LOSS
     }
 
+    /// Returns whether the sample's duration and loss indicate an outage.
+    pub fn spans_outage(&self) -> bool {
+        self.duration_s > MIN_OUTAGE_DURATION_S && self.has_heavy_loss()
+    }
+
     /// Removes all loss from a sample that spans an outage. The first packets of an outage otherwise count as lost, which
     /// dominates the estimate of a link with few packets.
     pub fn discard_outage_loss(&mut self) {
-        if self.duration_s > MIN_OUTAGE_DURATION_S && self.has_heavy_loss() {
+        if self.spans_outage() {
             self.expected_count = (self.expected_count - self.lost_count).max(1.0);
             (self.lost_count, self.tail_loss_count) = (0.0, 0.0);
         }
