@@ -309,6 +309,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-isolated-relay-takes-uplink](bug-isolated-relay-takes-uplink.md) | One cut-off relay degraded a broadcast on a thin uplink (partly open) |
 | [bug-narrow-ingest-relay](bug-narrow-ingest-relay.md) | An ingest relay with a narrow link was not replaced (partly open) |
 | [bug-drain-on-narrow-link](bug-drain-on-narrow-link.md) | A relay's drain cost viewers on narrow links seconds of video |
+| [bug-saturated-host-disturbs-moves](bug-saturated-host-disturbs-moves.md) | On a saturated host, planned moves can lose frames (open) |
 | [bug-narrow-call-changes-relays](bug-narrow-call-changes-relays.md) | A narrow call loses audio at each change of relay (open) |
 | [bug-poll-in-cut-off-zone](bug-poll-in-cut-off-zone.md) | Waiting viewers polled their relay's cut-off zone |
 | [bug-waiting-viewers-leave-zone](bug-waiting-viewers-leave-zone.md) | Waiting viewers leave a zone that has the stream (partly open) |

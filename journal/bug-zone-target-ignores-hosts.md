@@ -17,3 +17,6 @@ The link could carry the viewers' audio, but they resume with video, as after [a
 with 8 to 11 s. No new fix was attempted: resuming with audio [had failed](bug-peak-failures.md#a-zones-last-relay).
 
 **Tests.** `fault_targets_know_that_each_host_is_a_zone`. `audio_resumes_through_the_narrow_link_of_a_dead_zone` is expected to fail.
+
+With this targeting, four zones of `busy-night-faults`, shortened to 80 s with the same load and events, kept P1 to P4 in six runs and P5 in five. In the other, one viewer's video
+resumed after 3.4 s, and three gaps of over 3 s were not traced. Its generator lagged by up to 1 s.

@@ -36,3 +36,17 @@ frames were delivered in all six runs. The generator's lag was 2 ms at p99.
 | Slowest join, ms | 540, 590, 624 | 616, 576, 614 |
 
 By the medians, a relay needs 33% more CPU, and frames arrive 21 ms later.
+
+## At the release
+
+The same comparison with `cb78280`, which lacks only a change to narrow call links, on a host where 0.2.0 needed more CPU. P1 to P5 held in all six runs, and the generator's lag was 2 ms at p99.
+
+| Figure | 0.2.0 | Fixed |
+| --- | --- | --- |
+| Relay cores | 0.670, 0.672, 0.663 | 0.758, 0.742, 0.764 |
+| Steady delay at p50, ms | 113, 114, 112 | 172, 154, 175 |
+| Steady delay at p99, ms | 277, 276, 274 | 378, 367, 544 |
+| Slowest join, ms | 556, 624, 570 | 886, 1,104, 2,860 |
+| Frames delivered | 100% in all | 100%, 100%, **99.35%** |
+
+By the medians that is 13% more CPU and 59 ms more delay. The fixed relay is near its limit here, where it trades delay for CPU time, and its third run misses the scenario's bounds on delivery.
