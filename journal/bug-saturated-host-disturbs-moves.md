@@ -1,8 +1,8 @@
 # On a saturated host, planned moves can lose frames (open)
 
-A model developer repeated the reproductions at a load average of 60 to 100 on 32 CPUs. Two that otherwise pass then failed at times.
+A model developer ran 20 to 76 reproductions at once on 32 CPUs. Two that otherwise pass then failed at times.
 
-- Dropping and relisting relays cost viewers frames in 2 of 111 runs at `91ec430` (4 or 5 each), and in 6 of 108 at `7ab35de` (3 to 56).
-- In one run, and in its control, a third of the publishers had both of their relays in one zone.
+- Dropping and relisting relays cost viewers frames in 2 of 111 runs at `91ec430` (4 or 5 each), and in 6 of 108 at `7ab35de` (3 to 56), at load averages of up to 100.
+- In one run of six, and in its simultaneous control, a third of the publishers had both of their relays in one zone. The load at that moment was not recorded.
 
-Neither was traced, and no fix was tried. They have no test, since neither could be made to repeat.
+Neither was traced, and no fix was tried. They have no test, since neither could be made to repeat reliably.
