@@ -56,6 +56,6 @@ Computed from the constants:
 
 ## Tests
 
-`crates/e2ee/tests/protocol/restarts.rs`, `crates/cli/src/media/position/tests.rs`,
+`crates/e2ee/tests/protocol/restarts.rs`, `crates/client/src/position/tests.rs`,
 `viewer_that_restarts_without_its_position_gets_no_frame_again` for the SDK, and "a reloaded or reopened link decodes no
 picture again" in `player/tests/player.test.js`.

@@ -5,6 +5,7 @@
 
 mod bitrate;
 mod call;
+pub mod driver;
 mod manifest_download;
 mod publisher;
 mod relay_connection;
@@ -16,9 +17,9 @@ pub mod tunnel;
 mod viewer;
 
 pub use blindrelay_session::FailoverReason;
-pub use call::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, RelayBudget};
+pub use call::{CallEnd, CallEvent, CallNode, CallState, HostNetwork, PolledCalls, RelayBudget};
 pub use publisher::{
-    InputMode, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState,
+    InputMode, InputObserver, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState,
     PublisherStatus, UplinkStatus,
 };
 pub use relay_connection::RelayFault;

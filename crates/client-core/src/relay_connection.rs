@@ -13,7 +13,7 @@ use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 
 use crate::manifest_download::ManifestDownload;
-use crate::relay_subset::select_relay_subset;
+use crate::relay_subset::{RANKED_LINK_COUNT, select_relay_subset};
 use crate::supply_probe::SupplyProbe;
 
 /// A client reports a fault once no relay has served it for this long, which no failover takes.
@@ -25,9 +25,9 @@ const RANKED_CANDIDATE_COUNT: usize = 16;
 /// A publisher prefers this many relays of other zones as its standby. It keeps retrying each one that is down.
 const STANDBY_CANDIDATE_COUNT: usize = 3;
 
-/// Publishers and call parties keep links to the two best relays that they reach, so failover needs no handshake.
+/// How publishers and call parties select their relays.
 pub const RANKED_POLICY: SelectorPolicy =
-    SelectorPolicy { link_count: 2, race_count: 1, prefers_earlier: true, stall_timeout: None };
+    SelectorPolicy { link_count: RANKED_LINK_COUNT, race_count: 1, prefers_earlier: true, stall_timeout: None };
 
 /// Why no relay serves a client. Relays are not trusted, so the client keeps trying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

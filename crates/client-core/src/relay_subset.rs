@@ -2,8 +2,10 @@
 
 use blindrelay_proto::{BootstrapRelay, Reachable};
 
-use crate::relay_connection::RANKED_POLICY;
 use crate::tunnel::Carrier;
+
+/// Publishers and call parties keep links to the two best relays that they reach, so failover needs no handshake.
+pub const RANKED_LINK_COUNT: usize = 2;
 
 /// Returns the relays of `ranking` for which `is_required` holds, and others up to `max_count` in all, in rank order.
 ///
@@ -21,14 +23,14 @@ pub fn select_relay_subset(
             indexes.push(index);
         }
     };
-    (0..ranking.len().min(RANKED_POLICY.link_count)).for_each(|index| add_index(&mut indexes, index));
+    (0..ranking.len().min(RANKED_LINK_COUNT)).for_each(|index| add_index(&mut indexes, index));
     let capabilities: [Predicate<'_>; 4] = [
         &|relay| relay.list_contacts().any(|contact| contact.address.is_ipv4()),
         &|relay| relay.list_gateways().any(|gateway| Carrier::of_gateway(gateway) == Some(Carrier::WebSocket)),
         &|relay| relay.list_contacts().any(|contact| contact.address.is_ipv6()),
         &|relay| relay.zone != ranking[0].zone,
     ];
-    for min_count in 1..=RANKED_POLICY.link_count {
+    for min_count in 1..=RANKED_LINK_COUNT {
         for has_capability in capabilities {
             let is_capable = |index: &usize| has_capability(&ranking[*index]);
             if indexes.iter().copied().filter(is_capable).count() < min_count

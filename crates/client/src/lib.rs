@@ -8,6 +8,7 @@
 pub mod admin;
 pub mod discovery;
 pub mod names;
+pub mod position;
 pub mod sdk;
 pub mod store;
 

@@ -6,6 +6,7 @@
 mod caller;
 mod data_pacing;
 mod event;
+mod host_network;
 mod listener;
 mod loss_monitor;
 mod paths;
@@ -34,6 +35,8 @@ use zeroize::Zeroizing;
 
 use self::caller::Caller;
 pub use self::event::{CallEnd, CallEvent, CallState};
+pub use self::host_network::HostNetwork;
+use self::host_network::NetworkMonitor;
 use self::listener::Listener;
 pub use self::listener::PolledCalls;
 use self::paths::PathSet;
@@ -97,6 +100,7 @@ pub struct CallNode {
     /// When the driver last passed a datagram or a frame, or ran the timers.
     last_run: Option<Instant>,
     restore_check: Option<RestoreCheck>,
+    network_monitor: Option<NetworkMonitor>,
     next_check: Instant,
     /// Since when no frame could reach the peer, while this process ran.
     interrupted_since: Option<Instant>,
@@ -170,6 +174,7 @@ impl CallNode {
             last_packet: now.instant,
             last_run: None,
             restore_check: None,
+            network_monitor: None,
             next_check: now.instant,
             interrupted_since: None,
             state: CallState::Connecting,
@@ -272,6 +277,11 @@ impl CallNode {
     pub fn get_backlog(&self, now: Instant) -> Duration {
         let is_blocked = self.session.is_connected() && self.sender.window.is_blocking(now);
         self.get_link_backlog(now).max(if is_blocked { FULL_WINDOW_BACKLOG } else { Duration::ZERO })
+    }
+
+    /// Returns the backlog by which the input waits. A blocking input also waits while the call [recovers](Self::is_recovering).
+    pub fn get_input_backlog(&self, now: Instant) -> Duration {
+        if self.has_blocking_input && self.is_recovering(now) { Duration::MAX } else { self.get_backlog(now) }
     }
 
     fn get_link_backlog(&self, now: Instant) -> Duration {
@@ -384,6 +394,20 @@ impl CallNode {
         self.restore_check = Some(check);
     }
 
+    /// Makes the party use only address families with a route in `network`, and end when its interface is lost.
+    pub fn set_host_network(&mut self, network: Box<dyn HostNetwork>, now: Instant) {
+        self.network_monitor = Some(NetworkMonitor::new(network, now));
+    }
+
+    fn check_host_network(&mut self, now: Instant) {
+        let Some(monitor) = &mut self.network_monitor else { return };
+        if monitor.poll_interface_loss(now) {
+            self.abort(CallEnd::InterfaceLost);
+        } else if monitor.update_address_families(now, &mut self.relay_budget) {
+            self.select_relays();
+        }
+    }
+
     fn detect_suspension(&mut self, now: Instant) {
         let last_run = self.last_run.replace(now);
         let is_suspension = was_suspended(now, last_run, || self.poll_timeout());
@@ -482,6 +506,7 @@ impl Node for CallNode {
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.check_host_network(now.instant);
         self.detect_suspension(now.instant);
         if self.phase != Phase::Ended {
             self.detect_outage(now.instant);
@@ -507,6 +532,7 @@ impl Node for CallNode {
             self.session.poll_timeout(),
             self.sender.poll_timeout(),
             self.paths.get_failure_time(&self.session, &self.connection),
+            self.network_monitor.as_ref().and_then(NetworkMonitor::poll_timeout),
             Some(self.next_check),
         ])
     }

@@ -12,8 +12,8 @@ use blindrelay_proto::{
 
 use super::survey::search_trust;
 use super::{ManifestSources, resolve_routable_addresses};
-use crate::sdk::driver::Driven;
-use crate::sdk::tunnels::Confinement;
+use crate::node::driver::Driven;
+use crate::sdk::confinement::Confinement;
 
 /// A search shows the client's address to a resolver and to more relays, so a short outage starts none.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);

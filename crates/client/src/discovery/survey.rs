@@ -14,7 +14,8 @@ use blindrelay_proto::{
 use super::{ManifestSources, resolve_routable_addresses, run_fetch};
 use crate::CarrierEvent;
 use crate::node::RelayBudget;
-use crate::sdk::tunnels::{Confinement, Tunnels};
+use crate::sdk::confinement::Confinement;
+use crate::sdk::tunnels::Tunnels;
 
 /// Covers the delay of the TCP fallback, and the handshakes of a tunnel.
 const GATEWAY_SOURCE_TIMEOUT: Duration = Duration::from_secs(8);

@@ -1,28 +1,19 @@
 //! One-to-one calls.
 
-use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, OutputCheck, SealError};
-use blindrelay_net::{Interface, has_route_from};
-use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{
-    self as proto, Bootstrap, Counters, Entropy, Invite, InviteId, Node, Now, Outbox, Signer, Trust,
-};
+use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, SealError};
+use blindrelay_net::Interface;
+use blindrelay_proto::{Bootstrap, Counters, Entropy, Invite, InviteId, Now, Signer, Trust};
 
-use super::driver::{Driven, Driver};
+use super::confinement::Confinement;
+use super::driver::Driver;
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
-use crate::node::tunnel::CarrierEvent;
-use crate::node::{CallEnd, CallEvent, CallNode, CallState, PolledCalls, RelayBudget, RestoreCheck, TrustHolder};
+use crate::node::{CallEvent, CallNode, CallState, PolledCalls, RelayBudget};
 use crate::store::InviteEntry;
-
-/// How often a bound party checks its interface. The kernel confines the traffic in between too.
-const INTERFACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// How often a party checks which address families it can use.
-const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The settings of a [`Call`]. Start from the default and set fields.
 #[derive(Clone, Debug, Default)]
@@ -31,7 +22,7 @@ pub struct CallOptions {
     /// How the party reaches the network.
     pub network: NetworkOptions,
     /// The name of a network interface, such as a VPN's, to which all traffic is confined. The party ends with
-    /// [`CallEnd::InterfaceLost`] when it is down or gone. It needs Linux.
+    /// [`CallEnd::InterfaceLost`](crate::CallEnd::InterfaceLost) when it is down or gone. It needs Linux.
     pub interface: Option<String>,
     /// How many relays may learn the party's address, six by default.
     pub relay_budget: RelayBudget,
@@ -63,7 +54,7 @@ impl From<&NetworkOptions> for CallOptions {
 #[doc = include_str!("../../examples/call.rs")]
 /// ```
 pub struct Call {
-    driver: Arc<Driver<Party>>,
+    driver: Arc<Driver<CallNode>>,
     polled_calls: Mutex<PolledCalls>,
     dropped_picture_count: Arc<AtomicU64>,
 }
@@ -113,8 +104,8 @@ impl Call {
         let create_party = |now: Now, entropy| {
             let mut node = create_node(now, entropy);
             let mut budget = options.relay_budget.clone();
-            let local_address = options.network.bind_address.map(|address| address.ip());
-            if interface.is_some() || local_address.is_some_and(|address| !address.is_unspecified()) {
+            let confinement = Confinement::new(interface.clone(), options.network.bind_address);
+            if confinement.is_confined() {
                 budget.ignore_names();
             }
             node.set_relay_budget(budget);
@@ -122,14 +113,8 @@ impl Call {
             if let Some(payload_length) = options.max_audio_length {
                 node.session_mut().set_max_audio_length(payload_length);
             }
-            Party {
-                node,
-                waits_for_recovery: options.waits_for_recovery,
-                interface: interface.clone(),
-                next_interface_check: now.instant,
-                local_address,
-                next_route_check: now.instant,
-            }
+            node.set_host_network(Box::new(confinement), now.instant);
+            node
         };
         let driver = Driver::spawn_client(&options.network, interface.as_ref(), bootstrap, create_party)?;
         Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default(), dropped_picture_count: Arc::default() })
@@ -160,12 +145,12 @@ impl Call {
     /// Replaces the invites that a reporter accepts. An invite that is missing is revoked, and a call under it ends.
     pub async fn set_invites(&self, invites: impl IntoIterator<Item = InviteEntry>) -> Result<(), Error> {
         let invites = Vec::from_iter(invites);
-        self.driver.call(move |party, _| apply_invites(&mut party.node, invites)).await
+        self.driver.call(move |node, _| apply_invites(node, invites)).await
     }
 
     /// Stops accepting `invite` without revoking it. Its source is told that the reporter does not list it.
     pub async fn forget_invite(&self, invite: InviteId) -> Result<(), Error> {
-        self.driver.call(move |party, _| party.node.session_mut().forget_invite(invite)).await
+        self.driver.call(move |node, _| node.session_mut().forget_invite(invite)).await
     }
 
     /// Encrypts `frame`, queues it for the other party, and returns its counter. It first waits while the link
@@ -222,7 +207,7 @@ impl Call {
 
     /// Returns the counts of dropped input by reason.
     pub async fn get_counters(&self) -> Result<Counters, Error> {
-        self.driver.get_counters(|party| party.node.counters()).await
+        self.driver.get_counters(CallNode::counters).await
     }
 
     /// Returns how many pictures [`send_renditions`](Self::send_renditions) has left out because they lacked the rendition
@@ -248,7 +233,7 @@ impl Drop for Call {
 /// nothing. Dropping the handle does not end the call, and holding it does not keep the [`Call`] running.
 #[derive(Clone)]
 pub struct CallHandle {
-    driver: Weak<Driver<Party>>,
+    driver: Weak<Driver<CallNode>>,
     /// `None` for the only call of a source.
     call: Option<CallId>,
     dropped_picture_count: Arc<AtomicU64>,
@@ -296,7 +281,7 @@ impl CallHandle {
         Ok(())
     }
 
-    fn get_driver(&self) -> Result<Arc<Driver<Party>>, Error> {
+    fn get_driver(&self) -> Result<Arc<Driver<CallNode>>, Error> {
         self.driver.upgrade().ok_or(Error::Closed)
     }
 
@@ -306,8 +291,9 @@ impl CallHandle {
         command: impl FnOnce(&mut CallNode, Now) -> Result<R, SealError> + Send + 'static,
     ) -> Result<R, Error> {
         let call = self.call;
-        let run_in_call =
-            move |party: &mut Party, now| command(party.get_node_in_call(call).ok_or(SealError::Paused)?, now);
+        let run_in_call = move |node: &mut CallNode, now| {
+            if node.get_call() == call { command(node, now) } else { Err(SealError::Paused) }
+        };
         let driver = self.get_driver()?;
         Ok(match capture_time {
             Some(capture_time) => driver.call_for_live_frame(capture_time, run_in_call).await??,
@@ -317,8 +303,8 @@ impl CallHandle {
 
     async fn run_command(&self, command: fn(&mut CallNode, Now)) -> Result<(), Error> {
         let call = self.call;
-        let run_in_call = move |party: &mut Party, now| {
-            if let Some(node) = party.get_node_in_call(call) {
+        let run_in_call = move |node: &mut CallNode, now| {
+            if node.get_call() == call {
                 command(node, now);
             }
         };
@@ -331,101 +317,3 @@ fn apply_invites(node: &mut CallNode, invites: impl IntoIterator<Item = InviteEn
 }
 
 implement_media_event!(CallEvent, CallEvent::State(CallState::Ended(_)));
-
-/// A node, and the interface whose loss ends it.
-struct Party {
-    node: CallNode,
-    waits_for_recovery: bool,
-    interface: Option<Interface>,
-    next_interface_check: proto::Instant,
-    local_address: Option<IpAddr>,
-    next_route_check: proto::Instant,
-}
-
-impl Party {
-    fn update_address_families(&mut self) {
-        let budget = self.node.relay_budget_mut();
-        if budget
-            .update_address_families(|address| has_route_from(self.local_address, self.interface.as_ref(), address))
-        {
-            let budget = budget.clone();
-            self.node.set_relay_budget(budget);
-        }
-    }
-
-    fn get_node_in_call(&mut self, call: Option<CallId>) -> Option<&mut CallNode> {
-        (self.node.get_call() == call).then_some(&mut self.node)
-    }
-}
-
-impl Node for Party {
-    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.node.handle_datagram(now, source, datagram);
-    }
-
-    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
-        if now.instant >= self.next_interface_check {
-            self.next_interface_check = now.instant + INTERFACE_CHECK_INTERVAL;
-            if self.interface.as_ref().is_some_and(|interface| !interface.is_up()) {
-                self.node.abort(CallEnd::InterfaceLost);
-            }
-        }
-        if now.instant >= self.next_route_check {
-            self.next_route_check = now.instant + ROUTE_CHECK_INTERVAL;
-            self.update_address_families();
-        }
-        self.node.advance(now, outbox);
-    }
-
-    fn poll_timeout(&self) -> Option<proto::Instant> {
-        find_earliest([self.node.poll_timeout(), self.interface.as_ref().map(|_| self.next_interface_check)])
-    }
-}
-
-impl Driven for Party {
-    type Event = CallEvent;
-    const CARRIER_EVENT: Option<fn(CarrierEvent) -> CallEvent> = Some(CallEvent::Carrier);
-    const SET_OUTPUT_CHECK: Option<fn(&mut Self, OutputCheck)> =
-        Some(|party, is_output_full| party.node.session_mut().set_output_check(is_output_full));
-    const SET_RESTORE_CHECK: Option<fn(&mut Self, RestoreCheck)> =
-        Some(|party, check| party.node.set_restore_check(check));
-
-    fn take_event(&mut self) -> Option<CallEvent> {
-        self.node.poll_event()
-    }
-
-    fn get_send_backlog(&self, now: Now) -> Duration {
-        if self.waits_for_recovery && self.node.is_recovering(now.instant) {
-            return Duration::MAX;
-        }
-        self.node.get_backlog(now.instant)
-    }
-
-    fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
-        self.node.list_link_statuses()
-    }
-
-    fn get_trust(&self) -> Option<&Trust> {
-        Some(self.node.trust())
-    }
-
-    fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
-        self.node.merge_trust(trust);
-    }
-
-    fn get_relay_budget(&mut self) -> Option<&mut RelayBudget> {
-        Some(self.node.relay_budget_mut())
-    }
-
-    fn start_shutdown(&mut self, now: Now) {
-        self.node.stop(now);
-    }
-
-    fn abort_shutdown(&mut self) {
-        self.node.abort(CallEnd::Stopped);
-    }
-
-    fn has_ended(&self) -> bool {
-        self.node.is_finished()
-    }
-}

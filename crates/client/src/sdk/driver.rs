@@ -5,100 +5,27 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
 
-use blindrelay_e2ee::OutputCheck;
 use blindrelay_net::{ContinuityMonitor, EventLoop, Interface, JobPool, Socket, Waker, get_now};
-use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Now, Trust};
+use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Now, Trust};
 use tokio::sync::{mpsc, oneshot};
 
+use super::confinement::Confinement;
 use super::event_queue::EventQueue;
 pub use super::event_queue::{MAX_EVENT_COUNT, MAX_QUEUED_LENGTH, QueuedEvent};
 use super::linked_node::LinkedNode;
 use super::port_rotation::PortRotation;
 use super::shared_node::{DirectAccess, SharedNode};
-use super::tunnels::{Confinement, Tunnels};
+use super::tunnels::Tunnels;
 use super::{Error, NetworkOptions};
 use crate::discovery::fallback::DiscoveryFallback;
-use crate::node::tunnel::CarrierEvent;
-use crate::node::{RelayBudget, RestoreCheck};
+pub use crate::node::driver::{Command, Driven, Job};
+use crate::node::driver::{Shutdown, accepts_input, is_live_frame_expired};
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
 const MAX_COMMAND_COUNT: usize = 64;
 /// One in this many sends goes through the thread, so that a task that sends in a loop yields to its executor.
 const YIELD_INTERVAL: u64 = 128;
-/// How long a stopping node may take to deliver its leave signal.
-const STOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// Calls that send media wait while the node's backlog exceeds this.
-const MAX_BACKLOG: Duration = Duration::from_millis(500);
-/// A live frame is dropped at this age. It is not zero, because the burst of one keyframe can exceed `MAX_BACKLOG`
-/// briefly on a link that is fast enough.
-const MAX_LIVE_FRAME_AGE: Duration = Duration::from_millis(300);
-/// The part of `STOP_TIMEOUT` in which the node may send its backlog, before its shutdown starts.
-const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A function that runs on the node's thread.
-pub type Command<N> = Box<dyn FnOnce(&mut N, Now) + Send>;
-/// Computation that runs on another thread, and yields the command that applies its result.
-pub type Job<N> = Box<dyn FnOnce() -> Command<N> + Send>;
-
-/// A state machine that a [`Driver`] can run.
-pub trait Driven: Node + Send + 'static {
-    /// What the node reports to the application.
-    type Event: QueuedEvent;
-    /// Converts a report about the TCP fallback, if the application is to get those.
-    const CARRIER_EVENT: Option<fn(CarrierEvent) -> Self::Event> = None;
-    /// Lets a node that confirms frames refuse them while the event queue is full. The queue then evicts none.
-    const SET_OUTPUT_CHECK: Option<fn(&mut Self, OutputCheck)> = None;
-    /// Lets a node that receives frames tell a pause of the process from a restore.
-    const SET_RESTORE_CHECK: Option<fn(&mut Self, RestoreCheck)> = None;
-
-    /// Returns the next event.
-    fn take_event(&mut self) -> Option<Self::Event>;
-
-    /// Returns work that is too slow for the node's thread.
-    fn take_job(&mut self) -> Option<Job<Self>> {
-        None
-    }
-
-    /// Returns how long the node needs to send the media that it has accepted.
-    fn get_send_backlog(&self, _now: Now) -> Duration {
-        Duration::ZERO
-    }
-
-    /// Returns the links whose peers send unprompted, so that the TCP fallback can tell whether they also answer.
-    fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
-        Vec::new()
-    }
-
-    /// Returns the node's manifests, if the driver is to publish them and to search for newer ones.
-    fn get_trust(&self) -> Option<&Trust> {
-        None
-    }
-
-    /// Adopts the result of such a search.
-    fn adopt_trust(&mut self, _now: Now, _trust: &Trust) {}
-
-    /// Returns whether a relay that refused the node has claimed a newer manifest since the last call, which also starts
-    /// a search.
-    fn take_manifest_hint(&mut self) -> bool {
-        false
-    }
-
-    /// Returns the limit on the relays that such a search may ask, if the node has one.
-    fn get_relay_budget(&mut self) -> Option<&mut RelayBudget> {
-        None
-    }
-
-    /// Starts a graceful shutdown.
-    fn start_shutdown(&mut self, now: Now);
-
-    /// Ends a shutdown that has timed out, so that the node reports its last events.
-    fn abort_shutdown(&mut self) {}
-
-    /// Returns whether the node has ended and has nothing more to send.
-    fn has_ended(&self) -> bool;
-}
 
 struct Shared<E> {
     events: Arc<EventQueue<E>>,
@@ -130,7 +57,7 @@ pub struct Driver<N: Driven> {
     waker: Waker,
 }
 
-impl<N: Driven> Driver<N> {
+impl<N: Driven<Event: QueuedEvent> + Send + 'static> Driver<N> {
     /// Binds a socket and starts a thread for the node that `create_node` returns.
     pub fn spawn(options: &NetworkOptions, create_node: impl FnOnce(Now, Entropy) -> N) -> Result<Self, Error> {
         Self::spawn_client(options, None, Bootstrap::default(), create_node)
@@ -168,9 +95,7 @@ impl<N: Driven> Driver<N> {
             );
         }
         let trust = node.get_trust().cloned();
-        let local_address =
-            options.bind_address.map(|address| address.ip()).filter(|address| !address.is_unspecified());
-        let confinement = Confinement { interface: interface.cloned(), local_address };
+        let confinement = Confinement::new(interface.cloned(), options.bind_address);
         let mut tunnels = Tunnels::new(&bootstrap, confinement.clone(), event_loop.create_waker(), entropy.fork());
         trust.iter().for_each(|trust| tunnels.update_directory(trust));
         let mut port_rotation =
@@ -235,7 +160,7 @@ impl<N: Driven> Driver<N> {
         let result = self.direct_access.try_call(|node| {
             let is_next = self.send_requests.capacity() == self.send_requests.max_capacity();
             let is_running = !self.shared.is_stop_requested.load(Ordering::Acquire);
-            if must_yield || !is_next || !is_running || node.get_send_backlog(get_now()) > MAX_BACKLOG {
+            if must_yield || !is_next || !is_running || !accepts_input(node, get_now()) {
                 return None;
             }
             let result = function.take()?(node, get_now());
@@ -255,7 +180,7 @@ impl<N: Driven> Driver<N> {
         capture_time: std::time::Instant,
         function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
     ) -> Result<R, Error> {
-        let is_fresh = move || capture_time.elapsed() <= MAX_LIVE_FRAME_AGE;
+        let is_fresh = move || !is_live_frame_expired(capture_time.elapsed());
         // The first check lets a source discard its queue without waiting for the link.
         if is_fresh()
             && let Some(result) =
@@ -328,7 +253,9 @@ impl<N: Driven> Driver<N> {
             () = queue.closed() => receiver.try_recv().map_err(|_| Error::Closed),
         }
     }
+}
 
+impl<N: Driven> Driver<N> {
     /// Starts a graceful shutdown, without waiting for it.
     pub fn request_stop(&self) {
         self.shared.is_stop_requested.store(true, Ordering::Release);
@@ -343,7 +270,7 @@ impl<N: Driven> Drop for Driver<N> {
 }
 
 /// The state of a node's thread.
-struct Runner<N: Driven> {
+struct Runner<N: Driven<Event: QueuedEvent>> {
     node: SharedNode<N>,
     event_loop: EventLoop,
     /// `None` if the application has chosen the address.
@@ -357,7 +284,7 @@ struct Runner<N: Driven> {
     shared: Arc<Shared<N::Event>>,
 }
 
-impl<N: Driven> Runner<N> {
+impl<N: Driven<Event: QueuedEvent> + 'static> Runner<N> {
     fn adopt_discovered_trust(&mut self) {
         let mut state = self.node.lock_state();
         let node = state.node.node_mut();
@@ -381,8 +308,7 @@ impl<N: Driven> Runner<N> {
     }
 
     fn run(mut self) {
-        // When the stop request was noticed, and whether the node's shutdown has started.
-        let (mut stop_time, mut is_shutting_down) = (None, false);
+        let mut shutdown: Option<Shutdown> = None;
         let mut wake_time = None;
         loop {
             self.event_loop.wait_and_receive(
@@ -411,7 +337,7 @@ impl<N: Driven> Runner<N> {
                 request(node, get_now(), &get_socket_counters);
             }
             for _ in 0..self.send_requests.len() {
-                if node.get_send_backlog(get_now()) > MAX_BACKLOG {
+                if !accepts_input(node, get_now()) {
                     break;
                 }
                 let Ok(request) = self.send_requests.try_recv() else { break };
@@ -420,13 +346,9 @@ impl<N: Driven> Runner<N> {
             while let Some(command) = self.jobs.take_result() {
                 command(node, get_now());
             }
-            if is_stop_requested && !is_shutting_down {
+            if is_stop_requested {
                 let now = get_now();
-                let flush_deadline = *stop_time.get_or_insert(now.instant) + BACKLOG_FLUSH_TIMEOUT;
-                is_shutting_down = node.get_send_backlog(now).is_zero() || now.instant >= flush_deadline;
-                if is_shutting_down {
-                    node.start_shutdown(now);
-                }
+                shutdown.get_or_insert(Shutdown::new(now.instant)).advance(node, now);
             }
             drop(state);
             let now = self.event_loop.flush(&mut self.tunnels.wrap_node(PortRotation::observe_node(
@@ -445,21 +367,20 @@ impl<N: Driven> Runner<N> {
                 }
             }
             self.shared.publish_events(node);
-            let can_send = !self.send_requests.is_empty() && node.get_send_backlog(now) <= MAX_BACKLOG;
+            let can_send = !self.send_requests.is_empty() && accepts_input(node, now);
             let has_ended = node.has_ended() && !state.node.is_sending();
-            if has_ended || (is_shutting_down && stop_time.is_some_and(|time| now.instant >= time + STOP_TIMEOUT)) {
+            if has_ended || shutdown.is_some_and(|shutdown| shutdown.has_timed_out(now.instant)) {
                 state.node.node_mut().abort_shutdown();
                 self.shared.publish_events(state.node.node_mut());
                 return self.tunnels.close();
             }
-            let stop_timeout = if is_shutting_down { STOP_TIMEOUT } else { BACKLOG_FLUSH_TIMEOUT };
-            wake_time = if can_send { Some(Instant::ZERO) } else { stop_time.map(|time| time + stop_timeout) };
+            wake_time = if can_send { Some(Instant::ZERO) } else { shutdown.as_ref().map(Shutdown::get_deadline) };
         }
     }
 }
 
 /// Also runs if the node panics, so that no reader waits forever.
-impl<N: Driven> Drop for Runner<N> {
+impl<N: Driven<Event: QueuedEvent>> Drop for Runner<N> {
     fn drop(&mut self) {
         self.send_requests.close();
         self.shared.events.close();

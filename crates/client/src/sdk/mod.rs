@@ -1,6 +1,7 @@
 //! Async handles over the client state machines.
 
 mod call;
+pub(crate) mod confinement;
 pub mod driver;
 mod event_queue;
 mod linked_node;

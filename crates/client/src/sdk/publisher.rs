@@ -1,25 +1,21 @@
 //! Publishing a broadcast.
 
-use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use blindrelay_e2ee::{OutgoingFrame, SenderStats};
-use blindrelay_proto::{Counters, Entropy, Node, Now, Outbox, Trust};
+use blindrelay_proto::{Counters, Entropy, Now, Trust};
 use tokio::sync::watch;
 
-use super::driver::{Driven, Driver, Job, QueuedEvent};
+use super::driver::{Driver, QueuedEvent};
 use super::{Error, NetworkOptions};
-use crate::node::tunnel::CarrierEvent;
-use crate::node::{
-    InputMode, InputStats, PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus, TrustHolder,
-};
+use crate::node::{InputMode, InputStats, PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus};
 
 /// Publishes one channel. Dropping it ends the broadcast in the background; [`close`](Self::close) also waits.
 ///
 /// ```no_run
 #[doc = include_str!("../../examples/publish.rs")]
 /// ```
-pub struct Publisher(Driver<ObservedNode>, watch::Receiver<InputStats>);
+pub struct Publisher(Driver<PublisherNode>, watch::Receiver<InputStats>);
 
 impl Publisher {
     /// Starts to connect, and returns at once. Frames are accepted from [`PublisherState::Live`] on.
@@ -40,8 +36,15 @@ impl Publisher {
         options: &NetworkOptions,
         create_node: impl FnOnce(Now, Entropy) -> PublisherNode,
     ) -> Result<Self, Error> {
-        let (stats, receiver) = watch::channel(InputStats::default());
-        let driver = Driver::spawn(options, |now, entropy| ObservedNode { node: create_node(now, entropy), stats })?;
+        // The handle can await the statistics, and can read them after the node's thread has exited.
+        let (sender, receiver) = watch::channel(InputStats::default());
+        let driver = Driver::spawn(options, |now, entropy| {
+            let mut node = create_node(now, entropy);
+            node.set_input_observer(Box::new(move |stats| {
+                sender.send_if_modified(|published| std::mem::replace(published, stats) != stats);
+            }));
+            node
+        })?;
         Ok(Self(driver, receiver))
     }
 
@@ -72,11 +75,7 @@ impl Publisher {
 
     async fn send_input(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<u64, Error> {
         let mode = if capture_time.is_some() { InputMode::Live } else { InputMode::Blocking };
-        let send = move |observed: &mut ObservedNode, now| {
-            let result = observed.node.send_input(now, frames, mode);
-            observed.publish_stats();
-            result
-        };
+        let send = move |node: &mut PublisherNode, now| node.send_input(now, frames, mode);
         Ok(match capture_time {
             Some(capture_time) => self.0.call_for_live_frame(capture_time, send).await??,
             None => self.0.call_with_backpressure(send).await??,
@@ -107,12 +106,12 @@ impl Publisher {
 
     /// Returns gauges and totals of the audience and its keys.
     pub async fn get_stats(&self) -> Result<SenderStats, Error> {
-        self.0.call(|observed, _| observed.node.get_stats()).await
+        self.0.call(|node, _| node.get_stats()).await
     }
 
     /// Returns the state, and gauges and totals of the input, the uplink, the audience and the roster.
     pub async fn get_status(&self) -> Result<PublisherStatus, Error> {
-        self.0.call(|observed, now| observed.node.get_status(now)).await
+        self.0.call(|node, now| node.get_status(now)).await
     }
 
     /// Returns the newest manifest that the client has learned, also after it has ended. An application that starts
@@ -123,7 +122,7 @@ impl Publisher {
 
     /// Returns the counts of dropped input by reason.
     pub async fn get_counters(&self) -> Result<Counters, Error> {
-        self.0.get_counters(|observed| observed.node.counters()).await
+        self.0.get_counters(PublisherNode::counters).await
     }
 
     /// Sends the remaining frames and ends the broadcast. Takes at most 3 s.
@@ -135,73 +134,4 @@ impl Publisher {
     }
 }
 
-/// A node whose [`InputStats`] the handle can await, and can read after the node's thread has exited.
-struct ObservedNode {
-    node: PublisherNode,
-    stats: watch::Sender<InputStats>,
-}
-
-impl ObservedNode {
-    fn publish_stats(&self) {
-        let stats = self.node.get_input_stats();
-        self.stats.send_if_modified(|published| std::mem::replace(published, stats) != stats);
-    }
-}
-
-impl Node for ObservedNode {
-    fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.node.handle_datagram(now, source, datagram);
-    }
-
-    fn advance(&mut self, now: Now, outbox: &mut Outbox) {
-        self.node.advance(now, outbox);
-    }
-
-    fn poll_timeout(&self) -> Option<blindrelay_proto::Instant> {
-        self.node.poll_timeout()
-    }
-}
-
 impl QueuedEvent for PublisherEvent {}
-
-impl Driven for ObservedNode {
-    type Event = PublisherEvent;
-    const CARRIER_EVENT: Option<fn(CarrierEvent) -> PublisherEvent> = Some(PublisherEvent::Carrier);
-
-    fn take_event(&mut self) -> Option<PublisherEvent> {
-        self.publish_stats();
-        self.node.poll_event()
-    }
-
-    fn take_job(&mut self) -> Option<Job<Self>> {
-        let job = self.node.poll_job()?;
-        Some(Box::new(move || {
-            let result = job.run();
-            Box::new(move |observed: &mut Self, now| observed.node.handle_job_result(now, result))
-        }))
-    }
-
-    fn get_send_backlog(&self, now: Now) -> Duration {
-        self.node.get_input_backlog(now.instant)
-    }
-
-    fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
-        self.node.list_link_statuses()
-    }
-
-    fn get_trust(&self) -> Option<&Trust> {
-        Some(self.node.trust())
-    }
-
-    fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
-        self.node.merge_trust(trust);
-    }
-
-    fn start_shutdown(&mut self, now: Now) {
-        self.node.stop(now);
-    }
-
-    fn has_ended(&self) -> bool {
-        self.node.is_finished()
-    }
-}

@@ -1,12 +1,11 @@
 //! Watching a broadcast.
 
-use blindrelay_proto::{Counters, Now, Trust};
+use blindrelay_proto::{Counters, Trust};
 
-use super::driver::{Driven, Driver};
+use super::driver::Driver;
 use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
-use crate::node::tunnel::CarrierEvent;
-use crate::node::{Rendition, RestoreCheck, TrustHolder, ViewerConfig, ViewerEvent, ViewerNode, ViewerState};
+use crate::node::{Rendition, ViewerConfig, ViewerEvent, ViewerNode, ViewerState};
 
 /// Watches one channel. Dropping it leaves the broadcast in the background; [`close`](Self::close) also waits.
 ///
@@ -77,37 +76,3 @@ impl Viewer {
 }
 
 implement_media_event!(ViewerEvent, ViewerEvent::State(ViewerState::BroadcastEnded | ViewerState::Ended(_)), VideoGap);
-
-impl Driven for ViewerNode {
-    type Event = ViewerEvent;
-    const CARRIER_EVENT: Option<fn(CarrierEvent) -> ViewerEvent> = Some(ViewerEvent::Carrier);
-    const SET_RESTORE_CHECK: Option<fn(&mut Self, RestoreCheck)> = Some(Self::set_restore_check);
-
-    fn take_event(&mut self) -> Option<ViewerEvent> {
-        self.poll_event()
-    }
-
-    fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
-        self.list_link_statuses()
-    }
-
-    fn get_trust(&self) -> Option<&Trust> {
-        Some(self.trust())
-    }
-
-    fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
-        self.merge_trust(trust);
-    }
-
-    fn take_manifest_hint(&mut self) -> bool {
-        self.take_hinted_manifest_version() > self.trust().manifest().map_or(0, |manifest| manifest.version)
-    }
-
-    fn start_shutdown(&mut self, now: Now) {
-        self.leave(now);
-    }
-
-    fn has_ended(&self) -> bool {
-        self.is_finished()
-    }
-}

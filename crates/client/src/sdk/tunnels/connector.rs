@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::tcp::configure_tunnel_socket;
-use blindrelay_net::{Interface, Socket};
 use blindrelay_proto::gateway_message::MAX_MESSAGE_LENGTH;
 use futures_util::future::{Either, select};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -25,6 +24,7 @@ use tower_service::Service;
 
 use super::tls::{create_pinned_connector, create_system_connector};
 use crate::node::tunnel::{CONNECT_TIMEOUT, GatewayTarget, TunnelFault};
+use crate::sdk::confinement::Confinement;
 
 /// A gateway's name that has given no connection after this long competes with its node's address.
 const NAME_TIMEOUT: Duration = Duration::from_millis(500);
@@ -36,27 +36,6 @@ const MAX_RETAINED_SOCKET_COUNT: usize = 32;
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
-
-/// Where a client's traffic must stay.
-#[derive(Clone, Default)]
-pub struct Confinement {
-    pub interface: Option<Interface>,
-    pub local_address: Option<IpAddr>,
-}
-
-impl Confinement {
-    /// Binds a UDP socket to an ephemeral port within the confinement.
-    pub fn bind_socket(&self) -> std::io::Result<Socket> {
-        let socket = self.local_address.map_or_else(Socket::bind_ephemeral, |ip| Socket::bind((ip, 0).into()))?;
-        self.interface.iter().try_for_each(|interface| interface.bind_socket(&socket))?;
-        Ok(socket)
-    }
-
-    /// Returns whether the client must not use the system's resolver, which no binding confines.
-    pub fn is_confined(&self) -> bool {
-        self.interface.is_some() || self.local_address.is_some()
-    }
-}
 
 pub struct Connector {
     confinement: Confinement,
@@ -283,8 +262,10 @@ async fn name_that_times_out_does_not_hide_the_fault_at_the_address() {
 async fn confined_client_keeps_an_abandoned_connection_open() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let connector =
-        Connector::new(Confinement { interface: Some(Interface::find("lo").unwrap()), local_address: None });
+    let connector = Connector::new(Confinement {
+        interface: Some(blindrelay_net::Interface::find("lo").unwrap()),
+        local_address: None,
+    });
     let gateway = GatewayTarget { url: format!("ws://{address}/"), certificate_hashes: Vec::new() };
     let accept_connection = async {
         let (stream, _) = listener.accept().await.unwrap();

@@ -19,8 +19,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio_tungstenite::tungstenite::Message;
 
-pub(crate) use self::connector::Confinement;
 use self::connector::Connector;
+use super::confinement::Confinement;
 use crate::node::tunnel::{Carrier, CarrierEvent, GatewayTarget, TunnelAction, TunnelFault, TunnelId, TunnelRouter};
 
 /// The most messages that wait for a stalled TCP connection. The link treats further ones as lost.
