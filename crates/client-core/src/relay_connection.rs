@@ -328,8 +328,8 @@ impl RelayConnection {
                 let result = self.trust.update_from_encoded(&encoded, now.wall);
                 self.handle_manifest_result(result)
             }
-            Message::Refusal(refusal) => {
-                self.selector.handle_refusal(now.instant, link, refusal, &mut self.endpoint);
+            Message::Refusal { refusal, retry_after_ms } => {
+                self.selector.handle_refusal(now.instant, link, refusal, retry_after_ms, &mut self.endpoint);
                 let Refusal::Untrusted(error) = refusal else {
                     self.last_refusal = Some((RelayFault::Full, now.instant));
                     // A viewer that was shed must not displace another.

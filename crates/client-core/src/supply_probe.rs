@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::{ExchangeKey, Instant, StreamId, codec};
+use blindrelay_proto::{ExchangeKey, Instant, StreamId};
 use blindrelay_session::Candidate;
 use blindrelay_session::message::{Greeting, Supply};
 use blindrelay_transport::{Endpoint, Event, LinkId, RetryPolicy};
@@ -40,7 +40,7 @@ impl SupplyProbe {
             _ if Some(event.link()) != self.link => {}
             Event::Connected { .. } => self.supply = Some(Supply::default()),
             Event::Datagram { payload, .. } => {
-                self.supply = Some(codec::decode::<Greeting>(payload).unwrap_or_default().supply);
+                self.supply = Some(Greeting::decode(payload).supply);
             }
             _ => {}
         }
@@ -96,7 +96,7 @@ fn stall_of_one_relay_needs_the_confirmation_of_another() {
         let has_stalled = (0..50).any(|step| {
             if let (Some(link), Some(key)) = (probe.link, probe.probed_key) {
                 let supply = if key.0[0] <= stalled_count { Supply::Stalled } else { Supply::Complete };
-                let payload = codec::encode(&Greeting { supply, ..Greeting::default() }).into();
+                let payload = blindrelay_proto::codec::encode(&Greeting { supply, ..Greeting::default() }).into();
                 probe.handle_event(&Event::Datagram { link, payload });
             }
             let (now, candidates) = (Instant::from_micros(step * 100_000), (1..=relay_count).map(create_candidate));

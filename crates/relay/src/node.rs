@@ -140,6 +140,7 @@ impl RelayNode {
             max_link_count: config.max_viewer_count.saturating_add(MAX_NON_VIEWER_LINK_COUNT),
             steering: config.worker_index,
             max_egress_rate: config.max_egress_rate,
+            ..EndpointConfig::default()
         };
         let capacity = Capacity::new(now.instant, entropy.fork());
         let mut endpoint = Endpoint::new(endpoint_config, entropy);
@@ -175,7 +176,7 @@ impl RelayNode {
     pub fn start_drain(&mut self, now: Now) {
         if self.drain_deadline.is_none() {
             self.drain_deadline = Some(now.instant + DRAIN_TIMEOUT);
-            self.peers.keys().for_each(|link| self.endpoint.send(*link, &Message::Refusal(Refusal::Draining)));
+            self.peers.keys().for_each(|link| self.endpoint.send(*link, &Message::create_refusal(Refusal::Draining)));
         }
     }
 
@@ -358,8 +359,9 @@ impl RelayNode {
                 self.anonymous_links.insert(link);
                 self.endpoint.set_authorized_for_small_messages(link);
             }
+            // It may be a message of a later release. A link without a hello still times out.
+            (_, None) => {}
             (None, _) => self.refuse_link(link, TrustError::Unauthorized.into()),
-            (Some(_), None) => {}
             (Some(_), Some(Message::ManifestChunkRequest { offset, length })) => {
                 self.endpoint.send(link, &create_chunk(&self.config.trust, offset, length));
             }

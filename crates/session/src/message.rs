@@ -22,6 +22,8 @@ pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
 pub const FULL_LOAD: u32 = 1_000_000;
 /// Viewers avoid a worker above this load if they have a choice.
 pub const HIGH_LOAD: u32 = FULL_LOAD / 10 * 7;
+/// What a full worker states as `retry_after_ms`. It updates its limits at this interval.
+pub const FULL_RETRY_AFTER_MS: u16 = 500;
 
 /// A message on the control or bulk flow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, EnumCount)]
@@ -33,8 +35,9 @@ pub enum Message {
     TrainRequest,
     /// The relay's answer to an acceptable hello, with the identifier of its manifest.
     Welcome { manifest: ManifestId },
-    /// The relay does not serve this link, or will soon stop serving it.
-    Refusal(Refusal),
+    /// The relay does not serve this link, or will soon stop serving it. The peer starts no other handshake with it for
+    /// `retry_after_ms`.
+    Refusal { refusal: Refusal, retry_after_ms: u16 },
     /// Asks a viewer to move to the relay with the key `target`, if that states a load below `max_load`.
     Redirect { target: ExchangeKey, max_load: u32 },
     /// Sent to a peer that has an older manifest.
@@ -122,6 +125,11 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns `Refusal` with the `retry_after_ms` that relays state for `refusal`.
+    pub fn create_refusal(refusal: Refusal) -> Self {
+        Self::Refusal { refusal, retry_after_ms: if refusal == Refusal::Full { FULL_RETRY_AFTER_MS } else { 0 } }
+    }
+
     /// Returns `NewestBundle` with the signature and hashes of `bundle`, which belongs to `stream`.
     pub fn create_newest_bundle(stream: &StreamId, mut bundle: Bundle<'_>) -> Self {
         bundle.remove_earlier_frames(stream, &bundle.get_frame_counts());
@@ -192,6 +200,11 @@ impl From<EncodedGreeting> for Greeting {
 }
 
 impl Greeting {
+    /// Returns the greeting at the start of `payload`, or the default if that is malformed.
+    pub fn decode(payload: &[u8]) -> Self {
+        codec::decode_prefix(payload).map(|(greeting, _later_fields)| greeting).unwrap_or_default()
+    }
+
     /// Returns whether the worker states that it holds the final bundle of `incarnation`.
     pub(crate) fn offers_end(&self, incarnation: Incarnation) -> bool {
         self.has_ended && self.header.as_ref().is_some_and(|header| header.get_unverified().incarnation == incarnation)
@@ -350,6 +363,7 @@ pub trait MessageEndpoint {
     fn send_missing_manifests(&mut self, link: LinkId, trust: &Trust, peer_manifest: ManifestId);
 
     /// Decodes a received message, and counts one that is malformed or has the tag of a later release.
+    /// Bytes after the known fields are ignored, so a later release can append fields.
     fn decode_message(&mut self, payload: &[u8]) -> Option<Message>;
 }
 
@@ -380,6 +394,17 @@ impl MessageEndpoint for Endpoint {
             let tag = codec::decode_prefix::<usize>(payload).map_or(0, |(tag, _)| tag);
             self.counters_mut().increment(if tag < Message::COUNT { "malformed_message" } else { "unknown_message" });
         };
-        codec::decode(payload).inspect_err(count_error).ok()
+        codec::decode_prefix(payload).inspect_err(count_error).ok().map(|(message, _later_fields)| message)
     }
+}
+
+#[test]
+fn tags_and_fields_of_a_later_release_are_ignored() {
+    let mut endpoint = Endpoint::new(Default::default(), blindrelay_proto::Entropy::from_seed(1));
+    let message = Message::SetMaxRendition(2);
+    assert_eq!(endpoint.decode_message(&[&message.encode()[..], &[7, 8]].concat()), Some(message));
+    assert_eq!(endpoint.decode_message(&[100, 7, 8]), None);
+    assert_eq!(endpoint.counters().get("unknown_message"), 1);
+    let greeting = Greeting { supply: Supply::Stalled, ..Greeting::default() };
+    assert_eq!(Greeting::decode(&codec::encode(&(&greeting, 7))), greeting);
 }

@@ -9,6 +9,7 @@ use blindrelay_proto::noise::SessionSecrets;
 use zeroize::Zeroizing;
 
 use crate::DropReason;
+use crate::features::{Features, LinkCipher};
 use crate::packet::{ConnectionId, DATA_HEADER_LENGTH, PREFIX_LENGTH, PacketType, TAG_LENGTH, encode_prefix};
 
 const WINDOW_WORD_COUNT: usize = 16;
@@ -16,13 +17,19 @@ const WINDOW_WORD_COUNT: usize = 16;
 const WINDOW_LENGTH: u32 = (WINDOW_WORD_COUNT as u32 - 1) * 64;
 
 /// The secret of one direction of a link.
-pub struct DirectionSecret(Zeroizing<[u8; 32]>);
+pub struct DirectionSecret {
+    secret: Zeroizing<[u8; 32]>,
+    cipher: LinkCipher,
+}
 
 impl DirectionSecret {
     /// Returns the key, and the offset that hides the sender's clock in the headers' timestamps.
     fn derive_key(&self) -> (Box<AesGcmSivKey>, u16) {
-        let material = derive_secret::<18>(&*self.0, "blindrelay link key");
-        (Box::new(AesGcmSivKey::new(&material[..16])), u16::from_be_bytes([material[16], material[17]]))
+        let material = derive_secret::<18>(&*self.secret, "blindrelay link key");
+        let key = match self.cipher {
+            LinkCipher::AesGcmSiv => AesGcmSivKey::new(&material[..16]),
+        };
+        (Box::new(key), u16::from_be_bytes([material[16], material[17]]))
     }
 }
 
@@ -31,15 +38,19 @@ pub struct LinkSecrets {
     pub sending: DirectionSecret,
     pub receiving: DirectionSecret,
     pub transcript_hash: [u8; 32],
+    pub features: Features,
 }
 
 impl LinkSecrets {
-    pub fn new(secrets: SessionSecrets) -> Self {
-        Self {
-            sending: DirectionSecret(secrets.sending),
-            receiving: DirectionSecret(secrets.receiving),
+    /// Fails unless the negotiated `features` name a cipher.
+    pub fn new(secrets: SessionSecrets, features: Features) -> Result<Self, DropReason> {
+        let cipher = features.get_cipher().ok_or(DropReason::NoCommonCipher)?;
+        Ok(Self {
+            sending: DirectionSecret { secret: secrets.sending, cipher },
+            receiving: DirectionSecret { secret: secrets.receiving, cipher },
             transcript_hash: secrets.transcript_hash,
-        }
+            features,
+        })
     }
 }
 
@@ -133,7 +144,7 @@ mod tests {
     use super::*;
 
     fn create_secret() -> DirectionSecret {
-        DirectionSecret(Zeroizing::new([7; 32]))
+        DirectionSecret { secret: Zeroizing::new([7; 32]), cipher: LinkCipher::AesGcmSiv }
     }
 
     fn seal_datagrams(count: usize) -> Vec<Vec<u8>> {

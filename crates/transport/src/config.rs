@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use blindrelay_proto::Identity;
 
+use crate::Features;
+
 /// The number of values of [`LinkConfig::traffic_class`].
 pub const TRAFFIC_CLASS_COUNT: usize = 3;
 
@@ -18,11 +20,19 @@ pub struct EndpointConfig {
     pub steering: u8,
     /// The most UDP payload bytes per second that all links send together. The newest batched links lose layers first.
     pub max_egress_rate: Option<f64>,
+    /// What the endpoint offers in its handshakes.
+    pub features: Features,
 }
 
 impl Default for EndpointConfig {
     fn default() -> Self {
-        Self { identity: None, max_link_count: 65_536, steering: 0, max_egress_rate: None }
+        Self {
+            identity: None,
+            max_link_count: 65_536,
+            steering: 0,
+            max_egress_rate: None,
+            features: Features::SUPPORTED,
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod cipher;
 mod config;
 mod congestion;
 mod endpoint;
+mod features;
 mod flow;
 mod handshake;
 mod link;
@@ -18,6 +19,7 @@ mod tap;
 pub use config::{EndpointConfig, LinkConfig, TRAFFIC_CLASS_COUNT};
 pub use congestion::{EgressDemands, MediaDemand, SendPolicy};
 pub use endpoint::{Endpoint, Event, LinkId};
+pub use features::Features;
 pub use flow::{Batch, BatchShape, Flow};
 pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy};
 pub use link::{BulkProgress, LinkStatus, MediaStatus, PacketCounts};
@@ -38,6 +40,9 @@ enum DropReason {
     /// Version 1 has no message that could tell the initiator why it gets no answer.
     #[strum(serialize = "version_1_handshake")]
     Version1Handshake,
+    NoCommonCipher,
+    /// An authentic packet has a body or a signal of a later release.
+    UnknownPacketBody,
     UnknownConnection,
     UnauthenticatedDatagram,
     ReplayedDatagram,

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::Flow;
 
-pub const PROTOCOL_VERSION: u8 = 3;
+pub const PROTOCOL_VERSION: u8 = 4;
 pub const TAG_LENGTH: usize = 16;
 /// Packet type and connection ID.
 pub const PREFIX_LENGTH: usize = 6;
@@ -65,6 +65,8 @@ pub enum BodyType {
     Padding = 4,
     Datagram = 5,
     Signal = 6,
+    /// Reserved for negotiated features. The packet counts as received, and its feedback applies.
+    Extension = 7,
 }
 
 impl From<Flow> for BodyType {

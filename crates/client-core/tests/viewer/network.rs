@@ -268,7 +268,7 @@ impl Network {
             match relay.endpoint.decode_message(&payload).unwrap() {
                 Message::Hello(_) => {
                     if let Some(refusal) = relay.refusal {
-                        relay.endpoint.send(link, &Message::Refusal(refusal));
+                        relay.endpoint.send(link, &Message::create_refusal(refusal));
                         continue;
                     }
                     relay.viewer_link = Some(link);

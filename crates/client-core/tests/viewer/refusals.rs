@@ -14,7 +14,7 @@ fn start_refusing(refusal: Refusal) -> Network {
     network.run_for(2);
     assert_eq!(network.state, ViewerState::Playing);
     network.relays.iter_mut().for_each(|relay| relay.refusal = Some(refusal));
-    network.send_to_viewer(&Message::Refusal(refusal));
+    network.send_to_viewer(&Message::create_refusal(refusal));
     network
 }
 

@@ -205,7 +205,7 @@ impl RelayProbe {
                 }
                 self.finish_query(now.instant, target);
             }
-            Message::Refusal(refusal) => {
+            Message::Refusal { refusal, .. } => {
                 self.reports.entry(target.relay).and_modify(|report| report.refusal = Some(refusal));
                 self.finish_query(now.instant, target);
             }

@@ -307,8 +307,8 @@ impl Broadcast {
                     content.fanout.unsubscribe(link);
                 }
             }
-            (Parent, Message::Refusal(refusal)) => {
-                self.parents.handle_refusal(context.now.instant, link, refusal, context.endpoint)
+            (Parent, Message::Refusal { refusal, retry_after_ms }) => {
+                self.parents.handle_refusal(context.now.instant, link, refusal, retry_after_ms, context.endpoint)
             }
             (Parent, Message::Welcome { manifest }) => {
                 context.endpoint.send_missing_manifests(link, &context.config.trust, manifest)

@@ -68,7 +68,7 @@ impl Scan {
         match (message, batch.selector.get_rank(link)) {
             (Message::Welcome { .. }, _) => batch.selector.report_progress(now, link),
             // Only a relay's first answer counts.
-            (Message::Presence(_) | Message::Refusal(_), Some(rank)) => {
+            (Message::Presence(_) | Message::Refusal { .. }, Some(rank)) => {
                 return batch.pending_ranks.remove(&rank) && matches!(message, Message::Presence(Presence::Direct));
             }
             _ => {}

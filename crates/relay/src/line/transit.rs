@@ -84,8 +84,8 @@ impl Transit {
         }
         match message {
             Message::Welcome { .. } => self.selector.report_progress(context.now.instant, link),
-            Message::Refusal(refusal) => {
-                self.selector.handle_refusal(context.now.instant, link, *refusal, context.endpoint);
+            Message::Refusal { refusal, retry_after_ms } => {
+                self.selector.handle_refusal(context.now.instant, link, *refusal, *retry_after_ms, context.endpoint);
             }
             Message::Presence(Presence::Direct) => drop(self.present_links.insert(link)),
             Message::Presence(_) => drop(self.present_links.remove(&link)),

@@ -102,7 +102,7 @@ impl RelayNode {
                 self.endpoint.send_message(link, Flow::Control, Message::Manifest(manifest.clone()).encode());
             }
         }
-        self.endpoint.send(link, &Message::Refusal(refusal));
+        self.endpoint.send(link, &Message::create_refusal(refusal));
         self.endpoint.close(link);
     }
 

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use blindrelay_session::message::FULL_RETRY_AFTER_MS;
 use blindrelay_transport::{EgressDemands, RefusalHint};
 
 use super::RelayNode;
@@ -73,9 +74,11 @@ impl RelayNode {
         let has_free_slot = self.worker_availability.get_viewer_count() < self.config.max_viewer_count;
         let mut siblings = (own_index + 1..self.config.worker_count).chain(0..own_index);
         let version = self.config.trust.manifest().map_or(0, |manifest| manifest.version);
+        let steering = siblings.find(|index| has_free_slot && self.worker_availability.is_available(*index));
         self.endpoint.set_refusal_hint(RefusalHint {
             manifest_version: version.try_into().unwrap_or(u32::MAX),
-            steering: siblings.find(|index| has_free_slot && self.worker_availability.is_available(*index)),
+            steering,
+            retry_after_ms: if steering.is_some() { 0 } else { FULL_RETRY_AFTER_MS },
         });
     }
 }

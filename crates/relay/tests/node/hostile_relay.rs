@@ -187,7 +187,7 @@ fn worker_that_stays_behind_its_socket_sheds_and_refuses_the_streams_with_the_fe
     assert_eq!(set_backlog(&mut network, true, 2499), 15);
     set_backlog(&mut network, false, 0);
     assert_eq!(network.relay.get_stats().stream_count, 136);
-    assert!(!network.find_messages(viewer).any(|message| matches!(message, Message::Refusal(_))));
+    assert!(!network.find_messages(viewer).any(|message| matches!(message, Message::Refusal { .. })));
 
     let identity = network.hostile_identity.clone();
     let mut is_admitted = |index| {

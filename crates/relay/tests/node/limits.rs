@@ -16,6 +16,6 @@ fn each_ticket_of_one_key_gets_16_links() {
             network.connect(channel, Admission::Ticket(ticket.clone()), &identity);
         }
         let link = network.request_admission(channel, Admission::Ticket(ticket), &identity);
-        assert!(network.messages.contains(&(link, Message::Refusal(Refusal::Full))));
+        assert!(network.messages.contains(&(link, Message::create_refusal(Refusal::Full))));
     }
 }

@@ -10,6 +10,9 @@ use rustc_hash::FxBuildHasher;
 /// A candidate that failed is not tried for this long. Each further failure doubles the delay.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_EXPONENT: u32 = 5;
+/// The longest `retry_after_ms` that is obeyed. A capacity refusal is not authenticated, and a client needs a refusal
+/// within 10 s to go on reporting that the relays are full.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(8);
 /// For this long after a relay has sent invalid data, its greeting is not believed.
 const DISTRUST_DURATION: Duration = Duration::from_secs(4);
 
@@ -82,6 +85,8 @@ struct Entry {
     has_served_badly: bool,
     last_response: Response,
     distrust_end: Instant,
+    /// No attempt starts earlier, because a refusal of the relay has said so.
+    retry_after_end: Instant,
     hint_state: HintState,
 }
 
@@ -96,6 +101,7 @@ impl Entry {
             has_served_badly: false,
             last_response: Response::Greeting,
             distrust_end: Instant::ZERO,
+            retry_after_end: Instant::ZERO,
             hint_state: HintState::Absent,
         }
     }
@@ -257,6 +263,13 @@ impl CandidateList {
         }
     }
 
+    /// Excludes every address of the relay of `contact` for `retry_after_ms`.
+    pub fn record_retry_after(&mut self, now: Instant, contact: &Contact, retry_after_ms: u16) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.candidate.contact.key == contact.key) {
+            entry.retry_after_end = now + Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER);
+        }
+    }
+
     pub fn record_response(&mut self, contact: &Contact, response: Response) {
         if let Some(index) = self.find_index(contact) {
             self.entries[index].last_response = response;
@@ -314,10 +327,9 @@ impl CandidateList {
         is_allowed: impl Fn(&Contact, usize) -> bool,
     ) -> Option<(Candidate, usize)> {
         let allowed = || {
-            self.entries
-                .iter()
-                .enumerate()
-                .filter(|(index, entry)| is_allowed(&entry.candidate.contact, self.get_rank(*index)))
+            self.entries.iter().enumerate().filter(|(index, entry)| {
+                now >= entry.retry_after_end && is_allowed(&entry.candidate.contact, self.get_rank(*index))
+            })
         };
         if let Some((index, entry)) = allowed().find(|(_, entry)| entry.hint_state == HintState::Pending) {
             return Some((entry.candidate, self.get_rank(index)));

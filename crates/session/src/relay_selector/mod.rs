@@ -409,8 +409,16 @@ impl RelaySelector {
     }
 
     /// Replaces `link`. A proven link of a draining relay stays until its replacement is proven.
-    pub fn handle_refusal(&mut self, now: Instant, link: LinkId, refusal: Refusal, endpoint: &mut Endpoint) {
+    pub fn handle_refusal(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        refusal: Refusal,
+        retry_after_ms: u16,
+        endpoint: &mut Endpoint,
+    ) {
         let Some(index) = self.find_index(link) else { return };
+        self.candidates.record_retry_after(now, &self.links[index].contact, retry_after_ms);
         match refusal {
             Refusal::Draining => self.candidates.record_response(&self.links[index].contact, Response::Absence),
             Refusal::Full => self.candidates.record_response(&self.links[index].contact, Response::Overload),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, SLOW_PING_DELAY};
-use blindrelay_proto::{Contact, Instant, codec};
+use blindrelay_proto::{Contact, Instant};
 use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 
 use super::candidates::{CandidateList, Penalty, Response};
@@ -99,7 +99,7 @@ impl Search {
     pub fn handle_datagram(&mut self, now: Instant, link: LinkId, payload: &[u8]) {
         match self.attempts.iter_mut().find(|attempt| attempt.link == link) {
             Some(Attempt { train: Some(meter), .. }) => meter.record_datagram(now),
-            Some(attempt) => attempt.greeting = codec::decode(payload).unwrap_or_default(),
+            Some(attempt) => attempt.greeting = Greeting::decode(payload),
             None => {}
         }
     }
@@ -208,13 +208,15 @@ impl RelaySelector {
         let is_refused = |attempt: &Attempt| endpoint.get_handshake_refusal(attempt.link).is_some();
         while let Some(index) = self.search.attempts.iter().position(is_refused) {
             let attempt = self.search.attempts.remove(index);
+            let hint = endpoint.get_handshake_refusal(attempt.link).unwrap_or_default();
+            self.candidates.record_retry_after(now, &attempt.contact, hint.retry_after_ms);
             self.candidates.record_response(&attempt.contact, Response::Overload);
             match goal {
                 Some(Goal::Comparison(_)) => self.comparison_backoff.start_pause(now, Duration::ZERO),
                 _ => self.candidates.record_failure(now, &attempt.contact, Penalty::Light),
             }
             if goal == Some(Goal::Replacement)
-                && let Some(steering) = endpoint.get_handshake_refusal(attempt.link).and_then(|hint| hint.steering)
+                && let Some(steering) = hint.steering
             {
                 self.candidates.record_steering_hint(&attempt.contact, steering);
             } else if self.links.iter().all(|link| link.contact.key != attempt.contact.key) {

@@ -113,7 +113,7 @@ fn relay_that_has_restarted_replaces_a_draining_one_at_once() {
         network.run_for_ms(40_000 + seed * 900);
         network.relays[1].is_running = true;
         let relay = &mut network.relays[0];
-        relay.endpoint.send(relay.links[0], &Message::Refusal(Refusal::Draining));
+        relay.endpoint.send(relay.links[0], &Message::create_refusal(Refusal::Draining));
         network.run_for_ms(1000);
         assert_eq!(network.get_healthy_relays(), [1], "seed {seed}");
     }

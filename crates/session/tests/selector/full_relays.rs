@@ -1,5 +1,7 @@
 //! What a viewer costs the relays that do not serve it.
 
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{Message, Refusal};
 use blindrelay_transport::RefusalHint;
 
 use crate::network::{Network, VIEWER_POLICY};
@@ -80,7 +82,9 @@ fn false_steering_hints_at_most_double_the_attempts_and_hide_no_relay() {
         let mut network = Network::new(VIEWER_POLICY, 4, seed);
         for index in 0..4 {
             set_full(&mut network, index, true);
-            network.relays[index].endpoint.set_refusal_hint(RefusalHint { manifest_version: 0, steering: Some(1) });
+            network.relays[index]
+                .endpoint
+                .set_refusal_hint(RefusalHint { steering: Some(1), ..RefusalHint::default() });
         }
         network.run_for_ms(3000);
         let datagram_count = count_datagrams(&mut network);
@@ -89,4 +93,32 @@ fn false_steering_hints_at_most_double_the_attempts_and_hide_no_relay() {
         network.run_for_ms(5000);
         assert_eq!(network.get_healthy_relays(), [3], "seed = {seed}");
     }
+}
+
+#[test]
+fn viewer_obeys_retry_after_of_a_capacity_refusal_for_at_most_8_s() {
+    for (retry_after_ms, expected_wait_ms) in [(4000, 4000), (u16::MAX, 8000)] {
+        let mut network = Network::new(VIEWER_POLICY, 1, 1);
+        set_full(&mut network, 0, true);
+        network.relays[0].endpoint.set_refusal_hint(RefusalHint { retry_after_ms, ..RefusalHint::default() });
+        network.run_for_ms(200);
+        set_full(&mut network, 0, false);
+        network.run_for_ms(expected_wait_ms - 200);
+        assert_eq!(network.relays[0].initiation_count, 0, "retry_after_ms = {retry_after_ms}");
+        network.run_for_ms(1000);
+        assert_eq!(network.get_healthy_relays(), [0], "retry_after_ms = {retry_after_ms}");
+    }
+}
+
+#[test]
+fn viewer_obeys_retry_after_of_a_refusal_on_its_link() {
+    let mut network = Network::new(VIEWER_POLICY, 1, 1);
+    network.run_for_ms(1000);
+    let relay = &mut network.relays[0];
+    relay.initiation_count = 0;
+    relay.endpoint.send(relay.links[0], &Message::Refusal { refusal: Refusal::Full, retry_after_ms: 4000 });
+    network.run_for_ms(4000);
+    assert_eq!(network.relays[0].initiation_count, 0);
+    network.run_for_ms(1000);
+    assert_eq!(network.get_healthy_relays(), [0]);
 }

@@ -183,7 +183,7 @@ fn joiner_passes_over_dead_and_full_relays() {
 fn draining_relay_is_left_without_a_gap() {
     check_viewers(|network, index| {
         let relay = &mut network.relays[index];
-        relay.endpoint.send(relay.links[0], &Message::Refusal(Refusal::Draining));
+        relay.endpoint.send(relay.links[0], &Message::create_refusal(Refusal::Draining));
         assert_failover(network, index, 500, FailoverReason::Draining);
         assert!(network.max_gap <= Duration::from_millis(50), "{:?}", network.max_gap);
     });

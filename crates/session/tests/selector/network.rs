@@ -170,8 +170,8 @@ impl Network {
                     }
                 }
                 Event::Message { link, payload, .. } => {
-                    if let Some(Message::Refusal(refusal)) = endpoint.decode_message(payload) {
-                        self.selector.handle_refusal(now, *link, refusal, endpoint);
+                    if let Some(Message::Refusal { refusal, retry_after_ms }) = endpoint.decode_message(payload) {
+                        self.selector.handle_refusal(now, *link, refusal, retry_after_ms, endpoint);
                     }
                 }
                 _ => self.selector.handle_event(now, &event),
@@ -223,7 +223,7 @@ impl Network {
             match (relay.endpoint.decode_message(&payload), relay.refusal) {
                 (Some(Message::TrainRequest), _) => send_train(&mut relay.endpoint, link),
                 (Some(Message::KeepOpen), _) => relay.endpoint.set_authorized_for_small_messages(link),
-                (_, Some(refusal)) => relay.endpoint.send(link, &Message::Refusal(refusal)),
+                (_, Some(refusal)) => relay.endpoint.send(link, &Message::create_refusal(refusal)),
                 (_, None) => {
                     relay.endpoint.set_authorized(link);
                     relay.links.push(link);

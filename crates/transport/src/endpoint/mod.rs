@@ -22,7 +22,7 @@ use crate::flow::{Flow, ReceiveLimits, Urgency};
 use crate::handshake::{Initiator, Responder};
 use crate::link::{Link, LinkStatus};
 use crate::packet::ConnectionId;
-use crate::{DropReason, EndpointConfig, LinkConfig, MAX_DATAGRAM_PAYLOAD_LENGTH, TRAFFIC_CLASS_COUNT, Tap};
+use crate::{DropReason, EndpointConfig, Features, LinkConfig, MAX_DATAGRAM_PAYLOAD_LENGTH, TRAFFIC_CLASS_COUNT, Tap};
 
 /// The narrow rate of a closed link outlasts the search for another relay.
 const NARROW_RATE_LIFETIME: Duration = Duration::from_secs(10);
@@ -93,7 +93,7 @@ impl Endpoint {
     /// Returns an endpoint without links.
     pub fn new(config: EndpointConfig, mut entropy: Entropy) -> Self {
         Self {
-            responder: config.identity.clone().map(|identity| Responder::new(identity, &mut entropy)),
+            responder: config.identity.clone().map(|identity| Responder::new(identity, config.features, &mut entropy)),
             next_serial: entropy.generate_u64() >> 40,
             budget: EgressBudget::new(config.max_egress_rate),
             sibling_address: None,
@@ -127,7 +127,8 @@ impl Endpoint {
     /// If the response has an answer, an [`Event::Datagram`] with it directly follows [`Event::Connected`].
     pub fn connect_with_request(&mut self, now: Instant, contact: Contact, steering: u8, request: &[u8]) -> LinkId {
         let local_id = self.get_vacant_connection_id();
-        let mut initiator = Initiator::new(now, contact, steering, local_id, request, &mut self.entropy);
+        let mut initiator =
+            Initiator::new(now, contact, steering, local_id, self.config.features, request, &mut self.entropy);
         // Only viewers and relays send a request, and only relays accept links.
         initiator.is_viewer = !request.is_empty() && self.responder.is_none();
         if initiator.is_viewer {
@@ -269,6 +270,11 @@ impl Endpoint {
     /// Returns a value that only the two ends of `link` share. A signature over it proves an identity on this link.
     pub fn get_channel_binding(&self, link: LinkId) -> Option<[u8; 32]> {
         self.get_link(link).map(|link| link.channel_binding)
+    }
+
+    /// Returns whether `link` is established, and both of its ends support `feature`.
+    pub fn has_feature(&self, link: LinkId, feature: Features) -> bool {
+        self.get_link(link).is_some_and(|link| link.features.contains(feature))
     }
 
     /// Declares that the peer of the accepted `link` plays nothing until it has the answers to its first messages, so that

@@ -10,10 +10,10 @@ use super::{
     Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH,
     RefusalHint, ResponsePayload, TOTAL_COPY_COUNT, encode_prologue,
 };
-use crate::DropReason;
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
+use crate::{DropReason, Features};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The initiation is repeated at intervals of a quarter of the elapsed time, within these limits. Loss is the likely
@@ -45,6 +45,7 @@ pub(crate) struct Initiator {
     handshake: Handshake,
     noise_message: Vec<u8>,
     min_length: usize,
+    features: Features,
     pub is_viewer: bool,
     pub is_remote: bool,
     /// The bytes per second of the endpoint's access link, if its other links have found that to be narrow.
@@ -68,18 +69,20 @@ impl Initiator {
         contact: Contact,
         steering: u8,
         local_id: ConnectionId,
+        features: Features,
         request: &[u8],
         entropy: &mut Entropy,
     ) -> Self {
         let pattern = Pattern::NkInitiator { responder: &contact.key, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(local_id), entropy);
-        let payload = InitiationPayload { features: 0, request };
+        let payload = InitiationPayload { features, request };
         // An invalid key in `contact` leaves the message empty, and the attempt times out.
         let noise_message = handshake.write_message(&codec::encode(&payload)).unwrap_or_default();
         Self {
             handshake,
             noise_message,
             min_length: if request.is_empty() { 0 } else { PADDED_INITIATION_LENGTH },
+            features,
             is_viewer: false,
             is_remote: false,
             narrow_rate: None,
@@ -162,7 +165,8 @@ impl Initiator {
 
     pub fn handle_capacity_refusal(&mut self, body: &[u8]) -> Result<RefusalHint, DropReason> {
         let hint_bytes = self.noise_message.get(..REFUSAL_ECHO_LENGTH).and_then(|echo| body.strip_prefix(echo));
-        let hint = RefusalHint::decode(hint_bytes.ok_or(DropReason::UnauthenticatedDatagram)?)?;
+        let (hint, _later_fields) = codec::decode_prefix(hint_bytes.ok_or(DropReason::UnauthenticatedDatagram)?)
+            .map_err(|_| DropReason::MalformedDatagram)?;
         self.refusal = Some(hint);
         self.next_send = self.started + CONNECT_TIMEOUT;
         Ok(hint)
@@ -175,8 +179,9 @@ impl Initiator {
             return Err(DropReason::HandshakeExpired);
         }
         let payload = self.handshake.read_message(body).map_err(|_| DropReason::UnauthenticatedDatagram)?;
-        let payload: ResponsePayload<'_> = codec::decode(&payload).map_err(|_| DropReason::MalformedDatagram)?;
-        let secrets = LinkSecrets::new(self.handshake.split());
+        let (payload, _later_fields): (ResponsePayload<'_>, _) =
+            codec::decode_prefix(&payload).map_err(|_| DropReason::MalformedDatagram)?;
+        let secrets = LinkSecrets::new(self.handshake.split(), self.features.negotiate(payload.features))?;
         // The first round trip includes any retries, so it is capped until the link has measured one.
         let rtt = (self.cookie_time.unwrap_or(now) - self.started).min(MAX_ROUND_TRIP);
         let mut link = Link::new(now, &secrets, self.contact.address, payload.responder_id, rtt, true);

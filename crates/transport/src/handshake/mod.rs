@@ -14,8 +14,8 @@ pub(crate) use initiator::Initiator;
 pub use initiator::RetryPolicy;
 pub(crate) use responder::{Responder, Verdict};
 
-use crate::DropReason;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION};
+use crate::{DropReason, Features};
 
 /// The longest answer that a handshake response is certain to carry.
 pub const MAX_ANSWER_LENGTH: usize = 520;
@@ -25,7 +25,7 @@ const MAX_AMPLIFICATION: usize = 3;
 /// link. More would fill a narrow or overloaded path with responses.
 const TOTAL_COPY_COUNT: usize = 4;
 /// The most bytes of a response that are not its answer.
-const RESPONSE_OVERHEAD: usize = 68;
+const RESPONSE_OVERHEAD: usize = 73;
 /// An initiation with a request is padded to this length, which allows an answer of `MAX_ANSWER_LENGTH`.
 const PADDED_INITIATION_LENGTH: usize = (MAX_ANSWER_LENGTH + RESPONSE_OVERHEAD).div_ceil(MAX_AMPLIFICATION);
 /// A capacity refusal repeats this many bytes of the initiator's ephemeral key, so only an observer can forge one.
@@ -33,27 +33,15 @@ const REFUSAL_ECHO_LENGTH: usize = 12;
 
 type Cookie = [u8; 16];
 
-/// What a capacity refusal states about other workers and relays. It is not authenticated.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What a capacity refusal states about when and where to try again. It is not authenticated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RefusalHint {
     /// The version of the responder's manifest, which may list more relays than the initiator's.
     pub manifest_version: u32,
     /// The steering byte of a worker of the same relay that has a free slot.
     pub steering: Option<u8>,
-}
-
-impl RefusalHint {
-    fn encode(self) -> Vec<u8> {
-        [&self.manifest_version.to_le_bytes(), self.steering.as_slice()].concat()
-    }
-
-    fn decode(bytes: &[u8]) -> Result<Self, DropReason> {
-        let (version, steering) = bytes
-            .split_first_chunk()
-            .filter(|(_, steering)| steering.len() <= 1)
-            .ok_or(DropReason::MalformedDatagram)?;
-        Ok(Self { manifest_version: u32::from_le_bytes(*version), steering: steering.first().copied() })
-    }
+    /// The initiator starts no other handshake with this relay for this long.
+    pub retry_after_ms: u16,
 }
 
 /// The body of an initiation packet, before its padding. Every version starts with the first two fields.
@@ -73,15 +61,17 @@ pub(crate) struct Initiation<'a> {
 /// The payload of the first Noise message. It has no forward secrecy, and can be replayed.
 #[derive(Serialize, Deserialize)]
 struct InitiationPayload<'a> {
-    /// No bit is defined, and a responder ignores those that it does not know.
-    features: u32,
+    /// All that the initiator supports.
+    features: Features,
     request: &'a [u8],
 }
 
-/// The payload of the second Noise message.
+/// The payload of the second Noise message. In both payloads, a reader ignores bytes after the known fields.
 #[derive(Serialize, Deserialize)]
 struct ResponsePayload<'a> {
     responder_id: ConnectionId,
+    /// The features of the link.
+    features: Features,
     load: u32,
     answer: &'a [u8],
 }

@@ -18,7 +18,7 @@ use super::{
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
 use crate::packet::{ConnectionId, PREFIX_LENGTH, PROTOCOL_VERSION, PacketType, encode_prefix};
-use crate::{DropReason, RateLimit};
+use crate::{DropReason, Features, RateLimit};
 
 /// Handshakes per second. After a burst of one second's worth, such as the viewers of a failed relay,
 /// initiators need a cookie and each source gets a share.
@@ -69,6 +69,7 @@ fn create_cookie_reply(initiator_id: ConnectionId, cookie: &Cookie) -> Verdict {
 
 pub(crate) struct Responder {
     identity: Identity,
+    features: Features,
     cookie_key: HmacKey,
     rate_limit: RateLimit,
     source_limits: Vec<RateLimit>,
@@ -87,9 +88,10 @@ pub(crate) struct Responder {
 }
 
 impl Responder {
-    pub fn new(identity: Identity, entropy: &mut Entropy) -> Self {
+    pub fn new(identity: Identity, features: Features, entropy: &mut Entropy) -> Self {
         Self {
             identity,
+            features,
             cookie_key: HmacKey::new(&*Zeroizing::new(entropy.generate_array::<32>())),
             rate_limit: RateLimit::default(),
             source_limits: vec![RateLimit::default(); SOURCE_BUCKET_COUNT],
@@ -116,7 +118,7 @@ impl Responder {
         let (_, ephemeral_key) = key;
         let prefix = encode_prefix(PacketType::CapacityRefusal, id);
         Ok(Verdict::RefuseViewer(
-            [&prefix[..], &ephemeral_key[..REFUSAL_ECHO_LENGTH], &self.refusal_hint.encode()].concat(),
+            [&prefix[..], &ephemeral_key[..REFUSAL_ECHO_LENGTH], &codec::encode(&self.refusal_hint)].concat(),
         ))
     }
 
@@ -254,13 +256,14 @@ impl Responder {
         if answer.len() > MAX_ANSWER_LENGTH || answer.len() + RESPONSE_OVERHEAD > max_response_length {
             answer.clear();
         }
-        let payload = ResponsePayload { responder_id, load: self.load, answer: &answer };
+        let features = self.features.negotiate(payload.features);
+        let payload = ResponsePayload { responder_id, features, load: self.load, answer: &answer };
         let noise_message =
             handshake.write_message(&codec::encode(&payload)).map_err(|_| DropReason::UnauthenticatedDatagram)?;
+        let secrets = LinkSecrets::new(handshake.split(), features)?;
         let response = [&encode_prefix(PacketType::Response, initiation.initiator_id)[..], &noise_message].concat();
         self.responses.insert(key, ResponseState::Sent(response.clone()));
         self.response_expiries.push_back((now + RESPONSE_LIFETIME, key));
-        let secrets = LinkSecrets::new(handshake.split());
         let link = Link::new(now, &secrets, source, initiation.initiator_id, INITIAL_RTT, false);
         Ok((source, response, Box::new(link), copy_count))
     }
@@ -278,7 +281,7 @@ impl Responder {
 #[test]
 fn a_flood_from_few_addresses_leaves_handshakes_for_other_addresses() {
     let mut entropy = Entropy::from_seed(1);
-    let mut responder = Responder::new(Identity::generate(&mut entropy), &mut entropy);
+    let mut responder = Responder::new(Identity::generate(&mut entropy), Features::SUPPORTED, &mut entropy);
     // The Noise message is invalid, which the responder finds only after the rate limits.
     let mut is_processed = |now, host: u8| {
         let (source, id) = (SocketAddr::from(([127, 0, 0, host], 1)), ConnectionId::default());

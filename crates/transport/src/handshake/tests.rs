@@ -9,14 +9,23 @@ use crate::packet::PREFIX_LENGTH;
 const SOURCE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 
 fn start_handshake(request: &[u8]) -> (Initiator, Responder, Vec<u8>) {
+    start_handshake_with_features(request, Features::SUPPORTED, Features::SUPPORTED)
+}
+
+fn start_handshake_with_features(
+    request: &[u8],
+    initiator_features: Features,
+    responder_features: Features,
+) -> (Initiator, Responder, Vec<u8>) {
     let mut entropy = Entropy::from_seed(1);
     let identity = Identity::generate(&mut entropy);
     let contact = Contact { address: SOURCE, key: identity.public().exchange };
-    let mut initiator = Initiator::new(Instant::ZERO, contact, 0, ConnectionId::default(), request, &mut entropy);
+    let mut initiator =
+        Initiator::new(Instant::ZERO, contact, 0, ConnectionId::default(), initiator_features, request, &mut entropy);
     let mut outbox = Outbox::default();
     initiator.advance(Instant::ZERO, 1, false, &mut outbox);
     let initiation = outbox.iter().flat_map(|transmit| transmit.datagrams()).next().unwrap().to_vec();
-    (initiator, Responder::new(identity, &mut entropy), initiation)
+    (initiator, Responder::new(identity, responder_features, &mut entropy), initiation)
 }
 
 fn respond(responder: &mut Responder, initiation: &[u8], answer: &[u8]) -> Result<Vec<u8>, DropReason> {
@@ -53,14 +62,14 @@ fn response_carries_the_answer_and_at_most_triples_the_initiation() {
 }
 
 #[test]
-fn later_version_is_refused_with_the_supported_ones_and_version_1_is_counted() {
+fn other_version_is_refused_with_the_supported_ones_and_version_1_is_counted() {
     let (_, mut responder, mut initiation) = start_handshake(&[]);
     initiation[PREFIX_LENGTH] = PROTOCOL_VERSION + 1;
     let refusal = respond(&mut responder, &initiation, &[]).unwrap();
     assert_eq!(decode_version_refusal(&refusal[PREFIX_LENGTH..]), Ok(PROTOCOL_VERSION..=PROTOCOL_VERSION));
-    initiation[PREFIX_LENGTH] = 2;
+    initiation[PREFIX_LENGTH] = 3;
     let refusal = respond(&mut responder, &initiation, &[]).unwrap();
-    assert_eq!(decode_version_refusal(&refusal[PREFIX_LENGTH..]), Ok(3..=3));
+    assert_eq!(decode_version_refusal(&refusal[PREFIX_LENGTH..]), Ok(4..=4));
     initiation[PREFIX_LENGTH] = 1;
     assert_eq!(respond(&mut responder, &initiation, &[]), Err(DropReason::Version1Handshake));
 }
@@ -132,4 +141,27 @@ fn delayed_response_has_a_copy_for_each_unanswered_initiation_of_full_length() {
             responder.accept_initiation(now, local_id, &mut |_| Vec::new(), &mut Entropy::from_seed(2)).unwrap();
         assert_eq!(copy_count, expected_count, "repeat_count = {repeat_count}, delay_ms = {delay_ms}");
     }
+}
+
+#[test]
+fn both_ends_agree_on_the_common_features_whichever_is_newer() {
+    let (older, current, newer) = (Features::AES_GCM_SIV, Features::SUPPORTED, Features(u32::MAX));
+    for (initiator_features, responder_features, expected) in
+        [(newer, current, current), (current, newer, current), (older, current, older), (current, older, older)]
+    {
+        let (mut initiator, mut responder, initiation) =
+            start_handshake_with_features(b"", initiator_features, responder_features);
+        responder.handle_initiation(Instant::ZERO, SOURCE, &initiation[PREFIX_LENGTH..]).unwrap();
+        let (local_id, mut entropy) = (Some(ConnectionId::default()), Entropy::from_seed(2));
+        let (_, response, accepted_link, _) =
+            responder.accept_initiation(Instant::ZERO, local_id, &mut |_| Vec::new(), &mut entropy).unwrap();
+        let (link, _) = initiator.handle_response(Instant::ZERO, &response[PREFIX_LENGTH..]).unwrap();
+        assert_eq!([link.features, accepted_link.features], [expected; 2]);
+    }
+}
+
+#[test]
+fn initiation_without_a_common_cipher_creates_no_link() {
+    let (_, mut responder, initiation) = start_handshake_with_features(b"", Features(0b10), Features::SUPPORTED);
+    assert_eq!(respond(&mut responder, &initiation, b""), Err(DropReason::NoCommonCipher));
 }

@@ -28,7 +28,7 @@ use crate::cipher::{LinkSecrets, PacketOpener, PacketSealer};
 use crate::congestion::{Arrivals, Controller, EgressBudget, OVERLOAD_DURATION, Pacer};
 use crate::flow::{Flow, FlowReceiver, FlowSender, FlowSet, ReceiveLimits, Urgency};
 use crate::packet::{ConnectionId, Signal};
-use crate::{DropReason, LinkConfig, MAX_MESSAGE_LENGTH, RateLimit};
+use crate::{DropReason, Features, LinkConfig, MAX_MESSAGE_LENGTH, RateLimit};
 
 /// An accepted link closes unless its owner authorizes it within this time.
 const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -110,6 +110,7 @@ pub(crate) struct Link {
     /// The address that is being validated, and the challenge that was sent to it.
     pending_address: Option<(SocketAddr, [u8; 8])>,
     pub channel_binding: [u8; 32],
+    pub features: Features,
     pub peer_load: u32,
     /// Until when the peer counts as a joiner.
     pub join_end: Instant,
@@ -163,6 +164,7 @@ impl Link {
             receivers: Default::default(),
             pending_address: None,
             channel_binding: secrets.transcript_hash,
+            features: secrets.features,
             peer_load: 0,
             join_end: Instant::ZERO,
         }

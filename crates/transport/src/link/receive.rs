@@ -90,7 +90,7 @@ impl Link {
             self.handle_feedback(now, &feedback, timestamp, is_newest, counters, deliver);
         }
         let signal = match preamble.body_type {
-            BodyType::Signal => Some(codec::decode(body).map_err(|_| DropReason::MalformedDatagram)?),
+            BodyType::Signal => codec::decode_prefix(body).ok().map(|(signal, _later_fields)| signal),
             _ => None,
         };
         if source != self.address && !self.is_initiator {
@@ -102,10 +102,11 @@ impl Link {
         if let Some(&flow) = Flow::ALL.get(preamble.body_type as usize) {
             return self.handle_symbol(now, flow, preamble, body, counters, deliver);
         }
-        if preamble.body_type == BodyType::Datagram {
-            deliver(Delivery::Datagram(Bytes::copy_from_slice(body)));
-        } else if length == MAX_DATAGRAM_LENGTH {
-            self.arrivals.record_size_probe();
+        match preamble.body_type {
+            BodyType::Datagram => deliver(Delivery::Datagram(Bytes::copy_from_slice(body))),
+            BodyType::Signal | BodyType::Extension => counters.increment(DropReason::UnknownPacketBody),
+            _ if length == MAX_DATAGRAM_LENGTH => self.arrivals.record_size_probe(),
+            _ => {}
         }
         Ok(())
     }

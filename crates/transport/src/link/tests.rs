@@ -4,6 +4,7 @@ use blindrelay_proto::noise::SessionSecrets;
 use blindrelay_proto::{Counters, Entropy, Outbox};
 
 use super::*;
+use crate::packet::{BodyType, DATA_OVERHEAD, Preamble};
 use crate::{Batch, MediaDemand};
 
 const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
@@ -11,7 +12,8 @@ const START: Instant = Instant::from_micros(60_000_000);
 
 fn create_link(is_initiator: bool) -> Link {
     let [sending, receiving] = [is_initiator, !is_initiator].map(|side| [u8::from(side); 32].into());
-    let secrets = LinkSecrets::new(SessionSecrets { sending, receiving, transcript_hash: [0; 32] });
+    let secrets =
+        LinkSecrets::new(SessionSecrets { sending, receiving, transcript_hash: [0; 32] }, Features::SUPPORTED).unwrap();
     Link::new(START, &secrets, ADDRESS, ConnectionId::default(), Duration::from_millis(100), is_initiator)
 }
 
@@ -122,4 +124,16 @@ fn overload_evidence_of_a_silent_link_expires() {
     let link = Link { is_peer_overloaded: true, ..create_link(true) };
     let times = [1, 5].map(|silence_s| link.last_received + Duration::from_secs(silence_s));
     assert_eq!(times.map(|time| link.has_recent_overload_evidence(time)), [true, false]);
+}
+
+#[test]
+fn packet_with_a_body_or_signal_of_a_later_release_counts_as_received() {
+    for body_type in [BodyType::Extension, BodyType::Signal] {
+        let (mut client, mut server) = (create_link(true), create_link(false));
+        let body = [99, 1, 2];
+        let mut datagram = vec![0; DATA_OVERHEAD + body.len()];
+        client.sealer.seal(0, &[&Preamble::new(0, body_type).encode(), &body], &mut datagram);
+        assert!(receive_datagrams(&mut server, 50, [datagram]).is_empty());
+        assert_eq!(server.last_received, START + Duration::from_millis(50));
+    }
 }
