@@ -71,8 +71,10 @@ pub struct ManifestUpdate {
 pub enum Update {
     /// Written by an administrator.
     Subscribers(Vec<Entry>),
-    /// Written by the channel's publisher.
+    /// Written by the channel's publisher to reserve an incarnation, which supersedes nobody.
     Incarnation(Incarnation),
+    /// Written by the channel's publisher to supersede every lower incarnation.
+    Completion(Incarnation),
 }
 
 /// A write, which its author signs.
@@ -94,7 +96,7 @@ impl Delegable for Batch {
     fn is_authorized(&self, credential: &Credential) -> bool {
         match self.update {
             Update::Subscribers(_) => credential.role == Role::Administrator,
-            Update::Incarnation(_) => credential.role == Role::Publisher(self.channel),
+            Update::Incarnation(_) | Update::Completion(_) => credential.role == Role::Publisher(self.channel),
         }
     }
 }

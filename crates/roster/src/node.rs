@@ -22,9 +22,10 @@ use crate::message::{
     NodeState, NodeStatus, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt, Refusal, RegisterValues,
     Reply, Request, Update, WriteTag,
 };
-use crate::presence::{Occupancy, Presence, get_completion_channel};
+use crate::presence::{Occupancy, Presence};
 use crate::protocol::registration::get_max_incarnation_number;
 use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
+use crate::register::get_completion_channel;
 use crate::storage::Records;
 use crate::{DropReason, MAX_ENTRY_COUNT};
 
@@ -447,7 +448,9 @@ impl RosterNode {
         self.replica.get_serving_boot()?;
         self.probe_count += 1;
         let incarnation = self.replica.get_incarnation(&channel);
-        self.store_completion(channel, request);
+        if let Some(completed) = self.replica.get_incarnation(&get_completion_channel(channel)) {
+            self.presence.record_completion(channel, completed);
+        }
         let Occupancy { is_vacant, is_superseded } = self.presence.handle_probe(now, channel, request, incarnation);
         let max_count = if is_datagram { DATAGRAM_PAGE_ENTRY_COUNT } else { FETCH_PAGE_ENTRY_COUNT };
         Some(ProbeReply {
@@ -458,24 +461,6 @@ impl RosterNode {
             is_superseded,
             page: request.feed.as_ref().and_then(|feed| self.replica.read_feed(now, &channel, feed, max_count)),
         })
-    }
-
-    /// Stores a completed registration that `request` reports, and applies the stored one. Viewers refuse a superseded
-    /// publisher for good, so it must end even if every node has restarted since the takeover.
-    fn store_completion(&mut self, channel: StreamId, request: &ProbeRequest) {
-        let completion_channel = get_completion_channel(channel);
-        let completed = self.replica.get_incarnation(&completion_channel);
-        if let Some(highest) = self.replica.get_incarnation(&channel)
-            && Some(highest) > completed
-            && request
-                .heartbeat
-                .is_some_and(|heartbeat| heartbeat.is_registered && heartbeat.incarnation == highest.into())
-        {
-            // After a refusal, the next probe repeats this.
-            _ = self.replica.merge_update(completion_channel, &Update::Incarnation(highest));
-        } else if let Some(completed) = completed {
-            self.presence.record_completion(channel, completed);
-        }
     }
 
     fn sign_probe_reply(&self, channel: StreamId, reply: ProbeReply) -> Reply {
@@ -522,7 +507,7 @@ impl RosterNode {
         let is_outbid =
             matches!(update, Update::Incarnation(own) if Some(*own) < self.replica.get_incarnation(channel));
         let result = match self.trust().verify(batch, now.wall) {
-            Ok(_) if matches!(update, Update::Incarnation(incarnation) if incarnation.number > max_number) => {
+            Ok(_) if matches!(update, Update::Incarnation(own) | Update::Completion(own) if own.number > max_number) => {
                 Err(Refusal::Untrusted(TrustError::Unauthorized))
             }
             Ok(_) if !needs_acknowledgement => {

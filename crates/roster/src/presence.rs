@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::timeouts::VIEW_LEASE;
 use blindrelay_proto::{Incarnation, Instant, StreamId};
 
@@ -20,11 +19,6 @@ const PENDING_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_PENDING_WRITE_COUNT: usize = 16;
 /// How long a node that begins to serve waits for the publisher to reconnect. One that takes longer has paused anyway.
 const RECONNECT_TIMEOUT: Duration = VIEW_LEASE;
-
-/// Returns the channel under which nodes store the highest incarnation of `channel` that completed its registration.
-pub(crate) fn get_completion_channel(channel: StreamId) -> StreamId {
-    StreamId(truncate(&hash_parts("blindrelay completed incarnation", &[&channel.0])))
-}
 
 #[derive(Default)]
 struct ChannelPresence {

@@ -1,5 +1,6 @@
 //! What the roster records about one subscriber of one channel.
 
+use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Serial, StreamId, SubscriberId, UnixTime};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,11 @@ pub fn get_clock_serial(wall: UnixTime) -> Serial {
 /// Returns the key in [`METADATA_CHANNEL`] that an administrator removes to mark the records of `channel` as complete.
 pub fn get_completeness_marker(channel: StreamId) -> SubscriberId {
     SubscriberId(channel.0)
+}
+
+/// Returns the channel under which nodes store the highest incarnation of `channel` that completed its registration.
+pub(crate) fn get_completion_channel(channel: StreamId) -> StreamId {
+    StreamId(truncate(&hash_parts("blindrelay completed incarnation", &[&channel.0])))
 }
 
 /// Whether a subscriber may hold a valid ticket. At the same revoked serial, a later variant replaces an earlier one.

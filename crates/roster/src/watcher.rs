@@ -218,7 +218,7 @@ impl RosterWatcher {
     }
 
     fn close_if_ended(&mut self, endpoint: &mut Endpoint) {
-        if !matches!(self.registration.state(), RegistrationState::Pending | RegistrationState::Registered(_)) {
+        if self.registration.has_ended() {
             self.close(endpoint);
         }
     }
@@ -244,7 +244,7 @@ impl RosterWatcher {
     }
 
     fn create_probe(&self, now: Instant, feed: Option<FeedRequest>) -> Request {
-        let is_registered = matches!(self.registration.state(), RegistrationState::Registered(_));
+        let is_registered = self.registration.has_taken_over();
         let is_ready = if is_registered {
             self.has_relay && now < self.view.view_time().unwrap_or_default().max(self.pending_time) + VIEW_LEASE
         } else {

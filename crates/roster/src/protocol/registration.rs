@@ -1,7 +1,8 @@
 //! The registration of a publisher's incarnation: read the highest from a majority, and write a higher one.
 //!
 //! The write supersedes nobody, because it can arrive late, or on a minority. The takeover happens when the publisher
-//! completes the registration, for which its conditions must hold at that time.
+//! completes the registration, for which its conditions must hold at that time. It goes live only once a majority has
+//! stored that completion: viewers refuse its predecessor for good, so that must end whatever restarts.
 
 use std::time::Duration;
 
@@ -41,6 +42,8 @@ pub enum Takeover {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RegistrationState {
     Pending,
+    /// The takeover is irrevocable, and a majority has not confirmed its record yet.
+    Completing,
     Registered(Incarnation),
     Superseded,
     /// Relays follow this higher incarnation, which the roster lacks.
@@ -50,13 +53,19 @@ pub enum RegistrationState {
 
 struct Attempt {
     incarnation: Incarnation,
+    /// The reservation, or in [`RegistrationState::Completing`] the completion.
     batch: Delegated<Batch>,
     write: QuorumWrite,
-    /// Whether a majority has confirmed `write`.
-    is_stored: bool,
     /// When the conditions of the takeover last held.
     eligible_time: Instant,
     start_time: Instant,
+}
+
+impl Attempt {
+    /// A reservation needs no second round, because the completion repeats its value.
+    fn is_stored(&self) -> bool {
+        self.write.has_first_round()
+    }
 }
 
 pub struct Registration {
@@ -82,7 +91,9 @@ pub struct Registration {
     /// `None` while the owner does not allow the registration.
     takeover: Option<Takeover>,
     attempt: Option<Attempt>,
-    attempt_count: u64,
+    /// The incarnation of the latest attempt that was withdrawn, if a majority had stored it.
+    withdrawn: Option<Incarnation>,
+    write_count: u64,
     /// The attempts that have met a higher incarnation.
     conflict_count: u64,
 }
@@ -110,13 +121,23 @@ impl Registration {
             reply_times: vec![None; node_count],
             takeover: None,
             attempt: None,
-            attempt_count: 0,
+            withdrawn: None,
+            write_count: 0,
             conflict_count: 0,
         }
     }
 
     pub fn state(&self) -> RegistrationState {
         self.state
+    }
+
+    /// Returns whether the incarnation supersedes the lower ones, even if it may not go live yet.
+    pub fn has_taken_over(&self) -> bool {
+        matches!(self.state, RegistrationState::Completing | RegistrationState::Registered(_))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.state != RegistrationState::Pending && !self.has_taken_over()
     }
 
     /// Returns the incarnation that is registered or being written.
@@ -147,7 +168,7 @@ impl Registration {
         }
     }
 
-    /// Starts a pending registration over with another membership.
+    /// Starts a pending registration, or the write of its completion, over with another membership.
     pub fn set_membership(&mut self, membership: MembershipHash, node_count: usize) {
         self.membership = membership;
         self.node_count = node_count;
@@ -155,7 +176,9 @@ impl Registration {
         self.reported_incarnations = vec![None; node_count];
         self.vacancy_times = vec![None; node_count];
         self.reply_times = vec![None; node_count];
-        self.attempt = None;
+        if let Some(attempt) = self.attempt.take().filter(|_| self.has_taken_over()) {
+            self.start_write(attempt.start_time, attempt.incarnation, Update::Completion);
+        }
     }
 
     /// Reports that the node in `slot` may have missed the requests so far.
@@ -213,13 +236,15 @@ impl Registration {
 
     /// Returns whether a write that began before `time` still lacks a majority, as when their disks fail.
     pub fn has_pending_write_since(&self, time: Instant) -> bool {
-        self.attempt.as_ref().is_some_and(|attempt| !attempt.is_stored && attempt.start_time < time)
+        self.attempt.as_ref().is_some_and(|attempt| !attempt.is_stored() && attempt.start_time < time)
     }
 
-    /// Returns whether the write is stored, but a node's latest reply is from before it.
+    /// Returns whether the reservation is stored, but a node's latest reply is from before it.
     pub fn needs_probe(&self) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| {
-            attempt.is_stored && self.reported_incarnations.iter().any(|reported| *reported < Some(attempt.incarnation))
+            !self.has_taken_over()
+                && attempt.is_stored()
+                && self.reported_incarnations.iter().any(|reported| *reported < Some(attempt.incarnation))
         })
     }
 
@@ -242,13 +267,19 @@ impl Registration {
         let is_immediate = self.takeover == Some(Takeover::Immediate);
         let is_eligible = self.is_ready(now.instant) && (is_immediate || self.is_vacant(now.instant, None));
         if !is_eligible {
-            self.attempt.take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT);
+            if let Some(attempt) =
+                self.attempt.take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT)
+            {
+                self.withdrawn = attempt.is_stored().then_some(attempt.incarnation);
+            }
             return;
         }
         let can_complete = is_immediate || self.is_vacant(now.instant, self.get_incarnation());
         match &mut self.attempt {
-            &mut Some(Attempt { is_stored: true, incarnation, .. }) if can_complete => {
-                self.finish(RegistrationState::Registered(incarnation))
+            Some(attempt) if attempt.is_stored() && can_complete => {
+                let incarnation = attempt.incarnation;
+                self.state = RegistrationState::Completing;
+                self.start_write(now.instant, incarnation, Update::Completion);
             }
             Some(attempt) => attempt.eligible_time = now.instant,
             None if is_immediate && self.conflict_count >= MAX_ATTEMPT_COUNT => {
@@ -260,35 +291,36 @@ impl Registration {
 
     fn start_attempt(&mut self, now: Now) {
         let highest = self.highest.max(self.announced.map(|(announced, _)| announced));
+        // Nodes acknowledge a reservation that they have stored without another fsync.
+        if let Some(incarnation) = self.withdrawn.filter(|withdrawn| Some(*withdrawn) == highest) {
+            return self.start_write(now.instant, incarnation, Update::Incarnation);
+        }
         let Some(number) = highest.map_or(0, |highest| highest.number).checked_add(1) else {
             return self.finish(RegistrationState::Superseded);
         };
         // Relays and viewers remember incarnations that a roster has lost with its data. The clock exceeds those.
         let number = number.max(now.wall.0);
-        let incarnation = Incarnation { number, signing_key: self.signing_key };
-        let update = Update::Incarnation(incarnation);
+        self.start_write(now.instant, Incarnation { number, signing_key: self.signing_key }, Update::Incarnation);
+    }
+
+    fn start_write(&mut self, now: Instant, incarnation: Incarnation, create_update: fn(Incarnation) -> Update) {
+        let update = create_update(incarnation);
         let batch = self.signer.sign(Batch { membership: self.membership, channel: self.channel, update });
         let write = QuorumWrite::new(self.node_count);
-        self.attempt = Some(Attempt {
-            incarnation,
-            batch,
-            write,
-            is_stored: false,
-            eligible_time: now.instant,
-            start_time: now.instant,
-        });
-        self.attempt_count += 1;
+        self.attempt = Some(Attempt { incarnation, batch, write, eligible_time: now, start_time: now });
+        self.write_count += 1;
     }
 
     pub fn handle_acknowledgement(&mut self, now: Now, slot: usize, tag: WriteTag, result: Result<BootId, Refusal>) {
-        let Some(attempt) = self.attempt.as_mut().filter(|_| tag.operation == self.attempt_count) else { return };
+        let Some(attempt) = self.attempt.as_mut().filter(|_| tag.operation == self.write_count) else { return };
         match attempt.write.handle_acknowledgement(slot, tag.nonce, result) {
-            Some(Ok(())) => {
-                attempt.is_stored = true;
-                self.update_attempt(now);
+            Some(Ok(())) if self.state == RegistrationState::Completing => {
+                let incarnation = attempt.incarnation;
+                self.finish(RegistrationState::Registered(incarnation));
             }
+            None | Some(Ok(())) => self.update_attempt(now),
             // Nodes announce when they accept writes again, and close the link of an expired credential.
-            None | Some(Err(Refusal::StorageFailed | Refusal::Untrusted(TrustError::Expired))) => {}
+            Some(Err(Refusal::StorageFailed | Refusal::Untrusted(TrustError::Expired))) => {}
             Some(Err(refusal)) => self.finish(RegistrationState::Refused(refusal)),
         }
     }
@@ -301,6 +333,6 @@ impl Registration {
 
     pub fn poll_request(&mut self) -> Option<(usize, Request)> {
         let attempt = self.attempt.as_mut()?;
-        attempt.write.poll_request(self.attempt_count, &attempt.batch)
+        attempt.write.poll_request(self.write_count, &attempt.batch)
     }
 }

@@ -139,8 +139,7 @@ fn announcement_supersedes_a_publisher_that_cannot_reach_the_roster() {
 }
 
 #[test]
-#[should_panic(expected = "the first publisher has returned")]
-fn takeover_supersedes_although_no_node_has_stored_its_completion() {
+fn takeover_supersedes_after_a_power_loss_at_the_moment_that_it_goes_live() {
     let mut cluster = start_broadcast();
     let standby = add_standby(&mut cluster);
     set_outbound(&mut cluster, 0, Impairment::Blocked);

@@ -27,7 +27,7 @@ use crate::message::{
     Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, HolderPage, LISTING_BUCKET_COUNT, NodeState, NodeStatus,
     Provenance, Refusal, RegisterValues, Revocation, StoredPosition, SyncReply, SyncRequest, Update,
 };
-use crate::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL, Register, SubscriberState};
+use crate::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL, Register, SubscriberState, get_completion_channel};
 use crate::storage::{Header, Records};
 
 /// The most entries in the reply to a periodic sync.
@@ -286,6 +286,11 @@ impl<T> Replica<T> {
             Update::Incarnation(incarnation) => {
                 self.table.merge_incarnations([(channel, *incarnation)].into(), self.commit.records_mut());
             }
+            // A successor exceeds the reserved incarnations, so those must include every completed one.
+            Update::Completion(incarnation) => {
+                let incarnations = [channel, get_completion_channel(channel)].map(|channel| (channel, *incarnation));
+                self.table.merge_incarnations(incarnations.into(), self.commit.records_mut());
+            }
         }
         self.update_pending_header();
         Some(Ok(()))
@@ -314,9 +319,10 @@ impl<T> Replica<T> {
 
     /// A write that only changes existing registers always fits, so a recorded subscriber can always be removed.
     fn check_capacity(&self, channel: &StreamId, update: &Update) -> Result<(), Refusal> {
-        let entries = match update {
-            Update::Subscribers(entries) => entries.as_slice(),
-            Update::Incarnation(_) => &[],
+        let (channel, entries) = match update {
+            Update::Subscribers(entries) => (channel, entries.as_slice()),
+            Update::Incarnation(_) => (channel, &[][..]),
+            Update::Completion(_) => (&get_completion_channel(*channel), &[][..]),
         };
         let is_removal =
             !entries.is_empty() && entries.iter().all(|(_, register)| register.state.requires_readmission());
