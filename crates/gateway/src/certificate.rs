@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use blindrelay_proto::UnixTime;
-use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -76,17 +75,6 @@ impl Certificate {
     pub fn get_expiry(&self) -> UnixTime {
         let not_after = self.loaded.read().unwrap_or_else(PoisonError::into_inner).validity.not_after;
         UnixTime(not_after.timestamp().try_into().unwrap_or(0))
-    }
-
-    /// Returns a TLS configuration that presents this certificate and negotiates `alpn_protocol`.
-    pub(crate) fn create_tls_config(self: &Arc<Self>, alpn_protocol: &[u8]) -> ServerConfig {
-        let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
-            .with_safe_default_protocol_versions()
-            .expect("the default provider supports the default versions")
-            .with_no_client_auth()
-            .with_cert_resolver(self.clone());
-        config.alpn_protocols = vec![alpn_protocol.to_vec()];
-        config
     }
 }
 

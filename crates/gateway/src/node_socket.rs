@@ -1,22 +1,18 @@
 //! A session's UDP socket, which exchanges datagrams with the node and with nobody else.
 
 use std::cell::RefCell;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use blindrelay_carrier::listener::DropReporter;
+use blindrelay_carrier::{ClientAddress, Limits, SessionTable};
 use blindrelay_net::clock::get_instant;
 use blindrelay_net::{ReceiveBuffer, Socket};
-use blindrelay_proto::Outbox;
-use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-
-use crate::admission::{ClientAddress, Permit};
-use crate::drop_reporter::DropReporter;
-use crate::{IDLE_TIMEOUT, Shared};
+use blindrelay_proto::{Instant, Outbox};
 
 /// Bounds the kernel memory of a session that is not read. It holds the burst of a keyframe.
 const RECEIVE_BUFFER_LENGTH: usize = 1 << 20;
@@ -25,37 +21,44 @@ thread_local! {
     static RECEIVE_BUFFER: RefCell<ReceiveBuffer> = RefCell::default();
 }
 
+/// What all sessions share.
+pub struct Shared {
+    node_address: SocketAddr,
+    /// Keys the mapping from a client's address to its source address at the node.
+    source_hasher: RandomState,
+    pub sessions: Arc<SessionTable>,
+    pub node_sent_bytes: AtomicU64,
+    pub node_received_bytes: AtomicU64,
+}
+
+impl Shared {
+    pub fn new(node_address: SocketAddr, limits: Limits) -> Self {
+        Self {
+            node_address,
+            source_hasher: RandomState::new(),
+            sessions: Arc::new(SessionTable::new(limits)),
+            node_sent_bytes: AtomicU64::new(0),
+            node_received_bytes: AtomicU64::new(0),
+        }
+    }
+}
+
 pub struct NodeSocket {
     socket: Socket,
     outbox: Outbox,
-    last_received: Instant,
     drop_reporter: DropReporter,
-    permit: Permit,
     shared: Arc<Shared>,
 }
 
 impl NodeSocket {
-    pub fn bind(permit: Permit, shared: Arc<Shared>) -> io::Result<Self> {
-        let socket = Socket::bind((select_source_address(permit.address(), &shared), 0).into())?;
+    pub fn bind(client: ClientAddress, shared: Arc<Shared>) -> io::Result<Self> {
+        let socket = Socket::bind((select_source_address(client, &shared), 0).into())?;
         socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
-        Ok(Self {
-            socket,
-            outbox: Outbox::default(),
-            last_received: Instant::now(),
-            drop_reporter: DropReporter::default(),
-            permit,
-            shared,
-        })
+        Ok(Self { socket, outbox: Outbox::default(), drop_reporter: DropReporter::default(), shared })
     }
 
-    /// Queues `datagram` for [`flush_datagrams`](Self::flush_datagrams), unless it exceeds a limit.
+    /// Queues `datagram` for [`flush_datagrams`](Self::flush_datagrams).
     pub fn queue_datagram(&mut self, datagram: &[u8]) {
-        if !(1..=MAX_DATAGRAM_LENGTH).contains(&datagram.len()) {
-            return self.shared.count_event("invalid_datagram_length");
-        }
-        if !self.permit.admit_datagram(get_instant()) {
-            return self.shared.count_event("address_datagram_rate_exceeded");
-        }
         self.shared.node_sent_bytes.fetch_add(datagram.len() as u64, Ordering::Relaxed);
         self.outbox.push(self.shared.node_address, datagram);
     }
@@ -65,7 +68,7 @@ impl NodeSocket {
     }
 
     /// Passes one batch of the node's datagrams to `handle_datagram` without blocking. Returns whether more may be queued.
-    pub fn receive_datagrams(&mut self, mut handle_datagram: impl FnMut(&[u8])) -> bool {
+    pub fn receive_datagrams(&mut self, now: Instant, mut handle_datagram: impl FnMut(&[u8])) -> bool {
         let mut received_length = 0;
         let has_more = RECEIVE_BUFFER.with_borrow_mut(|buffer| {
             self.socket.receive(buffer, |source, datagram| {
@@ -73,23 +76,17 @@ impl NodeSocket {
                     received_length += datagram.len() as u64;
                     handle_datagram(datagram);
                 } else {
-                    self.shared.count_event("foreign_datagram");
+                    self.shared.sessions.count_event("foreign_datagram");
                 }
             })
         });
         if received_length > 0 {
             self.shared.node_received_bytes.fetch_add(received_length, Ordering::Relaxed);
-            self.last_received = Instant::now();
-            if self.drop_reporter.is_due(self.last_received) {
-                self.drop_reporter.report_drops(self.last_received, self.socket.get_counters(), &self.shared);
+            if self.drop_reporter.is_due(now) {
+                self.drop_reporter.report_drops(now, self.socket.get_counters(), &self.shared.sessions);
             }
         }
         has_more
-    }
-
-    /// Returns when the session is idle, unless the node sends a datagram before that.
-    pub fn get_idle_deadline(&self) -> Instant {
-        self.last_received + IDLE_TIMEOUT
     }
 }
 
@@ -101,7 +98,7 @@ impl AsRawFd for NodeSocket {
 
 impl Drop for NodeSocket {
     fn drop(&mut self) {
-        self.drop_reporter.report_drops(Instant::now(), self.socket.get_counters(), &self.shared);
+        self.drop_reporter.report_drops(get_instant(), self.socket.get_counters(), &self.shared.sessions);
     }
 }
 
@@ -125,30 +122,20 @@ mod tests {
     use std::net::UdpSocket;
 
     use super::*;
-    use crate::admission::SessionTable;
-    use crate::{Carrier, Limits};
 
     #[test]
     fn kernel_drops_are_counted_once_while_the_session_is_open() {
         let node = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let shared = Arc::new(Shared {
-            node_address: node.local_addr().unwrap(),
-            source_hasher: Default::default(),
-            sessions: Arc::new(SessionTable::new(Limits::DEFAULT)),
-            node_sent_bytes: 0.into(),
-            node_received_bytes: 0.into(),
-            counters: Default::default(),
-        });
-        let permit = shared.sessions.admit_session(get_instant(), Ipv4Addr::LOCALHOST.into(), Carrier::WebSocket);
-        let mut socket = NodeSocket::bind(permit.unwrap(), shared.clone()).unwrap();
+        let shared = Arc::new(Shared::new(node.local_addr().unwrap(), Limits::DEFAULT));
+        let mut socket = NodeSocket::bind(IpAddr::from(Ipv4Addr::LOCALHOST).into(), shared.clone()).unwrap();
         socket.queue_datagram(b"hello");
         socket.flush_datagrams();
         let (_, session_address) = node.recv_from(&mut [0; 5]).unwrap();
         (0..5000).for_each(|_| _ = node.send_to(&[0; 1400], session_address).unwrap());
 
         let mut received_count = 0;
-        while socket.receive_datagrams(|_| received_count += 1) {}
-        let get_drop_count = || shared.counters.lock().unwrap().get("socket_receive_buffer_full");
+        while socket.receive_datagrams(get_instant(), |_| received_count += 1) {}
+        let get_drop_count = || shared.sessions.get_counters().get("socket_receive_buffer_full");
         assert!(get_drop_count() > 0);
         drop(socket);
         assert!(get_drop_count() + received_count <= 5000);

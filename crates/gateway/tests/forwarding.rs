@@ -86,11 +86,15 @@ impl Fixture {
     }
 
     async fn connect_web_transport(&self) -> Option<wtransport::Connection> {
+        self.connect_web_transport_to(self.gateway.local_address()).await
+    }
+
+    async fn connect_web_transport_to(&self, address: SocketAddr) -> Option<wtransport::Connection> {
         let mut tls = self.create_tls_config();
         tls.alpn_protocols = vec![wtransport::tls::WEBTRANSPORT_ALPN.to_vec()];
         let builder = wtransport::ClientConfig::builder().with_bind_address((Ipv4Addr::LOCALHOST, 0).into());
         let endpoint = wtransport::Endpoint::client(builder.with_custom_tls(tls).build()).unwrap();
-        endpoint.connect(format!("https://{}/", self.gateway.local_address())).await.ok()
+        endpoint.connect(format!("https://{address}/")).await.ok()
     }
 
     async fn receive_at_node(&self) -> (Vec<u8>, SocketAddr) {
@@ -151,6 +155,73 @@ async fn web_socket_delivers_a_burst_one_datagram_at_a_time() {
         let mut record = vec![0; u16::from_be_bytes([header[3], header[4]]).into()];
         assert!(record.len() < 2 * 1200, "a record has {} bytes", record.len());
         received_length += socket.read_exact(&mut record).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn stalled_web_socket_drops_messages_and_then_resumes() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut client = fixture.connect_web_socket(1).await.unwrap();
+    client.send(Message::binary(&b"\0\x01x"[..])).await.unwrap();
+    let (_, session_address) = fixture.receive_at_node().await;
+    let stall_and_resume = async {
+        while fixture.gateway.get_stats().counters.get("client_queue_full") == 0 {
+            fixture.node.send_to(&[7; 1200], session_address).await.unwrap();
+        }
+        while !client.next().await.unwrap().unwrap().into_data().ends_with(b"\0\x04last") {
+            fixture.node.send_to(b"last", session_address).await.unwrap();
+        }
+    };
+    tokio::time::timeout(TIMEOUT, stall_and_resume).await.unwrap();
+}
+
+#[tokio::test]
+async fn web_socket_burst_beyond_the_read_budget_is_forwarded_whole() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut client = fixture.connect_web_socket(1).await.unwrap();
+    for _ in 0..1000 {
+        client.feed(Message::binary([&1000_u16.to_be_bytes()[..], &[7; 1000]].concat())).await.unwrap();
+    }
+    client.flush().await.unwrap();
+    fixture.wait_until(|stats| stats.node_sent_bytes == 1_000_000).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn web_transport_session_keeps_its_thread_when_the_client_address_changes() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let bind_socket = async || UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let (inside, mut outside) = (bind_socket().await, bind_socket().await);
+    let rebind_request = tokio::sync::Notify::new();
+    let translate_addresses = async {
+        let ([mut request, mut reply], mut client_address) = ([[0; 2000]; 2], None);
+        loop {
+            tokio::select! {
+                biased;
+                () = rebind_request.notified() => outside = bind_socket().await,
+                Ok((length, source)) = inside.recv_from(&mut request) => {
+                    client_address = Some(source);
+                    outside.send_to(&request[..length], fixture.gateway.local_address()).await.unwrap();
+                }
+                Ok(length) = outside.recv(&mut reply) => {
+                    inside.send_to(&reply[..length], client_address.unwrap()).await.unwrap();
+                }
+            }
+        }
+    };
+    let exchange_datagrams = async {
+        let client = fixture.connect_web_transport_to(inside.local_addr().unwrap()).await.unwrap();
+        for index in 0..20 {
+            rebind_request.notify_one();
+            client.send_datagram([index; 900]).unwrap();
+            let (datagram, session_address) = fixture.receive_at_node().await;
+            fixture.node.send_to(&datagram, session_address).await.unwrap();
+            assert_eq!(*client.receive_datagram().await.unwrap(), [index; 900]);
+        }
+    };
+    tokio::select! {
+        () = translate_addresses => {}
+        () = exchange_datagrams => {}
     }
 }
 

@@ -94,9 +94,30 @@ pub(super) fn track_reply_addresses(socket: &UdpSocket, address: SocketAddr) -> 
 
 /// Selects the socket of a group by the result of the instruction `load_key`, modulo `socket_count`.
 pub(super) fn attach_steering_program(socket: &UdpSocket, load_key: (u32, u32), socket_count: u32) -> io::Result<()> {
-    let mut instructions =
-        [load_key, (libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, socket_count), (libc::BPF_RET | libc::BPF_A, 0)]
-            .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+    attach_program(socket, &[create_instruction(load_key)], socket_count)
+}
+
+/// Selects the socket of a group by the first byte of a QUIC packet's destination connection ID, modulo `socket_count`.
+pub fn steer_quic_packets(socket: &impl AsRawFd, socket_count: u8) -> io::Result<()> {
+    let load_byte = |index| create_instruction((libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, index));
+    // The ID starts at byte 1 of a short header, and at byte 6 of a long one, whose first bit is set (RFC 8999).
+    let load_key = [
+        load_byte(0),
+        libc::sock_filter { jt: 2, ..create_instruction((libc::BPF_JMP | libc::BPF_JSET | libc::BPF_K, 0x80)) },
+        load_byte(1),
+        create_instruction((libc::BPF_JMP | libc::BPF_JA, 1)),
+        load_byte(6),
+    ];
+    attach_program(socket, &load_key, socket_count.into())
+}
+
+fn create_instruction((code, operand): (u32, u32)) -> libc::sock_filter {
+    libc::sock_filter { code: code as u16, jt: 0, jf: 0, k: operand }
+}
+
+fn attach_program(socket: &impl AsRawFd, load_key: &[libc::sock_filter], socket_count: u32) -> io::Result<()> {
+    let select_socket = [(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, socket_count), (libc::BPF_RET | libc::BPF_A, 0)];
+    let mut instructions = [load_key, &select_socket.map(create_instruction)].concat();
     let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
     set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }

@@ -25,7 +25,7 @@ use socket2::{Domain, Type};
 #[cfg(target_os = "linux")]
 pub use self::burst_receiver::{BurstReceiver, TimedDatagram};
 #[cfg(target_os = "linux")]
-pub use self::linux::read_drop_count;
+pub use self::linux::{read_drop_count, steer_quic_packets};
 #[cfg(not(target_os = "linux"))]
 pub use self::portable::read_drop_count;
 use crate::system::poll_descriptors;

@@ -11,9 +11,9 @@ use blindrelay_net::socket::read_drop_count;
 use blindrelay_proto::Counters;
 use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
-use socket2::Type;
+use socket2::{Socket, Type};
 
-use crate::create_socket;
+use super::socket_group::bind_socket_group;
 
 /// The size requested for each kernel buffer, which all sessions of a worker share.
 const KERNEL_BUFFER_LENGTH: usize = 16 << 20;
@@ -37,20 +37,20 @@ impl Default for PacketBuffer {
 }
 
 impl QuicSocket {
-    /// Binds `socket_count` sockets to `address`. The kernel picks one for each client address and port.
-    pub fn bind_group(address: SocketAddr, socket_count: usize) -> io::Result<Vec<Self>> {
-        let bind_socket = |index| {
-            let socket = create_socket(address, Type::DGRAM)?;
+    /// Binds `socket_count` sockets to `address`. Linux picks one by the first byte of a packet's connection ID.
+    pub fn bind_group(address: SocketAddr, socket_count: u8) -> io::Result<Vec<Self>> {
+        let configure_socket = |socket: Socket| {
             // Linux caps an excessive size. Other systems refuse it and keep their default.
             let _ = socket.set_recv_buffer_size(KERNEL_BUFFER_LENGTH);
             let _ = socket.set_send_buffer_size(KERNEL_BUFFER_LENGTH);
-            // The first socket sets SO_REUSEPORT only after binding. Otherwise it would join another process's group.
-            socket.set_reuse_port(index > 0)?;
-            socket.bind(&address.into())?;
-            socket.set_reuse_port(socket_count > 1)?;
             Ok(Self { state: UdpSocketState::new((&socket).into())?, socket: socket.into() })
         };
-        (0..socket_count).map(bind_socket).collect()
+        let sockets = bind_socket_group(address, Type::DGRAM, socket_count)?;
+        #[cfg(target_os = "linux")]
+        if let [socket, _, ..] = &sockets[..] {
+            blindrelay_net::socket::steer_quic_packets(socket, socket_count)?;
+        }
+        sockets.into_iter().map(configure_socket).collect()
     }
 
     /// Returns the most packets of one [`Transmit`].
@@ -65,19 +65,17 @@ impl QuicSocket {
         counters
     }
 
-    /// Sends the packets that QUIC has written to `buffer`, and clears it.
-    pub fn send_packets(&self, transmit: &Transmit, buffer: &mut Vec<u8>) -> io::Result<()> {
+    /// Sends `contents`, which are the packets of `transmit`.
+    pub fn send_packets(&self, transmit: &Transmit, contents: &[u8]) -> io::Result<()> {
         let message = quinn_udp::Transmit {
             destination: transmit.destination,
             // Congestion control is off, so the packets must not claim to react to congestion marks.
             ecn: None,
-            contents: &buffer[..transmit.size],
+            contents,
             segment_size: transmit.segment_size,
             src_ip: transmit.src_ip,
         };
-        let result = self.state.try_send((&self.socket).into(), &message);
-        buffer.clear();
-        result
+        self.state.try_send((&self.socket).into(), &message)
     }
 
     /// Reads one batch without blocking, and passes on each packet. Returns whether more may be queued.

@@ -1,6 +1,6 @@
 //! The part of HTTP/3 that opens one WebTransport session.
 //!
-//! The gateway has one resource, so its response depends on nothing in the request, and it parses none of the client's
+//! The server has one resource, so its response depends on nothing in the request, and it parses none of the client's
 //! streams. The settings allow no dynamic header table, which would need acknowledgements.
 
 use wtransport_proto::session::SessionResponse;
@@ -8,7 +8,15 @@ use wtransport_proto::settings::Settings;
 use wtransport_proto::stream_header::StreamHeader;
 use wtransport_proto::varint::VarInt;
 
-/// Returns the content of the gateway's control stream.
+/// HTTP/3's error code for a close without an error.
+pub const NO_ERROR: u32 = 0x100;
+/// A connection carries one session, on the client's first stream. Each datagram starts with that stream's index.
+pub const SESSION_STREAM_INDEX: u8 = 0;
+
+/// Returns the content of the server's control stream.
+///
+/// Chromium and Firefox need the setting of draft 2, and Safari that of draft 7. Safari has been reported to cancel its
+/// request if those of later drafts accompany them. See `journal/browser-carrier.md`.
 pub fn encode_control_stream() -> Vec<u8> {
     let settings = Settings::builder()
         .qpack_max_table_capacity(VarInt::from_u32(0))

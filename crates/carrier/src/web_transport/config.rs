@@ -1,26 +1,20 @@
-//! Sessions over WebTransport: one QUIC datagram for each of the node's datagrams.
-
-mod http;
-mod session;
-mod socket;
-mod worker;
+//! The server's QUIC settings.
 
 use std::any::Any;
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use mio::Waker;
+use blindrelay_proto::Entropy;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::QuicServerConfig;
-use quinn_proto::{Endpoint, ServerConfig, TransportConfig};
+use quinn_proto::{
+    ConnectionId, ConnectionIdGenerator, Endpoint, EndpointConfig, HashedConnectionIdGenerator, InvalidCid,
+    TransportConfig,
+};
 use wtransport_proto::WEBTRANSPORT_ALPN;
 
-use self::socket::QuicSocket;
-use self::worker::Worker;
-use crate::{Certificate, IDLE_TIMEOUT, Shared, THREAD_NAME};
+use crate::session::IDLE_TIMEOUT;
+use crate::tls::{CertificateResolver, create_tls_config};
 
 /// The most unacknowledged bytes of a session. It is far above what a link sends in a round trip.
 const WINDOW_LENGTH: u64 = 4 << 20;
@@ -65,7 +59,32 @@ impl ControllerFactory for FixedWindow {
     }
 }
 
-fn create_server_config(certificate: &Arc<Certificate>) -> io::Result<ServerConfig> {
+/// Issues connection IDs that start with a worker's index, by which the kernel selects that worker's socket.
+struct SteeredIdGenerator {
+    worker_index: u8,
+    suffix_generator: HashedConnectionIdGenerator,
+}
+
+impl ConnectionIdGenerator for SteeredIdGenerator {
+    fn generate_cid(&mut self) -> ConnectionId {
+        ConnectionId::new(&[&[self.worker_index], &*self.suffix_generator.generate_cid()].concat())
+    }
+
+    fn validate(&self, id: &ConnectionId) -> Result<(), InvalidCid> {
+        let suffix = id.get(1..self.cid_len()).ok_or(InvalidCid)?;
+        self.suffix_generator.validate(&ConnectionId::new(suffix))
+    }
+
+    fn cid_len(&self) -> usize {
+        1 + self.suffix_generator.cid_len()
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
+}
+
+fn create_transport_config() -> TransportConfig {
     let mut transport = TransportConfig::default();
     transport
         .congestion_controller_factory(Arc::new(FixedWindow))
@@ -78,48 +97,28 @@ fn create_server_config(certificate: &Arc<Certificate>) -> io::Result<ServerConf
         .max_concurrent_bidi_streams(MAX_STREAM_COUNT.into())
         .max_concurrent_uni_streams(MAX_STREAM_COUNT.into())
         .stream_receive_window(STREAM_WINDOW_LENGTH.into());
-    let tls = QuicServerConfig::try_from(certificate.create_tls_config(WEBTRANSPORT_ALPN)).map_err(io::Error::other)?;
-    let mut config = ServerConfig::with_crypto(Arc::new(tls));
-    config.transport_config(Arc::new(transport));
-    Ok(config)
+    transport
 }
 
-/// A thread that serves WebTransport. Dropping it closes its sessions.
-pub struct WorkerThread {
-    stop_waker: Waker,
-    /// `None` only during the drop.
-    thread: Option<JoinHandle<()>>,
-}
+/// The settings that the servers of one address share.
+#[derive(Clone, Debug)]
+pub struct ServerConfig(Arc<quinn_proto::ServerConfig>);
 
-impl WorkerThread {
-    /// Starts `thread_count` threads on `address`. They share no QUIC state, so with several a client whose address
-    /// changes must open a new session.
-    pub fn start_group(
-        address: SocketAddr,
-        thread_count: usize,
-        certificate: &Arc<Certificate>,
-        shared: &Arc<Shared>,
-    ) -> io::Result<Vec<Self>> {
-        let config = Arc::new(create_server_config(certificate)?);
-        let start_thread = |socket| {
-            let endpoint = Endpoint::new(Arc::default(), Some(config.clone()), false, None);
-            let (worker, stop_waker) = Worker::new(socket, endpoint, shared.clone())?;
-            let thread = std::thread::Builder::new().name(THREAD_NAME.to_owned()).spawn(|| worker.run())?;
-            Ok(Self { stop_waker, thread: Some(thread) })
-        };
-        QuicSocket::bind_group(address, thread_count)?.into_iter().map(start_thread).collect()
+impl ServerConfig {
+    /// Returns the settings of servers that present `certificate`.
+    pub fn new(certificate: CertificateResolver) -> Self {
+        let tls = QuicServerConfig::try_from(create_tls_config(certificate, WEBTRANSPORT_ALPN))
+            .expect("the default provider has QUIC's initial cipher suite");
+        let mut config = quinn_proto::ServerConfig::with_crypto(Arc::new(tls));
+        config.transport_config(Arc::new(create_transport_config()));
+        Self(Arc::new(config))
     }
 
-    /// Returns whether the thread has panicked.
-    pub fn has_failed(&self) -> bool {
-        self.thread.as_ref().is_some_and(JoinHandle::is_finished)
-    }
-}
-
-impl Drop for WorkerThread {
-    fn drop(&mut self) {
-        if self.stop_waker.wake().is_ok() {
-            let _ = self.thread.take().map(JoinHandle::join);
-        }
+    pub(super) fn create_endpoint(&self, worker_index: u8, entropy: &mut Entropy) -> Endpoint {
+        let mut config = EndpointConfig::default();
+        config.cid_generator(move || {
+            Box::new(SteeredIdGenerator { worker_index, suffix_generator: HashedConnectionIdGenerator::new() })
+        });
+        Endpoint::new(Arc::new(config), Some(self.0.clone()), false, Some(entropy.generate_array()))
     }
 }

@@ -1,11 +1,12 @@
 //! The limits on sessions and datagrams, in total and for each client address.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use blindrelay_proto::Instant;
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+use blindrelay_proto::{Counters, Instant};
 use blindrelay_transport::RateLimit;
 
 /// Replaces `max_address_session_count` while the last quarter of `max_session_count` is in use, so that a few
@@ -21,7 +22,7 @@ const MIN_DATAGRAM_RATE: f64 = 10_000.0;
 const MAX_ADDRESS_COUNT: usize = 1 << 18;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The limits of a gateway. A session is one WebTransport or WebSocket connection.
+/// The limits of a process. A session is one WebTransport or WebSocket connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The most sessions in all.
@@ -73,23 +74,51 @@ struct TableState {
     next_sweep: Instant,
 }
 
-/// Counts the sessions of a gateway.
+/// Counts the sessions of all threads of a process, and their drops and refusals.
 pub struct SessionTable {
     limits: Limits,
     state: Mutex<TableState>,
+    counters: Mutex<Counters>,
 }
 
 impl SessionTable {
+    /// Returns a table without sessions.
     pub fn new(limits: Limits) -> Self {
-        Self { limits, state: Mutex::default() }
+        Self { limits, state: Mutex::default(), counters: Mutex::default() }
     }
 
+    /// Returns the number of admitted sessions of `carrier`.
     pub fn get_session_count(&self, carrier: Carrier) -> usize {
         lock_mutex(&self.state).session_counts[carrier as usize]
     }
 
-    /// Admits a session from `address`, which the client must have proven, or returns the counter name of the refusal.
-    pub fn admit_session(
+    /// Counts one drop or refusal.
+    pub fn count_event(&self, reason: &'static str) {
+        lock_mutex(&self.counters).increment(reason);
+    }
+
+    /// Adds `counters` to the drops and refusals.
+    pub fn merge_counters(&self, counters: &Counters) {
+        lock_mutex(&self.counters).merge(counters);
+    }
+
+    /// Returns the drops and refusals by reason.
+    pub fn get_counters(&self) -> Counters {
+        lock_mutex(&self.counters).clone()
+    }
+
+    /// Admits a session from `address`, which the client must have proven, or counts the refusal.
+    pub(crate) fn admit_client(
+        self: &Arc<Self>,
+        now: Instant,
+        address: SocketAddr,
+        carrier: Carrier,
+    ) -> Option<Permit> {
+        self.admit_session(now, address.ip(), carrier).inspect_err(|reason| self.count_event(reason)).ok()
+    }
+
+    /// Returns a permit, or the counter name of the refusal.
+    fn admit_session(
         self: &Arc<Self>,
         now: Instant,
         address: IpAddr,
@@ -132,12 +161,23 @@ pub struct Permit {
 }
 
 impl Permit {
-    pub fn address(&self) -> ClientAddress {
-        self.address
+    pub fn table(&self) -> &SessionTable {
+        &self.table
+    }
+
+    /// Returns whether the client's `datagram` may go to the node, and counts it otherwise.
+    pub fn check_datagram(&self, now: Instant, datagram: &[u8]) -> bool {
+        let reason = match datagram.len() {
+            1..=MAX_DATAGRAM_LENGTH if self.admit_datagram(now) => return true,
+            1..=MAX_DATAGRAM_LENGTH => "address_datagram_rate_exceeded",
+            _ => "invalid_datagram_length",
+        };
+        self.table.count_event(reason);
+        false
     }
 
     /// Returns whether the rate limit of the client's address allows another datagram to the node.
-    pub fn admit_datagram(&self, now: Instant) -> bool {
+    fn admit_datagram(&self, now: Instant) -> bool {
         let rate = self.table.limits.max_address_session_count as f64 * DATAGRAM_RATE_FACTOR;
         lock_mutex(&self.datagram_rate).consume_token(now, rate.max(MIN_DATAGRAM_RATE))
     }

@@ -1,0 +1,193 @@
+//! WebSocket sessions on their TCP connections.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindrelay_net::clock::get_instant;
+use blindrelay_net::tcp::configure_tunnel_socket;
+use blindrelay_proto::Instant;
+use blindrelay_proto::time::find_earliest;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use slab::Slab;
+use socket2::{Socket, Type};
+
+use super::interface::{FIRST_TOKEN, Listener};
+use super::socket_group::bind_socket_group;
+use crate::admission::SessionTable;
+use crate::session::{Event, SessionId};
+use crate::tls::CertificateResolver;
+use crate::web_socket::{ServerConfig, Session, SessionClosed};
+
+const LISTEN_BACKLOG: i32 = 4096;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// The most connections that a turn accepts, and the most that it reads.
+const MAX_RECEIVE_COUNT: usize = 32;
+/// The sessions' deadlines are checked at this interval.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+const LISTENER_TOKEN: Token = Token(FIRST_TOKEN.0 + 1);
+/// A session's token is this plus its ID.
+const FIRST_SESSION_TOKEN: Token = Token(FIRST_TOKEN.0 + 2);
+
+struct Entry {
+    session: Session<TcpStream>,
+    /// Whether the session is in `ready_ids`.
+    is_ready: bool,
+    /// Whether the session is in `unflushed_ids`.
+    needs_flush: bool,
+    is_closed: bool,
+}
+
+/// Serves WebSocket for one thread. Dropping it closes its sessions.
+pub struct WebSocketListener {
+    socket: TcpListener,
+    local_address: SocketAddr,
+    registry: Option<Registry>,
+    config: ServerConfig,
+    entries: Slab<Entry>,
+    ready_ids: VecDeque<SessionId>,
+    unflushed_ids: Vec<SessionId>,
+    /// When to accept connections. `None` waits for the socket.
+    accept_time: Option<Instant>,
+    sweep_time: Instant,
+    table: Arc<SessionTable>,
+}
+
+impl WebSocketListener {
+    /// Binds `listener_count` listeners to the TCP port of `address`. Without a `certificate` they use no TLS.
+    pub fn bind_group(
+        address: SocketAddr,
+        listener_count: u8,
+        certificate: Option<CertificateResolver>,
+        table: &Arc<SessionTable>,
+    ) -> io::Result<Vec<Self>> {
+        let config = certificate.map(ServerConfig::new).unwrap_or_default();
+        let create_listener = |socket: Socket| {
+            socket.listen(LISTEN_BACKLOG)?;
+            let socket = TcpListener::from_std(socket.into());
+            Ok(Self {
+                local_address: socket.local_addr()?,
+                socket,
+                registry: None,
+                config: config.clone(),
+                entries: Slab::new(),
+                ready_ids: VecDeque::new(),
+                unflushed_ids: Vec::new(),
+                accept_time: None,
+                sweep_time: Instant::ZERO,
+                table: table.clone(),
+            })
+        };
+        bind_socket_group(address, Type::STREAM, listener_count)?.into_iter().map(create_listener).collect()
+    }
+
+    /// Returns the bound address.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    fn accept_connection(&mut self, now: Instant) -> io::Result<()> {
+        let (mut stream, address) = self.socket.accept()?;
+        configure_tunnel_socket(&stream);
+        let token = Token(FIRST_SESSION_TOKEN.0 + self.entries.vacant_key());
+        let registry = self.registry.as_ref().expect("the listener is registered");
+        registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        if let Some(session) = Session::accept(now, stream, address, &self.config, &self.table) {
+            self.entries.insert(Entry { session, is_ready: false, needs_flush: false, is_closed: false });
+        }
+        Ok(())
+    }
+
+    /// Returns the entry of the session `id`, and makes the next `flush` serve it.
+    fn schedule_flush(&mut self, id: SessionId) -> Option<&mut Entry> {
+        let entry = self.entries.get_mut(id.0)?;
+        if !std::mem::replace(&mut entry.needs_flush, true) {
+            self.unflushed_ids.push(id);
+        }
+        Some(entry)
+    }
+}
+
+impl Listener for WebSocketListener {
+    fn register(&mut self, registry: &Registry) -> io::Result<()> {
+        self.registry = Some(registry.try_clone()?);
+        registry.register(&mut self.socket, LISTENER_TOKEN, Interest::READABLE)
+    }
+
+    fn handle_ready(&mut self, token: Token) {
+        if token == LISTENER_TOKEN {
+            self.accept_time.get_or_insert(Instant::ZERO);
+        } else if let Some(index) = token.0.checked_sub(FIRST_SESSION_TOKEN.0)
+            && let Some(entry) = self.entries.get_mut(index)
+            && !std::mem::replace(&mut entry.is_ready, true)
+        {
+            self.ready_ids.push_back(SessionId(index));
+        }
+    }
+
+    fn receive(&mut self, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
+        let now = get_instant();
+        for _ in 0..MAX_RECEIVE_COUNT {
+            if self.accept_time.is_none_or(|time| time > now) {
+                break;
+            }
+            match self.accept_connection(now) {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.accept_time = None,
+                Err(_) => {
+                    self.table.count_event("accept_failed");
+                    self.accept_time = Some(now + ACCEPT_RETRY_INTERVAL);
+                }
+            }
+        }
+        for _ in 0..self.ready_ids.len().min(MAX_RECEIVE_COUNT) {
+            let Some(id) = self.ready_ids.pop_front() else { break };
+            let Some(entry) = self.schedule_flush(id).filter(|entry| !entry.is_closed) else { continue };
+            let result = entry.session.receive(now, &mut |event| handle_event(id, event));
+            (entry.is_ready, entry.is_closed) = (result == Ok(true), result == Err(SessionClosed));
+            if entry.is_ready {
+                self.ready_ids.push_back(id);
+            }
+        }
+    }
+
+    fn queue_datagram(&mut self, now: Instant, id: SessionId, datagram: &[u8]) {
+        if let Some(entry) = self.schedule_flush(id) {
+            entry.session.queue_datagram(now, datagram);
+        }
+    }
+
+    fn flush(&mut self, now: Instant, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
+        if now >= self.sweep_time {
+            self.sweep_time = now + SWEEP_INTERVAL;
+            let is_expired = |entry: &Entry| !entry.is_closed && entry.session.check_deadline(now).is_err();
+            let expired = self.entries.iter().filter(|(_, entry)| is_expired(entry));
+            for id in expired.map(|(index, _)| SessionId(index)).collect::<Vec<_>>() {
+                self.close_session(now, id);
+            }
+        }
+        for id in self.unflushed_ids.drain(..) {
+            let entry = &mut self.entries[id.0];
+            entry.needs_flush = false;
+            if (entry.is_closed || entry.session.flush().is_err()) && self.entries.remove(id.0).session.has_opened() {
+                handle_event(id, Event::Closed);
+            }
+        }
+    }
+
+    fn close_session(&mut self, _now: Instant, id: SessionId) {
+        if let Some(entry) = self.schedule_flush(id) {
+            entry.is_closed = true;
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        if !self.ready_ids.is_empty() || !self.unflushed_ids.is_empty() {
+            return Some(Instant::ZERO);
+        }
+        find_earliest([self.accept_time, (!self.entries.is_empty()).then_some(self.sweep_time)])
+    }
+}

@@ -1,0 +1,21 @@
+//! The server's side of TLS, for both carriers.
+
+use std::sync::Arc;
+
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::server::ResolvesServerCert;
+
+/// Supplies the certificate of each handshake, so a renewed one needs no restart.
+pub type CertificateResolver = Arc<dyn ResolvesServerCert>;
+
+/// Returns a TLS configuration that presents `certificate` and negotiates `alpn_protocol`.
+pub fn create_tls_config(certificate: CertificateResolver, alpn_protocol: &[u8]) -> ServerConfig {
+    let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports the default versions")
+        .with_no_client_auth()
+        .with_cert_resolver(certificate);
+    config.alpn_protocols = vec![alpn_protocol.to_vec()];
+    config
+}

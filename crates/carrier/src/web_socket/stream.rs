@@ -1,0 +1,64 @@
+//! The bytes beneath a WebSocket: optional TLS on the driver's non-blocking stream.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use rustls::ServerConnection;
+
+pub struct Stream<S> {
+    inner: S,
+    tls: Option<Box<ServerConnection>>,
+    /// Reads report `WouldBlock` once they have taken this many bytes from `inner`, so that no client holds the thread.
+    pub read_budget: usize,
+}
+
+impl<S> Stream<S> {
+    pub fn new(inner: S, tls: Option<ServerConnection>) -> Self {
+        Self { inner, tls: tls.map(Box::new), read_budget: 0 }
+    }
+}
+
+impl<S: Read + Write> Read for Stream<S> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.tls.as_mut().map(|tls| tls.reader().read(buffer)) {
+                Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {}
+                Some(result) => return result,
+                None => {}
+            }
+            if self.read_budget == 0 {
+                return Err(ErrorKind::WouldBlock.into());
+            }
+            let length = match &mut self.tls {
+                Some(tls) => tls.read_tls(&mut self.inner)?,
+                None => self.inner.read(buffer)?,
+            };
+            self.read_budget = self.read_budget.saturating_sub(length);
+            let Some(tls) = self.tls.as_mut().filter(|_| length > 0) else { return Ok(length) };
+            if let Err(error) = tls.process_new_packets() {
+                // The alert tells the client why its handshake has failed.
+                let _ = self.flush();
+                return Err(io::Error::new(ErrorKind::InvalidData, error));
+            }
+        }
+    }
+}
+
+impl<S: Write> Write for Stream<S> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // Records that the stream has refused go first. Meanwhile `bytes` wait in the session's bounded queue.
+        self.flush()?;
+        match &mut self.tls {
+            Some(tls) => tls.writer().write(bytes),
+            None => self.inner.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            if tls.write_tls(&mut self.inner)? == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+        }
+        self.inner.flush()
+    }
+}

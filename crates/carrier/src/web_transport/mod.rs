@@ -1,0 +1,12 @@
+//! Sessions over WebTransport: one QUIC datagram for each of the node's datagrams.
+
+mod clock;
+mod config;
+mod http;
+mod server;
+mod session;
+
+pub use quinn_proto::Transmit;
+
+pub use self::config::ServerConfig;
+pub use self::server::Server;

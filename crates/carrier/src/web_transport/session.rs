@@ -1,0 +1,177 @@
+//! One client's QUIC connection, from its handshake to its close.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::time::find_earliest;
+use quinn_proto::{Connection, Dir, Event as QuicEvent, ReadError, SendDatagramError, Side, StreamId};
+
+use super::clock::{from_quic_time, to_quic_time};
+use super::http::{NO_ERROR, SESSION_STREAM_INDEX, encode_control_stream, encode_response};
+use crate::admission::{Carrier, Permit, SessionTable};
+use crate::session::{Event, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};
+
+pub enum Phase {
+    /// A forged source address must not use up the limits of that address's owner, so this holds no [`Permit`].
+    Unvalidated {
+        _slot: Arc<()>,
+    },
+    /// Waits for the client's request.
+    Admitted(Permit),
+    Open(Permit),
+    /// The session was open, and has not yet reported its end.
+    Closing,
+    Closed,
+}
+
+impl Phase {
+    /// Returns the phase of a client that has proven `address`, or `None` if it exceeds a limit.
+    pub fn admit_client(now: Instant, address: SocketAddr, table: &Arc<SessionTable>) -> Option<Self> {
+        table.admit_client(now, address, Carrier::WebTransport).map(Self::Admitted)
+    }
+}
+
+pub struct Session {
+    pub connection: Connection,
+    phase: Phase,
+    /// The handshake proves the address that it started from. A later one may be unproven.
+    first_address: SocketAddr,
+    /// The end of the handshake's timeout, and later of the idle timeout.
+    deadline: Instant,
+    has_control_stream: bool,
+    table: Arc<SessionTable>,
+}
+
+impl Session {
+    pub fn new(now: Instant, connection: Connection, phase: Phase, table: Arc<SessionTable>) -> Self {
+        let (first_address, deadline) = (connection.remote_address(), now + HANDSHAKE_TIMEOUT);
+        Self { connection, phase, first_address, deadline, has_control_stream: false, table }
+    }
+
+    /// Handles the connection's events, and passes the session's own to `handle_event`.
+    pub fn handle_events(&mut self, now: Instant, handle_event: &mut impl FnMut(Event<'_>)) {
+        while let Some(event) = self.connection.poll() {
+            match event {
+                QuicEvent::HandshakeDataReady => self.send_settings(),
+                QuicEvent::Connected => {
+                    self.send_settings();
+                    if let Phase::Unvalidated { .. } = self.phase {
+                        match Phase::admit_client(now, self.first_address, &self.table) {
+                            Some(phase) => self.phase = phase,
+                            None => self.close(now),
+                        }
+                    }
+                }
+                QuicEvent::Stream(_) => self.read_session_stream(now, handle_event),
+                QuicEvent::DatagramReceived => self.forward_client_datagrams(now, handle_event),
+                QuicEvent::ConnectionLost { .. } => self.abort(now),
+                QuicEvent::DatagramsUnblocked => {}
+            }
+        }
+        if let Phase::Closing = self.phase {
+            self.phase = Phase::Closed;
+            handle_event(Event::Closed);
+        }
+    }
+
+    pub fn queue_datagram(&mut self, now: Instant, payload: &[u8]) {
+        let Phase::Open(_) = self.phase else { return };
+        self.deadline = now + IDLE_TIMEOUT;
+        match self.connection.datagrams().send([&[SESSION_STREAM_INDEX], payload].concat().into(), false) {
+            Ok(()) => {}
+            // These are the link's probes for a greater datagram length.
+            Err(SendDatagramError::TooLarge) => self.table.count_event("datagram_exceeds_mtu"),
+            Err(_) => self.table.count_event("client_queue_full"),
+        }
+    }
+
+    /// Returns when [`handle_timeout`](Self::handle_timeout) is due.
+    pub fn poll_timeout(&mut self) -> Option<Instant> {
+        find_earliest([self.connection.poll_timeout().map(from_quic_time), self.get_deadline()])
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.connection.handle_timeout(to_quic_time(now));
+        if self.get_deadline().is_some_and(|deadline| deadline <= now) {
+            if let Phase::Open(_) = self.phase {
+                self.table.count_event("session_idle");
+            }
+            self.abort(now);
+        }
+    }
+
+    /// Releases the session's permit, and tells the client.
+    pub fn close(&mut self, now: Instant) {
+        self.phase = if matches!(self.phase, Phase::Open(_) | Phase::Closing) { Phase::Closing } else { Phase::Closed };
+        self.connection.close(to_quic_time(now), NO_ERROR.into(), Default::default());
+    }
+
+    /// Closes the session, and counts a failed handshake if it had not opened.
+    fn abort(&mut self, now: Instant) {
+        if matches!(self.phase, Phase::Unvalidated { .. } | Phase::Admitted(_)) {
+            self.table.count_event("handshake_failed");
+        }
+        self.close(now);
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        (!matches!(self.phase, Phase::Closing | Phase::Closed)).then_some(self.deadline)
+    }
+
+    /// A client sends its request only once it has the settings. In the handshake's first flight they save a round trip.
+    fn send_settings(&mut self) {
+        if !self.has_control_stream
+            && let Some(stream) = self.connection.streams().open(Dir::Uni)
+        {
+            self.has_control_stream = true;
+            // If the client's flow control refuses these few bytes, the handshake times out.
+            let _ = self.connection.send_stream(stream).write(&encode_control_stream());
+        }
+    }
+
+    /// Opens the session when its stream starts, and closes it when that ends.
+    fn read_session_stream(&mut self, now: Instant, handle_event: &mut impl FnMut(Event<'_>)) {
+        let stream = StreamId::new(Side::Client, Dir::Bi, SESSION_STREAM_INDEX.into());
+        let is_new = self.connection.streams().accept(Dir::Bi) == Some(stream);
+        if !discard_stream_data(&mut self.connection, stream) {
+            self.abort(now);
+        } else if is_new {
+            let Phase::Admitted(permit) = std::mem::replace(&mut self.phase, Phase::Closed) else {
+                return self.close(now);
+            };
+            (self.phase, self.deadline) = (Phase::Open(permit), now + IDLE_TIMEOUT);
+            let _ = self.connection.send_stream(stream).write(&encode_response());
+            handle_event(Event::Opened(self.first_address));
+        }
+    }
+
+    fn forward_client_datagrams(&mut self, now: Instant, handle_event: &mut impl FnMut(Event<'_>)) {
+        while let Some(datagram) = self.connection.datagrams().recv() {
+            match (&self.phase, &*datagram) {
+                (Phase::Open(permit), [SESSION_STREAM_INDEX, payload @ ..]) => {
+                    if permit.check_datagram(now, payload) {
+                        handle_event(Event::Datagram(payload));
+                    }
+                }
+                _ => self.table.count_event("datagram_without_session"),
+            }
+        }
+    }
+}
+
+/// Returns whether the client may send more on `stream`.
+fn discard_stream_data(connection: &mut Connection, stream: StreamId) -> bool {
+    let mut receiver = connection.recv_stream(stream);
+    let Ok(mut chunks) = receiver.read(true) else { return false };
+    let is_open = loop {
+        match chunks.next(usize::MAX) {
+            Ok(Some(_)) => {}
+            Err(ReadError::Blocked) => break true,
+            Ok(None) | Err(ReadError::Reset(_)) => break false,
+        }
+    };
+    // The server polls the connection for packets after every event.
+    let _ = chunks.finalize();
+    is_open
+}
