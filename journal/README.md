@@ -77,6 +77,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [gateway-speed](gateway-speed.md) | The gateway's cost, and its own event loop for WebTransport |
 | [call-renditions](call-renditions.md) | How a call finds its way back to a higher rendition |
 | [udp-input](udp-input.md) | Bursts of UDP input |
+| [declared-input](declared-input.md) | Why a call's input is declared, and its encoder starts at the answer |
 | [reply-addresses](reply-addresses.md) | Replies on hosts with several addresses |
 
 ## Testing
@@ -319,12 +320,12 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-cut-off-relay-hides-end](bug-cut-off-relay-hides-end.md) | A relay that was cut off just before the end hid it from its viewers |
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
 | [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) | A source took slides, or an encoder that was catching up, for a file |
-| [bug-dial-sends-undecided-input](bug-dial-sends-undecided-input.md) | A source sent input from before the call if its pace was not yet known (partly open) |
+| [bug-dial-sends-undecided-input](bug-dial-sends-undecided-input.md) | A source sent input from before the call if its pace was not yet known |
 | [bug-suspended-dial-sends-backlog](bug-suspended-dial-sends-backlog.md) | A suspended source sent everything from before the answer |
 | [bug-dial-fails-after-early-hang-up](bug-dial-fails-after-early-hang-up.md) | A hang-up during the observation made a live pipeline exit with 3 |
-| [bug-dial-drops-initial-burst](bug-dial-drops-initial-burst.md) | A recording that begins with a burst loses its start (partly open) |
-| [bug-call-sends-encoder-delay](bug-call-sends-encoder-delay.md) | A call party sends what is inside its encoder at the answer (open) |
-| [bug-discard-blocks-listener-output](bug-discard-blocks-listener-output.md) | A listener withheld a source's media while it discarded its own input (partly open) |
+| [bug-dial-drops-initial-burst](bug-dial-drops-initial-burst.md) | A recording that begins with a burst loses its start |
+| [bug-call-sends-encoder-delay](bug-call-sends-encoder-delay.md) | A call party sends what is inside its encoder at the answer |
+| [bug-discard-blocks-listener-output](bug-discard-blocks-listener-output.md) | A listener withheld a source's media while it discarded its own input |
 | [bug-answer-ignores-backspace](bug-answer-ignores-backspace.md) | A corrected answer to a ringing call was ignored |
 | [bug-sighup-skips-hang-up](bug-sighup-skips-hang-up.md) | Closing the terminal killed a call without a hang-up or a report |
 | [bug-hold-blocks-caller-output](bug-hold-blocks-caller-output.md) | After a slow start, a source withheld the reporter's media for 5 s |

@@ -1,4 +1,6 @@
-# A call party sends what is inside its encoder at the answer (open)
+# A call party sends what is inside its encoder at the answer
+
+[Declared input](declared-input.md) has since replaced this code, and closed what this entry leaves open.
 
 **Found by** a model tester of [the caller's observation](bug-dial-sends-undecided-input.md).
 

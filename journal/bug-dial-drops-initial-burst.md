@@ -1,4 +1,6 @@
-# A recording that begins with a burst loses its start (partly open)
+# A recording that begins with a burst loses its start
+
+[Declared input](declared-input.md) has since replaced this code, and closed what this entry leaves open.
 
 **Found by** a model tester of [the caller's observation](bug-dial-sends-undecided-input.md), which caused it.
 

@@ -1,4 +1,6 @@
-# A source sent input from before the call if its pace was not yet known (partly open)
+# A source sent input from before the call if its pace was not yet known
+
+[Declared input](declared-input.md) has since replaced this code, and closed what this entry leaves open.
 
 **Found by** the model that fixed [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md), which left it open.
 

@@ -1,4 +1,6 @@
-# A listener withheld a source's media while it discarded its own input (partly open)
+# A listener withheld a source's media while it discarded its own input
+
+[Declared input](declared-input.md) has since replaced this code, and closed what this entry leaves open.
 
 **Found by** a model that read the fix of [the caller's delay](bug-hold-blocks-caller-output.md).
 

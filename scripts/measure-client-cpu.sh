@@ -35,9 +35,9 @@ start_sender() {
     local encoder=(ffmpeg -nostdin -loglevel quiet -re -i source.ts -c copy -pes_payload_size 0 -muxdelay 0 -f mpegts)
     case $input in
         synthetic) start_client "$@" --video-kbps "$video_kbps" ;;
-        stdin) start_client "$@" --input - < <("${encoder[@]}" -) ;;
+        stdin) start_client "$@" --input - --input-mode live < <("${encoder[@]}" -) ;;
         udp)
-            start_client "$@" --input "udp://127.0.0.1:$((++next_port))"
+            start_client "$@" --input "udp://127.0.0.1:$((++next_port))" --input-mode live
             "${encoder[@]}" "udp://127.0.0.1:$next_port?pkt_size=1316" &
             process_ids+=($!)
             ;;

@@ -21,7 +21,7 @@ use super::MEDIA_HELP;
 use super::answer::{AnswerChoice, discard_typed_input, read_answers, show_question};
 use super::session::{Client, SessionOptions, State, Update, run_session};
 use super::sink::{Sink, SinkOptions};
-use super::source::{Source, SourceOptions};
+use super::source::{InputMode, SenderRole, Source, SourceOptions};
 use super::totals::Totals;
 use crate::commands::invite::{Reporter, ReporterOptions};
 use crate::commands::invite_store::InviteStore;
@@ -39,8 +39,8 @@ pub enum CallCommand {
     #[command(after_help = format!("{MEDIA_HELP}
 
 Examples:
-  blindrelay call listen
-  blindrelay call listen --input udp://127.0.0.1:5000 --output udp://127.0.0.1:5002"))]
+  blindrelay call listen --input-command ./microphone.sh --output - | ffplay -
+  blindrelay call listen --output - > received.ts"))]
     Listen {
         /// The signed manifest
         #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
@@ -60,7 +60,8 @@ Examples:
     #[command(after_help = format!("{MEDIA_HELP}
 
 Examples:
-  blindrelay call dial source-1.invite
+  blindrelay call dial source-1.invite --input-command ./microphone.sh --output - | ffplay -
+  cat recording.ts | blindrelay call dial source-1.invite --input - --input-mode file
   blindrelay call dial source-1.invite --video-kbps 0 --duration 10s"))]
     Dial {
         /// A file with the invite (- for standard input); line breaks, quoting and surrounding text are ignored
@@ -100,8 +101,8 @@ impl CallOptions {
     }
 
     /// Opens the input and the output, which precedes any traffic because either may be refused.
-    async fn open_media(&self) -> Result<(Source, Sink)> {
-        Ok((Source::open(&self.source).await?, Sink::open(&self.sink).await?))
+    async fn open_media(&self, role: SenderRole, output: Output) -> Result<(Source, Sink)> {
+        Ok((Source::open(&self.source, role, output)?, Sink::open(&self.sink).await?))
     }
 }
 
@@ -116,9 +117,8 @@ struct Party {
     connected_call: Cell<Option<Option<CallId>>>,
     /// The call about which the reporter has been asked.
     ringing_call: Cell<Option<CallId>>,
-    /// Of the current call, or of the one with which the party has ended.
+    /// The sum over all calls.
     unconfirmed_frame_count: Cell<u64>,
-    has_call_ended: Cell<bool>,
 }
 
 impl CallCommand {
@@ -129,7 +129,7 @@ impl CallCommand {
             Self::Listen { manifest, answer, zone, reporter: reporter_options, media } => {
                 let mut options = media.get_client_options();
                 options.zone = zone;
-                let start = Instant::now();
+                let (source, sink) = media.open_media(SenderRole::Listener, context.output).await?;
                 let reporter = open_listening_reporter(context, &reporter_options, &manifest, &mut options)?;
                 reporter.warn_of_unknown_zone(context, options.zone.as_deref());
                 let Reporter { credential, trust, invites: store } = reporter;
@@ -148,11 +148,9 @@ impl CallCommand {
                     AnswerChoice::Ask => (AnswerMode::Manual, Some(read_answers()?)),
                     AnswerChoice::Automatic => (AnswerMode::Automatic, None),
                 };
-                let (mut source, sink) = media.open_media().await?;
-                source.record_start_delay(start.elapsed());
                 let entries = invites.entries.values().cloned();
                 options.answer_mode = answer_mode;
-                options.waits_for_recovery = source.supports_backpressure();
+                options.waits_for_recovery = source.mode == InputMode::File;
                 let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
                 let party = Party::new(call, context.output, Some(invites));
                 let session = run_session(context.output, &media.session, &party, Some(source), sink);
@@ -167,22 +165,18 @@ impl CallCommand {
                     result = &mut session => result,
                     // The session still writes the frames that it has confirmed, and its summary.
                     result = guard => result.and(tokio::join!(party.call.close(), session).1),
-                }?;
-                party.check_delivery(&options)
+                }
             }
             Self::Dial { invite: path, media } => {
                 media.source.check_exclusive_input(Some(&path), "the invite")?;
-                let start = Instant::now();
+                let (source, sink) = media.open_media(SenderRole::Caller, context.output).await?;
                 let invite: Invite = context.open_envelope(&load_access_envelope(&path)?, &path)?;
                 context.check_access("the invite", invite.organization, &invite.pass, &invite.bootstrap)?;
-                let (mut source, sink) = media.open_media().await?;
-                source.record_start_delay(start.elapsed());
                 let mut options = media.get_client_options();
-                options.waits_for_recovery = source.supports_backpressure();
+                options.waits_for_recovery = source.mode == InputMode::File;
                 let call = Call::dial_with_options(invite, &options)?;
                 let party = Party::new(call, context.output, None);
-                run_session(context.output, &media.session, &party, Some(source), sink).await?;
-                party.check_delivery(&options)
+                run_session(context.output, &media.session, &party, Some(source), sink).await
             }
         }
     }
@@ -229,17 +223,6 @@ impl Party {
             connected_call: Cell::new(None),
             ringing_call: Cell::new(None),
             unconfirmed_frame_count: Cell::new(0),
-            has_call_ended: Cell::new(false),
-        }
-    }
-
-    /// Fails if input that is not live, according to `options`, was not confirmed.
-    fn check_delivery(&self, options: &blindrelay_client::CallOptions) -> Result<()> {
-        match self.unconfirmed_frame_count.get() {
-            frame_count @ 1.. if options.waits_for_recovery => {
-                Err(failure!(Unavailable, "{}", describe_unconfirmed_frames(frame_count)))
-            }
-            _ => Ok(()),
         }
     }
 
@@ -299,10 +282,6 @@ impl Party {
 
     fn describe_state(&self, state: CallState) -> State {
         let is_listener = self.invites.is_some();
-        let is_ended = matches!(state, CallState::Ended(_));
-        if self.has_call_ended.replace(is_ended) && !is_ended {
-            self.unconfirmed_frame_count.set(0);
-        }
         match state {
             CallState::Connecting => State::new("connecting", "looking for a relay"),
             CallState::NoRelay(fault) => State::new("no-relay", fault),
@@ -412,11 +391,12 @@ impl Client for Party {
         totals.sent_frame_count -= added_count;
     }
 
-    fn has_fixed_recipients(&self) -> bool {
-        self.is_caller()
+    async fn hang_up(&self) {
+        // This fails only if the client has ended, which the session reports.
+        let _ = self.call.hang_up().await;
     }
 
-    fn is_caller(&self) -> bool {
-        self.invites.is_none()
+    fn get_unconfirmed_frame_count(&self) -> u64 {
+        self.unconfirmed_frame_count.get()
     }
 }

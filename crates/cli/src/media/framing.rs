@@ -51,7 +51,7 @@ impl FrameParser {
         let Some(&(track, is_keyframe)) = kind else {
             return Err(failure!(
                 InvalidInput,
-                "standard input has the frame prefix {prefix:#010x}; expected a kind of 0 to 3 in the first byte and \
+                "the input has the frame prefix {prefix:#010x}; expected a kind of 0 to 3 in the first byte and \
                  a big-endian length of at most {MAX_FRAME_LENGTH}"
             ));
         };
@@ -67,7 +67,7 @@ impl FrameParser {
     pub fn check_end(&self) -> Result<()> {
         match self.buffer.len() {
             0 => Ok(()),
-            length => Err(failure!(InvalidInput, "standard input ended inside a frame, after {length} of its bytes")),
+            length => Err(failure!(InvalidInput, "the input ended inside a frame, after {length} of its bytes")),
         }
     }
 }

@@ -21,6 +21,6 @@ MPEG-TS, as OBS and ffmpeg send it, is detected on both inputs, and receivers wr
 streams are renditions, lowest first. Any other UDP datagram is one data frame. Other frames on standard input and
 output have a 4-byte big-endian prefix: one byte for the kind (0 data, 1 audio, 2 video, 3 video keyframe) and
 three for the length, at most 1 MiB.
-Frames are sent as they arrive, so the input must be paced like a live source. Input is dropped while a
-broadcast is paused, and while a listener has no call. A link that is too slow makes standard input wait,
-and drops synthetic and UDP frames.";
+Live input is dropped while a broadcast is paused and outside a call, and a link that is too slow drops its audio
+and video or, in a broadcast, makes a pipe wait. A file waits, and the exit code is 0 only if all of it is confirmed.
+Viewers cannot slow a publisher, so pace its input like a live source.";

@@ -11,9 +11,9 @@ use blindrelay_client::{Error, OutgoingFrame, Publisher};
 use clap::Args;
 
 use super::publisher_metrics::PublisherMetrics;
-use super::session::{Client, SessionOptions, State, Update, run_session};
+use super::session::{Client, STANDBY_STATE_NAME, SessionOptions, State, Update, run_session};
 use super::sink::Sink;
-use super::source::{Source, SourceOptions};
+use super::source::{SenderRole, Source, SourceOptions};
 use super::totals::Totals;
 use crate::context::{Context, MANIFEST_PATH};
 use crate::failure::{FailureKind, classify_refusal, failure};
@@ -44,13 +44,14 @@ pub struct PublishOptions {
 pub async fn publish_channel(context: &Context, options: PublishOptions) -> Result<()> {
     options.source.check_exclusive_input(context.passphrase_file.as_deref(), "--passphrase-file")?;
     let (credential, trust) = context.load_credential(&options.credential, &options.manifest, "publisher")?;
-    let source = Source::open(&options.source).await?;
+    let role = if options.standby { SenderRole::Standby } else { SenderRole::Publisher };
+    let source = Source::open(&options.source, role, context.output)?;
     let expiry = credential.credential().expiry;
     let metrics = options.metrics.map(|address| PublisherMetrics::start(address, expiry)).transpose()?;
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
     let start = if options.standby { Publisher::start_standby } else { Publisher::start };
     let publisher = start(config, &options.session.get_network_options())?;
-    let client = PublishClient { publisher, metrics, is_standby: options.standby, live_since: OnceCell::new() };
+    let client = PublishClient { publisher, metrics, live_since: OnceCell::new() };
     let session = run_session(context.output, &options.session, &client, Some(source), Sink::default());
     context.run_storing_manifests(&options.manifest, || client.publisher.get_trust(), session).await
 }
@@ -58,7 +59,6 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
 struct PublishClient {
     publisher: Publisher,
     metrics: Option<PublisherMetrics>,
-    is_standby: bool,
     live_since: OnceCell<Instant>,
 }
 
@@ -123,19 +123,6 @@ impl Client for PublishClient {
             metrics.update_sample(&status, counters, totals);
         }
     }
-
-    fn is_standby(&self) -> bool {
-        self.is_standby
-    }
-
-    /// A standby discards its input, so that it takes over with live frames.
-    fn has_fixed_recipients(&self) -> bool {
-        !self.is_standby
-    }
-
-    fn sends_all_renditions(&self) -> bool {
-        true
-    }
 }
 
 fn describe_state(state: PublisherState) -> State {
@@ -150,7 +137,7 @@ fn describe_state(state: PublisherState) -> State {
             State::new("unreachable", "no relay takes the stream, so nobody can watch; trying all relays")
         }
         PublisherState::Standby => {
-            State::established("standby", "ready to take over when the channel has no publisher")
+            State::established(STANDBY_STATE_NAME, "ready to take over when the channel has no publisher")
         }
         PublisherState::Ended(reason) => {
             let failure_kind = match reason {

@@ -32,10 +32,10 @@ fn get_total(process: &Process, field: &str) -> usize {
 fn start_blocked_listener(cluster: &Cluster) -> (Process, File) {
     cluster.run_command("invite create source --output source.invite");
     nix::unistd::mkfifo(&cluster.get_path("output"), nix::sys::stat::Mode::S_IRWXU).unwrap();
-    let script = "exec \"$0\" --json call listen --input - --output - > output";
+    let script = "exec \"$0\" --json call listen --input - --input-mode live --output - > output";
     let listener = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
     let reader = File::open(cluster.get_path("output")).unwrap();
-    let mut caller = cluster.spawn_process("call dial source.invite --input -");
+    let mut caller = cluster.spawn_process("call dial source.invite --input - --input-mode file");
     write_frames(&mut caller, 0..100);
     caller.assert_exit(0);
     (listener, reader)
@@ -97,7 +97,8 @@ fn signal_that_truncates_the_output_counts_its_frames_and_is_a_failure() {
 
 fn assert_totals_after_suspension(seed: u64) {
     let (cluster, mut entropy) = (Cluster::start(2, 1), Entropy::from_seed(seed));
-    let (listener, caller) = cluster.start_call("--input - --output -", "--input -");
+    let (listener, caller) =
+        cluster.start_call("--input - --input-mode live --output -", "--input - --input-mode file");
     let mut parties = [listener, caller];
     // The longer suspensions need a new handshake.
     let (index, suspension_ms) = (seed as usize % 2, 1100 + seed / 2 * 2100 + entropy.generate_u64() % 1000);
@@ -136,7 +137,8 @@ fn input_waits_and_both_parties_count_the_frames_that_a_suspension_loses() {
 fn party_whose_last_input_is_not_confirmed_fails() {
     for sender_index in 0..2 {
         let cluster = Cluster::start(1, 1);
-        let mut parties = <[Process; 2]>::from(cluster.start_call("--input -", "--input -"));
+        let mut parties =
+            <[Process; 2]>::from(cluster.start_call("--input - --input-mode live", "--input - --input-mode live"));
         parties[1 - sender_index].send_signal(Signal::Kill);
         parties[1 - sender_index].wait_for_exit();
         write_frames(&mut parties[sender_index], 0..1);
@@ -144,7 +146,7 @@ fn party_whose_last_input_is_not_confirmed_fails() {
     }
 }
 
-/// Blocks a live producer for 3 s, by a late passphrase or by a suspension of the listener, while a source is dialing.
+/// Delays the listener for 3 s, by a late passphrase or by a suspension, while a source is dialing.
 fn assert_no_input_from_before_the_call(is_suspended: bool) {
     const INTERVAL: Duration = Duration::from_millis(20);
     let cluster = Cluster::start(1, 1);
@@ -154,9 +156,13 @@ fn assert_no_input_from_before_the_call(is_suspended: bool) {
     for name in ["input", "prompt"] {
         nix::unistd::mkfifo(&cluster.get_path(name), nix::sys::stat::Mode::S_IRWXU).unwrap();
     }
-    let script = "exec \"$0\" --json --passphrase-file prompt call listen --credential desk.key --input - < input";
+    let script = "exec \"$0\" --json --passphrase-file prompt call listen --credential desk.key --input - --input-mode live < input";
     let mut listener = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
     let (mut input, start) = (File::create(cluster.get_path("input")).unwrap(), Instant::now());
+    if is_suspended {
+        // A producer that a full pipe has blocked has a backlog of its own, which needs `--input-command`.
+        nix::fcntl::fcntl(&input, nix::fcntl::FcntlArg::F_SETPIPE_SZ(1 << 20)).unwrap();
+    }
     // It catches up at eight times real time, and ends with the listener.
     std::thread::spawn(move || {
         (0u32..).try_for_each(|index| {
@@ -196,21 +202,26 @@ fn input_from_a_suspension_of_the_listener_does_not_reach_a_caller() {
 }
 
 #[test]
-fn hang_up_of_the_reporter_fails_only_a_caller_whose_input_was_waiting() {
-    for (producer, expected_code) in [("while cat frame; do sleep 0.002; done", 0), ("cat frames", 3)] {
+fn hang_up_of_the_reporter_fails_only_a_caller_with_a_file_or_waiting_data() {
+    // Each write of the first producer ends inside a frame, as those of an encoder do.
+    let cases = [
+        ("printf '\\1'; while cat frame; do sleep 0.002; done", "live", 0),
+        ("cat frames", "file", 3),
+        ("cat frames", "live", 3),
+    ];
+    for (producer, mode, expected_code) in cases {
         let cluster = Cluster::start(1, 1);
         cluster.run_command("invite create source --output source.invite");
-        // Each write ends inside a frame, as those of an encoder do.
-        cluster.write_file("frame", b"\0\0\x01a\0");
-        cluster.write_file("frames", &encode_frame(0).repeat(50_000)[1..]);
+        cluster.write_file("frame", b"\0\0\x01a\x01");
+        cluster.write_file("frames", encode_frame(0).repeat(50_000));
         let mut listener = cluster.spawn_process("call listen");
-        listener.wait_for_state("waiting");
-        let script = format!("{{ printf '\\0'; {producer}; }} | \"$0\" --json call dial source.invite --input -");
+        let script = format!(
+            "{{ read line; {producer}; }} | \"$0\" --json call dial source.invite --input - --input-mode {mode}"
+        );
         let mut caller = Process::spawn(cluster.create_command("sh", "-c").args([&script, BINARY]));
         caller.wait_for_state("connected");
-        if expected_code == 0 {
-            sleep(Duration::from_secs(3));
-        }
+        caller.write_stdin(b"\n");
+        wait_until(|| listener.get_progress("received_frame_count") > 0, || caller.get_stderr());
         listener.terminate();
         caller.assert_exit(expected_code);
     }

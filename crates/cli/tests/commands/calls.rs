@@ -232,14 +232,14 @@ fn invite_with_a_bootstrap_name_outlives_twelve_relays_within_the_relay_limit() 
 
 #[test]
 fn listener_in_a_terminal_asks_although_its_input_is_a_pipe() {
-    assert_listener_asks(&format!("sleep 60 | {BINARY} call listen --input -"));
+    assert_listener_asks(&format!("sleep 60 | {BINARY} call listen --input - --input-mode live"));
 }
 
 #[test]
 fn listener_in_a_terminal_asks_although_its_log_is_redirected() {
     assert_listener_asks(&format!("{BINARY} call listen 2>&1 | cat"));
     assert_listener_asks(&format!("{BINARY} call listen 2> listener.log"));
-    assert_listener_asks(&format!("sleep 60 | {BINARY} call listen --input - 2>&1 | cat"));
+    assert_listener_asks(&format!("sleep 60 | {BINARY} call listen --input - --input-mode live 2>&1 | cat"));
 }
 
 fn assert_listener_asks(pipeline: &str) {

@@ -1,3 +1,5 @@
+mod input_command;
+
 use std::net::{Ipv4Addr, UdpSocket};
 use std::time::Duration;
 
@@ -55,7 +57,8 @@ fn broadcast_copies_frames_from_stdin_to_stdout() {
 #[test]
 fn call_copies_frames_from_stdin_to_stdout_both_ways() {
     let cluster = Cluster::start(1, 1);
-    let (mut listener, mut caller) = cluster.start_call("--input - --output -", "--input - --output -");
+    let (mut listener, mut caller) =
+        cluster.start_call("--input - --input-mode file --output -", "--input - --input-mode file --output -");
     write_paced(&mut listener, &create_frames(1));
     write_paced(&mut caller, &create_frames(2));
     wait_for_stdout(&caller, &create_frames(1));
@@ -75,7 +78,7 @@ fn listener_input_from_before_a_call_does_not_reach_the_caller() {
     const FRAME: &[u8] = b"\0\0\0\x04live";
     let cluster = Cluster::start(1, 1);
     cluster.run_command("invite create source --output source.invite");
-    let mut listener = cluster.spawn_process("call listen --input -");
+    let mut listener = cluster.spawn_process("call listen --input - --input-mode live");
     for call_count in 1..=2 {
         write_dropped_frame(&mut listener, call_count);
         let mut caller = cluster.spawn_process("call dial source.invite --output -");

@@ -92,7 +92,8 @@ fn call_carries_a_transport_stream_between_standard_streams() {
     }
     let cluster = Cluster::start(1, 1);
     let expected = encode_source(&cluster, 3);
-    let (listener, mut caller) = cluster.start_call("--input - --output -", "--input -");
+    let (listener, mut caller) =
+        cluster.start_call("--input - --input-mode live --output -", "--input - --input-mode file");
     for chunk in std::fs::read(cluster.get_path("source.ts")).unwrap().chunks(3000) {
         caller.write_stdin(chunk);
         std::thread::sleep(Duration::from_millis(20));
@@ -152,10 +153,10 @@ fn output_has_the_format_of_each_call() {
     }
     let cluster = Cluster::start(1, 1);
     cluster.spawn_ffmpeg("-f lavfi -i sine -t 0.5 -c:a aac first.ts").assert_exit(0);
-    let (listener, mut first) = cluster.start_call("--video-kbps 0 --output -", "--input -");
+    let (listener, mut first) = cluster.start_call("--video-kbps 0 --output -", "--input - --input-mode file");
     first.write_stdin(&std::fs::read(cluster.get_path("first.ts")).unwrap());
     first.assert_exit(0);
-    let mut second = cluster.spawn_process("call dial source.invite --input -");
+    let mut second = cluster.spawn_process("call dial source.invite --input - --input-mode file");
     let frame = b"\0\0\0\x08document";
     second.write_stdin(frame);
     wait_until(|| listener.get_stdout().ends_with(frame), || listener.get_stderr());
@@ -163,7 +164,7 @@ fn output_has_the_format_of_each_call() {
 }
 
 #[test]
-fn late_reporter_gets_an_unpaced_stream_whole_and_a_paced_one_from_a_keyframe() {
+fn late_reporter_gets_a_file_whole_and_a_live_stream_from_a_keyframe() {
     if is_tool_missing("ffmpeg") {
         return;
     }
@@ -173,20 +174,20 @@ fn late_reporter_gets_an_unpaced_stream_whole_and_a_paced_one_from_a_keyframe() 
         .spawn_ffmpeg(&format!("{SOURCES} -t 16 -s 32x18 -c:v libx264 -g 30 -b:v 8k -c:a aac -b:a 8k source.ts"))
         .assert_exit(0);
     let expected = decode_pictures(&cluster, "source.ts");
-    let [unpaced, paced] = ["", "-re"].map(|flag| {
+    let [unpaced, paced] = [("", "file"), ("-re", "live")].map(|(flag, mode)| {
         let encoder = format!("ffmpeg -nostdin -loglevel error {flag} -i source.ts -c copy -f mpegts -");
-        let script = format!("{encoder} | \"$0\" --json call dial source.invite --input -");
+        let script = format!("{encoder} | \"$0\" --json call dial source.invite --input - --input-mode {mode}");
         let mut caller = Process::spawn(cluster.create_command("sh", "-c").args([&script, crate::support::BINARY]));
         caller.wait_for_state("absent");
         std::thread::sleep(Duration::from_secs(2));
-        let mut listener = cluster.spawn_process("call listen --input - --output -");
+        let mut listener = cluster.spawn_process("call listen --input - --input-mode live --output -");
         caller.assert_exit(0);
         wait_for_silence(&listener);
         listener.terminate();
         assert_playback(&cluster, &listener, &expected, if flag.is_empty() { expected.len() } else { 30 });
         let summary = &caller.get_events("summary")[0];
         assert_eq!(summary["sent_frame_count"], listener.get_progress("received_frame_count"));
-        ["sent_frame_count", "late_frame_count", "skipped_picture_count"].map(|name| summary[name].as_u64().unwrap())
+        ["sent_frame_count", "unsent_frame_count", "skipped_picture_count"].map(|name| summary[name].as_u64().unwrap())
     });
     assert_eq!(unpaced, [paced.iter().sum(), 0, 0], "{paced:?}");
     assert!(paced[1] >= 100, "{paced:?}");

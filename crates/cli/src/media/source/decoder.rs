@@ -12,7 +12,20 @@ use crate::media::framing::FrameParser;
 use crate::media::totals::Totals;
 use crate::media::transport_stream::convert_to_frame;
 
+pub fn is_data(frames: &[OutgoingFrame]) -> bool {
+    frames[0].frame.track == Track::Data
+}
+
+/// The complete frames of a backlog that was dropped.
+#[derive(Default)]
+pub struct DiscardedFrames {
+    pub count: u64,
+    /// The part of `count` that is data frames.
+    pub data_count: u64,
+}
+
 pub struct InputDecoder {
+    requested_format: MediaFormat,
     /// For a byte stream, its first bytes replace `Auto`.
     format: MediaFormat,
     /// The start of a byte stream whose format is not yet known.
@@ -29,11 +42,14 @@ pub struct InputDecoder {
     is_keyframe_discarded: bool,
     /// Pictures that depended on one that was not sent.
     orphan_count: u64,
+    /// The counts of the streams before the last [`reset`](Self::reset).
+    earlier_totals: Totals,
 }
 
 impl InputDecoder {
     pub fn new(format: MediaFormat) -> Self {
         Self {
+            requested_format: format,
             format,
             undetected_bytes: Vec::new(),
             detector: DatagramDetector::default(),
@@ -44,7 +60,23 @@ impl InputDecoder {
             broken_renditions: 0,
             is_keyframe_discarded: false,
             orphan_count: 0,
+            earlier_totals: Totals::default(),
         }
+    }
+
+    /// Forgets everything about the stream except its counts, so that nothing of one call reaches the next.
+    pub fn reset(&mut self) {
+        let mut earlier_totals = Totals::default();
+        self.update_totals(&mut earlier_totals);
+        *self = Self { earlier_totals, ..Self::new(self.requested_format) };
+    }
+
+    /// Drops the incomplete frames of an encoder that has failed, and counts them as damaged.
+    /// [`take_frames`](Self::take_frames) must have returned `None`.
+    pub fn handle_restart(&mut self) {
+        self.earlier_totals.damaged_input_count += self.discard_partial_input();
+        self.parser = FrameParser::default();
+        self.format = self.requested_format;
     }
 
     /// Takes the next part of a byte stream.
@@ -95,6 +127,16 @@ impl InputDecoder {
         self.demultiplexer.flush();
     }
 
+    /// Discards the complete frames, and adds them to `discarded`.
+    pub fn discard_frames(&mut self, discarded: &mut DiscardedFrames) -> Result<()> {
+        while let Some(frames) = self.take_frames()? {
+            discarded.count += 1;
+            discarded.data_count += u64::from(is_data(&frames));
+            self.handle_discarded_frames(&frames);
+        }
+        Ok(())
+    }
+
     /// Discards the input that is not yet a complete frame, and returns how many frames that drops.
     /// [`take_frames`](Self::take_frames) must have returned `None`.
     pub fn discard_partial_input(&mut self) -> u64 {
@@ -121,7 +163,7 @@ impl InputDecoder {
         if self.has_stream_bytes && !self.demultiplexer.has_found_stream() {
             return Err(failure!(
                 InvalidInput,
-                "standard input had no MPEG-TS program with a supported codec in packets of {PACKET_LENGTH} bytes; \
+                "the input had no MPEG-TS program with a supported codec in packets of {PACKET_LENGTH} bytes; \
                  convert other containers, such as M2TS, with `ffmpeg -i FILE -c copy -f mpegts -`"
             ));
         }
@@ -174,9 +216,10 @@ impl InputDecoder {
 
     pub fn update_totals(&self, totals: &mut Totals) {
         let stats = self.demultiplexer.get_stats();
-        totals.damaged_input_count = stats.damage_count;
-        totals.skipped_picture_count = stats.skipped_picture_count + self.orphan_count;
-        totals.ignored_stream_count = stats.ignored_stream_count as u64;
+        totals.damaged_input_count = self.earlier_totals.damaged_input_count + stats.damage_count;
+        totals.skipped_picture_count =
+            self.earlier_totals.skipped_picture_count + stats.skipped_picture_count + self.orphan_count;
+        totals.ignored_stream_count = self.earlier_totals.ignored_stream_count + stats.ignored_stream_count as u64;
     }
 
     fn set_format(&mut self, format: MediaFormat) {

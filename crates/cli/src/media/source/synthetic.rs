@@ -1,10 +1,11 @@
 //! Frames with the sizes and timing of an encoder's, and no content.
 
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use blindrelay_client::{Frame, OutgoingFrame, Track};
-
-use super::Input;
+use tokio::time::Sleep;
 
 const AUDIO_INTERVAL: Duration = Duration::from_millis(20);
 /// 32 kbit/s.
@@ -25,6 +26,8 @@ pub struct SyntheticSource {
     next_video_time: Instant,
     /// The pictures since the last one at which every rendition had a keyframe.
     picture_count: u32,
+    /// Expires at the next capture.
+    timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl SyntheticSource {
@@ -32,23 +35,25 @@ impl SyntheticSource {
     pub fn new(rates_kbps: &[u32], start: Instant) -> Self {
         let mut rates_kbps: Vec<_> = rates_kbps.iter().copied().filter(|rate| *rate > 0).collect();
         rates_kbps.sort_unstable();
-        Self { rates_kbps, next_audio_time: start, next_video_time: start, picture_count: 0 }
+        Self { rates_kbps, next_audio_time: start, next_video_time: start, picture_count: 0, timer: None }
     }
 
     pub fn request_keyframe(&mut self) {
         self.picture_count = 0;
     }
 
-    /// Waits for the next capture.
-    pub async fn read_input(&mut self) -> Input {
+    /// Returns the frames of the next capture, and its time.
+    pub fn poll_frames(&mut self, context: &mut Context<'_>) -> Poll<(Vec<OutgoingFrame>, Instant)> {
         if self.next_audio_time.elapsed() > MAX_CAPTURE_BACKLOG {
             *self = Self::new(&self.rates_kbps, Instant::now());
         }
         let is_audio = self.rates_kbps.is_empty() || self.next_audio_time <= self.next_video_time;
         let capture_time = if is_audio { self.next_audio_time } else { self.next_video_time };
-        tokio::time::sleep_until(capture_time.into()).await;
+        let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(capture_time.into())));
+        ready!(timer.as_mut().poll(context));
+        self.timer = None;
         let frames = if is_audio { self.create_audio() } else { self.create_picture() };
-        Input { frames, capture_time: Some(capture_time) }
+        Poll::Ready((frames, capture_time))
     }
 
     fn create_audio(&mut self) -> Vec<OutgoingFrame> {

@@ -1,15 +1,16 @@
 //! The datagrams of `--input udp://`.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use blindrelay_net::socket::{BurstReceiver, TimedDatagram};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
+
+use super::pipe::Chunk;
 
 pub struct UdpInput {
     /// Duplicates of the receiver's sockets, which only report readiness.
@@ -33,47 +34,46 @@ impl UdpInput {
         self.receiver.get_drop_count()
     }
 
-    /// Returns the next datagram and when it reached the host, which precedes any suspension. It is cancel safe.
-    pub async fn read_datagram(&mut self) -> io::Result<(Vec<u8>, Instant)> {
-        // `receive` never yields, so a flood would otherwise starve the session's other futures.
-        tokio::task::consume_budget().await;
+    /// Returns the next datagram and when it reached the host, which precedes any suspension.
+    pub fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Chunk>> {
         loop {
             if let Some(datagram) = self.take_datagram()? {
-                return Ok(datagram);
+                return Poll::Ready(Ok(datagram));
             }
-            self.wait_until_readable().await?;
+            ready!(self.poll_readable(context))?;
         }
     }
 
-    /// Like [`read_datagram`](Self::read_datagram), but returns `None` instead of waiting.
-    pub fn take_datagram(&mut self) -> io::Result<Option<(Vec<u8>, Instant)>> {
+    /// Like [`poll_datagram`](Self::poll_datagram), but returns `None` instead of waiting.
+    pub fn take_datagram(&mut self) -> io::Result<Option<Chunk>> {
         if self.datagrams.is_empty() {
             self.receiver.receive(&mut self.datagrams)?;
         }
         Ok(self.datagrams.pop_front().map(|TimedDatagram { payload, arrival_time, .. }| {
             let now = Instant::now();
-            (payload, now.checked_sub(arrival_time.elapsed().unwrap_or_default()).unwrap_or(now))
+            Chunk {
+                bytes: payload,
+                arrival_time: now.checked_sub(arrival_time.elapsed().unwrap_or_default()).unwrap_or(now),
+            }
         }))
     }
 
-    async fn wait_until_readable(&self) -> io::Result<()> {
-        poll_fn(|context| {
-            let mut result = Poll::Pending;
-            for socket in &self.sockets {
-                if socket.poll_recv_ready(context)?.is_ready() {
-                    // Clears the readiness. The caller then reads every socket.
-                    let _ = socket.try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
-                    result = Poll::Ready(Ok(()));
-                }
+    fn poll_readable(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut result = Poll::Pending;
+        for socket in &self.sockets {
+            if socket.poll_recv_ready(context)?.is_ready() {
+                // Clears the readiness. The caller then reads every socket.
+                let _ = socket.try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+                result = Poll::Ready(Ok(()));
             }
-            result
-        })
-        .await
+        }
+        result
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::poll_fn;
     use std::time::Duration;
 
     use super::*;
@@ -91,11 +91,11 @@ mod tests {
             tokio::time::sleep_until(send_time.into()).await;
             sender.send(b"fresh").unwrap();
         };
-        let (result, ()) = tokio::join!(biased; input.read_datagram(), send_later);
-        assert!(result.unwrap().1 + CLOCK_TOLERANCE >= send_time);
+        let (result, ()) = tokio::join!(biased; poll_fn(|context| input.poll_datagram(context)), send_later);
+        assert!(result.unwrap().arrival_time + CLOCK_TOLERANCE >= send_time);
 
         sender.send(b"queued").unwrap();
         tokio::time::sleep(DELAY).await;
-        assert!(input.read_datagram().await.unwrap().1.elapsed() >= DELAY);
+        assert!(poll_fn(|context| input.poll_datagram(context)).await.unwrap().arrival_time.elapsed() >= DELAY);
     }
 }

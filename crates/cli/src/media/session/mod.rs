@@ -1,0 +1,159 @@
+//! The loop that `publish`, `watch` and `call` share: it moves frames, prints states and stops on a signal.
+
+mod client;
+mod delivery;
+mod printer;
+mod sender;
+#[cfg(test)]
+mod tests;
+
+use std::future::{pending, poll_fn};
+use std::pin::{Pin, pin};
+use std::task::Poll;
+use std::time::Duration;
+
+use anyhow::Result;
+use blindrelay_client::NetworkOptions;
+use blindrelay_net::LinkProfile;
+use clap::Args;
+
+pub use self::client::{Client, STANDBY_STATE_NAME, State, Update};
+use self::printer::EventPrinter;
+use self::sender::Sender;
+use super::sink::Sink;
+use super::source::Source;
+use crate::context::StopSignals;
+use crate::expiry::parse_duration;
+use crate::output::Output;
+
+/// After a stop signal, the output has this long to take the frames that were already received.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Args)]
+#[cfg_attr(test, derive(Default))]
+pub struct SessionOptions {
+    /// Stop after this long [default: run until Ctrl-C]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// For testing, drop this share of the packets to and from the cluster
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..100))]
+    loss_percent: u8,
+}
+
+impl SessionOptions {
+    pub fn get_network_options(&self) -> NetworkOptions {
+        let link = LinkProfile { loss_percent: self.loss_percent.into(), ..LinkProfile::default() };
+        NetworkOptions { link, ..NetworkOptions::default() }
+    }
+}
+
+struct Session<'a, C> {
+    client: &'a C,
+    printer: &'a EventPrinter,
+    sender: Option<Sender<'a, C>>,
+}
+
+/// Returns the output of `future` if it is ready.
+pub async fn poll_once<F: Future>(mut future: Pin<&mut F>) -> Option<F::Output> {
+    let result = poll_fn(|context| Poll::Ready(future.as_mut().poll(context))).await;
+    if let Poll::Ready(output) = result { Some(output) } else { None }
+}
+
+/// Runs `client` until it ends, `source` ends, the duration passes or a stop signal arrives.
+pub async fn run_session(
+    output: Output,
+    options: &SessionOptions,
+    client: &impl Client,
+    source: Option<Source>,
+    sink: Sink,
+) -> Result<()> {
+    let mut signals = StopSignals::register()?;
+    output.start_log_thread()?;
+    if let Some(warning) = source.as_ref().and_then(|source| source.warning) {
+        output.print_warning(warning);
+    }
+    let printer = &EventPrinter::new(output);
+    let session =
+        Session { client, printer, sender: source.map(|source| Sender::new(client, source, &printer.totals)) };
+    let sender = session.sender.as_ref();
+    let mut input = pin!(session.send_input());
+    let output_abort = sink.get_abort_handle();
+    let mut updates = pin!(session.handle_updates(sink));
+    let (mut has_updates_ended, mut has_signal) = (false, false);
+    let mut result = tokio::select! {
+        result = &mut updates => {
+            has_updates_ended = true;
+            result
+        }
+        result = &mut input => result,
+        () = signals.wait_for_signal() => {
+            has_signal = true;
+            Ok(())
+        }
+        () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => printer.check_established(client),
+        () = printer.report_progress(client, sender.is_some(), || session.update_totals()) => Ok(()),
+    };
+    let is_sending = sender.is_some_and(Sender::close);
+    client.close().await;
+    if is_sending {
+        result = result.and(input.await);
+    }
+    session.update_totals();
+    if !has_updates_ended {
+        let abort_output = async {
+            if !has_signal {
+                signals.wait_for_signal().await;
+            }
+            tokio::time::sleep(FLUSH_TIMEOUT).await;
+            output_abort.notify_one();
+            pending().await
+        };
+        result = result.and(tokio::select! {
+            result = updates => result,
+            result = abort_output => result,
+        });
+    }
+    printer.print_summary();
+    result.and(sender.map_or(Ok(()), Sender::check_delivery)).and(client.check_end())
+}
+
+impl<C: Client> Session<'_, C> {
+    async fn send_input(&self) -> Result<()> {
+        match &self.sender {
+            Some(sender) => sender.send_input().await,
+            None => pending().await,
+        }
+    }
+
+    fn update_totals(&self) {
+        self.client.update_totals(&mut self.printer.totals.borrow_mut());
+        self.sender.iter().for_each(Sender::update_totals);
+    }
+
+    /// Flushes `sink` only if no update is ready, so that the frames of one batch share a write.
+    async fn wait_for_update(&self, sink: &mut Sink) -> Result<Option<Update>> {
+        let mut update = pin!(self.client.next_update());
+        if let Some(update) = poll_once(update.as_mut()).await {
+            return Ok(update);
+        }
+        sink.flush(&self.printer.totals).await?;
+        Ok(update.await)
+    }
+
+    /// Returns when the client has ended, with the failure of its last state.
+    async fn handle_updates(&self, mut sink: Sink) -> Result<()> {
+        while let Some(update) = self.wait_for_update(&mut sink).await? {
+            match (&update, &self.sender) {
+                (Update::State(state), Some(sender)) => sender.handle_state(state),
+                (Update::KeyframeRequested, Some(sender)) => sender.request_keyframe(),
+                _ => {}
+            }
+            self.printer.report_update(&update);
+            if let Update::Frame(received) = &update {
+                sink.write_frame(received, &self.printer.totals).await?;
+            }
+        }
+        sink.close(&self.printer.totals).await?;
+        self.printer.check_final_state()
+    }
+}
