@@ -66,8 +66,12 @@ impl Benchmark {
         });
         self.forward_signals(&mut receivers);
         let trust = self.organization.trust.clone();
-        let results = run_jobs(self.call_sender(|sender, _| std::iter::from_fn(|| sender.poll_job(&trust)).collect()));
-        self.call_sender(|sender, _| results.into_iter().for_each(|result| sender.handle_job_result(result)));
+        let results = run_jobs(
+            self.call_sender(|sender, _| std::iter::from_fn(|| sender.distributor.poll_job(&trust)).collect()),
+        );
+        self.call_sender(|sender, _| {
+            results.into_iter().for_each(|result| sender.distributor.handle_job_result(result))
+        });
         let mut replies = Vec::new();
         loop {
             self.call_sender(|sender, now| {
@@ -85,13 +89,13 @@ impl Benchmark {
             receiver
         });
         self.forward_signals(&mut receivers);
-        while self.sender.poll_signal().is_some() {}
+        while self.sender.distributor.poll_signal().is_some() {}
     }
 
     fn forward_signals(&mut self, receivers: &mut [BroadcastReceiver]) {
         let signals: Vec<_> = receivers.iter_mut().filter_map(BroadcastReceiver::poll_signal).collect();
         self.call_sender(|sender, now| {
-            signals.iter().for_each(|signal| sender.handle_signal(now, Route(vec![0; 3]), signal))
+            signals.iter().for_each(|signal| sender.distributor.handle_signal(now, Route(vec![0; 3]), signal))
         });
     }
 
@@ -104,7 +108,7 @@ impl Benchmark {
         self.call_sender(BroadcastSender::advance);
         let advance_time = self.sender_time - previous_time;
         self.longest_advance = self.longest_advance.max(advance_time);
-        while let Some(update) = self.sender.poll_key_update() {
+        while let Some(update) = self.sender.distributor.poll_key_update() {
             let delay_ms = advance_time.as_millis() as u64 + update.bytes().len() as u64 / UPLINK_BYTES_PER_MS;
             self.unstored_updates.push_back((time_ms + delay_ms + ROUND_TRIP_MS, update.generation()));
             let leaf_count = self.sender.get_stats().session_count as u32;
@@ -132,8 +136,8 @@ impl Benchmark {
                     .map(|_| members.swap_remove(entropy.generate_u64() as usize % members.len()))
                     .map(|subscriber| (get_subscriber_id(subscriber), Serial(1)))
                     .collect();
-                self.call_sender(|sender, now| sender.handle_revocations(now, &revocations));
-                while self.sender.poll_signal().is_some() {}
+                self.call_sender(|sender, now| sender.distributor.handle_revocations(now, &revocations));
+                while self.sender.distributor.poll_signal().is_some() {}
                 // The earliest removal that this reply reports was confirmed just after the previous probe.
                 let removal_ms = self.time_ms - PROBE_INTERVAL_MS - ROUND_TRIP_MS / 2;
                 pending_removals.push_back((removal_ms, self.sender.get_stats().generation));
@@ -187,7 +191,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     };
 
     let revocations: Vec<_> = (0..1_000_000).map(|index| (get_subscriber_id(u64::MAX - index), Serial(1))).collect();
-    benchmark.call_sender(|sender, now| sender.handle_revocations(now, &revocations));
+    benchmark.call_sender(|sender, now| sender.distributor.handle_revocations(now, &revocations));
     drop(revocations);
     benchmark.step();
     println!("start with 1000000 revocations: {:.0?}", std::mem::take(&mut benchmark.sender_time));

@@ -23,8 +23,8 @@ mod wrap;
 
 pub use audit::KeyLog;
 pub use broadcast::{
-    Announcement, BroadcastReceiver, BroadcastSender, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult, ReceiverEvent,
-    Refusal, SenderEvent, SenderStats, SliceError, split_hello,
+    Announcement, BroadcastReceiver, BroadcastSender, Distributor, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult,
+    ReceiverEvent, Refusal, SenderEvent, SenderStats, SliceError, split_hello,
 };
 pub use call::{
     AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, PeerProgress,

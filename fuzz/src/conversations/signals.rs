@@ -117,7 +117,7 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
         sender.handle_view_time(now, now.instant);
         if step == REMOVAL_STEP {
             let ticket = FIXTURE.viewers[1].ticket.get_unverified();
-            sender.handle_revocations(now, &[(ticket.subscriber, ticket.serial)]);
+            sender.distributor.handle_revocations(now, &[(ticket.subscriber, ticket.serial)]);
         }
         if step == STEP_COUNT - 1 {
             viewers[0].receiver.leave(now);
@@ -126,18 +126,18 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
             for signal in std::iter::from_fn(|| viewer.receiver.poll_signal()) {
                 keys.edit_signal(mutator, &signal)
                     .iter()
-                    .for_each(|signal| sender.handle_signal(now, Route(vec![token]), signal));
+                    .for_each(|signal| sender.distributor.handle_signal(now, Route(vec![token]), signal));
             }
         }
-        while let Some(job) = sender.poll_job(&FIXTURE.trust) {
-            sender.handle_job_result(job.run());
+        while let Some(job) = sender.distributor.poll_job(&FIXTURE.trust) {
+            sender.distributor.handle_job_result(job.run());
         }
         sender.advance(now);
-        while let Some((route, signal)) = sender.poll_signal().or_else(|| sender.poll_reply(now, |_, _| true)) {
+        while let Some((route, signal)) = sender.distributor.poll_signal().or_else(|| sender.poll_reply(now, |_, _| true)) {
             let receiver = &mut viewers[route.0[0] as usize].receiver;
             keys.edit_signal(mutator, &signal).iter().for_each(|signal| receiver.handle_signal(now, signal));
         }
-        while let Some(update) = sender.poll_key_update() {
+        while let Some(update) = sender.distributor.poll_key_update() {
             sender.handle_update_stored(now, update.generation());
             updates.push(update);
         }

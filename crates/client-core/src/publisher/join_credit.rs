@@ -37,8 +37,8 @@ impl JoinCredit {
             return endpoint.counters_mut().increment("invalid_join");
         };
         receiver.record_departure(now.instant);
-        broadcast.sender.record_relay_wait(now, join.wait);
-        broadcast.sender.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
+        broadcast.sender.distributor.record_relay_wait(now, join.wait);
+        broadcast.sender.distributor.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
     }
 
     pub fn handle_blocked_report(&mut self, endpoint: &mut Endpoint, link: LinkId, sent_count: u64) {

@@ -69,7 +69,7 @@ impl PublisherNode {
             match (event, &mut self.broadcast) {
                 (WatcherEvent::Registered(incarnation), _) => self.start_broadcast(now, incarnation.number),
                 (WatcherEvent::Revocations(revocations), Some(broadcast)) => {
-                    broadcast.sender.handle_revocations(now, &revocations)
+                    broadcast.sender.distributor.handle_revocations(now, &revocations)
                 }
                 // A view after the rollback shows that no successor has registered, which a new incarnation would end.
                 (WatcherEvent::ViewTime(view_time), Some(broadcast))

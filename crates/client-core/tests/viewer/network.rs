@@ -215,11 +215,11 @@ impl Network {
         if self.has_roster {
             self.sender.handle_view_time(self.now, self.now.instant);
         }
-        while let Some(job) = self.sender.poll_job(&Trust::new(self.organization.public().signing)) {
-            self.sender.handle_job_result(job.run());
+        while let Some(job) = self.sender.distributor.poll_job(&Trust::new(self.organization.public().signing)) {
+            self.sender.distributor.handle_job_result(job.run());
         }
         while let Some((mut route, payload)) =
-            self.sender.poll_signal().or_else(|| self.sender.poll_reply(self.now, |_, _| true))
+            self.sender.distributor.poll_signal().or_else(|| self.sender.poll_reply(self.now, |_, _| true))
         {
             let relay = &mut self.relays[route.0.pop().unwrap() as usize];
             relay.endpoint.send(relay.viewer_link.unwrap(), &Message::Reply { route, payload });
@@ -286,12 +286,12 @@ impl Network {
                 Message::FollowKeys(_) => self.key_cursor_count += 1,
                 Message::Join(message) if relay.forwards_signals => {
                     let join = message.into_viewer_join(LinkId(index as u64)).unwrap();
-                    self.sender.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
+                    self.sender.distributor.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
                 }
                 Message::Request { payload, .. } if relay.forwards_signals => {
                     let mut route = Route::default();
                     route.0.push(index as _);
-                    self.sender.handle_signal(now, route, &payload);
+                    self.sender.distributor.handle_signal(now, route, &payload);
                 }
                 _ => {}
             }

@@ -1,18 +1,16 @@
 //! Authentic bundles that wait for their keys, and their release in order.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use blindrelay_proto::{Bundle, Counters, DecodeError, Instant};
 use blindrelay_sframe::Header;
 use bytes::Bytes;
 
-use super::receiver::ReceiverEvent;
+use super::context::ReceiverEvent;
+use super::limits::MAX_KEY_WAIT;
 use crate::opener::{FrameOpener, OpenError};
 use crate::output::Output;
 
-/// How long a frame waits for its key.
-pub const MAX_WAIT: Duration = Duration::from_secs(5);
 const MAX_BUNDLE_COUNT: usize = 1024;
 const MAX_TOTAL_LENGTH: usize = 16 << 20;
 
@@ -106,7 +104,7 @@ impl Backlog {
     /// Drops the first bundles while they have waited too long or the backlog is too large.
     pub fn enforce_limits(&mut self, now: Instant, counters: &mut Counters) {
         while let Some(first) = self.bundles.front()
-            && (now - first.arrived_at > MAX_WAIT
+            && (now - first.arrived_at > MAX_KEY_WAIT
                 || self.bundles.len() > MAX_BUNDLE_COUNT
                 || self.total_length > MAX_TOTAL_LENGTH)
         {

@@ -11,29 +11,18 @@ use blindrelay_proto::{
 use bytes::Bytes;
 
 use super::backlog::decode_in_counter_order;
+use super::context::{Context, ReceiverEvent};
+use super::limits::FRESHNESS_WINDOW;
 use super::path::{SliceError, decode_slice};
-use super::signal::{Refusal, ViewerMessage};
-use super::subscription::{Context, FRESHNESS_WINDOW, Subscription};
+use super::signal::ViewerMessage;
+use super::subscription::Subscription;
 use crate::audit::{KeyLog, SignatureCache};
-use crate::frame::{BundleError, Position, ReceivedFrame};
+use crate::frame::{BundleError, Position};
 use crate::gap_counter::{Gap, GapCounter};
 use crate::output::{Output, SignalError, decode_signal};
 
 /// Exceeds the rate at which a viewer starts handshakes.
 const ATTEMPTS_PER_SECOND: u64 = 1000;
-
-/// What a viewer's application should act on.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ReceiverEvent {
-    /// The next frame in sender order.
-    Frame(ReceivedFrame),
-    /// Frames before the next one are missing.
-    Gap(Gap),
-    /// A handshake finished. The relay needs the new [`key_cursor`](BroadcastReceiver::key_cursor).
-    Admitted,
-    /// The publisher refused or evicted this viewer. No event follows.
-    Refused(Refusal),
-}
 
 /// How a valid stream header relates to the incarnation that a viewer follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +42,13 @@ struct Superseded {
     subscription: Box<Subscription>,
     /// When every frame that was sealed before that handshake is stale.
     expiry: Instant,
+}
+
+/// Erases the keys of `subscription`, and counts the frames that still wait for one.
+fn erase_subscription(subscription: Option<Box<Subscription>>, context: &mut Context) {
+    if let Some(subscription) = subscription {
+        subscription.discard(&mut context.output.counters);
+    }
 }
 
 /// Joins a broadcast, follows its keys and accepts its frames, across relays and publisher restarts.
@@ -164,7 +160,7 @@ impl BroadcastReceiver {
                 events[index..].rotate_right(1);
             }
         }
-        self.context.erase_subscription(subscription);
+        erase_subscription(subscription, &mut self.context);
     }
 
     fn get_newest(&mut self) -> Option<(&mut Subscription, &mut Context)> {
@@ -220,11 +216,11 @@ impl BroadcastReceiver {
     /// valid, which may change [`get_incarnation`](Self::get_incarnation).
     pub fn set_trust(&mut self, now: Now, trust: Trust) {
         let is_invalid = |subscription: &Subscription| trust.verify(&subscription.signed_header, now.wall).is_err();
-        self.context.erase_subscription(self.announced.take_if(|announced| is_invalid(announced)));
+        erase_subscription(self.announced.take_if(|announced| is_invalid(announced)), &mut self.context);
         if let Some(adopted) = self.adopted.take_if(|adopted| is_invalid(adopted)) {
             // A thief need not register its number, so no genuine publisher may ever exceed it.
             self.highest_adopted_expiry = Some(now.instant + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE));
-            self.context.erase_subscription(Some(adopted));
+            erase_subscription(Some(adopted), &mut self.context);
         }
         if self.superseded.as_ref().is_some_and(|superseded| is_invalid(&superseded.subscription)) {
             self.erase_superseded_incarnation();
@@ -286,9 +282,9 @@ impl BroadcastReceiver {
     }
 
     fn erase_subscriptions(&mut self) {
-        self.context.erase_subscription(self.adopted.take());
-        self.context.erase_subscription(self.announced.take());
-        self.context.erase_subscription(self.superseded.take().map(|superseded| superseded.subscription));
+        erase_subscription(self.adopted.take(), &mut self.context);
+        erase_subscription(self.announced.take(), &mut self.context);
+        erase_subscription(self.superseded.take().map(|superseded| superseded.subscription), &mut self.context);
         self.has_ended = true;
     }
 

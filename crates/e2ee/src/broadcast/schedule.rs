@@ -4,20 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
-use blindrelay_proto::time::MIN_CLOCK_RATE;
 use blindrelay_proto::{Instant, Track};
 use zeroize::Zeroizing;
 
-use super::backlog;
-use super::subscription::FRESHNESS_WINDOW;
+use super::limits::{FRESHNESS_WINDOW, MAX_KEY_WAIT, VALIDITY};
 use crate::epoch::Epoch;
 use crate::frame::{OutgoingFrame, SealError};
 use crate::sealer::FrameSealer;
 
-/// A generation is valid for this long after the newest roster view that preceded its freezing.
-pub const VALIDITY: Duration = blindrelay_proto::timeouts::VIEW_LEASE;
-// The slowest clock still ends a generation within the 3 s of P3.
-const _: () = assert!(VALIDITY.as_secs_f64() / MIN_CLOCK_RATE < 3.0);
 /// From the storing of an update at the ingest relay to its activation, so that viewers have their slices.
 const ACTIVATION_LEAD: Duration = Duration::from_millis(450);
 /// The lead grows by one microsecond for this many bytes of the update.
@@ -27,7 +21,7 @@ const MIN_HISTORY: Duration = Duration::from_millis(1500);
 /// A joiner gets no epoch that ended longer ago, because it would reject the frames as stale.
 const MAX_HISTORY: Duration = FRESHNESS_WINDOW;
 /// A member that handshakes again gets the epochs of this period, for which it keeps frames that lack a key.
-const MEMBER_HISTORY: Duration = backlog::MAX_WAIT;
+const MEMBER_HISTORY: Duration = MAX_KEY_WAIT;
 /// A stream counts as audio only this long after its last video frame.
 const VIDEO_TIMEOUT: Duration = Duration::from_secs(5);
 /// An admission asks for a keyframe if the newest is older than this.
@@ -83,17 +77,9 @@ impl KeySchedule {
         }
     }
 
-    pub fn has_view(&self) -> bool {
-        self.view_time.is_some()
-    }
-
     /// Returns whether the newest view is recent enough for a new generation to be valid at `now`.
     pub fn is_view_fresh(&self, now: Instant) -> bool {
         now < self.compute_valid_until()
-    }
-
-    pub fn get_view_time(&self) -> Option<Instant> {
-        self.view_time
     }
 
     pub fn is_paused(&self, now: Instant) -> bool {

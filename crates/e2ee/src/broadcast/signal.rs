@@ -137,9 +137,11 @@ pub struct Grant {
     pub timestamp_ms: u64,
     /// An earlier run of the viewer may have accepted the frames with a lower timestamp.
     pub first_timestamp_ms: u64,
-    /// A key ID and its base key for each readable generation before `cursor.next_generation`.
-    pub epochs: Vec<(u64, Zeroizing<Vec<u8>>)>,
+    pub epochs: GrantedKeys,
 }
+
+/// A key ID and its base key for each readable generation before that of a grant's cursor.
+pub type GrantedKeys = Vec<(u64, Zeroizing<Vec<u8>>)>;
 
 #[derive(Serialize, Deserialize)]
 pub enum PublisherMessage {

@@ -1,41 +1,37 @@
 //! A viewer's state for one incarnation: its handshakes, its session and its waiting frames.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
+use blindrelay_proto::clock_proof::ClockProof;
 use blindrelay_proto::identity::UnverifiedSignature;
 use blindrelay_proto::key_update::KeySlice;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{
-    Bundle, Delegated, Entropy, Identity, Instant, KeyCursor, Now, Route, StreamHeader, Ticket, codec,
-};
+use blindrelay_proto::{Bundle, Counters, Delegated, Instant, KeyCursor, Now, Route, StreamHeader, codec};
 use blindrelay_sframe::BaseKey;
 use bytes::Bytes;
 
 use super::backlog::{Backlog, Progress, release_frames};
 use super::clock_requests::{ClockQuery, ClockRequests};
 use super::compact_ticket::CompactTicket;
+use super::context::{Context, ReceiverEvent};
 use super::hello_schedule::{CONSTANT_RETRY_COUNT, HelloSchedule, Retry};
+use super::limits::FRESHNESS_WINDOW;
 use super::path::{KeyPath, SliceError};
-use super::receiver::ReceiverEvent;
 use super::signal::{
     EarlierRun, Grant, JoinRequest, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal,
     derive_leaf_key, encode_prologue,
 };
 use crate::anchor::Anchor;
-use crate::audit::{Auditor, KeyLog, Scope, SignatureCache};
+use crate::audit::{Auditor, Scope};
 use crate::channel::SignalChannel;
 use crate::epoch::Epoch;
-use crate::frame::{BundleError, Position};
+use crate::frame::BundleError;
 use crate::gap_counter::GapCounter;
 use crate::opener::FrameOpener;
-use crate::output::{Output, SignalError};
+use crate::output::SignalError;
 
-/// A viewer rejects a frame that may be older than this (I7).
-pub const FRESHNESS_WINDOW: Duration = Duration::from_secs(10);
 /// A viewer challenges the publisher when the bound on a frame's age exceeds a value in this range, about every 30 s.
 /// It is drawn at random, so that the challenges of a crowd do not coincide.
 const CHALLENGE_AGE_RANGE_MS: Range<u64> = 4000..6500;
@@ -57,49 +53,6 @@ const QUEUED_CHALLENGE_TIMEOUT: Duration = Duration::from_secs(3);
 const SLICE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a frame may wait for its slice before a new handshake.
 const KEY_TIMEOUT: Duration = Duration::from_millis(1200);
-
-/// What a receiver's subscriptions share.
-pub struct Context {
-    pub ticket: Delegated<Ticket>,
-    pub identity: Identity,
-    pub device: u64,
-    /// The `attempt` of the newest handshake.
-    pub attempt: u64,
-    /// The last frame that an earlier run accepted, while frames up to it can still be fresh.
-    pub initial_position: Option<Position>,
-    /// Until when an earlier run may have accepted a frame that is still fresh.
-    pub earlier_run_expiry: Instant,
-    /// An exited device whose frames are stale or precede `initial_position`. It need not be the newest earlier run.
-    pub exited_device: Option<u64>,
-    /// The end of the newest suspension.
-    pub resumed_at: Option<Instant>,
-    /// The nonce of a clock request that has not been polled.
-    pub clock_request: Option<ClockNonce>,
-    /// Whether the application has asked for no video.
-    pub is_video_declined: bool,
-    pub entropy: Entropy,
-    pub signature_cache: Option<Arc<dyn SignatureCache>>,
-    pub key_log: Option<Arc<dyn KeyLog>>,
-    pub output: Output<ReceiverEvent>,
-}
-
-impl Context {
-    fn get_earlier_run(&self, now: Instant) -> EarlierRun {
-        match (self.exited_device, self.initial_position) {
-            _ if now >= self.earlier_run_expiry => EarlierRun::Absent,
-            (Some(device), _) => EarlierRun::Exited { device },
-            (None, Some(_)) => EarlierRun::Known,
-            (None, None) => EarlierRun::Unknown,
-        }
-    }
-
-    /// Erases the keys of `subscription`, and counts the frames that still wait for one.
-    pub fn erase_subscription(&mut self, subscription: Option<Box<Subscription>>) {
-        if let Some(mut subscription) = subscription {
-            std::mem::take(&mut subscription.backlog).discard(&mut self.output.counters);
-        }
-    }
-}
 
 struct PendingHello {
     handshake: Handshake,
@@ -182,6 +135,11 @@ impl Subscription {
             slice_deadline: None,
             backlog: Backlog::default(),
         }
+    }
+
+    /// Erases the keys, and counts the frames that still wait for one.
+    pub fn discard(mut self: Box<Self>, counters: &mut Counters) {
+        std::mem::take(&mut self.backlog).discard(counters);
     }
 
     pub fn get_cursor(&self) -> Option<KeyCursor> {

@@ -198,7 +198,7 @@ impl Broadcast {
     /// Revokes serial 1 of `subscriber`. The view time does not advance.
     pub fn remove(&mut self, subscriber: u64) {
         self.revoked_subscribers.push(subscriber);
-        self.sender.handle_revocations(self.now(), &[(get_subscriber_id(subscriber), Serial(1))]);
+        self.sender.distributor.handle_revocations(self.now(), &[(get_subscriber_id(subscriber), Serial(1))]);
     }
 
     /// Gives the publisher and every viewer a manifest that revokes the credential of `key`.
@@ -206,7 +206,7 @@ impl Broadcast {
         let (now, version) = (self.now(), self.organization.trust.manifest_version() + 1);
         let manifest = Manifest { version, expiry: DISTANT_EXPIRY, revoked: vec![key], ..Manifest::default() };
         self.organization.trust.update_manifest(Signed::new(manifest, &self.organization.identity), now.wall).unwrap();
-        self.sender.revoke_issuers(now, [&key]);
+        self.sender.distributor.revoke_issuers(now, [&key]);
         self.viewers.iter_mut().for_each(|viewer| viewer.receiver.set_trust(now, self.organization.trust.clone()));
     }
 
@@ -250,16 +250,16 @@ impl Broadcast {
         }
         while let Some((_, index, is_upstream, signal)) = self.in_flight.pop_front_if(|signal| signal.0 <= time_ms) {
             if is_upstream {
-                self.sender.handle_signal(now, Route(vec![index as u64, self.ingest_link]), &signal);
+                self.sender.distributor.handle_signal(now, Route(vec![index as u64, self.ingest_link]), &signal);
             } else if self.viewers[index].receives_signals {
                 self.viewers[index].receiver.handle_signal(get_now(time_ms), &signal);
             }
         }
-        while let Some(job) = self.sender.poll_job(&self.organization.trust) {
-            self.sender.handle_job_result(job.run());
+        while let Some(job) = self.sender.distributor.poll_job(&self.organization.trust) {
+            self.sender.distributor.handle_job_result(job.run());
         }
         self.sender.advance(now);
-        self.updates.extend(std::iter::from_fn(|| self.sender.poll_key_update()));
+        self.updates.extend(std::iter::from_fn(|| self.sender.distributor.poll_key_update()));
         if self.stores_updates {
             self.sender.handle_update_stored(now, self.updates.len() as u64);
         }
@@ -268,12 +268,12 @@ impl Broadcast {
         {
             self.send_signal(route.0[0] as usize, false, reply);
         }
-        while let Some((route, signal)) = self.sender.poll_signal() {
+        while let Some((route, signal)) = self.sender.distributor.poll_signal() {
             if route.0.get(1).is_none_or(|link| *link == self.ingest_link) {
                 self.send_signal(route.0[0] as usize, false, signal);
             }
         }
-        while let Some((leaf, signal)) = self.sender.poll_leaf_signal() {
+        while let Some((leaf, signal)) = self.sender.distributor.poll_leaf_signal() {
             let has_leaf = |viewer: &Viewer| viewer.receiver.key_cursor().is_some_and(|cursor| cursor.leaf == leaf);
             if let Some(index) = self.viewers.iter().rposition(has_leaf) {
                 self.send_signal(index, false, signal);

@@ -101,16 +101,16 @@ fn duplicate_first_messages_run_one_job_and_get_the_same_reply() {
     let mut receiver = broadcast.organization.create_receiver(now, 0, &mut broadcast.entropy);
     receiver.handle_announcement(now, &broadcast.header).unwrap();
     let hello = receiver.poll_signal().unwrap();
-    sender.handle_signal(now, Route(vec![1]), &hello);
-    let job = sender.poll_job(&broadcast.organization.trust).unwrap();
-    sender.handle_signal(now, Route(vec![2]), &hello);
-    sender.handle_job_result(std::thread::spawn(|| job.run()).join().unwrap());
+    sender.distributor.handle_signal(now, Route(vec![1]), &hello);
+    let job = sender.distributor.poll_job(&broadcast.organization.trust).unwrap();
+    sender.distributor.handle_signal(now, Route(vec![2]), &hello);
+    sender.distributor.handle_job_result(std::thread::spawn(|| job.run()).join().unwrap());
     assert_eq!(sender.poll_reply(now, |_, _| false), None);
     let (route, reply) = sender.poll_reply(now, |_, _| true).unwrap();
     assert_eq!(route, Route(vec![2]));
-    sender.handle_signal(now, Route(vec![3]), &hello);
-    assert_eq!(sender.poll_signal(), Some((Route(vec![3]), reply)));
-    assert!(sender.poll_job(&broadcast.organization.trust).is_none());
+    sender.distributor.handle_signal(now, Route(vec![3]), &hello);
+    assert_eq!(sender.distributor.poll_signal(), Some((Route(vec![3]), reply)));
+    assert!(sender.distributor.poll_job(&broadcast.organization.trust).is_none());
 }
 
 #[test]
@@ -125,7 +125,9 @@ fn replayed_signals_evict_nobody_and_leave_nothing_behind() {
     broadcast.run(500);
     let signals = broadcast.viewer_signals.clone();
     for _ in 0..30 {
-        signals.iter().for_each(|signal| broadcast.sender.handle_signal(broadcast.now(), Route(vec![3]), signal));
+        signals
+            .iter()
+            .for_each(|signal| broadcast.sender.distributor.handle_signal(broadcast.now(), Route(vec![3]), signal));
         broadcast.run(1000);
         assert!(broadcast.sender.get_stats().unconfirmed_count <= 4);
     }
@@ -212,7 +214,7 @@ fn replays_of_earlier_handshakes_do_not_lock_a_ticket_out() {
     let second_run = broadcast.add_device(&ticket);
     for _ in 0..100 {
         let (now, route) = (broadcast.now(), Route(vec![first_run as u64]));
-        hellos.iter().for_each(|hello| broadcast.sender.handle_signal(now, route.clone(), hello));
+        hellos.iter().for_each(|hello| broadcast.sender.distributor.handle_signal(now, route.clone(), hello));
         broadcast.run(10);
     }
     assert!(broadcast.sender.counters().get("unconfirmed_sessions_full") > 0);
@@ -318,7 +320,7 @@ fn relay_that_replaces_the_issuer_of_a_hello_provokes_no_refusal() {
     broadcast.signal_loss_percent = 0;
     let hellos: Vec<_> = broadcast.viewer_signals.iter().filter_map(split_hello).collect();
     let altered_hello = [&hellos[0].0[..], &hellos[1].1].concat();
-    broadcast.sender.handle_signal(broadcast.now(), Route(vec![index as u64]), &altered_hello);
+    broadcast.sender.distributor.handle_signal(broadcast.now(), Route(vec![index as u64]), &altered_hello);
     broadcast.run(1000);
     assert_eq!(broadcast.sender.counters().get("signal_unauthentic"), 1);
     broadcast.assert_gapless(index);
@@ -341,8 +343,8 @@ fn wait_that_a_relay_reports_is_signed_only_while_many_subscribers_join() {
     const WAIT: std::time::Duration = std::time::Duration::from_secs(20);
     let is_wait_signed = |broadcast: &mut Broadcast| {
         let now = broadcast.now();
-        broadcast.sender.record_relay_wait(now, WAIT);
-        broadcast.sender.get_admission_delay(now) >= WAIT
+        broadcast.sender.distributor.record_relay_wait(now, WAIT);
+        broadcast.sender.distributor.get_admission_delay(now) >= WAIT
     };
     let mut broadcast = Broadcast::with_viewers(0);
     assert!(!is_wait_signed(&mut broadcast));
@@ -360,7 +362,7 @@ fn wait_that_a_relay_reports_is_signed_only_while_many_subscribers_join() {
 
     broadcast.run(1500);
     for signal in broadcast.viewer_signals.clone() {
-        broadcast.sender.handle_signal(broadcast.now(), blindrelay_proto::Route(vec![0]), &signal);
+        broadcast.sender.distributor.handle_signal(broadcast.now(), blindrelay_proto::Route(vec![0]), &signal);
     }
     broadcast.run(200);
     assert!(!is_wait_signed(&mut broadcast), "all signals are replays");

@@ -43,9 +43,9 @@ fn reply_and_frames_delayed_by_the_same_time_are_stale() {
         broadcast.viewers[index].receives_bundles = false;
         broadcast.run(10);
         let (now, sender) = (broadcast.now(), &mut broadcast.sender);
-        sender.handle_signal(now, Route(vec![0]), &broadcast.viewer_signals[0]);
-        let result = sender.poll_job(&broadcast.organization.trust).unwrap().run();
-        sender.handle_job_result(result);
+        sender.distributor.handle_signal(now, Route(vec![0]), &broadcast.viewer_signals[0]);
+        let result = sender.distributor.poll_job(&broadcast.organization.trust).unwrap().run();
+        sender.distributor.handle_job_result(result);
         let (_, reply) = sender.poll_reply(now, |_, _| true).unwrap();
         let first_bundle_index = broadcast.bundles.len();
         broadcast.run(delay_ms);
@@ -206,7 +206,7 @@ fn truncated_and_altered_signals_are_counted_and_disturb_nobody() {
             let mut altered = signal.to_vec();
             altered[index] ^= 0x41;
             for input in [Bytes::from(altered), signal.slice(..index)] {
-                broadcast.sender.handle_signal(now, Route(vec![0]), &input);
+                broadcast.sender.distributor.handle_signal(now, Route(vec![0]), &input);
                 broadcast.viewers[0].receiver.handle_signal(now, &input);
                 assert!(broadcast.viewers[0].receiver.handle_bundle(now, input).is_err());
             }

@@ -5,17 +5,15 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
-use blindrelay_proto::{Instant, Now, SubscriberId};
+use blindrelay_proto::{Instant, SubscriberId};
 use rustc_hash::FxHashMap;
 
-use super::BroadcastSender;
+use super::Distributor;
+use super::handshake::{FinishedHandshake, HelloId, VerifiedTicket};
 use super::membership::collect_leaves;
-use crate::broadcast::handshake::{FinishedHandshake, HelloId, VerifiedTicket};
-use crate::broadcast::schedule::VALIDITY;
-use crate::broadcast::sessions::{Session, SessionTable};
+use super::sessions::{Session, SessionTable};
+use crate::broadcast::limits::{FRESHNESS_WINDOW, VALIDITY};
 use crate::broadcast::signal::{EarlierRun, PublisherMessage};
-use crate::broadcast::subscription::FRESHNESS_WINDOW;
 
 /// The longest wait of a reply for the other devices. It is shorter than the retry interval of a hello.
 const MAX_PING_TIMEOUT: Duration = Duration::from_millis(600);
@@ -109,13 +107,7 @@ fn iter_awaited_sessions<'a>(
     iter_silent_sessions(sessions, ticket, since).filter(|session| session.exit_reported_at.is_none())
 }
 
-impl BroadcastSender {
-    /// Signs the current timestamp for `nonce`. Any session may use the proof, so none counts as exited for its silence.
-    pub fn sign_clock_proof(&mut self, now: Now, nonce: ClockNonce) -> ClockProof {
-        self.sessions.last_proof_at = now.instant;
-        ClockProof::sign(&self.header, &self.identity, nonce, self.schedule.sealer.get_timestamp_ms(now.instant))
-    }
-
+impl Distributor {
     /// Records the end of `session`, which has been removed from the table.
     pub(super) fn record_ended_session(&mut self, now: Instant, session: &Session) {
         if self.sessions.iter_device(&session.ticket).any(|other| other.challenged_at >= session.challenged_at) {
@@ -184,8 +176,7 @@ impl BroadcastSender {
             )
             .max();
         // An earlier run ended before this one sent its hello.
-        handshake.first_timestamp_ms =
-            Some(latest_end.map_or(0, |end| self.schedule.sealer.get_timestamp_ms(end.min(started_at)) + 1));
+        handshake.first_timestamp_ms = Some(latest_end.map_or(0, |end| self.get_timestamp_ms(end.min(started_at)) + 1));
         self.finished_handshakes.push_front((hello_id, handshake));
     }
 

@@ -7,8 +7,8 @@ use blindrelay_proto::key_update::{LEAF_INDEX_BITS, NodeName, UpdateBody, Wrappe
 use blindrelay_proto::{Entropy, Identity, KeyUpdate};
 use zeroize::Zeroize;
 
-use super::signal::{COMMITMENT_CONTEXT, encode_commitment};
 use crate::audit::{Auditor, Scope, SecretName};
+use crate::broadcast::signal::{COMMITMENT_CONTEXT, encode_commitment};
 use crate::wrap::{SecretKey, wrap_key};
 
 /// The most nodes that one commit changes. At up to 97 bytes each, an update stays below 4 MB.

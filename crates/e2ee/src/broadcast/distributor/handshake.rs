@@ -6,7 +6,7 @@ use blindrelay_proto::{
     VerifyingKey, codec,
 };
 
-use super::signal::{EarlierRun, JoinRequest, Refusal, ViewerSignal, derive_leaf_key, encode_prologue};
+use crate::broadcast::signal::{EarlierRun, JoinRequest, Refusal, ViewerSignal, derive_leaf_key, encode_prologue};
 use crate::channel::SignalChannel;
 use crate::wrap::SecretKey;
 
@@ -25,7 +25,7 @@ pub struct HandshakeJob {
     pub(super) entropy: Entropy,
 }
 
-/// The outcome of a [`HandshakeJob`], for [`handle_job_result`](super::BroadcastSender::handle_job_result).
+/// The outcome of a [`HandshakeJob`], for [`handle_job_result`](super::Distributor::handle_job_result).
 pub struct HandshakeResult {
     pub(super) hello_id: HelloId,
     /// `None` if the message was not authentic.

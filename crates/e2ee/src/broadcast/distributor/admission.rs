@@ -7,12 +7,12 @@ use blindrelay_proto::key_update::NodeName;
 use blindrelay_proto::{Instant, KeyCursor, Now, Route, Serial, SubscriberId, Trust, codec};
 use bytes::Bytes;
 
-use super::{BroadcastSender, SenderEvent};
+use super::Distributor;
+use super::handshake::{FinishedHandshake, HandshakeJob, HandshakeResult, HelloId, VerifiedTicket};
+use super::hello_table::HelloState;
+use super::sessions::Session;
 use crate::audit::SecretName;
-use crate::broadcast::handshake::{FinishedHandshake, HandshakeJob, HandshakeResult, HelloId, VerifiedTicket};
-use crate::broadcast::hello_table::HelloState;
-use crate::broadcast::sessions::Session;
-use crate::broadcast::signal::{EarlierRun, Grant, PublisherSignal, Refusal, Verdict};
+use crate::broadcast::signal::{EarlierRun, Grant, GrantedKeys, PublisherSignal, Refusal, Verdict};
 use crate::output::SignalError;
 use crate::wrap::SecretKey;
 
@@ -24,7 +24,15 @@ const MAX_HELLO_LENGTH: usize = 1024;
 /// Hellos that wait less than this are not considered queued.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(150);
 
-impl BroadcastSender {
+/// Describes a viewer that is about to get its grant.
+pub struct Admission {
+    /// Since when the viewer's device has been a member, if it handshakes again.
+    pub member_since: Option<Instant>,
+    /// Whether an earlier run of the viewer may have accepted every keyframe so far.
+    pub may_refuse_keyframe: bool,
+}
+
+impl Distributor {
     /// Queues `hello`, a whole encoded signal, or answers it as before if it is a duplicate.
     pub(super) fn handle_hello(&mut self, now: Now, route: Route, hello: &[u8]) -> Result<(), SignalError> {
         if hello.len() > MAX_HELLO_LENGTH {
@@ -71,7 +79,7 @@ impl BroadcastSender {
             hello_id,
             hello,
             wall,
-            header: self.header(),
+            header: self.header.clone(),
             identity: self.identity.clone(),
             trust: trust.clone(),
             entropy: self.entropy.fork(),
@@ -90,16 +98,15 @@ impl BroadcastSender {
     }
 
     /// Admits or refuses the viewer of the oldest finished job, and returns the reply with its route.
-    /// Call it only while the uplink has room, so that the queue stays where duplicates are recognized.
-    ///
-    /// `is_covered` returns whether roster views cover a ticket's subscriber and serial. Until then the job waits.
-    pub fn poll_reply(
+    /// The job waits until `is_covered` holds for its ticket. `grant_keys` supplies the published secrets of a grant.
+    pub(in crate::broadcast) fn poll_reply(
         &mut self,
         now: Now,
         mut is_covered: impl FnMut(SubscriberId, Serial) -> bool,
+        mut grant_keys: impl FnMut(Admission) -> GrantedKeys,
     ) -> Option<(Route, Bytes)> {
         // A ticket may have been removed since a stale view, so its handshake waits like the frames do.
-        while self.generation > 0 && self.schedule.is_view_fresh(now.instant) && self.tree.can_insert() {
+        while self.generation > 0 && self.is_view_fresh(now.instant) && self.tree.can_insert() {
             let ticket = self.finished_handshakes.front()?.1.ticket.and_then(|ticket| self.check_ticket(now, ticket));
             if ticket.is_ok_and(|ticket| !is_covered(ticket.subscriber, ticket.serial)) {
                 return None;
@@ -116,7 +123,7 @@ impl BroadcastSender {
             let (hello_id, handshake) = self.finished_handshakes.pop_front()?;
             let Some(route) = self.hellos.finish_running(&hello_id) else { continue };
             let handshake = FinishedHandshake { ticket, ..*handshake };
-            if let Some(reply) = self.answer_handshake(now.instant, hello_id, &route, handshake) {
+            if let Some(reply) = self.answer_handshake(now.instant, hello_id, &route, handshake, &mut grant_keys) {
                 return Some((route, reply));
             }
         }
@@ -145,6 +152,7 @@ impl BroadcastSender {
         hello_id: HelloId,
         route: &Route,
         handshake: FinishedHandshake,
+        grant_keys: impl FnOnce(Admission) -> GrantedKeys,
     ) -> Option<Bytes> {
         let FinishedHandshake { reply, mut channel, leaf_key, ticket, first_timestamp_ms } = handshake;
         if let Ok(ticket) = ticket
@@ -153,10 +161,10 @@ impl BroadcastSender {
             self.output.counters.increment("unconfirmed_sessions_full");
             self.evict(now, self.sessions.find_earlier_attempt(&ticket)?, None);
         }
-        let verdict: Verdict =
-            ticket.map(|ticket| self.create_grant(now, &ticket, &leaf_key, first_timestamp_ms.unwrap_or(0)));
-        channel.log_keys(&self.schedule.sealer.auditor);
-        let sealed = channel.seal(self.schedule.sealer.get_timestamp_ms(now), &verdict, &self.schedule.sealer.auditor);
+        let verdict: Verdict = ticket
+            .map(|ticket| self.create_grant(now, &ticket, &leaf_key, first_timestamp_ms.unwrap_or(0), grant_keys));
+        channel.log_keys(&self.auditor);
+        let sealed = channel.seal(self.get_timestamp_ms(now), &verdict, &self.auditor);
         let reply = Bytes::from(codec::encode(&PublisherSignal::Reply { handshake: &reply, sealed: &sealed }));
         match ticket.and_then(|ticket| Ok((ticket, verdict?.cursor.leaf))) {
             Ok((ticket, leaf)) => {
@@ -188,26 +196,23 @@ impl BroadcastSender {
         ticket: &VerifiedTicket,
         leaf_key: &SecretKey,
         first_timestamp_ms: u64,
+        grant_keys: impl FnOnce(Admission) -> GrantedKeys,
     ) -> Grant {
         let leaf = self.tree.insert(leaf_key);
         let next_generation = self.generation + 1;
         let name = SecretName::Tree { node: NodeName::on_path(leaf, 0), generation: next_generation };
-        self.schedule.sealer.auditor.log_secret(name, &**leaf_key);
+        self.auditor.log_secret(name, &**leaf_key);
         self.admission_count += 1;
-        if self.schedule.poll_keyframe_request(now) {
-            self.output.push_event(SenderEvent::KeyframeRequested);
-        } else if first_timestamp_ms > 0 || matches!(ticket.earlier_run, EarlierRun::Known | EarlierRun::Exited { .. })
-        {
-            self.schedule.defer_keyframe_request();
-        }
+        let may_refuse_keyframe =
+            first_timestamp_ms > 0 || matches!(ticket.earlier_run, EarlierRun::Known | EarlierRun::Exited { .. });
         let member_since = (now < self.started_at + REJOIN_PERIOD)
             .then_some(self.started_at)
             .or_else(|| self.sessions.find_device(ticket).map(|session| session.admitted_at));
         Grant {
             cursor: KeyCursor { incarnation: self.header.incarnation.number, leaf, next_generation },
-            timestamp_ms: self.schedule.sealer.get_timestamp_ms(now),
+            timestamp_ms: self.get_timestamp_ms(now),
             first_timestamp_ms,
-            epochs: self.schedule.collect_epochs(now, member_since),
+            epochs: grant_keys(Admission { member_since, may_refuse_keyframe }),
         }
     }
 

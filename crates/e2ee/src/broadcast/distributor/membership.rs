@@ -5,10 +5,10 @@ use std::time::Duration;
 use blindrelay_proto::{Instant, Now, Route, Serial, SubscriberId, VerifyingKey, codec};
 use bytes::Bytes;
 
-use super::BroadcastSender;
-use crate::broadcast::handshake::{FinishedHandshake, HelloId, VerifiedTicket};
-use crate::broadcast::hello_table::HelloState;
-use crate::broadcast::sessions::{MAX_TICKET_SESSION_COUNT, Session};
+use super::Distributor;
+use super::handshake::{FinishedHandshake, HelloId, VerifiedTicket};
+use super::hello_table::HelloState;
+use super::sessions::{MAX_TICKET_SESSION_COUNT, Session};
 use crate::broadcast::signal::{PublisherMessage, PublisherSignal, Refusal, ViewerMessage};
 use crate::output::SignalError;
 
@@ -30,7 +30,7 @@ pub struct ProbeRound {
     handshakes: Vec<(HelloId, Box<FinishedHandshake>)>,
 }
 
-impl BroadcastSender {
+impl Distributor {
     /// Merges revoked serials. A new one evicts the sessions of the tickets that it voids.
     ///
     /// Pass the revocations of a roster reply before the view time that the reply completes.
@@ -94,7 +94,7 @@ impl BroadcastSender {
         if let Some(HelloState::Answered { reply, .. }) = self.hellos.get_state(&session.hello_id) {
             *reply = None;
         }
-        let timestamp_ms = self.schedule.sealer.get_timestamp_ms(now);
+        let timestamp_ms = self.get_timestamp_ms(now);
         self.send_message(now, leaf, &PublisherMessage::Response { nonce, timestamp_ms });
         if !was_confirmed {
             self.relay_wait.record_confirmation(now, ticket.subscriber);
@@ -198,7 +198,7 @@ impl BroadcastSender {
             self.record_ended_session(now, &session);
             self.release_answered_handshakes(session.ticket.subscriber);
             self.tree.remove(leaf);
-            self.freeze_generations();
+            self.has_eviction = true;
         }
     }
 
@@ -221,9 +221,9 @@ impl BroadcastSender {
 
     /// Returns the route of the session `leaf`, and the encoded signal with `message`.
     fn seal_message(&mut self, now: Instant, leaf: u32, message: &PublisherMessage) -> Option<(Route, Bytes)> {
+        let timestamp_ms = self.get_timestamp_ms(now);
         let session = self.sessions.get_mut(leaf)?;
-        let timestamp_ms = self.schedule.sealer.get_timestamp_ms(now);
-        let sealed = session.channel.seal(timestamp_ms, message, &self.schedule.sealer.auditor);
+        let sealed = session.channel.seal(timestamp_ms, message, &self.auditor);
         Some((session.route.clone(), codec::encode(&PublisherSignal::Session(&sealed)).into()))
     }
 }
