@@ -14,12 +14,16 @@ mod publish;
 #[path = "../../client/examples/watch.rs"]
 mod watch;
 
-use blindrelay_client::admin::{AdminError, ClusterStatus, RelayReport, RosterReport};
+use blindrelay_client::admin::{
+    AdminError, ChannelAdmin, ChannelError, ClusterStatus, IssueKind, RelayReport, RosterReport, Subscriber,
+    SyncPolicy, TicketSink, apply_issue, apply_plan, apply_removal, list_subscribers, plan_import, plan_issue,
+    plan_removal, plan_sync,
+};
 use blindrelay_client::low_level::e2ee::{HandshakeJob, HandshakeResult};
 use blindrelay_client::node::PublisherNode;
 use blindrelay_client::{
     Admin, Bytes, Counters, Error, Frame, FrameDescription, Now, OutgoingFrame, Position, Publisher, PublisherStatus,
-    ReceivedFrame, Rendition, SenderStats, StreamId, Track, Trust, Viewer, ViewerEvent,
+    ReceivedFrame, Rendition, SenderStats, StreamId, Track, Trust, UnixTime, Viewer, ViewerEvent,
 };
 
 async fn name_publisher_types(publisher: &Publisher) -> Result<(SenderStats, PublisherStatus, Trust), Error> {
@@ -41,6 +45,24 @@ async fn name_admin_types(admin: &Admin) -> Result<(Vec<RelayReport>, Vec<Roster
     let channel: StreamId = admin.get_channel("briefing");
     let ClusterStatus { relays, roster } = admin.get_status(Some(channel)).await?;
     Ok((relays, roster))
+}
+
+/// A server runs these operations on any of its threads.
+fn create_channel_future(
+    channel: &ChannelAdmin<'_>,
+    member: &Subscriber,
+    expiry: UnixTime,
+    sink: impl TicketSink + Clone,
+) -> impl Future<Output = Result<(), ChannelError>> + Send {
+    let members = [member];
+    async move {
+        let plan = plan_sync(channel, &members, SyncPolicy::default()).await?;
+        apply_plan(channel, &plan, expiry, sink.clone()).await?;
+        plan_import(channel, &members, false).await?;
+        apply_issue(channel, &plan_issue(channel, member, IssueKind::Reissue).await?, expiry, sink).await?;
+        apply_removal(channel, &plan_removal(channel, vec![member.name.clone()], false).await?).await?;
+        list_subscribers(channel).await.map(drop)
+    }
 }
 
 fn name_driver_types(node: &mut PublisherNode, now: Now) -> Option<()> {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::admin::Subscriber;
+use blindrelay_client::admin::{IssueKind, Subscriber};
 use blindrelay_gateway::{Gateway, GatewayConfig, Limits};
 use blindrelay_net::{Socket, get_now};
 use blindrelay_proto::{Contact, Entropy, Identity, NodeEndpoint, RelayEntry, Role, RosterEntry, Trust};
@@ -148,8 +148,8 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
     };
     let mut ticket = SecretDestination::new(Some(TICKET_PATH.into()))?;
     let subscriber = Subscriber { name: SUBSCRIBER_NAME.to_owned(), public_key: None };
-    let issuer = Issuer::open(context, &options).await?;
-    issuer.deliver_ticket(context, &subscriber, false, |text| ticket.stage(text)).await?;
+    let issuer = Issuer::open(context, &options)?;
+    issuer.deliver_ticket(context, &subscriber, IssueKind::First, || Ok(|text| ticket.stage(text))).await?;
     ticket.commit_file()?;
 
     let options = ReporterOptions { credential: "reporter.key".into(), invites: None };

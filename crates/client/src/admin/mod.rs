@@ -1,7 +1,11 @@
 //! Administration: issuing tickets, removing subscribers, monitoring nodes and distributing manifests.
+//!
+//! [`Admin`] has the roster's operations. A [`ChannelAdmin`] adds a subscriber list in a [`ListStore`], with which
+//! [`plan_sync`], [`plan_import`], [`plan_issue`] and [`plan_removal`] survive interruptions and the roster's data loss.
 
 mod aliases;
 mod auxiliary;
+mod channel;
 mod registers;
 mod relay_probe;
 mod roster;
@@ -26,6 +30,20 @@ use zeroize::Zeroizing;
 
 use self::aliases::Aliases;
 pub use self::auxiliary::Renewal;
+pub use self::channel::apply::apply_plan;
+pub use self::channel::error::{ChannelError, Outcome};
+pub use self::channel::issue::{TicketSink, apply_issue};
+pub use self::channel::issue_plan::{IssueKind, IssuePlan, plan_import, plan_issue};
+pub use self::channel::list_file::ListFile;
+pub use self::channel::listing::{list_subscribers, list_subscribers_offline};
+pub use self::channel::observer::{Observer, Phase, ProgressCallback, Warning};
+pub use self::channel::removal::{RemovalPlan, apply_removal, plan_removal};
+pub use self::channel::rollback::count_lost_removals;
+pub use self::channel::session::ChannelAdmin;
+pub use self::channel::standing::Standing;
+pub use self::channel::store::{ListStore, StoredList, UpdateOptions};
+pub use self::channel::sync_plan::{SyncChanges, SyncPlan, SyncPolicy, plan_sync};
+pub use self::channel::validity::{EntryState, ListedState};
 pub use self::relay_probe::RelayReport;
 use self::relay_probe::{ProbeConfig, RelayProbe};
 use self::roster::RosterClient;

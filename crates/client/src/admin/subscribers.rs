@@ -261,7 +261,7 @@ impl Admin {
         Ok(issued.tickets)
     }
 
-    fn get_signing_key(&self) -> &VerifyingKey {
+    pub(super) fn get_signing_key(&self) -> &VerifyingKey {
         &self.signer.credential.get_unverified().identity.signing
     }
 }

@@ -4,15 +4,13 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use blindrelay_proto::id::normalize_name;
-use blindrelay_proto::{
-    Credential, InviteId, PublicIdentity, Serial, StreamId, SubscriberId, UnixTime, VerifyingKey, codec,
-};
+use blindrelay_proto::{Credential, InviteId, PublicIdentity, Serial, StreamId, SubscriberId, UnixTime, VerifyingKey};
 use blindrelay_roster::{Register, SubscriberState};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::invite_revocations::has_revocation;
-use super::{FileError, FormatError, Kind, Record, load_record, resolve_link};
+use super::{FileError, Kind, Record, load_record, resolve_link};
 use crate::names::{normalize_channel_name, normalize_subscriber_name};
 
 /// The credentials that an organization has issued, so that one can be revoked after its file is lost.
@@ -55,43 +53,6 @@ pub struct SubscriberList {
     pub gap_serial: Serial,
     /// The signing keys of the administrators who issued the listed tickets.
     pub issuers: Vec<VerifyingKey>,
-}
-
-/// The expiry, whether the subscriber was removed, and the subscriber's own key.
-type SubscriberEntryVersion1 = (UnixTime, bool, Option<PublicIdentity>);
-/// The fields of [`SubscriberEntry`] up to `spellings`.
-type SubscriberEntryVersion2 = (Option<UnixTime>, bool, bool, Option<PublicIdentity>, Vec<String>);
-
-impl Record for SubscriberList {
-    const KIND: Kind = Kind::SubscriberList;
-
-    fn decode_body(_kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
-        if version > 2 {
-            return Ok(codec::decode(body)?);
-        }
-        if version == 2 {
-            let (organization, channel_name, entries): (_, _, Vec<(String, SubscriberEntryVersion2)>) =
-                codec::decode(body)?;
-            let entries =
-                entries.into_iter().map(|(name, (expiry, is_removed, is_undelivered, public_key, spellings))| {
-                    let defaults = SubscriberEntry::default();
-                    (name, SubscriberEntry { expiry, is_removed, is_undelivered, public_key, spellings, ..defaults })
-                });
-            return Ok(Self { entries: entries.collect(), ..Self::new(organization, channel_name) });
-        }
-        let (organization, channel_name, entries): (_, _, Vec<(String, SubscriberEntryVersion1)>) =
-            codec::decode(body)?;
-        let mut list = Self::new(organization, channel_name);
-        // Version 1 has an entry for each spelling of a name. The subscriber is removed only if all of them are.
-        for (name, (expiry, is_removed, public_key)) in entries {
-            let is_first_spelling = list.find_entry(&name).is_none();
-            let entry = list.insert_entry(&name);
-            entry.is_removed = is_removed && (is_first_spelling || entry.is_removed);
-            entry.expiry = entry.expiry.max(Some(expiry));
-            entry.public_key = entry.public_key.or(public_key);
-        }
-        Ok(list)
-    }
 }
 
 impl SubscriberList {

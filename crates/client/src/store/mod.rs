@@ -18,6 +18,7 @@ mod envelope;
 mod file;
 mod invite_revocations;
 mod keys;
+mod list_formats;
 mod lists;
 mod manifest;
 mod staging;

@@ -12,9 +12,9 @@ use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinitio
 use serde::de::DeserializeOwned;
 
 use super::commit_marker::{CommitMarker, MarkerFiles};
-use super::migration::{create_suspensions, take_version_1_records};
+use super::migration::{add_empty_positions, create_suspensions, take_version_1_records};
 use super::{LogEntry, Records};
-use crate::message::{Provenance, StoredPosition};
+use crate::message::Provenance;
 
 const FORMAT_VERSION: u64 = 3;
 const VERSION_KEY: &str = "version";
@@ -244,7 +244,7 @@ fn open_database(path: &Path) -> Result<(Database, Option<CommitMarker>), Storag
     let stored_version = transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?.map(|old| old.value());
     match stored_version {
         Some(FORMAT_VERSION) => {}
-        Some(2) => add_empty_positions(&transaction)?,
+        Some(2) => add_empty_positions(&mut transaction.open_table(HEADER)?)?,
         Some(1) => write_records(&transaction, &take_version_1_records(&transaction)?)?,
         Some(version) => return Err(StorageError::UnsupportedVersion(version)),
         None => return Err(StorageError::Malformed),
@@ -257,15 +257,6 @@ fn open_database(path: &Path) -> Result<(Database, Option<CommitMarker>), Storag
     transaction.commit()?;
     sync_directory_entry(path)?;
     Ok((database, marker))
-}
-
-/// Migrates the header of format version 2, which lacks its last field.
-fn add_empty_positions(transaction: &WriteTransaction) -> Result<(), StorageError> {
-    let mut table = transaction.open_table(HEADER)?;
-    let mut header = table.get(())?.ok_or(StorageError::Malformed)?.value().to_vec();
-    header.extend(encode(&Vec::<StoredPosition>::new()));
-    table.insert((), header.as_slice())?;
-    Ok(())
 }
 
 fn write_records(transaction: &WriteTransaction, records: &Records) -> Result<(), StorageError> {

@@ -1,13 +1,13 @@
-//! Reads format version 1, which appended removals in chunks and recorded no issues.
+//! Migrates format versions 1 and 2. Version 1 appended removals in chunks and recorded no issues.
 
 use std::collections::BTreeMap;
 
-use blindrelay_proto::codec::decode;
+use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::{DecodeError, Serial, StreamId};
-use redb::{ReadableTable, TableDefinition, WriteTransaction};
+use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
 
 use super::{LogEntry, Records, StorageError};
-use crate::message::Revocation;
+use crate::message::{Revocation, StoredPosition};
 use crate::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, Register, SubscriberState, SuspensionState};
 
 /// Chunk number to an encoded channel and list of revocations.
@@ -27,6 +27,14 @@ pub fn take_version_1_records(transaction: &WriteTransaction) -> Result<Records,
     }
     transaction.delete_table(REVOCATIONS)?;
     Ok(Records::from_registers(registers))
+}
+
+/// Migrates the header of format version 2, which lacks its last field.
+pub fn add_empty_positions(table: &mut Table<'_, (), &'static [u8]>) -> Result<(), StorageError> {
+    let mut header = table.get(())?.ok_or(StorageError::Malformed)?.value().to_vec();
+    header.extend(encode(&Vec::<StoredPosition>::new()));
+    table.insert((), header.as_slice())?;
+    Ok(())
 }
 
 /// Returns the write that suspends the next serial of every removal in `stored` that format version 1 left undecided.

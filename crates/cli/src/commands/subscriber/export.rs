@@ -3,11 +3,16 @@
 use std::path::Path;
 
 use anyhow::Result;
-use blindrelay_client::store::{StagedFile, read_text};
+use blindrelay_client::admin::{ChannelError, Subscriber, TicketSink};
+use blindrelay_client::store::{StagedFile, TicketFile, read_text};
+use blindrelay_net::job_pool::map_in_parallel;
 use clap::Args;
 use serde_json::json;
+use url::Url;
 use zeroize::Zeroizing;
 
+use super::format_ticket;
+use super::messages::wrap_sink_error;
 use crate::context::{Context, check_absent};
 use crate::failure::failure;
 use crate::input::spreadsheet::{Member, ReadOptions, RowFilter, Spreadsheet, parse_spreadsheet};
@@ -93,30 +98,27 @@ fn warn_unused_exclusions(context: &Context, path: &Path, spreadsheet: &Spreadsh
     }
 }
 
-/// A new CSV file with the columns `email`, `ticket` and the other columns of an export.
-pub struct TicketTable {
-    file: StagedFile,
-    other_column_count: usize,
+pub fn list_subscribers(spreadsheet: &Spreadsheet) -> Vec<&Subscriber> {
+    spreadsheet.members.iter().map(|member| &member.subscriber).collect()
 }
 
-impl TicketTable {
+/// A new CSV file with the columns `email`, `ticket` and the other columns of an export.
+pub struct TicketTable<'a> {
+    file: StagedFile,
+    spreadsheet: &'a Spreadsheet,
+    player_url: Option<&'a Url>,
+}
+
+impl<'a> TicketTable<'a> {
     /// Fails if `path` exists or cannot be created.
-    pub fn new(path: &Path, other_headings: &[String]) -> Result<Self> {
+    pub fn new(path: &Path, spreadsheet: &'a Spreadsheet, player_url: Option<&'a Url>) -> Result<Self> {
         check_absent(path)?;
-        let mut table = Self { file: StagedFile::new(path)?, other_column_count: other_headings.len() };
+        let mut table = Self { file: StagedFile::new(path)?, spreadsheet, player_url };
         table.append_rows(&[["email", "ticket"]
             .into_iter()
-            .chain(other_headings.iter().map(String::as_str))
+            .chain(spreadsheet.other_headings.iter().map(String::as_str))
             .collect()])?;
         Ok(table)
-    }
-
-    pub fn append_tickets<'a>(&mut self, tickets: impl Iterator<Item = (&'a Member, &'a str)>) -> Result<()> {
-        let list_cells = |(member, ticket): (&'a Member, &'a str)| {
-            let other_cells = member.other_cells.iter().chain(std::iter::repeat("")).take(self.other_column_count);
-            [&member.subscriber.name, ticket].into_iter().chain(other_cells).collect()
-        };
-        self.append_rows(&tickets.map(list_cells).collect::<Vec<_>>())
     }
 
     fn append_rows(&mut self, rows: &[Vec<&str>]) -> Result<()> {
@@ -132,8 +134,21 @@ impl TicketTable {
         drop(writer);
         Ok(self.file.append(&bytes)?)
     }
+}
 
-    pub fn commit(self) -> Result<()> {
+impl TicketSink for TicketTable<'_> {
+    fn append_tickets(&mut self, tickets: &[(usize, &TicketFile)]) -> Result<(), ChannelError> {
+        let Spreadsheet { members, other_headings, .. } = self.spreadsheet;
+        let texts = map_in_parallel(tickets, |(_, ticket)| format_ticket(ticket, self.player_url));
+        let rows = tickets.iter().zip(&texts).map(|((index, _), text)| {
+            let member = &members[*index];
+            let other_cells = member.other_cells.iter().chain(std::iter::repeat("")).take(other_headings.len());
+            [member.subscriber.name.as_str(), text].into_iter().chain(other_cells).collect()
+        });
+        self.append_rows(&rows.collect::<Vec<_>>()).map_err(wrap_sink_error)
+    }
+
+    fn commit(self) -> Result<(), ChannelError> {
         Ok(self.file.create()?)
     }
 }

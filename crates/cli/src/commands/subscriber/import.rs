@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use blindrelay_client::admin::{apply_issue, plan_import};
 use clap::Args;
 use serde_json::json;
 
 use super::TicketOptions;
-use super::export::{RowOptions, TicketTable};
+use super::export::{RowOptions, TicketTable, list_subscribers};
 use super::issue::Issuer;
-use super::store::Standing;
+use super::messages::convert_error;
 use crate::context::Context;
 use crate::expiry::format_time;
 use crate::output::format_count;
@@ -35,23 +36,18 @@ pub struct ImportOptions {
 
 pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Result<()> {
     let spreadsheet = options.rows.load_members(context, &options.file, options.ignore_status)?;
-    let issuer = Issuer::open(context, &options.ticket).await?;
-    let table = TicketTable::new(&options.output, &spreadsheet.other_headings)?;
+    let issuer = Issuer::open(context, &options.ticket)?;
+    let channel = issuer.open_channel(context)?;
+    let explain_error = |error| convert_error(error, channel.list());
+    channel.require_list().map_err(explain_error)?;
+    let table = TicketTable::new(&options.output, &spreadsheet, options.ticket.link.as_ref())?;
 
-    let names: Vec<_> = spreadsheet.members.iter().map(|member| &member.subscriber).collect();
-    let mut issued = Vec::new();
-    let mut removed = Vec::new();
-    let mut existing_count = 0;
-    for (member, standing) in spreadsheet.members.iter().zip(issuer.read_standings(&names).await?) {
-        match standing {
-            _ if standing.requires_readmission() => removed.push(member),
-            Standing::Active if !options.reissue => existing_count += 1,
-            _ => issued.push(member),
-        }
-    }
-    let skipped = issuer.write_tickets(context, table, &issued, &[]).await?;
-    let issued_count = issued.len() - skipped.len();
-    let removed_names: Vec<_> = removed.iter().chain(&skipped).map(|member| &member.subscriber.name).collect();
+    let members = list_subscribers(&spreadsheet);
+    let plan = plan_import(&channel, &members, options.reissue).await.map_err(explain_error)?;
+    let skipped_names = apply_issue(&channel, &plan, issuer.expiry, table).await.map_err(explain_error)?;
+    issuer.session.store_manifest(context);
+    let (existing_count, removed_names) = (plan.existing_count, [plan.removed_names, skipped_names].concat());
+    let issued_count = members.len() - existing_count - removed_names.len();
 
     let expiry = format_time(issuer.expiry);
     let value = json!({

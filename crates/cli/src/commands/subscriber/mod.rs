@@ -1,27 +1,28 @@
 //! `subscriber`: the arguments of the commands that issue tickets and remove subscribers.
 //!
-//! The roster decides who is a subscriber. The local list supplies names, detects typos and restores lost records.
+//! [`blindrelay_client::admin`] plans and applies each change. These modules add the files, prompts and output.
 
 mod export;
 mod import;
 pub mod issue;
 mod list;
-mod records;
+mod list_paths;
+mod messages;
 mod remove;
 pub mod rollback;
 pub mod store;
-mod suspensions;
 mod sync;
-mod validity;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::store::Record;
+use blindrelay_client::admin::IssueKind;
+use blindrelay_client::store::{Record, TicketFile};
 use blindrelay_proto::PublicIdentity;
 use clap::{Args, Subcommand};
 use url::Url;
+use zeroize::Zeroizing;
 
 use crate::context::{AdminOptions, Context, block_on};
 use crate::expiry::parse_duration;
@@ -117,11 +118,26 @@ impl SubscriberCommand {
         match self {
             Self::Import(options) => block_on(import::import_subscribers(context, options)),
             Self::Sync(options) => block_on(sync::synchronize_subscribers(context, options)),
-            Self::Add { options, reissue } => block_on(issue::add_subscriber(context, options, reissue)),
-            Self::Readmit(options) => block_on(issue::readmit_subscriber(context, options)),
+            Self::Add { options, reissue } => block_on(issue::issue_ticket(
+                context,
+                options,
+                if reissue { IssueKind::Reissue } else { IssueKind::First },
+            )),
+            Self::Readmit(options) => block_on(issue::issue_ticket(context, options, IssueKind::Readmission)),
             Self::Remove(options) => block_on(remove::remove_subscribers(context, options)),
             Self::List(options) => block_on(list::list_subscribers(context, options)),
         }
+    }
+}
+
+/// Returns the ticket's text, in the fragment of `player_url` if that is set. Browsers send no fragment to a server.
+///
+/// A ticket for the subscriber's own key does not play in a browser, so it gets no link.
+fn format_ticket(ticket: &TicketFile, player_url: Option<&Url>) -> Zeroizing<String> {
+    let text = ticket.to_text();
+    match player_url.filter(|_| ticket.identity.is_some()) {
+        Some(url) => Zeroizing::new([url.as_str(), "#", &text].concat()),
+        None => text,
     }
 }
 

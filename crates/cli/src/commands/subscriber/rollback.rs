@@ -1,58 +1,9 @@
-//! Finds the removals of a subscriber list that the roster has lost, and restores those since the last accepted loss.
+//! Reports the removals of a subscriber list that the roster has lost.
 
-use std::collections::HashSet;
-
-use anyhow::Result;
-use blindrelay_client::admin::{Admin, Register, SubscriberState};
+pub use blindrelay_client::admin::count_lost_removals;
 use blindrelay_client::store::SubscriberList;
-use blindrelay_proto::SubscriberId;
 
-use super::records::Comparison;
-use super::store::{Standing, add_spellings};
-use crate::context::Context;
 use crate::output::format_count;
-
-/// Returns the registers of `list` whose revoked serial the roster lacks, whether or not the loss was accepted.
-async fn find_lost_registers(admin: &Admin, list: &SubscriberList) -> Result<Vec<(SubscriberId, Register)>> {
-    if list.registers.is_empty() {
-        return Ok(Vec::new());
-    }
-    let gap_serial = admin.read_gap_serial().await?;
-    // After an accepted loss, `sync` does not restore the suspension of a serial that has since been revoked.
-    let subscribers = list.registers.iter().filter(|(id, _)| !id.is_suspension_key());
-    let keys = subscribers.map(|(id, register)| id.get_suspension_key(register.get_next_serial()));
-    let current_keys: HashSet<_> = keys.filter(|key| list.registers.contains_key(key)).collect();
-    let listed = list.registers.iter().filter(|(id, register)| {
-        !id.is_suspension_key() || current_keys.contains(id) || register.revoked_serial >= gap_serial
-    });
-    let stored = admin.read_registers(list.get_channel(), listed.clone().map(|(id, _)| *id).collect()).await?;
-    let lost = listed.zip(stored).filter(|((_, listed), stored)| listed.revoked_serial > stored.revoked_serial);
-    let create_entry = |((id, listed), _): ((&SubscriberId, &Register), _)| match listed.state {
-        // Only another directory's list can tell whether a readmission followed.
-        SubscriberState::Removed => (*id, Register { state: SubscriberState::Unknown, ..*listed }),
-        _ => (*id, *listed),
-    };
-    Ok(lost.map(create_entry).collect())
-}
-
-/// Counts the result of [`find_lost_registers`], or else the lost removals that `list` records without a serial.
-pub async fn count_lost_removals(admin: &Admin, list: &SubscriberList) -> Result<usize> {
-    if let count @ 1.. = find_lost_registers(admin, list).await?.len() {
-        return Ok(count);
-    }
-    add_spellings(admin, list);
-    let mut names = Vec::new();
-    for (name, _) in list.entries.iter().filter(|(_, entry)| entry.is_removed) {
-        if !list.registers.contains_key(&admin.list_pseudonyms(name)?[0]) {
-            names.push(name);
-        }
-    }
-    if names.is_empty() {
-        return Ok(0);
-    }
-    let records = Comparison::read_records(admin, list, &names).await?.records;
-    Ok(records.iter().filter(|record| record.standing == Standing::RemovalLost).count())
-}
 
 /// Describes the loss of `removal_count` removals of `list`, with the remedy.
 pub fn describe_rollback(list: &SubscriberList, removal_count: usize) -> String {
@@ -62,20 +13,4 @@ pub fn describe_rollback(list: &SubscriberList, removal_count: usize) -> String 
         format_count(removal_count, "removal"),
         list.channel_name
     )
-}
-
-/// Writes the result of [`find_lost_registers`] to the roster, and warns if there is any. Removals from before an
-/// accepted loss are left to `sync`, which may have to repeat them.
-pub async fn restore_lost_registers(context: &Context, admin: &Admin, list: &SubscriberList) -> Result<()> {
-    let mut registers = find_lost_registers(admin, list).await?;
-    if !registers.is_empty() {
-        let gap_serial = admin.read_gap_serial().await?;
-        registers.retain(|(_, register)| register.revoked_serial >= gap_serial);
-    }
-    if !registers.is_empty() {
-        context.output.print_warning(describe_rollback(list, registers.len()));
-        admin.restore_registers(list.get_channel(), list.gap_serial, registers).await?;
-        context.output.print_warning("restored the removals that the local list records");
-    }
-    Ok(())
 }

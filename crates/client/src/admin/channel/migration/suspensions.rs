@@ -3,14 +3,13 @@
 //! A readmission and an import that lacked the removal left the same ticket and the same entry. So a list that shows
 //! a subscriber confirms nothing without the administrator, and a list that shows the removal disputes a confirmation.
 
-use anyhow::Result;
-use blindrelay_client::admin::SuspensionState::{self, Confirmed, Disputed, Lifted, Undecided};
-use blindrelay_client::admin::{Admin, Register, SubscriberState};
-use blindrelay_client::store::{SubscriberEntry, SubscriberList};
 use blindrelay_proto::{Serial, StreamId, SubscriberId};
 
-use super::records::{Repair, SubscriberRecord};
-use super::store::Standing;
+use crate::admin::SuspensionState::{self, Confirmed, Disputed, Lifted, Undecided};
+use crate::admin::channel::record::{Repair, SubscriberRecord};
+use crate::admin::channel::standing::Standing;
+use crate::admin::{Admin, AdminError, Register, SubscriberState};
+use crate::store::{SubscriberEntry, SubscriberList};
 
 /// The tickets of one pseudonym that have the next serial of `stored_register`.
 struct Suspension {
@@ -59,15 +58,6 @@ impl Suspension {
     }
 }
 
-/// Returns whether `list` records a suspension of any serial of `id` as disputed or lifted.
-pub fn has_listed_dispute(list: &SubscriberList, id: &SubscriberId) -> bool {
-    let mut registers =
-        list.registers.range(id.get_suspension_key(Serial(0))..=id.get_suspension_key(Serial(u32::MAX)));
-    registers.any(|(key, register)| {
-        key.is_suspension_key() && matches!(SuspensionState::from_register(*register), Some(Disputed | Lifted))
-    })
-}
-
 /// The suspensions among some [`SubscriberRecord`]s.
 #[derive(Default)]
 pub struct Suspensions {
@@ -110,7 +100,7 @@ impl Suspensions {
         admin: &Admin,
         list: &SubscriberList,
         records: &mut [SubscriberRecord],
-    ) -> Result<()> {
+    ) -> Result<(), AdminError> {
         for id in records.iter().flat_map(SubscriberRecord::iterate_ids) {
             let key = id.get_suspension_key(list.get_register(&id).get_next_serial());
             self.known_registers.extend(list.registers.get(&key).map(|register| (key, *register)));
@@ -151,9 +141,9 @@ impl Suspensions {
     }
 
     /// Returns those of `names`, which belong to the leading records, whose tickets are in `state` and can be confirmed.
-    pub fn list_confirmable_names<'a>(&self, names: &[&'a String], state: SuspensionState) -> Vec<&'a str> {
+    pub fn list_confirmable_names<'a>(&self, names: &[&'a str], state: SuspensionState) -> Vec<&'a str> {
         let confirmable = self.items.iter().filter(|item| item.is_confirmable() && item.state == state);
-        confirmable.filter_map(|item| Some(names.get(item.record_index)?.as_str())).collect()
+        confirmable.filter_map(|item| names.get(item.record_index).copied()).collect()
     }
 
     /// Confirms the tickets of those of the leading `records` whom the list shows as subscribers.
@@ -175,13 +165,13 @@ impl Suspensions {
     }
 
     /// Writes the states that have changed or that the roster has lost, and then the registers of the subscribers.
-    pub async fn write_decisions(&self, admin: &Admin, channel: StreamId) -> Result<()> {
+    pub async fn write_decisions(&self, admin: &Admin, channel: StreamId) -> Result<(), AdminError> {
         admin.restore_registers(channel, Serial(0), self.known_registers.clone()).await?;
         let changed = self.items.iter().filter(|item| item.state != item.stored_state);
         let tickets: Vec<_> =
             changed.map(|item| (item.id, item.stored_register.get_next_serial(), item.state)).collect();
         admin.write_suspensions(channel, &tickets).await?;
         let registers = self.items.iter().map(|item| (item.id, item.get_register())).collect();
-        Ok(admin.restore_registers(channel, Serial(0), registers).await?)
+        admin.restore_registers(channel, Serial(0), registers).await
     }
 }

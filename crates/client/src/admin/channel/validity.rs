@@ -2,29 +2,59 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
-use blindrelay_client::admin::{Admin, Renewal};
-use blindrelay_client::store::{SubscriberEntry, SubscriberList};
+use blindrelay_net::get_now;
 use blindrelay_proto::{Serial, Trust, UnixTime};
 
-use super::records::{Comparison, SubscriberRecord, UPGRADE_GAP_SERIAL};
-use super::store::Standing;
-use crate::expiry::is_expired;
+use self::ListedState::{Expired, IssuerRevoked, Unverified};
+use super::comparison::Comparison;
+use super::migration::{UPGRADE_GAP_SERIAL, get_migrated_expiry};
+use super::record::SubscriberRecord;
+use super::standing::Standing;
+use crate::admin::{Admin, AdminError, Renewal};
+use crate::store::{SubscriberEntry, SubscriberList};
 
-pub const EXPIRED: &str = "expired";
-const ISSUER_REVOKED: &str = "issuer-revoked";
-pub const UNVERIFIED: &str = "unverified";
+/// The state that a listing shows for a subscriber.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum ListedState {
+    /// The standing. [`Standing::Active`] means that a ticket is known to be valid.
+    Standing(Standing),
+    /// Every ticket has expired.
+    Expired,
+    /// Every ticket is from a revoked administrator.
+    IssuerRevoked,
+    /// No ticket is known to be valid, but one may be.
+    Unverified,
+    /// The roster lacks a readmission that the list shows.
+    ReadmissionLost,
+}
+
+impl ListedState {
+    /// Returns the state's name, such as `issuer-revoked`.
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Standing(standing) => standing.get_label(),
+            Self::Expired => "expired",
+            Self::IssuerRevoked => "issuer-revoked",
+            Self::Unverified => "unverified",
+            Self::ReadmissionLost => "readmission-lost",
+        }
+    }
+}
 
 /// What is known about one entry of the list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EntryState {
-    pub label: &'static str,
+    /// The subscriber's state.
+    pub state: ListedState,
+    /// The latest known expiry of a ticket.
     pub expiry: Option<UnixTime>,
     /// Whether an issue is known, and every known ticket is expired, void or unconfirmed.
     pub needs_renewal: bool,
 }
 
 /// Decides which tickets of a list are valid.
-pub struct TicketChecker<'a> {
+pub(super) struct TicketChecker<'a> {
     pub list: &'a SubscriberList,
     /// `None` if no manifest is available.
     pub trust: Option<&'a Trust>,
@@ -41,7 +71,7 @@ impl TicketChecker<'_> {
         renewal: Renewal,
     ) -> EntryState {
         if standing != Standing::Active {
-            return EntryState { label: standing.get_label(), expiry: entry.expiry, needs_renewal: false };
+            return EntryState { state: ListedState::Standing(standing), expiry: entry.expiry, needs_renewal: false };
         }
         let revoked_serial = record.map_or(Serial(0), |record| record.register.revoked_serial);
         let is_revoked =
@@ -56,40 +86,39 @@ impl TicketChecker<'_> {
             record.is_some_and(SubscriberRecord::has_revoked_serial) && recorded_expiry.is_none_or(is_expired);
         let may_be_renewed = renewal.unconfirmed_expiry.is_some_and(|time| !is_expired(time));
         let has_unexpired_ticket = expiry.is_some_and(|time| !is_expired(time));
-        let label = match expiry {
-            _ if has_unexpired_ticket && may_be_void => UNVERIFIED,
-            _ if has_unexpired_ticket => standing.get_label(),
-            _ if may_be_renewed || !are_all_tickets_known(entry, revoked_serial, self.gap_serial) => UNVERIFIED,
-            Some(_) => EXPIRED,
-            None => ISSUER_REVOKED,
+        let state = match expiry {
+            _ if has_unexpired_ticket && may_be_void => Unverified,
+            _ if has_unexpired_ticket => ListedState::Standing(standing),
+            _ if may_be_renewed || !are_all_tickets_known(entry, revoked_serial, self.gap_serial) => Unverified,
+            Some(_) => Expired,
+            None => IssuerRevoked,
         };
         let has_known_issue = expiry.or(renewal.unconfirmed_expiry).is_some() || tickets().next().is_some();
-        EntryState { label, expiry, needs_renewal: has_known_issue && !has_unexpired_ticket }
+        EntryState { state, expiry, needs_renewal: has_known_issue && !has_unexpired_ticket }
     }
 }
 
 /// Returns whether `entry` and the roster together record every ticket with a serial above `revoked_serial`.
 ///
 /// The roster records every ticket since the release 0.3.0, unless it has lost data.
-pub fn are_all_tickets_known(entry: &SubscriberEntry, revoked_serial: Serial, gap_serial: Serial) -> bool {
+pub(super) fn are_all_tickets_known(entry: &SubscriberEntry, revoked_serial: Serial, gap_serial: Serial) -> bool {
     let serials = entry.tickets.iter().map(|ticket| ticket.serial).filter(|serial| *serial > revoked_serial);
     let min_serial = serials.chain(get_migrated_expiry(entry).map(|_| UPGRADE_GAP_SERIAL)).min();
     !entry.has_unlisted_ticket && min_serial >= Some(gap_serial)
 }
 
-/// Returns the expiry of a ticket that format version 1 or 2 recorded, without its serial and issuer.
-pub fn get_migrated_expiry(entry: &SubscriberEntry) -> Option<UnixTime> {
-    entry.expiry.filter(|expiry| !entry.is_removed && entry.tickets.iter().all(|ticket| ticket.expiry < *expiry))
+pub(super) fn is_expired(expiry: UnixTime) -> bool {
+    expiry <= get_now().wall
 }
 
 /// Returns those of `names`, the leading names of `comparison`, whose known tickets are all expired or void: first
 /// those who have no other ticket, and then those who may have one.
-pub async fn find_expired_names<'a>(
+pub(super) async fn find_expired_names<'a>(
     admin: &Admin,
     list: &SubscriberList,
-    names: &[&'a String],
+    names: &[&'a str],
     comparison: &Comparison,
-) -> Result<(Vec<&'a str>, Vec<&'a str>)> {
+) -> Result<(Vec<&'a str>, Vec<&'a str>), AdminError> {
     let trust = admin.get_newest_trust();
     let checker = TicketChecker { list, trust: Some(&trust), gap_serial: comparison.gap_serial };
     let records = &comparison.records;
@@ -99,15 +128,14 @@ pub async fn find_expired_names<'a>(
         checker.get_state(entry, record.standing, Some(record), renewal)
     };
     let lacks_valid_ticket =
-        |index: &usize| matches!(get_state(*index, Renewal::default()).label, EXPIRED | ISSUER_REVOKED | UNVERIFIED);
+        |index: &usize| matches!(get_state(*index, Renewal::default()).state, Expired | IssuerRevoked | Unverified);
     let indices: Vec<_> = (0..names.len()).filter(lacks_valid_ticket).collect();
     let subscribers: Vec<_> = indices.iter().map(|index| (records[*index].id, records[*index].register)).collect();
     let (mut expired_names, mut unverified_names) = (Vec::new(), Vec::new());
     for (index, renewal) in indices.into_iter().zip(admin.read_renewals(list.get_channel(), &subscribers).await?) {
-        let state = get_state(index, renewal);
-        if state.needs_renewal {
-            let group = if state.label == UNVERIFIED { &mut unverified_names } else { &mut expired_names };
-            group.push(names[index].as_str());
+        if let EntryState { state, needs_renewal: true, .. } = get_state(index, renewal) {
+            let group = if state == Unverified { &mut unverified_names } else { &mut expired_names };
+            group.push(names[index]);
         }
     }
     Ok((expired_names, unverified_names))
@@ -115,12 +143,12 @@ pub async fn find_expired_names<'a>(
 
 /// Records the list's tickets from before a data loss as renewals, for those of `names` who have had an issue since:
 /// that issue may have passed for a first one. `names` are the leading names of `comparison`.
-pub async fn restore_ticket_expiries(
+pub(super) async fn restore_ticket_expiries(
     admin: &Admin,
     list: &SubscriberList,
-    names: &[&String],
+    names: &[&str],
     comparison: &Comparison,
-) -> Result<()> {
+) -> Result<(), AdminError> {
     let active = names.iter().zip(&comparison.records).filter(|(_, record)| record.standing == Standing::Active);
     let holders: Vec<_> = active.filter_map(|(name, record)| Some((list.find_entry(name)?, record))).collect();
     let ids = holders.iter().map(|(_, record)| record.id).collect();

@@ -1,0 +1,96 @@
+//! A subscriber list in a file.
+
+use std::path::PathBuf;
+
+use blindrelay_proto::VerifyingKey;
+
+use super::error::{ChannelError, Result};
+use super::store::{ListStore, StoredList, UpdateOptions};
+use crate::store::{DirectoryLock, Envelope, FileError, FormatError, ListKey, Record, StagedFile, SubscriberList};
+
+/// The most characters that a delivery adds to the list: 40 bytes in Base32, for an expiry, a ticket and a register.
+const MAX_DELIVERY_LENGTH: usize = 64;
+
+/// The subscriber list of one channel in a file, which is encrypted under the key that all administrators share.
+pub struct ListFile {
+    path: PathBuf,
+    organization: VerifyingKey,
+    channel_name: String,
+    key: ListKey,
+}
+
+impl ListFile {
+    /// Returns the store at `path`, which need not exist.
+    pub fn new(path: PathBuf, organization: VerifyingKey, channel_name: &str, key: ListKey) -> Self {
+        Self { path, organization, channel_name: channel_name.to_owned(), key }
+    }
+}
+
+impl ListStore for ListFile {
+    fn create_empty_list(&self) -> SubscriberList {
+        SubscriberList::new(self.organization, self.channel_name.clone())
+    }
+
+    fn load_list(&self) -> Result<Option<StoredList>> {
+        let envelope = match Envelope::load(&self.path) {
+            Err(error) if error.is_not_found() => return Ok(None),
+            result => result?,
+        };
+        let mut list = match envelope.open_sealed::<SubscriberList>(&self.key) {
+            Ok(list) if list.organization == self.organization => list,
+            Ok(_) | Err(FormatError::KeyIncorrect) => return Err(ChannelError::ForeignOrganization(self.path.clone())),
+            Err(cause) => return Err(FileError::format(&self.path, cause).into()),
+        };
+        if list.channel_name != self.channel_name {
+            return Err(ChannelError::ForeignChannel { path: self.path.clone(), channel_name: list.channel_name });
+        }
+        // Registers are written to the roster, so only authenticated ones count.
+        if !envelope.is_sealed() {
+            list = SubscriberList { entries: list.entries, ..self.create_empty_list() };
+        }
+        Ok(Some(StoredList { is_authenticated: envelope.is_sealed() || list.entries.is_empty(), list }))
+    }
+
+    fn update_list(&self, options: UpdateOptions, change: &dyn Fn(&mut SubscriberList)) -> Result<()> {
+        let _lock = DirectoryLock::acquire_within(&self.path, options.lock_timeout)?;
+        let mut list = match self.load_list()? {
+            None => self.create_empty_list(),
+            Some(stored) if stored.is_authenticated || options.accepts_unauthenticated => stored.list,
+            Some(_) => return Err(ChannelError::UnauthenticatedList(self.channel_name.clone())),
+        };
+        change(&mut list);
+        let text = list.to_sealed_text(&self.key);
+        let reserved_count =
+            list.entries.values().filter(|entry| options.reserves_deliveries && entry.is_undelivered).count();
+        StagedFile::check_line_length(&self.path, text.len() + reserved_count * MAX_DELIVERY_LENGTH)?;
+        let file = StagedFile::with_line(&self.path, &text)?;
+        file.share_with_directory_group()?;
+        Ok(file.replace()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use blindrelay_proto::Entropy;
+
+    use super::*;
+    use crate::store::{OrganizationKey, SubscriberEntry};
+
+    #[test]
+    fn issue_is_refused_if_its_deliveries_would_exceed_the_size_limit() {
+        let directory = tempfile::tempdir().unwrap();
+        let key = OrganizationKey::generate(&mut Entropy::from_seed(1));
+        let path = directory.path().join("news");
+        let store = ListFile::new(path, key.public_key(), "news", key.derive_list_key());
+        let options =
+            UpdateOptions { lock_timeout: Duration::ZERO, reserves_deliveries: true, accepts_unauthenticated: false };
+        // The limit is 160 MiB before Base32. These entries take 1.4 MB, and their deliveries as much again.
+        let result = store.update_list(options, &|list| {
+            list.entries.insert("a".repeat((160 << 20) - 2_000_000), SubscriberEntry::default());
+            (0..100_000).for_each(|index| list.insert_entry(&format!("{index:06}")).is_undelivered = true);
+        });
+        assert!(result.unwrap_err().to_string().contains("limit of 256 MiB"));
+    }
+}
