@@ -13,8 +13,9 @@ use blindrelay_transport::{Endpoint, EndpointConfig};
 
 use crate::links::{Change, LinkEvent, NodeLinks};
 use crate::message::{Entry, NodeStatus, Refusal, Reply, Request};
-use crate::protocol::coordinator::{Coordinator, Kind, RequestError, RequestId};
+use crate::protocol::coordinator::{Coordinator, RequestError, RequestId};
 use crate::protocol::listing::Listing;
+use crate::protocol::operation::Kind;
 use crate::protocol::quorum::find_majority_value;
 use crate::register::{Register, SubscriberState};
 use crate::transfer::Transfer;

@@ -5,14 +5,14 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Delegated, Instant, Role, Serial, Signer, StreamId, SubscriberId};
+use blindrelay_proto::{Delegated, Instant, Role, Signer, StreamId, SubscriberId};
 
-use super::operation::{BatchOperation, Stage, Transition};
+use super::operation::{BatchOperation, Kind, Stage, Transition};
 use super::write::Round;
 use crate::message::{
     Batch, BootId, Entry, MAX_BATCH_ENTRY_COUNT, MembershipHash, Refusal, RegisterValues, Request, Update, WriteTag,
 };
-use crate::register::{Register, SubscriberState};
+use crate::register::Register;
 
 const MAX_PENDING_REQUEST_COUNT: usize = 1 << 20;
 /// The limits on operations in flight. Requests beyond them wait, and are merged into larger batches.
@@ -42,41 +42,6 @@ pub enum RequestError {
     /// So many nodes refuse that no majority is left.
     #[error("not confirmed: {0}")]
     Refused(Refusal),
-}
-
-/// What a request writes after it has read the registers from a majority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Kind {
-    /// Only the registers that a majority may not have stored.
-    Read,
-    /// Marks the subscribers who need no readmission as active.
-    Issue,
-    /// Marks all subscribers as active, and completes their interrupted removals.
-    Readmission,
-    /// Revokes the next serial.
-    Removal,
-    /// The supplied registers, without a read.
-    Write,
-}
-
-impl Kind {
-    /// Returns whether the request yields a ticket for a subscriber whose register was `register`.
-    pub fn issues_ticket(self, register: Register) -> bool {
-        self == Self::Readmission || (self == Self::Issue && !register.state.requires_readmission())
-    }
-
-    /// Returns the value to write over `register`. An issue writes the revoked serial back, so that every later removal
-    /// reads at least that serial. `gap_serial` exceeds the serials of tickets whose records were lost.
-    pub(super) fn get_new_register(self, register: Register, gap_serial: Serial) -> Option<Register> {
-        let removal = Register::removed(register.get_next_serial().max(gap_serial));
-        match self {
-            Self::Removal => Some(removal),
-            Self::Readmission if register.state == SubscriberState::Removing => {
-                Some(Register { state: SubscriberState::Active, ..removal })
-            }
-            _ => self.issues_ticket(register).then_some(Register { state: SubscriberState::Active, ..register }),
-        }
-    }
 }
 
 /// The end of a request, with the registers that it read, or for a removal those that it wrote.

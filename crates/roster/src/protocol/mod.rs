@@ -6,7 +6,7 @@
 pub mod coordinator;
 pub mod listing;
 mod lookups;
-mod operation;
+pub mod operation;
 pub mod quorum;
 pub mod receipts;
 pub mod registration;

@@ -5,10 +5,44 @@
 
 use blindrelay_proto::{Serial, SubscriberId};
 
-use super::coordinator::Kind;
 use super::write::QuorumWrite;
 use crate::message::{BootId, Entry, Refusal, RegisterValues};
 use crate::register::{Register, SubscriberState};
+
+/// What a request writes after it has read the registers from a majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    /// Only the registers that a majority may not have stored.
+    Read,
+    /// Marks the subscribers who need no readmission as active.
+    Issue,
+    /// Marks all subscribers as active, and completes their interrupted removals.
+    Readmission,
+    /// Revokes the next serial.
+    Removal,
+    /// The supplied registers, without a read.
+    Write,
+}
+
+impl Kind {
+    /// Returns whether the request yields a ticket for a subscriber whose register was `register`.
+    pub fn issues_ticket(self, register: Register) -> bool {
+        self == Self::Readmission || (self == Self::Issue && !register.state.requires_readmission())
+    }
+
+    /// Returns the value to write over `register`. An issue writes the revoked serial back, so that every later removal
+    /// reads at least that serial. `gap_serial` exceeds the serials of tickets whose records were lost.
+    fn get_new_register(self, register: Register, gap_serial: Serial) -> Option<Register> {
+        let removal = Register::removed(register.get_next_serial().max(gap_serial));
+        match self {
+            Self::Removal => Some(removal),
+            Self::Readmission if register.state == SubscriberState::Removing => {
+                Some(Register { state: SubscriberState::Active, ..removal })
+            }
+            _ => self.issues_ticket(register).then_some(Register { state: SubscriberState::Active, ..register }),
+        }
+    }
+}
 
 /// What the first round of a stage asks the nodes for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

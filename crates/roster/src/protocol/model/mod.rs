@@ -6,10 +6,14 @@
 mod reader;
 mod state;
 
+use blindrelay_proto::{StreamId, SubscriberId};
 use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
 
 use self::state::{Action, Exchange, State, VALIDITY};
 use super::quorum::get_majority;
+
+const CHANNEL: StreamId = StreamId([1; 16]);
+const SUBSCRIBER: SubscriberId = SubscriberId([2; 16]);
 
 const DURABLE: &str = "every majority of serving nodes has a confirmed removal";
 const LOCKED_OUT: &str = "the removed subscriber's generation expires within 2.5 s of the confirmation";

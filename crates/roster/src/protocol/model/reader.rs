@@ -1,10 +1,8 @@
 //! An administrator who reads the subscriber at any time, and takes a reported removal as confirmed.
 
-use super::state::{CHANNEL, SUBSCRIBER};
-use super::{Defect, RosterModel};
+use super::{CHANNEL, Defect, RosterModel, SUBSCRIBER};
 use crate::message::{BootId, Update};
-use crate::protocol::coordinator::Kind;
-use crate::protocol::operation::{BatchOperation, Stage, Transition};
+use crate::protocol::operation::{BatchOperation, Kind, Stage, Transition};
 use crate::protocol::replica::Replica;
 use crate::protocol::write::Round;
 use crate::register::{Register, SubscriberState};

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, Serial, StreamId, SubscriberId};
+use blindrelay_proto::{Instant, Serial, SubscriberId};
 
 use super::reader::{READER_TOKEN_OFFSET, Reader};
-use super::{Defect, RosterModel};
+use super::{CHANNEL, Defect, RosterModel, SUBSCRIBER};
 use crate::message::{
     Assignment, BootId, Coverage, FeedRequest, MembershipHash, Provenance, SyncReply, SyncRequest, Update,
 };
@@ -16,8 +16,6 @@ use crate::protocol::write::{QuorumWrite, Round};
 use crate::register::Register;
 use crate::storage::Records;
 
-pub const CHANNEL: StreamId = StreamId([1; 16]);
-pub const SUBSCRIBER: SubscriberId = SubscriberId([2; 16]);
 /// Their IDs lie on both sides of `SUBSCRIBER`, so a feed can have part of the history, with or without it.
 const EARLIER_SUBSCRIBERS: [SubscriberId; 2] = [SubscriberId([1; 16]), SubscriberId([3; 16])];
 pub const VALIDITY: Duration = Duration::from_millis(2500);
