@@ -8,6 +8,7 @@ use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_proto::{Entropy, Identity, Instant, Node, Now, StreamId, Trust, TrustError};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal, get_home_steering};
+use blindrelay_session::viewer_sample::ViewerId;
 use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
@@ -85,8 +86,7 @@ pub struct RelayConnection {
     welcomed_links: Vec<LinkId>,
     /// The newest packet on such a link, or the start.
     last_served: Option<Instant>,
-    /// Whether a relay has accepted a hello, and has not shed this client since.
-    is_resuming: bool,
+    viewer_id: Option<ViewerId>,
     last_refusal: Option<(RelayFault, Instant)>,
     /// The announcement that the greeting of the newest link has implied.
     pending_event: Option<ConnectionEvent>,
@@ -94,7 +94,8 @@ pub struct RelayConnection {
 
 impl RelayConnection {
     /// Returns a connection without candidates.
-    pub fn new(membership: Membership, trust: Trust, policy: SelectorPolicy, entropy: Entropy) -> Self {
+    pub fn new(membership: Membership, trust: Trust, policy: SelectorPolicy, mut entropy: Entropy) -> Self {
+        let viewer_id = (membership.profile == LinkRole::Viewer).then(|| ViewerId::generate(&mut entropy));
         let endpoint = Endpoint::new(EndpointConfig::default(), entropy);
         Self {
             endpoint,
@@ -110,7 +111,7 @@ impl RelayConnection {
             welcomed_links: Vec::new(),
             last_served: None,
             last_refusal: None,
-            is_resuming: false,
+            viewer_id,
             pending_event: None,
         }
     }
@@ -219,6 +220,12 @@ impl RelayConnection {
         let last_received = statuses.map(|status| status.last_received).max();
         self.last_served = self.last_served.max(last_received).or(Some(now));
         self.selector.advance(now, &mut self.endpoint);
+        // Relays admit publishers and reporters at any load.
+        if let (Some(link), Admission::Ticket(_) | Admission::Pass(_)) =
+            (self.welcomed_links.last(), &self.membership.admission)
+        {
+            self.selector.refresh_resumption_tokens(now, *link, &mut self.endpoint);
+        }
         let is_new = |time: &Instant| self.last_refusal.is_none_or(|(_, last_time)| last_time < *time);
         if let Some(time) = self.selector.get_refusal_time().filter(is_new) {
             self.last_refusal = Some((RelayFault::Full, time));
@@ -257,8 +264,9 @@ impl RelayConnection {
                     if let Some(hello) =
                         Hello::create(&self.endpoint, link, *stream, &self.trust, admission.clone(), identity)
                     {
-                        self.endpoint
-                            .send(link, &Message::Hello(Box::new(Hello { is_resuming: self.is_resuming, ..hello })));
+                        let resumption = self.selector.create_resumption_proof(link, &self.endpoint);
+                        let hello = Hello { resumption, viewer_id: self.viewer_id, ..hello };
+                        self.endpoint.send(link, &Message::Hello(Box::new(hello)));
                     }
                     let header = self.selector.take_header(link);
                     self.pending_event = header.map(|header| ConnectionEvent::Message(link, Message::Announce(header)));
@@ -333,7 +341,9 @@ impl RelayConnection {
                 let Refusal::Untrusted(error) = refusal else {
                     self.last_refusal = Some((RelayFault::Full, now.instant));
                     // A viewer that was shed must not displace another.
-                    self.is_resuming &= !(refusal == Refusal::Full && self.welcomed_links.contains(&link));
+                    if refusal == Refusal::Full && self.welcomed_links.contains(&link) {
+                        self.selector.discard_resumption_tokens();
+                    }
                     return None;
                 };
                 self.last_refusal = Some((RelayFault::Refused(error), now.instant));
@@ -343,8 +353,11 @@ impl RelayConnection {
                 self.selector.handle_redirect(now.instant, link, target, max_load);
                 None
             }
+            Message::ResumptionGrant(grant) => {
+                self.selector.handle_resumption_grant(link, grant);
+                None
+            }
             Message::Welcome { manifest } => {
-                self.is_resuming = true;
                 self.selector.handle_welcome();
                 if !self.welcomed_links.contains(&link) {
                     self.welcomed_links.push(link);

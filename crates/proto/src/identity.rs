@@ -107,6 +107,11 @@ impl Identity {
         Signature([truncate(&signature), truncate(&signature[32..])])
     }
 
+    /// Derives a secret for `label` that only this identity and `peer` know, or `None` if `peer` has low order.
+    pub fn derive_shared_secret(&self, peer: &ExchangeKey, label: &str) -> Option<Zeroizing<[u8; 32]>> {
+        Some(derive_secret(&*self.0.exchange.agree(peer).ok()?, label))
+    }
+
     pub(crate) fn exchange_secret(&self) -> &ExchangeSecret {
         &self.0.exchange
     }

@@ -15,8 +15,8 @@ use std::time::Duration;
 use blindrelay_proto::manifest_fetch::ManifestResponder;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Entropy, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust, TrustError,
-    VerifyingKey,
+    Entropy, ExchangeKey, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust,
+    TrustError, VerifyingKey,
 };
 use blindrelay_session::message::{Message, Refusal};
 use blindrelay_session::{MessageEndpoint, send_train};
@@ -101,6 +101,10 @@ impl Stream {
     }
 }
 
+fn iterate_relay_keys(trust: &Trust) -> impl Iterator<Item = ExchangeKey> {
+    trust.manifest().into_iter().flat_map(|manifest| &manifest.relays).map(|relay| relay.contact.key)
+}
+
 /// The state machine of one relay worker.
 pub struct RelayNode {
     config: RelayConfig,
@@ -145,6 +149,7 @@ impl RelayNode {
         let capacity = Capacity::new(now.instant, entropy.fork());
         let mut endpoint = Endpoint::new(endpoint_config, entropy);
         endpoint.defer_handshakes();
+        endpoint.set_resumption_relays(now, iterate_relay_keys(&config.trust));
         Self {
             capacity,
             worker_availability: WorkerAvailability::new(config.worker_count),
@@ -210,6 +215,7 @@ impl RelayNode {
 
     fn handle_manifest_change(&mut self, now: Now) {
         self.manifest_messages = ManifestMessages::new(&self.config.trust);
+        self.endpoint.set_resumption_relays(now, iterate_relay_keys(&self.config.trust));
         self.capacity.handle_manifest_change(&self.config, &mut self.endpoint);
         let peers = self.peers.iter().map(|(link, peer)| (*link, peer.grant.role));
         let parents = self.parent_streams.keys().map(|link| (*link, PeerRole::Parent));
@@ -370,8 +376,18 @@ impl RelayNode {
                     self.endpoint.counters_mut().increment("invalid_manifest");
                 }
             }
-            (Some((stream, PeerRole::Administrator)), Some(Message::StatusRequest)) => {
-                self.endpoint.send(link, &Message::Status(self.get_status(now.instant, &stream)));
+            (Some((_, PeerRole::Viewer | PeerRole::Source)), Some(Message::ResumptionRequest(targets))) => {
+                if let Some(grant) = self.endpoint.issue_resumption_grant(link, &targets) {
+                    self.endpoint.send(link, &Message::ResumptionGrant(grant));
+                }
+            }
+            (
+                Some((StreamKey::Broadcast(channel), PeerRole::Administrator)),
+                Some(Message::StatusRequest { sample_time }),
+            ) => {
+                let status = Box::new(self.get_status(now.instant, channel));
+                let viewers = self.sample_viewers(now.wall, channel, sample_time);
+                self.endpoint.send(link, &Message::Status { status, viewers });
             }
             (Some((stream, role)), Some(message)) => {
                 self.update_stream(now, stream, |service, context| match service {

@@ -9,6 +9,7 @@
 
 mod fanout;
 pub mod join;
+mod keyframe_requests;
 mod link_monitor;
 mod link_role;
 pub mod message;
@@ -17,8 +18,10 @@ mod relay_selector;
 mod stream_cache;
 mod stream_monitor;
 mod train;
+pub mod viewer_sample;
 
 pub use fanout::{Fanout, RenditionRequest, is_silent};
+pub use keyframe_requests::KeyframeRequests;
 pub use link_monitor::{FailoverReason, HEAVY_LOSS};
 pub use link_role::LinkRole;
 pub use message::MessageEndpoint;

@@ -4,16 +4,17 @@ use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_proto::{
     Bundle, Credential, Delegated, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature,
-    Signed, StreamHeader, StreamId, Ticket, Trust, TrustError, VerifyingKey, codec,
+    Signed, StreamHeader, StreamId, Ticket, Trust, TrustError, UnixTime, VerifyingKey, codec,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
 
-use blindrelay_transport::{Endpoint, Flow, LinkId};
+use blindrelay_transport::{Endpoint, Flow, LinkId, ResumptionGrant, ResumptionProof, ResumptionTarget};
 
 use crate::RenditionRequest;
 use crate::receipt::{FrameCounts, Receipt};
+use crate::viewer_sample::{ViewerId, ViewerSample};
 
 /// The signature context of [`Hello::proof`].
 pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
@@ -85,10 +86,10 @@ pub enum Message {
         /// Whether the relay is too busy for the party's video.
         refuses_video: bool,
     },
-    /// An administrator asks about the relay and the stream of its hello.
-    StatusRequest,
+    /// An administrator asks about the relay and the stream of its hello. It states one `sample_time` to all relays.
+    StatusRequest { sample_time: UnixTime },
     /// The answer to a status request.
-    Status(RelayStatus),
+    Status { status: Box<RelayStatus>, viewers: ViewerSample },
     /// A viewer that changes relays states the bytes per second that its previous link carried at least.
     ReceiveRate(u32),
     /// A viewer's hello on its way to the publisher. The answer is a `Reply`.
@@ -122,6 +123,12 @@ pub enum Message {
     ReceiptRequest(Box<FrameCounts>),
     /// The answer to such a request.
     Receipt(Box<Receipt>),
+    /// A viewer or source asks for tokens with which it can resume at these relays.
+    ResumptionRequest(Vec<ResumptionTarget>),
+    /// The answer to such a request.
+    ResumptionGrant(ResumptionGrant),
+    /// Asks the publisher for a keyframe. It needs [`Features::KEYFRAME_REQUESTS`](blindrelay_transport::Features::KEYFRAME_REQUESTS).
+    KeyframeRequest,
 }
 
 impl Message {
@@ -234,8 +241,11 @@ pub struct Hello {
     pub admission: Admission,
     /// A signature over the link's channel binding, by the key that `admission` names.
     pub proof: Signature,
-    /// Whether another relay has served the initiator. An overloaded worker still admits such a viewer.
-    pub is_resuming: bool,
+    /// Shows that a relay has served the initiator. An overloaded worker still admits such a viewer or source.
+    /// It repeats the initiation's proof for the link's channel binding, because a spare link is older than the token.
+    pub resumption: Option<ResumptionProof>,
+    /// The same in all hellos of one viewer, so that its links count once.
+    pub viewer_id: Option<ViewerId>,
 }
 
 impl Hello {
@@ -249,7 +259,7 @@ impl Hello {
         identity: &Identity,
     ) -> Option<Self> {
         let proof = identity.sign(PROOF_CONTEXT, &[&endpoint.get_channel_binding(link)?]);
-        Some(Self { stream, manifest: trust.manifest_id(), admission, proof, is_resuming: false })
+        Some(Self { stream, manifest: trust.manifest_id(), admission, proof, resumption: None, viewer_id: None })
     }
 }
 

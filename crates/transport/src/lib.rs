@@ -14,6 +14,7 @@ mod handshake;
 mod link;
 mod packet;
 mod rate_limit;
+mod resumption;
 mod tap;
 
 pub use config::{EndpointConfig, LinkConfig, TRAFFIC_CLASS_COUNT};
@@ -24,6 +25,9 @@ pub use flow::{Batch, BatchShape, Flow};
 pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy};
 pub use link::{BulkProgress, LinkStatus, MediaStatus, PacketCounts};
 pub use rate_limit::RateLimit;
+pub use resumption::{
+    MAX_RESUMPTION_TARGET_COUNT, ResumptionGrant, ResumptionProof, ResumptionTarget, ResumptionToken,
+};
 pub use tap::Tap;
 
 /// The longest message that [`Endpoint::send_message`] accepts.

@@ -21,7 +21,7 @@ use blindrelay_proto::{
 };
 use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, Message, Start};
-use blindrelay_session::{FailoverReason, LinkRole, MessageEndpoint};
+use blindrelay_session::{FailoverReason, KeyframeRequests, LinkRole, MessageEndpoint};
 use blindrelay_transport::{LinkId, Tap};
 use bytes::Bytes;
 
@@ -76,6 +76,7 @@ pub struct ViewerNode {
     newest_bundle: Bytes,
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
+    keyframe_requests: KeyframeRequests,
     state: ViewerState,
     events: VecDeque<ViewerEvent>,
 }
@@ -112,6 +113,7 @@ impl ViewerNode {
             newest_bundle: Bytes::new(),
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
+            keyframe_requests: KeyframeRequests::default(),
             state: ViewerState::Connecting,
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
@@ -400,6 +402,7 @@ impl ViewerNode {
         if let (Some(nonce), Some(link)) = (self.receiver.poll_clock_request(), self.relay_monitor.signal_link()) {
             self.connection.endpoint.send(link, &Message::ClockRequest(nonce));
         }
+        self.keyframe_requests.send_due_request(now.instant, self.media_link, &mut self.connection.endpoint);
         while let Some(payload) = self.receiver.poll_signal() {
             let message = match split_hello(&payload) {
                 Some((prefix, suffix)) => Message::Join(JoinMessage::from_viewer(prefix, suffix)),

@@ -48,10 +48,20 @@ impl ViewerNode {
                     } else {
                         ViewerState::Playing
                     });
+                    if frame.rendition > 0 && frame.frame.is_keyframe {
+                        self.keyframe_requests.record_keyframe(now.instant);
+                    }
                     self.reorder_buffer.record_frame(now.instant, &frame);
                     self.events.push_back(ViewerEvent::Frame(frame));
                 }
                 ReceiverEvent::Gap(Gap { frame_count, is_video_only }) => {
+                    // A feed that omits the video asks by itself, once the link has room again.
+                    if !is_video_only
+                        && !self.renditions.renditions().is_empty()
+                        && !self.renditions.is_video_omitted(now.instant)
+                    {
+                        self.keyframe_requests.record_request();
+                    }
                     self.events.push_back(if is_video_only {
                         ViewerEvent::VideoGap { frame_count }
                     } else {

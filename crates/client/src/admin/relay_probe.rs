@@ -13,6 +13,7 @@ use blindrelay_proto::{
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal, RelayStatus};
+use blindrelay_session::viewer_sample::ViewerSample;
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
 use crate::sdk::driver::{Driven, QueuedEvent};
@@ -38,6 +39,18 @@ pub struct RelayReport {
     pub status: Option<RelayStatus>,
     /// Why the relay refused the administrator.
     pub refusal: Option<Refusal>,
+    viewers: ViewerSample,
+}
+
+impl RelayReport {
+    /// Returns how many viewers watch the channel at the relays of `reports`. One with links to several counts once.
+    ///
+    /// While viewers change relays, and a worker has more than 256 of them, it is an estimate from a sample.
+    pub fn count_viewers(reports: &[Self]) -> u64 {
+        let mut viewers = ViewerSample::default();
+        reports.iter().for_each(|report| viewers.merge(&report.viewers));
+        viewers.count_viewers()
+    }
 }
 
 /// The event that follows the last answer.
@@ -73,6 +86,7 @@ struct Query {
 pub(super) struct RelayProbe {
     config: ProbeConfig,
     endpoint: Endpoint,
+    status_request: Message,
     waiting_targets: VecDeque<Target>,
     next_connect: Instant,
     queries: BTreeMap<LinkId, Query>,
@@ -90,6 +104,7 @@ impl RelayProbe {
         let endpoint_config = EndpointConfig { max_link_count: MAX_LINK_COUNT, ..EndpointConfig::default() };
         let mut probe = Self {
             endpoint: Endpoint::new(endpoint_config, entropy.fork()),
+            status_request: Message::StatusRequest { sample_time: now.wall },
             waiting_targets: VecDeque::new(),
             next_connect: now.instant,
             queries: BTreeMap::new(),
@@ -123,7 +138,7 @@ impl RelayProbe {
             let relay = entry.contact.key;
             let report = previous_reports.remove(&relay).filter(|report| report.entry == *entry).unwrap_or_else(|| {
                 self.waiting_targets.push_back(Target { relay, worker_index: 0 });
-                RelayReport { entry: entry.clone(), status: None, refusal: None }
+                RelayReport { entry: entry.clone(), status: None, refusal: None, viewers: ViewerSample::default() }
             });
             self.reports.insert(relay, report);
         }
@@ -185,20 +200,21 @@ impl RelayProbe {
             Message::Welcome { manifest }
                 if self.config.is_pushing || manifest.version <= self.trust().manifest_version() =>
             {
-                self.endpoint.send(link, &Message::StatusRequest);
+                self.endpoint.send(link, &self.status_request);
             }
             Message::Manifest(manifest) if !self.config.is_pushing => {
                 if self.config.trust.update_manifest(manifest, now.wall) == Ok(true) {
                     self.update_targets();
                 }
-                self.endpoint.send(link, &Message::StatusRequest);
+                self.endpoint.send(link, &self.status_request);
             }
-            Message::Status(status) if self.config.is_pushing => {
-                self.handle_push_status(now.instant, link, target, status)
+            Message::Status { status, .. } if self.config.is_pushing => {
+                self.handle_push_status(now.instant, link, target, *status)
             }
-            Message::Status(status) => {
+            Message::Status { status, viewers } => {
                 let Some(report) = self.reports.get_mut(&target.relay) else { return };
-                report.status = Some(report.status.map_or(status, |total| merge_status(total, status)));
+                report.status = Some(report.status.map_or(*status, |total| merge_status(total, *status)));
+                report.viewers.merge(&viewers);
                 if target.worker_index == 0 {
                     let workers = (1..status.worker_count).map(|worker_index| Target { worker_index, ..target });
                     self.waiting_targets.extend(workers);
@@ -278,7 +294,7 @@ impl Node for RelayProbe {
         }
         for (link, query) in &mut self.queries {
             if query.next_request.take_if(|deadline| *deadline <= now.instant).is_some() {
-                self.endpoint.send(*link, &Message::StatusRequest);
+                self.endpoint.send(*link, &self.status_request);
             }
         }
         let is_complete = self.queries.is_empty() && self.waiting_targets.is_empty();

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
+use blindrelay_proto::timeouts::{KEYFRAME_REQUEST_INTERVAL, MAX_KEYFRAME_AGE};
 use blindrelay_proto::{Instant, Track};
 use zeroize::Zeroizing;
 
@@ -24,9 +25,6 @@ const MAX_HISTORY: Duration = FRESHNESS_WINDOW;
 const MEMBER_HISTORY: Duration = MAX_KEY_WAIT;
 /// A stream counts as audio only this long after its last video frame.
 const VIDEO_TIMEOUT: Duration = Duration::from_secs(5);
-/// An admission asks for a keyframe if the newest is older than this.
-const MAX_KEYFRAME_AGE: Duration = Duration::from_millis(2200);
-const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// Keyframes that follow each other more closely are remembered as one, which bounds their number.
 const KEYFRAME_RESOLUTION: Duration = Duration::from_millis(20);
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_session::message::Message;
+use blindrelay_session::viewer_sample::ViewerId;
 use blindrelay_session::{LinkRole, MessageEndpoint};
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use rustc_hash::FxHashMap;
@@ -18,6 +19,8 @@ pub struct Audience {
     viewers: FxHashMap<LinkId, Option<KeyCursor>>,
     /// The leaf of each cursor. Cursors are not authenticated, so several links may name one leaf.
     leaves: LeafIndex,
+    /// What each hello stated. It is apart from `viewers`, which every batch reads.
+    viewer_ids: FxHashMap<LinkId, Option<ViewerId>>,
 }
 
 impl Audience {
@@ -34,13 +37,19 @@ impl Audience {
         self.viewers.get(&link).is_some_and(Option::is_some)
     }
 
-    pub fn add_viewer(&mut self, endpoint: &mut Endpoint, link: LinkId) {
+    pub fn iterate_viewer_ids(&self) -> impl Iterator<Item = Option<ViewerId>> {
+        self.viewer_ids.values().copied()
+    }
+
+    pub fn add_viewer(&mut self, endpoint: &mut Endpoint, link: LinkId, viewer_id: Option<ViewerId>) {
         endpoint.set_authorized_for_small_messages(link);
         endpoint.set_link_config(link, LinkRole::Viewer.get_config());
         self.viewers.insert(link, None);
+        self.viewer_ids.insert(link, viewer_id);
     }
 
     pub fn remove_viewer(&mut self, link: LinkId) {
+        self.viewer_ids.remove(&link);
         if let Some(Some(cursor)) = self.viewers.remove(&link) {
             self.leaves.remove(&(cursor.leaf, link));
         }

@@ -19,6 +19,7 @@ use blindrelay_proto::timeouts::RELAY_STALL_TIMEOUT;
 use blindrelay_proto::{Contact, Delegated, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, RelayStatus, Start, Supply, get_home_steering};
+use blindrelay_session::viewer_sample::ViewerId;
 use blindrelay_session::{Candidate, FailoverReason, RelaySelector, SelectorEvent, SelectorPolicy};
 use blindrelay_transport::{Event, Flow, LinkId};
 use bytes::Bytes;
@@ -153,19 +154,23 @@ impl Broadcast {
         }
     }
 
-    pub fn add_peer(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole) {
-        if role != PeerRole::Viewer {
-            context.endpoint.set_authorized(link);
-            if role == PeerRole::Publisher {
-                self.joins.add_publisher(link);
-            } else {
-                // Relays have fast links, and one that changes its source has a backlog to fetch at once.
-                context.endpoint.apply_rate_hint(link, u32::MAX);
-            }
-            self.neighbors.insert(link, Neighbor::new(role));
-            return;
+    pub fn iterate_viewer_ids(&self) -> impl Iterator<Item = Option<ViewerId>> {
+        self.audience.iterate_viewer_ids()
+    }
+
+    pub fn add_neighbor(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole) {
+        context.endpoint.set_authorized(link);
+        if role == PeerRole::Publisher {
+            self.joins.add_publisher(link);
+        } else {
+            // Relays have fast links, and one that changes its source has a backlog to fetch at once.
+            context.endpoint.apply_rate_hint(link, u32::MAX);
         }
-        self.audience.add_viewer(context.endpoint, link);
+        self.neighbors.insert(link, Neighbor::new(role));
+    }
+
+    pub fn add_viewer(&mut self, context: &mut Context<'_>, link: LinkId, viewer_id: Option<ViewerId>) {
+        self.audience.add_viewer(context.endpoint, link, viewer_id);
         if let Some(content) = &self.content {
             context.endpoint.send(link, &content.create_announcement());
         }
@@ -217,6 +222,11 @@ impl Broadcast {
                     }
                     content.fanout.subscribe_viewer(context.now.instant, link, start, renditions);
                     content.fanout.serve_link(context.now.instant, link, context.endpoint);
+                }
+            }
+            (Viewer | Parent | Child, Message::KeyframeRequest) => {
+                if let Some(content) = self.content.as_mut().filter(|content| content.fanout.is_subscribed(link)) {
+                    content.fanout.keyframe_requests.record_request();
                 }
             }
             (Viewer, Message::SetMaxRendition(rendition)) => {
@@ -427,6 +437,7 @@ impl Broadcast {
             for link in content.fanout.advance(now, context.endpoint) {
                 self.audience.attach_slices(context.endpoint, content, link);
             }
+            content.fanout.keyframe_requests.send_due_request(now, self.source, context.endpoint);
             content.fanout.poll_timeout()
         });
         let standby_time = self.get_subscription_time().filter(|time| *time > now);
@@ -457,7 +468,7 @@ impl Broadcast {
                         Admission::Relay(identity.public().signing),
                         identity,
                     );
-                    self.add_peer(context, link, PeerRole::Parent);
+                    self.add_neighbor(context, link, PeerRole::Parent);
                     if let Some(header) = self.parents.take_header(link) {
                         self.handle_announcement(context, link, header);
                     }

@@ -17,7 +17,9 @@ const MAX_LINK_COUNT_PER_KEY: usize = 16;
 
 impl RelayNode {
     pub(super) fn admit_peer(&mut self, now: Now, link: LinkId, hello: &Hello) -> Result<(), Refusal> {
-        if self.is_excluded(hello) {
+        let is_resuming =
+            hello.resumption.is_some_and(|proof| self.endpoint.accept_resumption_proof(now.instant, link, &proof));
+        if self.is_excluded(&hello.admission, is_resuming) {
             return Err(Refusal::Full);
         }
         let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
@@ -33,7 +35,7 @@ impl RelayNode {
             self.prepare_stream(now, stream, &grant)?;
         }
         // Resuming viewers have their keys, and arrive together.
-        if role == PeerRole::Viewer && !hello.is_resuming {
+        if role == PeerRole::Viewer && !is_resuming {
             self.endpoint.set_joining(now.instant, link);
         }
         self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
@@ -45,7 +47,10 @@ impl RelayNode {
         self.endpoint.send(link, &Message::Welcome { manifest: self.config.trust.manifest_id() });
         self.update_stream(now, stream, |service, context| match service {
             _ if role == PeerRole::Administrator => {}
-            Service::Broadcast(broadcast) => broadcast.add_peer(context, link, role),
+            Service::Broadcast(broadcast) if role == PeerRole::Viewer => {
+                broadcast.add_viewer(context, link, hello.viewer_id)
+            }
+            Service::Broadcast(broadcast) => broadcast.add_neighbor(context, link, role),
             Service::Line(line) => line.add_peer(context, link, &grant),
         });
         for payload in self.manifest_messages.select_messages(role, hello.manifest) {

@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use blindrelay_proto::{Instant, Now, StreamId, codec};
-use blindrelay_session::message::{Admission, Hello, Message, Refusal};
+use blindrelay_session::message::{Admission, Message, Refusal};
 use blindrelay_session::{MessageEndpoint, is_silent};
 use blindrelay_transport::LinkId;
 
@@ -90,11 +90,11 @@ impl RelayNode {
         }
     }
 
-    /// Returns whether the worker's pressure excludes the sender of `hello`. It is checked before any signature.
-    pub(super) fn is_excluded(&self, hello: &Hello) -> bool {
-        let max_pressure = match &hello.admission {
-            Admission::Ticket(_) if !hello.is_resuming => Pressure::None,
-            Admission::Pass(_) if !hello.is_resuming && self.call_load.is_full() => Pressure::None,
+    /// Returns whether the worker's pressure excludes a peer with `admission`. It is checked before any signature.
+    pub(super) fn is_excluded(&self, admission: &Admission, is_resuming: bool) -> bool {
+        let max_pressure = match admission {
+            Admission::Ticket(_) if !is_resuming => Pressure::None,
+            Admission::Pass(_) if !is_resuming && self.call_load.is_full() => Pressure::None,
             Admission::Ticket(_) => Pressure::Overloaded,
             Admission::Pass(_) => self.get_max_call_pressure(),
             // Other relays and the publisher of a stream serve more viewers than this worker has.
@@ -126,14 +126,17 @@ impl RelayNode {
         if is_update_due {
             self.update_small_streams(now);
             self.close_silent_viewers(now);
+            self.endpoint.update_resumption_keys(now);
         }
         let is_congested = is_update_due && self.is_congested();
         let actions =
             self.capacity.advance(now.instant, &self.config, self.viewer_count, is_congested, &mut self.endpoint);
         let viewer_queue_limit = self.get_viewer_queue_limit();
         self.endpoint.set_viewer_queue_limit(now.instant, viewer_queue_limit);
+        let refuses_joiners = self.capacity.get_pressure() > Pressure::None;
+        self.endpoint.set_resumption_required(refuses_joiners);
         // A worker that is short of CPU must not attract the viewers that all its siblings refuse.
-        self.update_refusal_hint(viewer_queue_limit == usize::MAX);
+        self.update_refusal_hint(viewer_queue_limit == usize::MAX && !refuses_joiners);
         if self.drain_deadline.is_some() {
             return self.endpoint.set_load(u32::MAX);
         }

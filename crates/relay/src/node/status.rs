@@ -1,12 +1,14 @@
 //! What a worker reports to its operator and to administrators.
 
-use blindrelay_proto::{Instant, StreamId};
+use blindrelay_proto::{Instant, StreamId, UnixTime};
 use blindrelay_session::LinkRole;
 use blindrelay_session::message::RelayStatus;
+use blindrelay_session::viewer_sample::ViewerSample;
 
-use super::{RelayNode, Service, Stream, StreamKey};
+use super::{RelayNode, Service, StreamKey};
 use crate::RelayStats;
 use crate::admission::PeerRole;
+use crate::broadcast::Broadcast;
 use crate::stats::LinkQuality;
 
 impl RelayNode {
@@ -39,12 +41,23 @@ impl RelayNode {
         }
     }
 
-    /// Returns the status that an administrator gets for the broadcast `channel`.
-    pub fn get_broadcast_status(&self, now: Instant, channel: StreamId) -> RelayStatus {
-        self.get_status(now, &StreamKey::Broadcast(channel))
+    fn find_broadcast(&self, channel: StreamId) -> Option<&Broadcast> {
+        match &self.streams.get(&StreamKey::Broadcast(channel))?.service {
+            Service::Broadcast(broadcast) => Some(broadcast),
+            Service::Line(_) => None,
+        }
     }
 
-    pub(super) fn get_status(&self, now: Instant, stream: &StreamKey) -> RelayStatus {
+    /// Returns the sample of the viewers of `channel` that an administrator gets for `sample_time`.
+    pub fn sample_viewers(&self, wall: UnixTime, channel: StreamId, sample_time: UnixTime) -> ViewerSample {
+        ViewerSample::new(
+            wall,
+            sample_time,
+            self.find_broadcast(channel).into_iter().flat_map(Broadcast::iterate_viewer_ids),
+        )
+    }
+
+    pub(super) fn get_status(&self, now: Instant, channel: StreamId) -> RelayStatus {
         let (probed_count, unreachable_count) = self.capacity.count_probed_relays();
         let mut status = RelayStatus {
             probed_relay_count: probed_count as u32,
@@ -57,7 +70,7 @@ impl RelayNode {
             call_count: self.get_stats().call_count as u64,
             ..RelayStatus::default()
         };
-        if let Some(Stream { service: Service::Broadcast(broadcast), .. }) = self.streams.get(stream) {
+        if let Some(broadcast) = self.find_broadcast(channel) {
             broadcast.fill_status(now, &mut status);
         }
         status

@@ -1,6 +1,7 @@
 //! One relay worker and its peers, on virtual time.
 
 mod hostile_relay;
+mod keyframe_requests;
 mod limits;
 mod line;
 mod sources;

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 pub use self::feed::RenditionRequest;
 pub use self::feed::is_silent;
 use self::feed::{Feed, MAX_DATA_AGE, has_secondary_data};
+use crate::keyframe_requests::KeyframeRequests;
 use crate::message::Start;
 use crate::stream_cache::{Cache, Hold, LayerRates, MAX_CACHED_LENGTH};
 
@@ -51,6 +52,8 @@ struct DueFeed {
 ///
 /// Links at the same position share their blocks, so the erasure coding is done once.
 pub struct Fanout {
+    /// Feeds that wait for a keyframe record requests here, and appended keyframes answer them.
+    pub keyframe_requests: KeyframeRequests,
     cache: Cache,
     feeds: IndexMap<LinkId, Feed, FxBuildHasher>,
     /// When each of `feeds` is due. A scan reads only this for the feeds that are not.
@@ -67,6 +70,7 @@ impl Fanout {
     /// Returns an empty fan-out for `stream`.
     pub fn new(stream: StreamId) -> Self {
         Self {
+            keyframe_requests: KeyframeRequests::default(),
             cache: Cache::new(stream),
             feeds: IndexMap::default(),
             due_times: Vec::new(),
@@ -79,6 +83,9 @@ impl Fanout {
     /// Appends `bytes`, which decode to `bundle`. It is never sent back to the link of its `origin`.
     pub fn append(&mut self, now: Instant, bytes: Bytes, bundle: &Bundle<'_>, origin: Option<LinkId>) {
         self.cache.append(now, bytes, bundle, origin);
+        if bundle.has_keyframe() {
+            self.keyframe_requests.record_keyframe(now);
+        }
         let is_forwarded_end = bundle.is_final() && origin.is_some();
         self.next_end_repeat = if is_forwarded_end { now + FIRST_END_REPEAT_DELAY } else { Instant::MAX };
         self.next_scan = now;
@@ -356,6 +363,9 @@ impl Fanout {
         let (&link, feed) = self.feeds.get_index_mut(index).filter(|(_, feed)| feed.next_index < end_index)?;
         let turn = feed.run_turn(now, self.due_times[index], link, &mut self.cache, endpoint);
         self.due_times[index] = turn.next_time;
+        if feed.is_awaiting_keyframe(&self.cache) {
+            self.keyframe_requests.record_request();
+        }
         if feed.next_index < end_index {
             self.next_scan = self.next_scan.min(turn.next_time);
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use blindrelay_proto::{Contact, Instant, Reachable, RelayEntry};
+use blindrelay_proto::{Contact, ExchangeKey, Instant, Reachable, RelayEntry};
 use rustc_hash::FxBuildHasher;
 
 /// A candidate that failed is not tried for this long. Each further failure doubles the delay.
@@ -133,6 +133,11 @@ impl CandidateList {
             is_ranked,
             local_count: usize::MAX,
         }
+    }
+
+    /// Iterates over the key of each candidate and then of each reserve.
+    pub fn iterate_keys(&self) -> impl Iterator<Item = ExchangeKey> {
+        self.entries.iter().chain(self.reserves.iter().flatten().flatten()).map(|entry| entry.candidate.contact.key)
     }
 
     pub fn get_relay_count(&self) -> usize {
@@ -353,8 +358,7 @@ impl CandidateList {
 #[test]
 fn refusals_lead_to_every_reserve_before_a_relay_is_tried_again() {
     let create_relay = |index: u8| -> Vec<_> {
-        let contact =
-            Contact { address: ([10, 0, 0, index], 1).into(), key: blindrelay_proto::ExchangeKey([index; 32]) };
+        let contact = Contact { address: ([10, 0, 0, index], 1).into(), key: ExchangeKey([index; 32]) };
         vec![Candidate { contact, steering: 0, zone: None }]
     };
     let mut list = CandidateList::new(false);

@@ -10,6 +10,7 @@ mod backoff;
 mod candidates;
 mod goal;
 mod refusals;
+mod resumption;
 mod rounds;
 mod search;
 mod verdict;
@@ -20,16 +21,17 @@ use std::time::Duration;
 
 use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY};
 use blindrelay_proto::{Contact, Delegated, ExchangeKey, Incarnation, Instant, StreamHeader, StreamId};
-use blindrelay_transport::{Endpoint, Event, LinkId};
+use blindrelay_transport::{Endpoint, Event, LinkId, ResumptionGrant, ResumptionProof};
 
 use self::backoff::Backoff;
 pub use self::candidates::{Candidate, ZoneId};
 use self::candidates::{CandidateList, Response};
 use self::goal::Redirect;
 use self::refusals::Refusals;
+use self::resumption::ResumptionTokens;
 use self::search::{NARROW_LINK_PAUSE, Search};
 use crate::link_monitor::{FailoverReason, LinkMonitor};
-use crate::message::Refusal;
+use crate::message::{MessageEndpoint, Refusal};
 
 /// The interval between checks while a link is suspect or on trial.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -120,6 +122,7 @@ pub struct RelaySelector {
     links: Vec<ActiveLink>,
     search: Search,
     refusals: Refusals,
+    resumption_tokens: ResumptionTokens,
     /// Spaces the comparisons, because the cause of a degradation may be the own link.
     comparison_backoff: Backoff,
     remote_backoff: Backoff,
@@ -147,6 +150,7 @@ impl RelaySelector {
             links: Vec::new(),
             search: Search::default(),
             refusals: Refusals::default(),
+            resumption_tokens: ResumptionTokens::default(),
             comparison_backoff: Backoff::new(if policy.is_child_relay() { MAX_RELAY_PAUSE } else { MAX_PAUSE }),
             remote_backoff: Backoff::new(MAX_PAUSE),
             redirect: None,
@@ -198,6 +202,7 @@ impl RelaySelector {
     /// Replaces the candidates, best first. Links to relays that are no longer listed are replaced.
     pub fn set_candidates(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
         self.candidates.replace(candidates);
+        self.resumption_tokens.schedule_refresh();
         self.update_ranks();
     }
 
@@ -344,6 +349,29 @@ impl RelaySelector {
     /// Records that a relay has accepted the owner's hello.
     pub fn handle_welcome(&mut self) {
         self.refusals.record_service();
+    }
+
+    /// Asks the relay at `link`, which has accepted the owner's hello, for resumption tokens if that is due.
+    pub fn refresh_resumption_tokens(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
+        if let Some(request) = self.resumption_tokens.poll_request(now, link, self.candidates.iterate_keys()) {
+            endpoint.send(link, &request);
+        }
+    }
+
+    /// Stores the tokens of `grant`, if it answers the request on `link`. Later initiations carry their proofs.
+    pub fn handle_resumption_grant(&mut self, link: LinkId, grant: ResumptionGrant) {
+        self.resumption_tokens.handle_grant(link, grant);
+    }
+
+    /// Makes the owner a joiner again.
+    pub fn discard_resumption_tokens(&mut self) {
+        self.resumption_tokens = ResumptionTokens::default();
+    }
+
+    /// Returns the proof for the hello on the activated `link`, if there is a token for its relay.
+    pub fn create_resumption_proof(&self, link: LinkId, endpoint: &Endpoint) -> Option<ResumptionProof> {
+        let token = self.resumption_tokens.get_token(self.get_contact(link)?.key)?;
+        Some(token.create_proof(&endpoint.get_channel_binding(link)?))
     }
 
     /// Returns when a full relay last refused the owner, unless a relay has served it since.
@@ -578,6 +606,7 @@ impl RelaySelector {
 
     fn remove_link(&mut self, index: usize) {
         let link = self.links.remove(index);
+        self.resumption_tokens.remove_link(link.id);
         self.events.push_back(SelectorEvent::Released(link.id));
     }
 }

@@ -241,6 +241,9 @@ impl RelaySelector {
         let is_waiting = self.refusals.is_waiting(now, self.candidates.get_relay_count());
         let retry_policy = if is_waiting { RetryPolicy::Minimal } else { retry_policy };
         endpoint.configure_handshake(link, retry_policy, self.is_remote(rank));
+        if let Some(token) = self.resumption_tokens.get_token(candidate.contact.key) {
+            endpoint.set_resumption_token(link, token);
+        }
         self.refusals.record_attempt(now, link, self.candidates.get_relay_count());
         self.search.add_attempt(now, link, candidate.contact, rank);
         true

@@ -186,7 +186,7 @@ impl Network {
         while let Some(event) = self.selector.poll_event() {
             if let SelectorEvent::Activated(link) = event {
                 self.activation_count += 1;
-                endpoint.send(link, &Message::StatusRequest);
+                endpoint.send(link, &Message::Unsubscribe);
             }
         }
         // Nothing acknowledges the emulated media, so the relay would otherwise close the link as idle.

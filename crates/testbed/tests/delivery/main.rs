@@ -1,11 +1,13 @@
 //! Each frame that a publisher is given reaches a relay or is in exactly one drop counter, and a blocking input loses none.
 
 mod bitrate;
+mod keyframe_requests;
 mod live_audio;
 mod narrow_drain;
 mod narrow_ingest;
 mod network;
 mod outages;
+mod resumption;
 mod viewer;
 
 use std::ops::Range;

@@ -10,6 +10,7 @@ use blindrelay_net::{Direction, Impaired, LinkProfile};
 use blindrelay_proto::{Bundle, Entropy, Instant, Node, Now, Outbox, UnixTime};
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
+use blindrelay_session::viewer_sample::ViewerSample;
 use blindrelay_testbed::plan::{Deployment, Member, Topology};
 use blindrelay_transport::{Flow, Tap};
 
@@ -135,6 +136,10 @@ impl Network {
         self.relays[usize::from(address.port()) - 1].set_default(direction, link);
     }
 
+    pub fn relays_mut(&mut self) -> impl Iterator<Item = (SocketAddr, &mut RelayNode)> {
+        (1..).map(get_address).zip(self.relays.iter_mut().map(Impaired::node_mut))
+    }
+
     pub fn drain_relay(&mut self, address: SocketAddr) {
         self.relays[usize::from(address.port()) - 1].node_mut().start_drain(self.now);
     }
@@ -147,10 +152,12 @@ impl Network {
         }
     }
 
-    /// Returns the channel's viewer count as `status` sums it.
+    /// Returns the channel's viewer count as `status` merges it.
     pub fn count_viewers(&self) -> u64 {
-        let (now, channel) = (self.now.instant, self.deployment.get_channel(0));
-        self.relays.iter().map(|relay| relay.node().get_broadcast_status(now, channel).stream_viewer_count).sum()
+        let (now, channel) = (self.now, self.deployment.get_channel(0));
+        let mut viewers = ViewerSample::default();
+        self.relays.iter().for_each(|relay| viewers.merge(&relay.node().sample_viewers(now.wall, channel, now.wall)));
+        viewers.count_viewers()
     }
 
     /// Returns how many distinct frames have reached a relay.

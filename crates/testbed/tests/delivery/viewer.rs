@@ -315,7 +315,6 @@ fn viewer_whose_relay_is_cut_off_100_ms_before_the_end_reports_it() {
 }
 
 #[test]
-#[should_panic(expected = "the count was wrong")]
 fn status_counts_a_viewer_once_while_it_tries_other_relays() {
     for seed in 0..8 {
         let mut network = Network::new(6, LinkProfile::default(), seed);

@@ -3,6 +3,7 @@
 mod event;
 mod media;
 mod receive;
+mod resumption;
 mod timers;
 
 use std::collections::VecDeque;

@@ -13,7 +13,7 @@ use super::{
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
 use crate::packet::{ConnectionId, PROTOCOL_VERSION, PacketType, encode_prefix};
-use crate::{DropReason, Features};
+use crate::{DropReason, Features, ResumptionProof, ResumptionToken};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The initiation is repeated at intervals of a quarter of the elapsed time, within these limits. Loss is the likely
@@ -48,6 +48,7 @@ pub(crate) struct Initiator {
     features: Features,
     pub is_viewer: bool,
     pub is_remote: bool,
+    resumption: Option<ResumptionProof>,
     /// The bytes per second of the endpoint's access link, if its other links have found that to be narrow.
     pub narrow_rate: Option<f64>,
     pub retry_policy: RetryPolicy,
@@ -85,6 +86,7 @@ impl Initiator {
             features,
             is_viewer: false,
             is_remote: false,
+            resumption: None,
             narrow_rate: None,
             retry_policy: RetryPolicy::Regular,
             refusal: None,
@@ -96,6 +98,12 @@ impl Initiator {
             started: now,
             next_send: now,
         }
+    }
+
+    /// Only viewers are refused before the handshake, so nobody else shows an observer that it resumes.
+    pub fn set_resumption_token(&mut self, token: &ResumptionToken) {
+        let ephemeral_key = self.noise_message.first_chunk().filter(|_| self.is_viewer);
+        self.resumption = ephemeral_key.map(|key| token.create_proof(key));
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -115,6 +123,7 @@ impl Initiator {
                 cookie: self.cookie,
                 is_viewer: self.is_viewer,
                 is_remote: self.is_remote,
+                resumption: self.resumption,
                 noise_message: &self.noise_message,
             }));
             datagram.resize(datagram.len().max(self.min_length), 0);

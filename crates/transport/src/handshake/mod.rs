@@ -15,7 +15,7 @@ pub use initiator::RetryPolicy;
 pub(crate) use responder::{Responder, Verdict};
 
 use crate::packet::{ConnectionId, PROTOCOL_VERSION};
-use crate::{DropReason, Features};
+use crate::{DropReason, Features, ResumptionProof};
 
 /// The longest answer that a handshake response is certain to carry.
 pub const MAX_ANSWER_LENGTH: usize = 520;
@@ -55,6 +55,8 @@ pub(crate) struct Initiation<'a> {
     pub is_viewer: bool,
     /// Whether that viewer prefers the relays of another zone.
     pub is_remote: bool,
+    /// Shows that another relay has served that viewer. It is bound to the ephemeral key that starts `noise_message`.
+    pub resumption: Option<ResumptionProof>,
     pub noise_message: &'a [u8],
 }
 

@@ -18,6 +18,7 @@ use super::{
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
 use crate::packet::{ConnectionId, PREFIX_LENGTH, PROTOCOL_VERSION, PacketType, encode_prefix};
+use crate::resumption::ResumptionKeys;
 use crate::{DropReason, Features, RateLimit};
 
 /// Handshakes per second. After a burst of one second's worth, such as the viewers of a failed relay,
@@ -81,6 +82,9 @@ pub(crate) struct Responder {
     pub load: u32,
     /// Viewers are refused while this many of their initiations wait.
     pub viewer_queue_limit: usize,
+    /// Whether viewers without a proof of resumption are refused.
+    pub requires_resumption: bool,
+    pub resumption_keys: ResumptionKeys,
     pub refusal_hint: RefusalHint,
     refusal_limit: RateLimit,
     /// Until then, viewers of other zones are refused.
@@ -90,6 +94,8 @@ pub(crate) struct Responder {
 impl Responder {
     pub fn new(identity: Identity, features: Features, entropy: &mut Entropy) -> Self {
         Self {
+            resumption_keys: ResumptionKeys::new(identity.clone()),
+            requires_resumption: false,
             identity,
             features,
             cookie_key: HmacKey::new(&*Zeroizing::new(entropy.generate_array::<32>())),
@@ -165,6 +171,10 @@ impl Responder {
             }
             return self.create_refusal(now, initiation.initiator_id, &key);
         }
+        let needs_proof = initiation.is_viewer && !is_queued && self.requires_resumption;
+        if needs_proof && initiation.resumption.is_none() {
+            return self.create_refusal(now, initiation.initiator_id, &key);
+        }
         if is_queued || !has_room {
             let is_busy = self.queue.get_delay(now, initiation.is_viewer) >= BUSY_QUEUE_DELAY;
             if is_busy && initiation.cookie == Cookie::default() {
@@ -187,6 +197,12 @@ impl Responder {
             if !self.source_limits[bucket_index].consume_token(now, source_rate) {
                 return Err(DropReason::HandshakeRateExceeded);
             }
+        }
+        // This follows the cookie, so that the repeat with a cookie is no second use of the token.
+        if let Some(proof) = initiation.resumption.filter(|_| needs_proof)
+            && !self.resumption_keys.accept_proof(now, &proof, ephemeral_key)
+        {
+            return self.create_refusal(now, initiation.initiator_id, &key);
         }
         if !self.rate_limit.consume_token(now, MAX_HANDSHAKE_RATE) {
             return Err(DropReason::HandshakeRateExceeded);
@@ -292,6 +308,7 @@ fn a_flood_from_few_addresses_leaves_handshakes_for_other_addresses() {
                 cookie,
                 is_viewer: true,
                 is_remote: false,
+                resumption: None,
                 noise_message: &[0; 32],
             };
             match responder.handle_initiation(now, source, &codec::encode(&initiation))? {

@@ -104,8 +104,15 @@ fn crowd_of_viewers_neither_excludes_a_server_nor_wastes_the_few_handshakes() {
         let mut noise_message = [0; 32];
         noise_message[..4].copy_from_slice(&serial.to_be_bytes());
         let (version, initiator_id, cookie) = (PROTOCOL_VERSION, ConnectionId::default(), Cookie::default());
-        let initiation =
-            Initiation { version, initiator_id, cookie, is_viewer, is_remote: false, noise_message: &noise_message };
+        let initiation = Initiation {
+            version,
+            initiator_id,
+            cookie,
+            is_viewer,
+            is_remote: false,
+            resumption: None,
+            noise_message: &noise_message,
+        };
         responder.handle_initiation(now, SOURCE, &blindrelay_proto::codec::encode(&initiation))
     };
     // The viewers arrive at 1,000 a second, and the responder has time for 50 handshakes.

@@ -236,6 +236,13 @@ impl Feed {
         self.layer == 0
     }
 
+    /// Returns whether the feed omits video that its peer wants and its link has room for.
+    pub fn is_awaiting_keyframe(&self, cache: &Cache) -> bool {
+        self.omits_video()
+            && self.next_index == cache.get_end_index()
+            && find_offered_layer(&self.get_layer_rates(cache), self.allowed_layer) > 0
+    }
+
     pub fn set_max_rendition(&mut self, rendition: u8) {
         if self.is_selective {
             self.requested_layer = rendition.min(TOP_LAYER);
