@@ -8,6 +8,7 @@ use blindrelay_client::admin::{
     AdminError, ClusterStatus, PublisherStatus, RelayReport, RelayStatus, RosterReport, RosterState, SubscriberState,
 };
 use blindrelay_proto::ManifestId;
+use blindrelay_proto::timeouts::VIEW_LEASE;
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
@@ -59,6 +60,7 @@ enum ChannelState {
     Paused,
     NoRelay,
     Offline,
+    Unknown,
 }
 
 impl ChannelState {
@@ -69,6 +71,7 @@ impl ChannelState {
             Self::Paused => "paused (no majority of the roster answers the publisher)",
             Self::NoRelay => "without a relay (the publisher runs, but no relay gets its stream)",
             Self::Offline => "offline",
+            Self::Unknown => "in an unknown state (relays had recent frames, but no roster node reports the publisher)",
         }
     }
 }
@@ -78,7 +81,7 @@ struct ChannelReport {
     name: String,
     state: ChannelState,
     viewer_count: u64,
-    /// `None` if neither the roster nor the local list can tell.
+    /// `None` without a roster majority, because the local list lacks the changes of other directories.
     subscriber_count: Option<usize>,
 }
 
@@ -158,7 +161,9 @@ fn has_roster_majority(status: &ClusterStatus) -> bool {
 }
 
 async fn create_channel_report(session: &AdminSession, name: String, status: &ClusterStatus) -> Result<ChannelReport> {
-    let state = get_channel_state(status);
+    let relays = Vec::from_iter(status.relays.iter().filter_map(|relay| relay.status));
+    let publishers = Vec::from_iter(status.roster.iter().filter_map(|node| node.status?.publisher));
+    let state = get_channel_state(&relays, &publishers, has_roster_majority(status));
     let holders = match has_roster_majority(status) {
         true => session.admin.list_holders(session.admin.get_channel(&name)).await.ok(),
         false => None,
@@ -167,38 +172,45 @@ async fn create_channel_report(session: &AdminSession, name: String, status: &Cl
     if state == ChannelState::Offline && has_no_holders && !get_list_path(&name).exists() {
         return Err(create_unknown_channel_error(&name));
     }
-    let subscriber_count = match holders.filter(|holders| holders.is_complete) {
-        Some(holders) => {
+    let subscriber_count = match holders {
+        None => None,
+        Some(holders) if holders.is_complete => {
             Some(holders.subscribers.iter().filter(|(_, state)| *state == SubscriberState::Active).count())
         }
-        None => {
+        Some(_) => {
             let list = SubscriberStore::for_credential(&session.credential, &name).load_optional().ok().flatten();
             list.map(|list| list.entries.values().filter(|entry| !entry.is_removed).count())
         }
     };
-    let relays = status.relays.iter().filter_map(|relay| relay.status);
-    let viewer_count = relays.fold(0, |total: u64, relay| total.saturating_add(relay.stream_viewer_count));
+    let viewer_count = RelayReport::count_viewers(&status.relays);
     Ok(ChannelReport { name, state, viewer_count, subscriber_count })
 }
 
-fn get_channel_state(status: &ClusterStatus) -> ChannelState {
+fn get_channel_state(relays: &[RelayStatus], publishers: &[PublisherStatus], has_majority: bool) -> ChannelState {
     let is_recent = |age_ms: Option<u64>| age_ms.is_some_and(|age_ms| Duration::from_millis(age_ms) < MAX_ACTIVITY_AGE);
-    let mut ingest_relays = status.relays.iter().filter_map(|relay| relay.status).filter(|relay| relay.has_publisher);
+    let mut ingest_relays = relays.iter().filter(|relay| relay.has_publisher);
     let has_relay = ingest_relays.clone().next().is_some();
     let has_frames = ingest_relays.clone().any(|relay| is_recent(relay.frame_age_ms));
     let has_heartbeats = ingest_relays.any(|relay| is_recent(relay.bundle_age_ms));
 
-    let publishers = status.roster.iter().filter_map(|node| node.status?.publisher);
-    let publishers = publishers.filter(|publisher| publisher.silence < MAX_ACTIVITY_AGE);
+    let publishers = publishers.iter().filter(|publisher| publisher.silence < MAX_ACTIVITY_AGE);
     // A node that misses the live publisher describes a standby, which has no view.
     let publisher = publishers.min_by_key(|publisher| (publisher.view_age.is_none(), publisher.silence));
-    // A publisher stops sealing frames before its view of the roster reaches this age.
-    let has_current_view = |publisher: PublisherStatus| publisher.view_age.is_some_and(|age| age < MAX_ACTIVITY_AGE);
+    // A publisher seals no frame with a view as old as `VIEW_LEASE`. If this command finds no majority, only a view that
+    // is still being renewed shows that the publisher reaches one.
+    let has_current_view = publisher.and_then(|publisher| {
+        let view_age = publisher.view_age?;
+        Some(if has_majority { view_age < VIEW_LEASE } else { view_age + publisher.silence < VIEW_LEASE / 2 })
+    });
     if has_frames {
-        ChannelState::Live
-    } else if publisher.is_some_and(has_current_view) {
+        match has_current_view {
+            Some(false) => ChannelState::Paused,
+            None if !has_majority => ChannelState::Unknown,
+            _ => ChannelState::Live,
+        }
+    } else if has_current_view == Some(true) {
         if has_heartbeats { ChannelState::Idle } else { ChannelState::NoRelay }
-    } else if publisher.is_some() && !has_relay && has_roster_majority(status) {
+    } else if publisher.is_some() && !has_relay && has_majority {
         ChannelState::NoRelay
     } else if has_heartbeats || publisher.is_some() {
         ChannelState::Paused
@@ -268,4 +280,23 @@ pub fn format_reports(reports: &[NodeReport]) -> String {
         ]
     });
     format_table(["ROLE", "ADDRESS", "ZONE", "STATE", "MANIFEST", "VIEWERS", "CALLS"], rows)
+}
+
+#[test]
+fn recent_frames_make_a_channel_live_only_while_its_publisher_can_seal_more() {
+    let (bundle_age_ms, frame_age_ms) = (Some(0), Some(1500));
+    let relays = [RelayStatus { has_publisher: true, bundle_age_ms, frame_age_ms, ..RelayStatus::default() }];
+    for (view_age_ms, has_majority, expected) in [
+        (Some(2000), true, ChannelState::Live),
+        (Some(4000), true, ChannelState::Paused),
+        (Some(100), false, ChannelState::Live),
+        (Some(2000), false, ChannelState::Paused),
+        (Some(4000), false, ChannelState::Paused),
+        (None, false, ChannelState::Unknown),
+    ] {
+        let view_age = view_age_ms.map(Duration::from_millis);
+        let publisher = view_age.map(|_| PublisherStatus { silence: Duration::ZERO, view_age, input_idle: None });
+        let state = get_channel_state(&relays, publisher.as_slice(), has_majority);
+        assert_eq!(state, expected, "view_age = {view_age:?}, has_majority = {has_majority}");
+    }
 }

@@ -64,6 +64,8 @@ fn removal_succeeds_only_with_a_roster_majority() {
     cluster.assert_failure("subscriber remove ben@example.org --channel news --timeout 1s", 3, "NOT confirmed");
     cluster.assert_failure("subscriber add eve@example.org --channel news -o ticket --timeout 1s", 3, "no ticket");
     cluster.assert_failure("status --timeout 1s", 3, "the roster has no majority");
+    let output = cluster.run_to_exit("status --channel news --timeout 1s").1.get_stdout_text();
+    assert!(output.contains("Channel news") && !output.contains("subscriber"), "{output}");
 }
 
 #[test]
