@@ -4,6 +4,8 @@
 //! side by side do not affect each other. A run may leave no file, so a position covers only the device that saved
 //! it, and the publisher bounds the frames of all others.
 
+mod format;
+
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
@@ -13,31 +15,15 @@ use std::time::Duration;
 use blindrelay_e2ee::{FRESHNESS_WINDOW, Position};
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::time::MAX_CLOCK_RATE;
-use blindrelay_proto::{Instant, Ticket, codec};
-use serde::{Deserialize, Serialize};
+use blindrelay_proto::{Instant, Ticket};
+
+use self::format::{Record, ViewerId, encode_record, read_record};
 
 /// The next run deletes an unlocked file of this age.
 const FILE_LIFETIME: Duration = Duration::from_secs(90);
-/// The length of a file, which exceeds that of an encoded [`Record`].
-const FILE_LENGTH: usize = 128;
 /// How long a new run waits for the subscriber's other runs, which may have just been sent a signal.
 const EXIT_TIMEOUT: Duration = Duration::from_millis(250);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
-
-/// A hash of the channel and the subscriber, which a renewed ticket keeps.
-type ViewerId = [u8; 16];
-
-#[derive(Serialize, Deserialize)]
-struct Record {
-    viewer: ViewerId,
-    position: Option<Position>,
-    /// When `position` was output, on the machine's monotonic clock, which no change of the wall clock affects.
-    saved_at: Instant,
-    /// Whether the writer has begun to exit. It may still output frames.
-    is_closing: bool,
-    /// The run that output `position`, which may precede the writer.
-    device_id: u64,
-}
 
 /// What the files say about the previous run of a channel and subscriber.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,12 +61,6 @@ pub fn create_directory() -> io::Result<PathBuf> {
     };
     // After `su`, the variable names another user's directory.
     runtime_directory.and_then(|parent| create_in(parent).ok()).map_or_else(|| create_in(std::env::temp_dir()), Ok)
-}
-
-fn read_record(file: &File) -> Option<Record> {
-    let mut bytes = [0; FILE_LENGTH];
-    file.read_exact_at(&mut bytes, 0).ok()?;
-    codec::decode_prefix(&bytes).ok().map(|(record, _)| record)
 }
 
 /// Opens the file at `path` if it belongs to `viewer`. Deletes any unlocked file after `FILE_LIFETIME`.
@@ -165,8 +145,7 @@ impl PositionFile {
 
     /// Writes the record, or else deletes the outdated file.
     fn write_record(&self) -> io::Result<()> {
-        let mut bytes = codec::encode(&self.record);
-        bytes.resize(FILE_LENGTH, 0);
+        let bytes = encode_record(&self.record);
         // If the deletion fails too, so does that of the next run, which then ignores the file.
         self.file.write_all_at(&bytes, 0).inspect_err(|_| drop(fs::remove_file(&self.path)))
     }

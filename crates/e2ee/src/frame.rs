@@ -1,5 +1,8 @@
 //! The frames that applications send and receive, and the errors of both directions.
 
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+
 use blindrelay_proto::bundle::{MAX_FRAME_LENGTH, MAX_LAYER_COUNT};
 use blindrelay_proto::{Incarnation, Track};
 use bytes::Bytes;
@@ -82,12 +85,54 @@ impl From<&Frame> for OutgoingFrame {
 }
 
 /// A frame's position in sender order. The positions of the frames that a receiver accepts only increase (I6).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+///
+/// Only `incarnation` and `counter` are compared, so a frame has the same position at every receiver.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Position {
     /// The publisher's incarnation. In a call, the number counts this side's confirmed sessions and the key is zero.
     pub incarnation: Incarnation,
     /// The SFrame counter, which starts at 0 and covers all tracks and epochs of the incarnation.
     pub counter: u64,
+    /// For each layer of a broadcast, the number of frames up to this one. A restarted viewer counts its gap from them.
+    #[serde(default)]
+    pub frame_counts: Option<[u64; MAX_LAYER_COUNT]>,
+}
+
+impl Position {
+    /// Returns a position without `frame_counts`.
+    pub const fn new(incarnation: Incarnation, counter: u64) -> Self {
+        Self { incarnation, counter, frame_counts: None }
+    }
+
+    fn get_sort_key(&self) -> (Incarnation, u64) {
+        (self.incarnation, self.counter)
+    }
+}
+
+impl PartialEq for Position {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_sort_key() == other.get_sort_key()
+    }
+}
+
+impl Eq for Position {}
+
+impl PartialOrd for Position {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Position {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_sort_key().cmp(&other.get_sort_key())
+    }
+}
+
+impl Hash for Position {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.get_sort_key().hash(hasher);
+    }
 }
 
 /// An authentic, fresh frame.

@@ -53,8 +53,17 @@ impl GapCounter {
     }
 
     /// Records that an earlier run may have accepted frames, so the first picture may lack its reference.
-    pub fn record_earlier_run(&mut self) {
+    /// With the `passed_counts` of that run's last frame, all later frames are expected.
+    pub fn record_earlier_run(&mut self, passed_counts: Option<FrameIndexes>) {
         self.has_video_gap = true;
+        if let Some(passed_counts) = passed_counts {
+            (self.expected_indexes, self.passed_counts) = (Some(passed_counts), passed_counts);
+        }
+    }
+
+    /// Returns for each layer how many frames do not follow the last accepted one.
+    pub fn passed_counts(&self) -> FrameIndexes {
+        self.passed_counts
     }
 
     /// Records the frame counts of the authentic `bundle`, before any of its frames.

@@ -197,7 +197,7 @@ impl FrameOpener {
             frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload },
             description,
             rendition: header.layer,
-            position: Position { incarnation: self.incarnation, counter },
+            position: Position::new(self.incarnation, counter),
             timestamp_ms: header.timestamp_ms,
         })
     }

@@ -5,7 +5,6 @@ pub(crate) mod call;
 pub(crate) mod carrier;
 mod endpoint;
 pub mod framing;
-mod position;
 pub(crate) mod publish;
 mod publisher_metrics;
 mod session;

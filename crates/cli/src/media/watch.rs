@@ -8,12 +8,12 @@ use std::pin::pin;
 
 use anyhow::Result;
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerState};
+use blindrelay_client::position::{PositionFile, PreviousRun, create_directory};
 use blindrelay_client::store::{PrivateKey, Record, TicketFile};
 use blindrelay_client::{Viewer, get_now};
 use blindrelay_proto::ViewerAccess;
 use clap::Args;
 
-use super::position::{PositionFile, PreviousRun, create_directory};
 use super::session::{Client, SessionOptions, State, Update, poll_once, run_session};
 use super::sink::{Sink, SinkOptions};
 use crate::context::{Context, load_access_envelope};

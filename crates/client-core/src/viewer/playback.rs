@@ -13,7 +13,7 @@ use crate::relay_connection::RelayFault;
 const PLAYING_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl ViewerNode {
-    /// Reports the gap before the frame at `position` that the frame counts of one run and incarnation cannot show.
+    /// Reports the gap before the frame at `position` if the previous one has no frame counts of the same incarnation.
     fn record_position(&mut self, position: Position) {
         let Some(previous) = self.last_position.replace(position) else { return };
         let skipped_count = position.counter.saturating_sub(previous.counter.saturating_add(1));
@@ -22,7 +22,7 @@ impl ViewerNode {
             if !is_reported && self.ended_incarnation < Some(previous.incarnation) {
                 self.events.push_back(ViewerEvent::Gap { frame_count: 0 });
             }
-        } else if self.last_frame.is_none() && skipped_count > 0 {
+        } else if self.last_frame.is_none() && previous.frame_counts.is_none() && skipped_count > 0 {
             // Counters also count the renditions that were never meant to arrive.
             let frame_count = if self.renditions.renditions().len() > 1 { 0 } else { skipped_count };
             self.events.push_back(ViewerEvent::Gap { frame_count });

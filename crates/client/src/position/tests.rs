@@ -16,7 +16,7 @@ fn create_ticket(serial: u32) -> Ticket {
 }
 
 fn create_position(counter: u64) -> Position {
-    Position { incarnation: Incarnation { number: 1, signing_key: VerifyingKey([3; 32]) }, counter }
+    Position::new(Incarnation { number: 1, signing_key: VerifyingKey([3; 32]) }, counter)
 }
 
 /// Starts a run that has output the frame with `counter` at `START`.
@@ -96,4 +96,31 @@ async fn position_names_the_device_that_output_it() {
         }
         file.mark_closing().unwrap();
     }
+}
+
+#[tokio::test]
+async fn longest_record_keeps_its_frame_counts() {
+    let directory = tempdir().unwrap();
+    let mut position = Position { frame_counts: Some([u64::MAX; _]), ..create_position(u64::MAX) };
+    position.incarnation.number = u64::MAX;
+    let mut run = start_run(&directory, 0).await;
+    run.device_id = u64::MAX;
+    run.save(position, Instant::MAX).unwrap();
+    drop(run);
+    let (file, previous_run) = PositionFile::open(directory.path(), &create_ticket(1), || Instant::MAX).await.unwrap();
+    assert!(matches!(previous_run, PreviousRun::EndedAt(saved) if saved.frame_counts == position.frame_counts));
+    assert_eq!(file.get_saved_device_id(), Some(u64::MAX));
+}
+
+/// `watch` wrote the samples, during a broadcast with two renditions.
+#[test]
+fn sample_of_each_version_opens() {
+    let get_path = |version: u32| format!("{}/tests/samples/version-{version}/position", env!("CARGO_MANIFEST_DIR"));
+    let [first, second] = [1, 2].map(|version| read_record(&File::open(get_path(version)).unwrap()).unwrap());
+    assert_eq!(first.position.map(|position| (position.counter, position.frame_counts)), Some((330, None)));
+    assert!(first.is_closing && first.device_id != 0);
+    let Position { counter, frame_counts, .. } = second.position.unwrap();
+    let frame_counts = frame_counts.unwrap();
+    assert!(frame_counts[..3].iter().all(|count| (1..counter).contains(count)), "{frame_counts:?}");
+    assert_eq!(encode_record(&second), fs::read(get_path(2)).unwrap());
 }

@@ -42,10 +42,11 @@ pub fn release_frames(
         let result = opener.open_broadcast_frame(now, header, ciphertext);
         is_stale = matches!(result, Err(OpenError::Stale));
         match result {
-            Ok(frame) => {
+            Ok(mut frame) => {
                 if let Some(gap) = opener.gaps.record_frame(bundle, frame_index, frame.position.counter) {
                     output.push_event(ReceiverEvent::Gap(gap));
                 }
+                frame.position.frame_counts = Some(opener.gaps.passed_counts());
                 output.push_event(ReceiverEvent::Frame(frame));
             }
             Err(OpenError::WithoutKey { generation }) if generation >= next_generation => {

@@ -13,6 +13,7 @@ use crate::output::Output;
 
 /// What a viewer's application should act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a frame")]
 pub enum ReceiverEvent {
     /// The next frame in sender order.
     Frame(ReceivedFrame),
@@ -33,6 +34,8 @@ pub struct Context {
     pub attempt: u64,
     /// The last frame that an earlier run accepted, while frames up to it can still be fresh.
     pub initial_position: Option<Position>,
+    /// The same at any age. The missing frames are counted from it.
+    pub gap_origin: Option<Position>,
     /// Until when an earlier run may have accepted a frame that is still fresh.
     pub earlier_run_expiry: Instant,
     /// An exited device whose frames are stale or precede `initial_position`. It need not be the newest earlier run.

@@ -86,6 +86,7 @@ impl BroadcastReceiver {
             device: entropy.generate_u64(),
             attempt: 0,
             initial_position: last_position,
+            gap_origin: last_position,
             exited_device: None,
             earlier_run_expiry: now.instant + FRESHNESS_WINDOW.mul_f64(MAX_CLOCK_RATE),
             resumed_at: None,

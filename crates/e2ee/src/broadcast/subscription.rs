@@ -288,8 +288,9 @@ impl Subscription {
                 opener.record_suspension(resumed_at);
             }
             opener.gaps = std::mem::take(&mut self.initial_gaps);
-            if last_counter.is_some() || first_timestamp_ms > 0 {
-                opener.gaps.record_earlier_run();
+            let gap_origin = context.gap_origin.take_if(|position| position.incarnation == incarnation);
+            if gap_origin.is_some() || last_counter.is_some() || first_timestamp_ms > 0 {
+                opener.gaps.record_earlier_run(gap_origin.and_then(|position| position.frame_counts));
             }
             opener
         });

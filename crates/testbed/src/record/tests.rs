@@ -84,7 +84,7 @@ impl Fixture {
             let frame =
                 Frame { track, is_keyframe: track == Track::Video && index % 60 == 0, payload: vec![0; 100].into() };
             let incarnation = Incarnation { number: 1, signing_key: VerifyingKey([0; 32]) };
-            let position = Position { incarnation, counter: sequence.into() };
+            let position = Position::new(incarnation, sequence.into());
             let received = ReceivedFrame {
                 rendition: u8::from(frame.track == Track::Video),
                 frame,

@@ -218,7 +218,7 @@ fn viewer_follows_an_incarnation_below_its_stored_position_once_that_is_stale() 
     let mut cluster = Cluster::start();
     let incarnation = Incarnation { number: u64::MAX, ..cluster.get_publisher(PUBLISHER).get_incarnation().unwrap() };
     let restart_ms = cluster.time_ms;
-    cluster.restart_viewer(Position { incarnation, counter: 0 });
+    cluster.restart_viewer(Position::new(incarnation, 0));
     cluster.send_times_ms.clear();
     cluster.run_for(12_000);
     let first_ms = cluster.send_times_ms[&VIEWER].first();

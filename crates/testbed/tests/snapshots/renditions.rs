@@ -3,7 +3,7 @@
 use blindrelay_e2ee::{Frame, OutgoingFrame};
 use blindrelay_proto::Track;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, VIEWER};
 
 const PICTURE_INTERVAL_MS: u64 = 50;
 const PICTURES_PER_KEYFRAME: u64 = 40;
@@ -53,9 +53,10 @@ fn rendition_changes_at_keyframes_that_span_several_bundles() {
     assert_gapless_changes([1000, 530_000, 600_000], 1);
 }
 
-/// Restarts the viewer at the position of the first of 100 pictures, and asserts that it reports those that it skips.
+/// Restarts the viewer at the position of the first of 100 pictures, and asserts that it reports exactly what it skips.
 fn assert_restart_reports_skipped_pictures(rendition_count: u8) {
     let mut cluster = Cluster::start();
+    let start_ms = cluster.time_ms;
     for index in 0..100_u64 {
         let create_frame = |rendition| {
             let is_keyframe = index.is_multiple_of(PICTURES_PER_KEYFRAME);
@@ -69,12 +70,14 @@ fn assert_restart_reports_skipped_pictures(rendition_count: u8) {
     }
     let position = std::mem::take(&mut cluster.pictures)[0].position;
     assert_eq!(cluster.gap_frame_count, 0);
+    let earlier_audio_ms = cluster.send_times_ms.remove(&VIEWER).unwrap();
     cluster.restart_viewer(position);
     cluster.run_for(1000);
     let skipped_count = 99 - cluster.pictures.len() as u64;
     assert!(skipped_count > 0);
-    let gap_frame_count = cluster.gap_frame_count;
-    assert!(gap_frame_count >= skipped_count, "the gap has {gap_frame_count} of {skipped_count} skipped pictures");
+    let skipped_period_ms = start_ms + 1..cluster.send_times_ms[&VIEWER][0];
+    let audio_count = earlier_audio_ms.iter().filter(|time_ms| skipped_period_ms.contains(time_ms)).count();
+    assert_eq!(cluster.gap_frame_count, skipped_count + audio_count as u64);
 }
 
 #[test]
@@ -83,7 +86,6 @@ fn restarted_viewer_reports_skipped_pictures_of_one_rendition() {
 }
 
 #[test]
-#[should_panic(expected = "the gap has 0 of")]
 fn restarted_viewer_reports_skipped_pictures_of_two_renditions() {
     assert_restart_reports_skipped_pictures(2);
 }
