@@ -74,6 +74,8 @@ pub struct Wait {
     pub judged_ms: u32,
     /// The part that only [`Readmission`](super::ExemptionReason::Readmission) exempts.
     pub readmission_ms: u32,
+    /// The part that only [`RateLimited`](super::ExemptionReason::RateLimited) exempts.
+    pub rate_limited_ms: u32,
     /// For a readmission or a join, the first restart of the publisher during the wait, or else the last before it.
     pub restart_time: Option<RunTime>,
 }
@@ -125,6 +127,7 @@ impl Recorder {
         let get_judged_ms = |scope| round_up_to_ms(exemptions.get_judged_duration(start..end, scope)) as u32;
         let judged_ms = get_judged_ms(scope);
         let readmission_ms = get_judged_ms(WaitScope { restart_time: None, ..scope }).saturating_sub(judged_ms);
+        let rate_limited_ms = get_judged_ms(WaitScope { is_steady_video: false, ..scope }).saturating_sub(judged_ms);
         self.record.waits.push(Wait {
             kind,
             member: info.member,
@@ -133,6 +136,7 @@ impl Recorder {
             end,
             judged_ms,
             readmission_ms,
+            rate_limited_ms,
             restart_time,
         });
     }

@@ -111,6 +111,11 @@ fn get_link_name(scenario: &Scenario, link: u16) -> &str {
     scenario.links.keys().nth(link.into()).map_or("default", String::as_str)
 }
 
+fn describe_wait(scenario: &Scenario, wait: &Wait) -> String {
+    let [start_s, end_s] = [wait.start, wait.end].map(convert_to_seconds);
+    format!("{} on link {}, {start_s:.2} to {end_s:.2} s", wait.member, get_link_name(scenario, wait.group.link))
+}
+
 fn evaluate_waits(scenario: &Scenario, record: &Record, misses: &MissReport, promise: &mut PromiseReport) {
     for kind in WaitKind::iter() {
         let waits = record.waits.iter().filter(|wait| wait.kind == kind);
@@ -119,16 +124,27 @@ fn evaluate_waits(scenario: &Scenario, record: &Record, misses: &MissReport, pro
         let mut detail = format!("the longest {kind} took {max_ms} ms");
         promise.add_result(max_ms <= MAX_WAIT_MS);
         if let Some(miss_count) = misses.wait_counts.get(&kind) {
-            detail += &format!(
-                " ({} on link {}, {:.2} to {:.2} s), and {miss_count} took over {MAX_WAIT_MS} ms",
-                longest.member,
-                get_link_name(scenario, longest.group.link),
-                convert_to_seconds(longest.start),
-                convert_to_seconds(longest.end),
-            );
+            detail += &format!(" ({}), and {miss_count} took over {MAX_WAIT_MS} ms", describe_wait(scenario, longest));
         }
         promise.details.push(detail);
     }
+}
+
+/// A rate limit does not show that the video could not arrive, unlike the other exemptions. So P5 has not held if a wait
+/// is within its bound only for that reason.
+fn report_unjudged_video(scenario: &Scenario, record: &Record, promise: &mut PromiseReport) {
+    let get_duration_ms = |wait: &&Wait| wait.judged_ms + wait.rate_limited_ms;
+    let waits = record.waits.iter().filter(|wait| wait.judged_ms <= MAX_WAIT_MS && get_duration_ms(wait) > MAX_WAIT_MS);
+    let Some(longest) = waits.clone().max_by_key(get_duration_ms) else { return };
+    if promise.status != Status::Violated {
+        promise.status = Status::PartlyExamined;
+    }
+    promise.details.push(format!(
+        "not judged: {} period(s) of over {MAX_WAIT_MS} ms without a picture behind a rate limit; the longest took {} ms ({})",
+        waits.count(),
+        get_duration_ms(&longest),
+        describe_wait(scenario, longest),
+    ));
 }
 
 fn evaluate_decoded_share(scenario: &Scenario, record: &Record, misses: &MissReport, promise: &mut PromiseReport) {
@@ -152,7 +168,7 @@ fn evaluate_decoded_share(scenario: &Scenario, record: &Record, misses: &MissRep
     let count_excluded = |counts: &FrameCounts| counts.undecoded_count - counts.judged_undecoded_count;
     let excluded_count: u64 = counts_by_link.values().map(count_excluded).sum();
     if excluded_count > 0 {
-        promise.details.push(format!("left out: {excluded_count} undecoded frames of the exempt periods"));
+        promise.details.push(format!("not judged: {excluded_count} undecoded frames of the exempt periods"));
     }
 }
 
@@ -162,13 +178,14 @@ pub(super) fn evaluate_availability(scenario: &Scenario, record: &Record, report
     let mut promise = PromiseReport { name: "P5", title, status: Status::NotExamined, details: Vec::new() };
     evaluate_waits(scenario, record, misses, &mut promise);
     evaluate_decoded_share(scenario, record, misses, &mut promise);
+    report_unjudged_video(scenario, record, &mut promise);
     for ExemptionReport { start_s, end_s, reason, client_count } in exemptions.iter().take(MAX_LISTED_EXEMPTION_COUNT) {
         promise
             .details
-            .push(format!("left out: {start_s:.2} to {end_s:.2} s for {client_count} client(s), as {reason}"));
+            .push(format!("not judged: {start_s:.2} to {end_s:.2} s for {client_count} client(s), as {reason}"));
     }
     if let Some(other_count @ 1..) = exemptions.len().checked_sub(MAX_LISTED_EXEMPTION_COUNT) {
-        promise.details.push(format!("left out: {other_count} more periods, listed in the report's `exemptions`"));
+        promise.details.push(format!("not judged: {other_count} more periods, listed in the report's `exemptions`"));
     }
     promise
 }

@@ -290,6 +290,9 @@ pub enum Status {
     /// The run had no case to examine, or only exempt ones.
     #[strum(to_string = "not judged")]
     NotExamined,
+    /// No judged case broke it, but for some waits of over 3 s the testbed cannot tell whether they were avoidable.
+    #[strum(to_string = "not judged in full")]
+    PartlyExamined,
 }
 
 /// The verdict on one promise.

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::{FaultConfig, simulate};
-use crate::report::{ExpectationReport, Report, escape_controls};
+use crate::report::{ExpectationReport, Report, Status, escape_controls};
 use crate::scenario::Scenario;
 
 /// A bound must hold on this share of the seeds.
@@ -37,15 +37,22 @@ pub struct Sweep {
     pub seed_count: usize,
     /// Each violated promise and each error, with its seed.
     pub violations: Vec<(u64, String)>,
+    /// The seeds on which P5 was not judged, or not in full.
+    pub unjudged_seeds: Vec<u64>,
     /// One entry for each of the report's `expectations`.
     pub bounds: Vec<BoundSummary>,
-    /// Whether P1 to P5 held on every seed, and each bound on at least nine of ten.
+    /// Whether no seed violated a promise, and each bound held on at least nine of ten.
     pub is_passed: bool,
 }
 
 /// Simulates `scenario` on `seed_count` seeds from its own, on the current thread pool.
 pub fn sweep_seeds(scenario: &Scenario, seed_count: usize) -> Sweep {
     Sweep::run(scenario, seed_count, |scenario| simulate(scenario, &FaultConfig::default()).report)
+}
+
+fn is_unjudged(report: &Report) -> bool {
+    let availability = report.promises.iter().find(|promise| promise.name == "P5");
+    availability.is_some_and(|promise| matches!(promise.status, Status::NotExamined | Status::PartlyExamined))
 }
 
 /// Returns the distance of the value from its nearest bound. It is negative for a miss.
@@ -61,15 +68,16 @@ impl Sweep {
         let run_seed = |seed| {
             let scenario = Scenario { seed, ..scenario.clone() };
             match catch_unwind(AssertUnwindSafe(|| create_report(&scenario))) {
-                Ok(report) => (seed, report.list_violations(), report.expectations),
-                Err(_) => (seed, vec!["the simulation panicked".to_owned()], Vec::new()),
+                Ok(report) => (seed, report.list_violations(), is_unjudged(&report), report.expectations),
+                Err(_) => (seed, vec!["the simulation panicked".to_owned()], false, Vec::new()),
             }
         };
         let seeds = scenario.seed..scenario.seed + seed_count as u64;
-        let mut violations = Vec::new();
+        let (mut violations, mut unjudged_seeds) = (Vec::new(), Vec::new());
         let mut bounds = Vec::<BoundSummary>::new();
-        for (seed, seed_violations, results) in seeds.into_par_iter().map(run_seed).collect::<Vec<_>>() {
+        for (seed, seed_violations, is_unjudged, results) in seeds.into_par_iter().map(run_seed).collect::<Vec<_>>() {
             violations.extend(seed_violations.into_iter().map(|violation| (seed, violation)));
+            unjudged_seeds.extend(is_unjudged.then_some(seed));
             for (index, result) in results.into_iter().enumerate() {
                 if index == bounds.len() {
                     let worst = result.clone();
@@ -88,7 +96,15 @@ impl Sweep {
             }
         }
         let is_passed = violations.is_empty() && bounds.iter().all(|bound| bound.is_met);
-        Self { name: scenario.name.clone(), first_seed: scenario.seed, seed_count, violations, bounds, is_passed }
+        Self {
+            name: scenario.name.clone(),
+            first_seed: scenario.seed,
+            seed_count,
+            violations,
+            unjudged_seeds,
+            bounds,
+            is_passed,
+        }
     }
 }
 
@@ -100,6 +116,9 @@ impl Display for Sweep {
         }
         if self.violations.is_empty() {
             writeln!(formatter, "ok     {seed_count}/{seed_count} no promise violated")?;
+        }
+        if let count @ 1.. = self.unjudged_seeds.len() {
+            writeln!(formatter, "note   {count}/{seed_count} P5 not judged in full, seeds {:?}", self.unjudged_seeds)?;
         }
         for bound in &self.bounds {
             let verdict = if bound.is_met { "ok" } else { "FAILED" };
