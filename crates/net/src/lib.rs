@@ -16,6 +16,8 @@ pub mod impairment;
 mod interface;
 pub mod job_pool;
 pub mod process;
+#[cfg(target_os = "linux")]
+mod reply_route;
 mod route;
 pub mod socket;
 mod system;

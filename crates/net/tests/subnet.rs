@@ -6,7 +6,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use blindrelay_net::{ReceiveBuffer, Socket};
+use blindrelay_net::{Interface, ReceiveBuffer, Socket};
 use blindrelay_proto::Outbox;
 use socket2::SockRef;
 
@@ -96,4 +96,54 @@ fn dead_ipv4_hosts_on_the_subnet_do_not_block_other_sends() {
 #[test]
 fn dead_ipv6_hosts_on_the_subnet_do_not_block_other_sends() {
     run_in_namespace(|| assert_live_peer_is_served(|index| format!("[fd00::{index}]:7400")));
+}
+
+/// Creates the interfaces `vpn` and `lan`, with both address families. The default routes prefer `default_interface`.
+fn create_interfaces(default_interface: &str) {
+    for (subnet, name) in [(1, "vpn"), (2, "lan")] {
+        let metric = if name == default_interface { 1 } else { 2 };
+        run_script(&format!(
+            "ip link add {name} type veth peer name {name}-peer; ip link set {name} up; ip link set {name}-peer up
+             ip address add 10.0.{subnet}.2/24 dev {name}; ip address add fd00:{subnet}::2/64 dev {name} nodad
+             ip route add default via 10.0.{subnet}.1 metric {metric}
+             ip -6 route add default via fd00:{subnet}::1 metric {metric}"
+        ));
+    }
+}
+
+/// Runs the commands that `error` suggests, and returns them.
+fn run_suggested_commands(error: &std::io::Error) -> String {
+    let message = error.to_string();
+    let (cause, commands) = message.split_once("run as root: ").expect(&message);
+    assert!(cause.contains(r#"use "lan""#), "{message}");
+    run_script(commands);
+    commands.to_owned()
+}
+
+#[test]
+fn interface_is_refused_until_the_routes_from_its_addresses_use_it() {
+    run_in_namespace(|| {
+        create_interfaces("lan");
+        Interface::find("lan").unwrap();
+        Interface::find("lo").unwrap();
+        let commands = run_suggested_commands(&Interface::find("vpn").unwrap_err());
+        assert!(commands.contains("via 10.0.1.1 dev vpn") && commands.contains("via fd00:1::1 dev vpn"), "{commands}");
+        Interface::find("vpn").unwrap();
+    });
+}
+
+#[test]
+fn host_route_outside_the_default_interface_is_refused() {
+    run_in_namespace(|| {
+        create_interfaces("vpn");
+        run_script(
+            "ip route add 10.9.0.1 via 10.0.2.1; ip route add blackhole 10.9.0.2; ip route add prohibit 10.9.0.3",
+        );
+        let interface = Interface::find("vpn").unwrap();
+        let check_route = |destination: &str| interface.check_reply_routes(&[destination.parse().unwrap()]);
+        // The last is an address of this host.
+        ["10.9.0.2", "10.9.0.3", "10.9.0.4", "10.0.2.2"].into_iter().try_for_each(check_route).unwrap();
+        run_suggested_commands(&check_route("10.9.0.1").unwrap_err());
+        check_route("10.9.0.1").unwrap();
+    });
 }

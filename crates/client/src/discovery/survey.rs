@@ -245,6 +245,7 @@ impl Surveyor {
     }
 
     fn with_confinement(trust: &Trust, nodes: Vec<BootstrapRelay>, confinement: Confinement) -> io::Result<Self> {
+        confinement.check_reply_routes(&nodes)?;
         let event_loop = EventLoop::new(confinement.bind_socket()?)?;
         let mut entropy = Entropy::from_system();
         let is_confined = confinement.is_confined();

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use blindrelay_net::{Interface, Socket, has_route_from};
+use blindrelay_proto::Reachable;
 
 use crate::node::HostNetwork;
 
@@ -25,6 +26,13 @@ impl Confinement {
         let socket = self.local_address.map_or_else(Socket::bind_ephemeral, |ip| Socket::bind((ip, 0).into()))?;
         self.interface.iter().try_for_each(|interface| interface.bind_socket(&socket))?;
         Ok(socket)
+    }
+
+    /// Fails if the kernel would answer one of `nodes` outside the interface.
+    pub fn check_reply_routes(&self, nodes: &[impl Reachable]) -> std::io::Result<()> {
+        let Some(interface) = &self.interface else { return Ok(()) };
+        let contacts = nodes.iter().flat_map(|node| node.list_contacts());
+        interface.check_reply_routes(&Vec::from_iter(contacts.map(|contact| contact.address.ip())))
     }
 
     /// Returns whether the client must not use the system's resolver, which no binding confines.

@@ -96,6 +96,10 @@ impl<N: Driven<Event: QueuedEvent> + Send + 'static> Driver<N> {
         }
         let trust = node.get_trust().cloned();
         let confinement = Confinement::new(interface.cloned(), options.bind_address);
+        confinement.check_reply_routes(&bootstrap.relays)?;
+        if let Some(manifest) = trust.as_ref().and_then(Trust::manifest) {
+            confinement.check_reply_routes(&manifest.relays)?;
+        }
         let mut tunnels = Tunnels::new(&bootstrap, confinement.clone(), event_loop.create_waker(), entropy.fork());
         trust.iter().for_each(|trust| tunnels.update_directory(trust));
         let mut port_rotation =
