@@ -45,3 +45,7 @@ These now fail, and are expected to. Each first asserts everything that it asser
 A model tester of relay selection found "P5 held" while all viewers were frozen for 5 to 12 s, behind an uplink of 1.9 times the video and over 3 s after a relay
 was cut off. Even 100 Mbit/s counted as a limit. That part is fixed: `rate_limit_far_above_the_video_exempts_nothing`. **Open**, without an attempt:
 `rate_limit_exempts_no_video_while_a_relay_fault_lasts` is expected to fail. The same review notes that the expected failures of P5 bound neither the size nor the number of their misses.
+
+The verdict no longer hides such a freeze. Each wait records the part that only the rate limit exempts, and a wait that exceeds 3 s with it makes the verdict
+"not judged in full". Reusing `not_examined` would have changed that value's meaning, and "violated" would blame the product for links that may be too narrow.
+Test: `video_that_stops_for_over_3_s_behind_a_rate_limit_is_reported_as_not_judged`.
