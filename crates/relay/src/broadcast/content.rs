@@ -13,8 +13,8 @@ use blindrelay_transport::LinkId;
 use bytes::Bytes;
 
 use super::Broadcast;
+use super::neighbor::Neighbor;
 use super::rollback::RollbackDetector;
-use super::sources::Neighbor;
 use crate::Context;
 
 /// Why a neighbor's bundle or key update is discarded.

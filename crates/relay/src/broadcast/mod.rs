@@ -8,6 +8,7 @@ mod bundle_interval;
 mod clock_batches;
 mod content;
 mod joins;
+mod neighbor;
 mod rollback;
 mod sources;
 
@@ -29,7 +30,7 @@ pub use self::bundle_interval::get_small_stream_interval;
 use self::clock_batches::ClockBatches;
 use self::content::Content;
 use self::joins::JoinQueue;
-use self::sources::Neighbor;
+use self::neighbor::Neighbor;
 use crate::admission::PeerRole;
 use crate::{Context, RelayConfig, signal, tree};
 

@@ -4,6 +4,7 @@ mod bridges;
 mod load;
 mod scan;
 mod transit;
+mod transit_links;
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use blindrelay_session::message::{Message, Presence};
 use blindrelay_session::{RelaySelector, SelectorEvent};
 use blindrelay_transport::LinkId;
 
-use super::transit::{POLICY, create_selector, rank_other_relays, send_transit_hello};
+use super::transit_links::{POLICY, create_selector, rank_other_relays, send_transit_hello};
 use crate::Context;
 
 /// After a relay's failure, the reporter arrives at the next one within this time.

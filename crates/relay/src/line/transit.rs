@@ -6,18 +6,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{ExchangeKey, Instant, RelayEntry, StreamId};
-use blindrelay_session::message::{Admission, Message, Presence, get_home_steering};
-use blindrelay_session::{Candidate, LinkRole, MessageEndpoint, RelaySelector, SelectorEvent, SelectorPolicy};
+use blindrelay_proto::{ExchangeKey, Instant, StreamId};
+use blindrelay_session::message::{Message, Presence};
+use blindrelay_session::{RelaySelector, SelectorEvent};
 use blindrelay_transport::{Event, LinkId};
 
 use super::scan::Scan;
-use crate::{Context, RelayConfig};
+use super::transit_links::{POLICY, create_selector, rank_other_relays, send_transit_hello};
+use crate::Context;
 
-/// The reporter is at the best two relays that it reaches, so this many find it unless it misses the best four.
-pub const POLICY: SelectorPolicy =
-    SelectorPolicy { link_count: 4, race_count: 1, prefers_earlier: true, stall_timeout: None };
-const CANDIDATE_COUNT: usize = 16;
 /// Without a bridge, the search ends this long after the last signal of a source.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -133,24 +130,4 @@ impl Transit {
         self.selector.close(context.endpoint);
         self.scan.reset_pass(context);
     }
-}
-
-pub fn rank_other_relays<'a>(config: &'a RelayConfig, stream: &StreamId) -> Vec<&'a RelayEntry> {
-    let mut relays = config.trust.manifest().map(|manifest| manifest.rank_relays(stream)).unwrap_or_default();
-    relays.retain(|relay| relay.signing_key != config.identity.public().signing);
-    relays
-}
-
-/// Returns a selector that keeps `link_count` links to the first of `relays` that answer.
-pub fn create_selector(stream: &StreamId, link_count: usize, relays: &[&RelayEntry]) -> RelaySelector {
-    let steering = get_home_steering(stream);
-    let candidates = relays.iter().take(CANDIDATE_COUNT).flat_map(|relay| Candidate::from_relay(relay, steering));
-    RelaySelector::new(SelectorPolicy { link_count, ..POLICY }, candidates)
-}
-
-pub fn send_transit_hello(context: &mut Context<'_>, link: LinkId, stream: StreamId) {
-    let identity = &context.config.identity;
-    let admission = Admission::Transit(identity.public().signing);
-    context.endpoint.set_link_config(link, LinkRole::Call.get_config());
-    context.endpoint.send_hello(link, stream, &context.config.trust, admission, identity);
 }
