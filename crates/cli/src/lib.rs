@@ -9,6 +9,7 @@ pub mod expiry;
 mod failure;
 #[doc(hidden)]
 pub mod input;
+mod logger;
 #[doc(hidden)]
 pub mod media;
 mod output;
@@ -25,6 +26,7 @@ use blindrelay_testbed::{bench, demo, sim};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 use serde_json::json;
+use tracing::level_filters::LevelFilter;
 
 use crate::context::{Context, block_on};
 use crate::failure::{EXIT_CODE_HELP, classify_error, describe_usage_error, failure};
@@ -160,6 +162,9 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
         std::env::set_current_dir(directory)
             .map_err(|cause| failure!(InvalidInput, "cannot enter {directory:?}: {cause}"))?;
     }
+    let output = Output { is_json: arguments.json };
+    let is_server = matches!(arguments.command, Command::Relay(_) | Command::Roster(_) | Command::Gateway(_));
+    logger::install_logger(output, if is_server { LevelFilter::INFO } else { LevelFilter::OFF })?;
     // The promise checker reads a worker's memory, which the kernel refuses for a process that cannot dump core.
     #[cfg(feature = "testbed")]
     if let Command::BenchWorker(options) = &arguments.command {
@@ -168,7 +173,7 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
     blindrelay_net::process::disable_core_dumps()?;
     // Handling the signal turns a write beyond a limit on file size into an error, instead of the end of the process.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, std::sync::Arc::default())?;
-    let context = &Context { output: Output { is_json: arguments.json }, passphrase_file: arguments.passphrase_file };
+    let context = &Context { output, passphrase_file: arguments.passphrase_file };
     match arguments.command {
         #[cfg(feature = "testbed")]
         Command::Demo(options) => return Ok(demo::run(&options)),

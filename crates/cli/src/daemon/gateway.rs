@@ -14,7 +14,7 @@ use clap::Args;
 use tracing::{info, warn};
 
 use super::metrics::{Health, MetricsServer, Sample};
-use super::{get_unspecified_address, register_stop_flag, start_logger};
+use super::{get_unspecified_address, register_stop_flag};
 use crate::context::Context;
 use crate::expiry::format_time;
 use crate::failure::failure;
@@ -89,7 +89,7 @@ pub fn run_gateway(context: &Context, options: GatewayOptions) -> Result<()> {
     let gateway = Gateway::start(config).with_context(|| format!("cannot listen on {bind_address}"))?;
     let metrics = MetricsServer::start(options.metrics)?;
     let is_stop_requested = register_stop_flag()?;
-    start_logger(context)?;
+    context.output.start_log_thread()?;
     if limits.max_session_count < options.max_sessions as usize {
         warn!(session_limit = limits.max_session_count, "the limit of open files is too low for --max-sessions");
     }

@@ -26,7 +26,6 @@ use self::metrics::{Health, MetricsServer, Sample};
 use crate::context::{Context, MANIFEST_PATH};
 use crate::expiry::{format_time, is_expiring};
 use crate::failure::failure;
-use crate::standard_error::LogWriter;
 
 /// The default path of a node's key.
 pub const NODE_KEY_PATH: &str = "node.key";
@@ -141,17 +140,6 @@ fn get_unspecified_address(port: u16) -> SocketAddr {
     }
 }
 
-fn start_logger(context: &Context) -> Result<()> {
-    context.output.start_log_thread()?;
-    let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).with_target(false).log_internal_errors(false);
-    if context.output.is_json {
-        logger.json().flatten_event(true).init()
-    } else {
-        logger.init()
-    }
-    Ok(())
-}
-
 /// Returns a flag that SIGTERM or SIGINT sets.
 fn register_stop_flag() -> Result<Arc<AtomicBool>> {
     let is_stop_requested = Arc::new(AtomicBool::new(false));
@@ -186,7 +174,7 @@ struct Monitor {
 
 impl Monitor {
     fn start(context: &Context, options: &NodeOptions, setup: &NodeSetup) -> Result<Self> {
-        start_logger(context)?;
+        context.output.start_log_thread()?;
         let is_stop_requested = register_stop_flag()?;
         let metrics_address = options.get_metrics_address(setup);
         Ok(Self {

@@ -10,6 +10,7 @@ mod fuse;
 mod input;
 mod invites;
 mod lists;
+mod logs;
 mod manifests;
 mod media;
 mod monitoring;

@@ -231,6 +231,7 @@ impl ViewerNode {
     fn set_state(&mut self, state: ViewerState) {
         if self.state != state && !self.has_ended() {
             self.state = state;
+            tracing::info!(?state, "the viewer's state changed");
             self.events.push_back(ViewerEvent::State(state));
         }
     }
@@ -388,6 +389,7 @@ impl ViewerNode {
         if let Some(address) = self.connection.get_address(Some(link)).filter(|address| self.relay != Some(*address)) {
             self.events.extend(reason.filter(|_| self.relay.is_some()).map(|reason| ViewerEvent::Failover { reason }));
             self.relay = Some(address);
+            tracing::info!(relay = %address, "the viewer changed its relay");
             self.events.push_back(ViewerEvent::RelayChanged { address });
         }
     }

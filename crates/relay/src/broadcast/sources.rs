@@ -219,6 +219,7 @@ impl Broadcast {
         for link in changed_links {
             let Some(neighbor) = self.neighbors.get_mut(&link) else { continue };
             neighbor.is_source = !neighbor.is_source;
+            tracing::debug!(?link, role = ?neighbor.role, is_source = neighbor.is_source, "the stream's sources changed");
             neighbor.next_generation = neighbor.next_generation.max(content.get_next_generation());
             content.monitor.remove_link(link);
             let message = if neighbor.is_source { content.create_subscription() } else { Message::Unsubscribe };

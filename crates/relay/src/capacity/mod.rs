@@ -249,7 +249,7 @@ impl Capacity {
             refusal_count: endpoint.get_refused_handshake_count(),
         };
         self.headroom.record_sample(now, &sample);
-        self.was_overloaded = is_overloaded;
+        let was_overloaded = std::mem::replace(&mut self.was_overloaded, is_overloaded);
 
         let load = self.get_load(config, viewer_count);
         let configured_load = self.get_configured_load(config, viewer_count);
@@ -270,11 +270,34 @@ impl Capacity {
         // Each worker rounds its moves up, so those with few viewers take turns. Together they would overfill the target.
         let move_period = (1.0 / (viewer_count as f64 * MAX_MOVED_SHARE)).clamp(1.0, config.worker_count.into()) as u64;
         moves.take_if(|_| !(self.update_count + u64::from(config.worker_index)).is_multiple_of(move_period));
-        Actions {
+        let actions = Actions {
             moves,
             shed_count: ((viewer_count as f64 * shed_share) as usize).max(egress_excess_count),
             suspended_count: if is_late { (viewer_count as f64 * SUSPENDED_SHARE) as usize } else { 0 },
+        };
+        if is_overloaded != was_overloaded || actions.shed_count + actions.suspended_count > 0 {
+            tracing::info!(
+                worker_index = config.worker_index,
+                is_overloaded,
+                viewer_count,
+                shed_count = actions.shed_count,
+                suspended_video_count = actions.suspended_count,
+                utilization = sample.utilization,
+                is_late,
+                egress_pressure = ?self.egress_pressure,
+                is_congested,
+                "the worker's load changed"
+            );
         }
+        if let Some(plan) = &actions.moves {
+            tracing::debug!(
+                worker_index = config.worker_index,
+                load,
+                viewer_count = plan.viewer_count,
+                "asking viewers to move"
+            );
+        }
+        actions
     }
 
     /// Returns the share of its viewers that the worker sheds in this update. `is_late` says that its batches exceeded `MAX_LATENESS`.

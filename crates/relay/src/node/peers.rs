@@ -95,6 +95,7 @@ impl RelayNode {
     }
 
     pub(super) fn refuse_link(&mut self, link: LinkId, refusal: Refusal) {
+        tracing::debug!(?link, ?refusal, "a peer was refused");
         self.anonymous_links.remove(&link);
         self.endpoint.counters_mut().increment(match refusal {
             Refusal::Full => "refused_full",
@@ -113,6 +114,7 @@ impl RelayNode {
 
     pub(super) fn remove_peer(&mut self, now: Now, link: LinkId) {
         let Some(peer) = self.peers.remove(&link) else { return };
+        tracing::debug!(?link, role = ?peer.grant.role, "a peer was removed");
         if peer.grant.role == PeerRole::Viewer {
             self.viewer_count -= 1;
             self.worker_availability.release_viewer_slot();

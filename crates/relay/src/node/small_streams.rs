@@ -97,6 +97,10 @@ impl RelayNode {
             let Some(mut stream) = self.streams.remove(&id) else { continue };
             stream.update_parent_index(id, &mut self.parent_streams);
             stream.timer.iter().for_each(|timer| _ = self.timers.remove(&(*timer, id)));
+            tracing::info!(
+                remaining_count = self.streams.len(),
+                "a stream was closed, because the worker is behind its socket"
+            );
             self.endpoint.counters_mut().increment("stream_shed");
         }
     }

@@ -331,6 +331,7 @@ impl Fanout {
     }
 
     fn insert_feed(&mut self, now: Instant, link: LinkId, feed: Feed) {
+        tracing::debug!(?link, layer = feed.layer, "a feed started");
         let (index, _) = self.feeds.insert_full(link, feed);
         self.due_times.resize(self.feeds.len(), now);
         self.due_times[index] = now;
@@ -361,7 +362,11 @@ impl Fanout {
     fn serve_feed(&mut self, now: Instant, index: usize, endpoint: &mut Endpoint) -> Option<LinkId> {
         let end_index = self.cache.get_end_index();
         let (&link, feed) = self.feeds.get_index_mut(index).filter(|(_, feed)| feed.next_index < end_index)?;
+        let previous_layer = feed.layer;
         let turn = feed.run_turn(now, self.due_times[index], link, &mut self.cache, endpoint);
+        if feed.layer != previous_layer {
+            tracing::debug!(?link, previous_layer, layer = feed.layer, "the feed changed its layer");
+        }
         self.due_times[index] = turn.next_time;
         if feed.is_awaiting_keyframe(&self.cache) {
             self.keyframe_requests.record_request();

@@ -447,6 +447,7 @@ impl RelaySelector {
     ) {
         let Some(index) = self.find_index(link) else { return };
         self.candidates.record_retry_after(now, &self.links[index].contact, retry_after_ms);
+        tracing::debug!(?link, ?refusal, retry_after_ms, "the relay sent a refusal");
         match refusal {
             Refusal::Draining => self.candidates.record_response(&self.links[index].contact, Response::Absence),
             Refusal::Full => self.candidates.record_response(&self.links[index].contact, Response::Overload),
@@ -475,6 +476,7 @@ impl RelaySelector {
             .find_link(link)
             .is_some_and(|link| link.is_selected() && (link.monitor.is_flawless(now) || lacks_layer(link)))
         {
+            tracing::debug!(?link, max_load, "the relay asked for a move");
             self.redirect.get_or_insert(Redirect { link, target, max_load });
             self.next_check = now;
         }
@@ -594,7 +596,13 @@ impl RelaySelector {
             }
             link.monitor.is_idle = self.is_sending_only;
             if let Some(status) = endpoint.get_status(link.id) {
+                let previous_suspicion = link.monitor.suspicion();
                 link.monitor.update(now, status.into());
+                match link.monitor.suspicion() {
+                    suspicion if suspicion == previous_suspicion => {}
+                    Some((reason, _)) => tracing::debug!(link = ?link.id, ?reason, "the link is suspect"),
+                    None => tracing::debug!(link = ?link.id, "the link recovered"),
+                }
             }
         }
     }

@@ -427,6 +427,7 @@ impl RelaySelector {
         if let Some(spare) = self.search.spare.take_if(|spare| spare.contact.key == contact.key) {
             endpoint.close(spare.link);
         }
+        tracing::debug!(link = ?id, relay = %contact.address, rank, rtt = ?status.rtt, "a trial started");
         self.events.push_back(SelectorEvent::Activated(id));
         self.fill_vacancies();
 

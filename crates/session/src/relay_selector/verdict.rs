@@ -28,6 +28,7 @@ impl RelaySelector {
             });
             let Some(index) = best_trial.and_then(|link| self.find_index(link.id)) else { return };
             self.links[index].state = LinkState::Selected;
+            tracing::debug!(link = ?self.links[index].id, "the link was selected");
         }
     }
 
@@ -168,6 +169,8 @@ impl RelaySelector {
     /// Records that the link at `index` is left for `reason`.
     pub(super) fn record_departure(&mut self, now: Instant, index: usize, reason: FailoverReason) {
         let link = &self.links[index];
+        let planned_reason = link.departure.map(|(reason, _)| reason);
+        tracing::debug!(link = ?link.id, relay = %link.contact.address, ?reason, ?planned_reason, "leaving the relay");
         if now >= link.monitor.activated_at + STABLE_DURATION {
             self.candidates.forget_failures(&link.contact);
         }
@@ -193,7 +196,7 @@ impl RelaySelector {
             self.comparison_backoff.start_pause(now, Duration::ZERO);
         }
         if link.monitor.is_proven() {
-            let reason = link.departure.map_or(reason, |(planned_reason, _)| planned_reason);
+            let reason = planned_reason.unwrap_or(reason);
             self.last_failover = Some(reason);
             self.uncounted_failovers.push(reason);
         }

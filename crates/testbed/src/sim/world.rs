@@ -64,6 +64,16 @@ pub(super) struct World<'a> {
     viewer_counts: Vec<u32>,
 }
 
+/// Adds the simulated time and the name of the process `id` to log events. The process of the clients has no name.
+fn enter_process_span(
+    id: ProcessId,
+    now: Now,
+    members: &BTreeMap<Member, (ProcessId, u32)>,
+) -> tracing::span::EnteredSpan {
+    let find_name = || members.iter().find(|(_, (other, _))| *other == id).map(|(member, _)| member.to_string());
+    tracing::error_span!("sim", time_ms = now.instant.as_micros() / 1000, process = find_name()).entered()
+}
+
 fn get_now(instant: Instant) -> Now {
     Now { instant, wall: UnixTime(FIRST_UNIX_TIME + instant.as_micros() / 1_000_000) }
 }
@@ -187,6 +197,7 @@ impl<'a> World<'a> {
         if let Some(queue) = &mut slot.paused_input {
             return queue.extend((queue.len() < MAX_PAUSED_BATCH_COUNT).then_some(batch));
         }
+        let _span = enter_process_span(id, self.now, &self.members);
         let mut port = Port { wire: &mut self.wire, process: id, now: self.now.instant };
         slot.process.receive(
             self.now,
@@ -209,6 +220,7 @@ impl<'a> World<'a> {
     fn advance_process(&mut self, id: ProcessId) {
         let Some(slot) = self.slots[id].as_mut().filter(|slot| slot.paused_input.is_none()) else { return };
         let now = self.now.instant;
+        let _span = enter_process_span(id, self.now, &self.members);
         slot.process.advance(self.now, &mut Port { wire: &mut self.wire, process: id, now }, &mut self.outbox);
         if let Some(timeout) = slot.process.poll_timeout() {
             self.set_timer(id, if timeout > now { timeout } else { now + MIN_STEP_INTERVAL });

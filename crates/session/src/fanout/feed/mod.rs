@@ -83,7 +83,7 @@ pub struct Feed {
     /// The cache index of the next bundle to send.
     pub next_index: u64,
     /// The feed carries layer 0 and this one if it `is_selective`, and otherwise every layer up to this one.
-    layer: u8,
+    pub layer: u8,
     is_selective: bool,
     /// The highest layer that the peer wants, and the highest that the link's controller last allowed.
     requested_layer: u8,
